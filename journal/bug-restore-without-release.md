@@ -26,3 +26,6 @@ it, and otherwise the restore is refused.
 
 It also tested a `CHECK` on a virtual column that the load hadn't computed
 (`stop_restore_without_release_tests_a_check_on_a_fake_zero`).
+
+Those steps all ran at the release's end, so they failed if it had renamed or dropped what they read. Such a step now
+runs at its own stage (`a_release_that_indexes_a_column_and_then_renames_or_drops_it_can_be_left_out`).

@@ -8,7 +8,6 @@ use crate::shape::{Own, STORED_PRAGMAS, Shape};
 use crate::sqlite::File;
 use crate::{Context, Delta, Engine, PAGE_BYTES, Page};
 use rusqlite::Connection;
-use rusqlite::limits::Limit;
 use std::sync::Arc;
 use tidewater_model::changes::UsedKey;
 use tidewater_model::{Result, schema::Schema};
@@ -25,8 +24,6 @@ impl Engine {
         let edited = Host::serve(context, |host| {
             let handle = open_handle(host)?;
             Settings::from_session(&[], true).apply(&handle, Settings::default())?;
-            // With the defaults of added columns written out, a row can pass what a client may write.
-            handle.set_limit(Limit::SQLITE_LIMIT_LENGTH, i32::MAX)?;
             handle.execute_batch("BEGIN")?;
             work(&handle)?;
             handle.execute_batch("COMMIT")?;

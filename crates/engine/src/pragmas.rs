@@ -2,6 +2,7 @@
 
 use crate::shape::STORED_PRAGMAS;
 use crate::sqlite::Handle;
+use rusqlite::limits::Limit;
 use tidewater_sqlite::text::is_on;
 
 /// Switches that a session may set, each with its default.
@@ -144,6 +145,8 @@ impl Settings {
         }
         if self.loading {
             tidewater_sqlite::start_loading(connection)?;
+            // With the defaults of added columns written out, a row can pass what a client may write.
+            connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, i32::MAX)?;
         }
         Ok(())
     }

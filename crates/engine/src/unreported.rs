@@ -47,14 +47,17 @@ fn capture_rows(
         }
     };
     let columns: Vec<_> = names().map(quote).collect();
-    let sql =
-        format!("SELECT {}, {rowid} FROM main.{} {filter}", columns.join(", "), quote(&table.name));
+    let select = |values: &str| {
+        let table = quote(&table.name);
+        connection.prepare(&format!("SELECT {values} FROM main.{table} NOT INDEXED {filter}"))
+    };
 
-    let mut statement = connection.prepare(&sql)?;
-    let mut rows = statement.query([])?;
-    while let Some(row) = rows.next()? {
+    // The widest table leaves no room for its rowid among a query's columns.
+    let (mut values, mut rowids) = (select(&columns.join(", "))?, select(rowid)?);
+    let (mut rows, mut rowids) = (values.query([])?, rowids.query([])?);
+    while let Some((row, rowid)) = rows.next()?.zip(rowids.next()?) {
         let value = |column| Some(from_sqlite(row.get_ref_unwrap(column)));
-        host.capture.borrow_mut().add(table, op, row.get(columns.len())?, value);
+        host.capture.borrow_mut().add(table, op, rowid.get(0)?, value);
         if host.check_size().is_err() {
             break;
         }

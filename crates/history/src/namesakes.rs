@@ -7,7 +7,7 @@
 use crate::file::OpenFile;
 use rusqlite::{Connection, params_from_iter};
 use tidewater_engine::App;
-use tidewater_model::schema::{Column, ObjectKind, Table};
+use tidewater_model::schema::{AppVersion, Column, ObjectKind, Table};
 use tidewater_model::{ColumnId, TableId, Version};
 use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Tokens, commas, quote, rowid_name};
@@ -38,7 +38,7 @@ impl Namesake {
                     break;
                 }
                 let is_copied =
-                    |names: [&str; 2]| old.version == last.version && copies(&new.sql, names);
+                    |names: [&str; 2]| old.version == last.version && copies(new, names);
                 let was = match had {
                     Some(_) => old.schema.table(table.id),
                     None => old.schema.table_named(&table.name).filter(|was| {
@@ -146,10 +146,17 @@ pub fn indexes_to_fill(
     Ok(indexes)
 }
 
-/// Whether a migration writes rows with values that it reads under one of these names.
-fn copies(sql: &str, names: [&str; 2]) -> bool {
-    let tokens = Tokens::new(sql);
-    tokens.statements().into_iter().any(|statement| {
+/// Whether a migration writes rows with values that it reads under one of these names. What it puts
+/// into a virtual table takes no column's place.
+fn copies(version: &AppVersion, names: [&str; 2]) -> bool {
+    let tokens = Tokens::new(&version.sql);
+    let fills_virtual = |at: usize| {
+        let mut tables =
+            version.schema.objects.iter().filter(|it| it.kind == ObjectKind::VirtualTable);
+        tokens.is(at, "INTO") && tables.any(|table| tokens.names(at + 1, &table.name))
+    };
+    let statements = tokens.statements().into_iter();
+    statements.filter(|statement| !statement.clone().any(fills_virtual)).any(|statement| {
         let is_write = tokens.is_any(statement.start, &["INSERT", "REPLACE", "UPDATE", "WITH"])
             || (tokens.is(statement.start, "CREATE") && tokens.is(statement.start + 1, "TABLE"));
         let mut read = statement.skip_while(|at| !tokens.is_any(*at, &["SELECT", "SET"])).skip(1);

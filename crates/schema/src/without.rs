@@ -2,10 +2,10 @@
 
 use crate::App;
 use crate::plan::{Action, Plan, PlanStep, Stage};
-use crate::sql::Tokens;
+use crate::sql::{Tokens, mentions};
 use crate::storage::TreeKey;
 use std::sync::Arc;
-use tidewater_model::schema::{AppVersion, ObjectKind};
+use tidewater_model::schema::{AppVersion, ObjectKind, Schema, Table};
 use tidewater_model::{Result, TableId, Version};
 
 impl App {
@@ -40,11 +40,8 @@ impl App {
                 return Ok(version.clone());
             }
             let mut plan = Plan::of(version)?;
-            plan.stages = Vec::from_iter(for_virtual_tables(
-                &mut plan,
-                version,
-                all.version(Version(version.version.0 - 1)),
-            ));
+            plan.stages =
+                for_virtual_tables(&mut plan, version, all.version(Version(version.version.0 - 1)));
             let plan = plan.encode();
             Ok(Arc::new(AppVersion { plan, ..AppVersion::clone(version) }))
         };
@@ -52,12 +49,13 @@ impl App {
     }
 }
 
-/// Steps make, rename and drop virtual tables, and fill the new ones. Those stay, and run at the end.
+/// Steps make, rename and drop virtual tables, and fill the new ones. Those stay, and run at the end,
+/// unless they read a table that the release goes on to alter.
 fn for_virtual_tables(
     plan: &mut Plan,
     version: &AppVersion,
     before: Option<&Arc<AppVersion>>,
-) -> Option<Stage> {
+) -> Vec<Stage> {
     let objects = before.into_iter().flat_map(|it| &it.schema.objects);
     let tables = objects.filter(|it| it.kind == ObjectKind::VirtualTable);
     let mut older = Vec::from_iter(tables.map(|it| it.name.to_ascii_lowercase()));
@@ -86,15 +84,56 @@ fn for_virtual_tables(
         let into = tokens.level(tokens.all()).find(|at| tokens.is(*at, "INTO"));
         into.is_some_and(|at| made.contains(&tokens.eat_name(&mut (at + 1)).to_ascii_lowercase()))
     };
-    let steps: Vec<_> =
-        plan.stages.drain(..).flat_map(|stage| stage.steps).filter(|it| stays(it)).collect();
-    Some(Stage {
-        line: steps.first()?.line,
+    let (mut stages, mut steps) = (Vec::new(), Vec::new());
+    for mut stage in plan.stages.drain(..) {
+        stage.steps.retain(&mut stays);
+        let runs_here = before.is_some_and(|it| must_stop(&stage, [&it.schema, &version.schema]));
+        steps.append(&mut stage.steps);
+        if runs_here {
+            stages.push(Stage {
+                checks_keys: false,
+                merge: None,
+                steps: std::mem::take(&mut steps),
+                ..stage
+            });
+        }
+    }
+    let last = steps.first().map(|step| step.line).map(|line| Stage {
+        line,
         schema: version.schema.clone(),
         storage: plan.storage.clone(),
         checks_keys: false,
         merge: None,
         awaited: Vec::new(),
         steps,
-    })
+    });
+    stages.into_iter().chain(last).collect()
+}
+
+/// Whether a stage's steps name a table that is not so at the end, and rows can stop there unharmed.
+fn must_stop(stage: &Stage, [before, after]: [&Schema; 2]) -> bool {
+    let is_named = |table: &&Table| {
+        let names = |step: &PlanStep| matches!(&step.action, Action::Run { sql, .. } if mentions(sql, &table.name));
+        !table.shadow && stage.steps.iter().any(names)
+    };
+    let named = Vec::from_iter(stage.schema.tables.iter().filter(is_named));
+    let is_altered = |table: &&Table| {
+        after
+            .table(table.id)
+            .is_none_or(|it| (&it.name, &it.columns) != (&table.name, &table.columns))
+    };
+    // A table that only passes through would have been filled by the steps that are left out.
+    let has_rows = |table: &&Table| before.table(table.id).or(after.table(table.id)).is_some();
+    let keeps_values = |old: &Table| {
+        let Some(new) = after.table(old.id).filter(|_| !old.shadow) else { return true };
+        let mut lasting =
+            old.columns.iter().filter(|old| new.columns.iter().any(|it| it.id == old.id));
+        stage
+            .storage
+            .table(old.id)
+            .is_some_and(|here| lasting.all(|it| here.column(it.id).is_some()))
+    };
+    named.iter().any(is_altered)
+        && named.iter().all(has_rows)
+        && before.tables.iter().all(keeps_values)
 }

@@ -1,7 +1,8 @@
 //! What a SQLite file holds: its objects, and its tables' rows.
 
+use crate::table::WIDTH;
 use crate::{TableSql, unreadable};
-use rusqlite::{Connection, OptionalExtension, Row, params_from_iter};
+use rusqlite::{Connection, Row, Rows, params_from_iter};
 use tidewater_model::{Result, Value};
 use tidewater_schema::sql::{Tokens, quote};
 use tidewater_schema::{from_sqlite, to_sqlite};
@@ -160,7 +161,7 @@ pub fn table_sql_with(file: &Connection, table: &str, given: &[String]) -> Resul
 pub fn first_row(file: &Connection, sql: &str, by: &[Value]) -> Result<Option<Vec<Value>>> {
     let by = params_from_iter(by.iter().map(|value| to_sqlite(value.as_ref())));
     let mut select = file.prepare_cached(sql).map_err(unreadable)?;
-    select.query_row(by, |row| Ok(values(row))).optional().map_err(unreadable)
+    select.query(by).and_then(|mut rows| next_row(&mut rows)).map_err(unreadable)
 }
 
 pub fn pragma(file: &Connection, name: &str) -> Result<i32> {
@@ -174,10 +175,22 @@ pub fn each_row(
 ) -> Result<()> {
     let mut select = file.prepare(select).map_err(unreadable)?;
     let mut rows = select.raw_query();
-    while let Some(row) = rows.next().map_err(unreadable)? {
-        take(values(row))?;
+    while let Some(row) = next_row(&mut rows).map_err(unreadable)? {
+        take(row)?;
     }
     Ok(())
+}
+
+fn next_row(rows: &mut Rows<'_>) -> rusqlite::Result<Option<Vec<Value>>> {
+    let Some(row) = rows.next()? else { return Ok(None) };
+    let mut whole = values(row);
+    if row.as_ref().column_name(0) == Ok(WIDTH) {
+        let width: u32 = row.get(0)?;
+        whole.remove(0);
+        whole.extend(rows.next()?.into_iter().flat_map(values).skip(1));
+        whole.truncate(width as usize);
+    }
+    Ok(Some(whole))
 }
 
 fn values(row: &Row<'_>) -> Vec<Value> {

@@ -1,11 +1,12 @@
 //! Fills a new database from a file.
 
-use crate::batches::Inserts;
+use crate::batches::{Inserts, payload};
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::fit::{Trial, check_columns, check_objects};
 use crate::{Sink, TableSql, bare, copied_columns};
 use rusqlite::Connection;
-use tidewater_model::{Result, Value};
+use tidewater_model::limits::ROW_BYTES;
+use tidewater_model::{Code, Result, Value};
 
 /// Where a file comes from.
 #[derive(Clone, Copy)]
@@ -48,6 +49,7 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
         objects.iter().filter(|it| it.has_rows() && (it.name != SEQUENCES || has_counters))
     {
         let name = &object.name;
+        let fits = |row: &[Value]| trial.as_ref().map_or(Ok(()), |_| check_size(name, row));
         let computed = contents::stored_generated_columns(file, name)?;
         match trial
             .as_ref()
@@ -57,16 +59,34 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
                 let [table, whole] =
                     [&[][..], &computed].map(|it| contents::table_sql_with(file, name, it));
                 let tables = [&table?, &whole?];
-                let mut copy = || copy_rows(file, tables, |row| trial.add(name, tables, row), sink);
+                let mut copy = || {
+                    copy_rows(
+                        file,
+                        tables,
+                        |row| fits(row).and_then(|()| trial.add(name, tables, row)),
+                        sink,
+                    )
+                };
                 if is_made(object) { copy()? } else { trial.with_own(object, copy)? }
             }
             None => {
                 let table = contents::table_sql_with(file, name, &copied_columns(file, name)?)?;
-                copy_rows(file, [&table; 2], |_| Ok(()), sink)?;
+                copy_rows(file, [&table; 2], fits, sink)?;
             }
         }
     }
     trial.map_or(Ok(()), |trial| trial.finish(file))
+}
+
+/// A home that is loading takes larger rows, since the default of an added column can make one.
+fn check_size(table: &str, row: &[Value]) -> Result<()> {
+    match payload(row) > ROW_BYTES {
+        true => Err(Code::TooLarge.error(format!(
+            "a row of {table} is over {} MiB, which is the most that a row may have",
+            ROW_BYTES >> 20
+        ))),
+        false => Ok(()),
+    }
 }
 
 /// Replaces all that the table holds, as a migration may have put rows in it. `check` sees more

@@ -110,13 +110,16 @@ impl<'a> Trial<'a> {
     /// one of `whole`, which goes on from `table` with columns that are to be computed again.
     pub fn add(&self, name: &str, [table, whole]: [&TableSql; 2], row: &[Value]) -> Result<()> {
         let refused = |error| misfit(format!("a row of {name} is refused ({})", cause(&error)));
-        let sql = format!("{} RETURNING {}", table.insert(1, "ABORT"), commas(whole.names()));
+        // The app's key may take the place of the file's rowid.
+        let first = usize::from(table.has_rowid());
+        let sql =
+            format!("{} RETURNING {}", table.insert(1, "ABORT"), commas(&whole.names()[first..]));
         let values = params_from_iter(row[..table.width()].iter().map(|it| to_sqlite(it.as_ref())));
         let changed = |stored: &rusqlite::Row| {
-            let is_kept =
-                |at: usize| is_same(row[at].as_ref(), from_sqlite(stored.get_ref_unwrap(at)));
-            // The app's key may take the place of the file's rowid.
-            Ok((usize::from(table.has_rowid())..row.len()).find(|at| !is_kept(*at)))
+            let is_kept = |at: usize| {
+                is_same(row[at].as_ref(), from_sqlite(stored.get_ref_unwrap(at - first)))
+            };
+            Ok((first..row.len()).find(|at| !is_kept(*at)))
         };
         let mut insert = self.0.prepare_cached(&sql).map_err(refused)?;
         let Some(at) = insert.query_row(values, changed).map_err(refused)? else { return Ok(()) };

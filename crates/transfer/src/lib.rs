@@ -21,6 +21,7 @@ mod summary;
 mod table;
 
 pub use batches::Batches;
+pub use contents::each_row;
 pub use fill::{Origin, fill};
 pub use keys::Keys;
 pub use like::{copied_columns, may_clash};

@@ -5,7 +5,7 @@ use crate::contents;
 use crate::rows::ComparedTable;
 use crate::{Keys, Restore, Summary, same_row};
 use tidewater_model::{Result, Value};
-use tidewater_schema::sql::{commas, quote};
+use tidewater_schema::sql::quote;
 
 impl Restore<'_> {
     pub(crate) fn count_dropped(&self, now: &ComparedTable, summary: &mut Summary) -> Result<()> {
@@ -55,7 +55,7 @@ impl Restore<'_> {
         let columns = then.columns.iter().map(|it| if is_in(now, it) { quote(it) } else { null() });
         let added = now.columns.iter().filter(|it| !is_in(then, it)).map(|it| quote(it));
         let values = std::iter::repeat_n(rowid, then.rowids()).chain(columns).chain(added);
-        let select = format!("SELECT {} FROM {}", commas(values), quote(&now.name));
+        let select = now.sql.select_values(&Vec::from_iter(values));
         let mut paired = Keys::default();
         contents::each_row(self.current, &select, |row| {
             let (row, added) = row.split_at(then.sql.width());

@@ -137,6 +137,9 @@ impl ComparedTable {
 
     /// Writes a row over whatever is in its place or in its way, if anything is.
     fn overwrite(&self, row: Vec<Value>, sink: Sink<'_>) -> Result<()> {
+        if self.sql.is_wide() {
+            return sink(Statement::new(self.sql.insert(1, "REPLACE"), row));
+        }
         // When rows trade unique values, putting back the first removes the second.
         sink(Statement::new(self.sql.update(), row.clone()))?;
         sink(Statement::new(self.sql.insert_unless_updated(), row))

@@ -3,6 +3,12 @@
 use tidewater_model::{Code, Result};
 use tidewater_schema::sql::{commas, quote, same_value};
 
+/// SQLite's limit for a table, and for a query too. So the widest tables leave no room for the rowid.
+const MOST_COLUMNS: usize = 2000;
+/// The first column of a query that gives each row in two halves. It has the width of the whole.
+pub(crate) const WIDTH: &str = "__tw_width";
+const HALF: &str = "__tw_half";
+
 /// A row is its rowid, if the table hides one, and then every column that is not generated.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TableSql {
@@ -44,7 +50,29 @@ impl TableSql {
     }
 
     pub fn select_all(&self) -> String {
-        format!("SELECT {} FROM {}", commas(&self.columns), self.name)
+        self.select_values(&self.columns)
+    }
+
+    /// It is to be read with [`each_row`](crate::each_row), which joins the halves of a wide row.
+    pub(crate) fn select_values(&self, values: &[String]) -> String {
+        if values.len() <= MOST_COLUMNS {
+            return format!("SELECT {} FROM {}", commas(values), self.name);
+        }
+        let (first, second) = values.split_at(values.len() - values.len() / 2);
+        let second = second.iter().map(String::as_str).chain(["NULL"]);
+        let pairs = first.iter().zip(second).map(|(one, two)| format!("iif({HALF}, {two}, {one})"));
+        // The limit keeps SQLite from going through the table once for each half.
+        format!(
+            "SELECT {} AS {WIDTH}, {} FROM {} CROSS JOIN (SELECT 0 AS {HALF} UNION ALL SELECT 1 LIMIT 2)",
+            values.len(),
+            commas(pairs),
+            self.name
+        )
+    }
+
+    /// Whether a row is too wide to be set or selected at once.
+    pub(crate) fn is_wide(&self) -> bool {
+        self.width() > MOST_COLUMNS
     }
 
     /// Takes a key.

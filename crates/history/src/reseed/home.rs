@@ -13,7 +13,7 @@ use tidewater_model::mend::{Mend, Mended};
 use tidewater_model::record::Event;
 use tidewater_model::schema::{Column, Generated, Table};
 use tidewater_model::{Code, GroupId, Lsn, Result, SnapshotId, ValueRef, Version};
-use tidewater_schema::{from_sqlite, to_sqlite};
+use tidewater_schema::to_sqlite;
 use tidewater_transfer::TableSql;
 
 pub struct HomeCopy {
@@ -96,15 +96,14 @@ impl HomeCopy {
             return Ok(());
         }
         let sql = table_sql(table, columns)?;
-        let mut select = connection.prepare(&sql.select_all()).map_err(failed)?;
-        let mut rows = select.query([]).map_err(failed)?;
-        while let Some(row) = rows.next().map_err(failed)? {
-            let values: Vec<_> =
-                (0..sql.width()).map(|at| from_sqlite(row.get_ref_unwrap(at))).collect();
-            let rowid = if table.without_rowid { 0 } else { row.get(0).map_err(failed)? };
-            visit(rowid, &values[values.len() - columns.len()..])?;
-        }
-        Ok(())
+        tidewater_transfer::each_row(connection, &sql.select_all(), |row| {
+            let values = Vec::from_iter(row.iter().map(|value| value.as_ref()));
+            let rowid = match values[0] {
+                ValueRef::Integer(rowid) if !table.without_rowid => rowid,
+                _ => 0,
+            };
+            visit(rowid, &values[values.len() - columns.len()..])
+        })
     }
 
     /// Replaces the rows of the same table in another file.

@@ -436,3 +436,71 @@ fn a_restore_outlasts_the_leader_that_had_its_transaction() {
     let left = lake.patiently(|lake| lake.post(PATH, json!({"at": full, "preview": true})));
     assert_eq!(left.unwrap()["tables"], json!([]));
 }
+
+#[test]
+fn a_table_at_its_limits_is_restored_exported_and_imported() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.create("acme", REGIONS[0], None).unwrap();
+    let columns = Vec::from_iter((1..2000).map(|n| format!("c{n}"))).join(", ");
+    let schema = format!(
+        "CREATE TABLE wide({columns}, last REAL UNIQUE);
+         INSERT INTO wide(rowid, c1, c1000, c1001, last) VALUES (5, 1, 'a', x'00', 1), (9, 2, 'b', 7, 2);
+         CREATE TABLE full(data); INSERT INTO full VALUES (zeroblob({}));
+         ALTER TABLE full ADD status DEFAULT '{}'",
+        (8 << 20) - 40,
+        "x".repeat(100)
+    );
+    client.script("acme", &schema).unwrap();
+    let read = |db: &str| {
+        let wide = "SELECT rowid, c1, c1000, quote(c1001), c1999, last FROM wide";
+        [wide, "SELECT length(data), status FROM full"].map(|sql| client.sql(db, sql).unwrap())
+    };
+    let (then, moment) = (read("acme"), now());
+    let damage =
+        "DELETE FROM wide WHERE c1 = 1; UPDATE wide SET last = 1, c1000 = NULL; DELETE FROM full";
+    for damage in [damage, "DROP TABLE wide; CREATE TABLE wide(other); INSERT INTO wide VALUES (1)"]
+    {
+        client.script("acme", damage).unwrap();
+        printed(&cluster, &["db", "restore", "acme", &moment]);
+        assert_eq!(read("acme"), then);
+    }
+    let file = cluster.dir().join("acme.sqlite").to_str().unwrap().to_owned();
+    let import = ["db", "create", "again", "--region", REGIONS[0], "--from", &file];
+    printed(&cluster, &["db", "export", "acme", &file]);
+    assert!(complaint(&cluster, &import).contains("a row of full is over 8 MiB"));
+    rusqlite::Connection::open(&file).unwrap().execute("DELETE FROM full", []).unwrap();
+    printed(&cluster, &import);
+    assert_eq!(read("again")[0], then[0]);
+}
+
+#[test]
+fn a_release_that_indexes_a_column_and_then_renames_or_drops_it_can_be_left_out() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let ends = [
+        "ALTER TABLE jobs RENAME title TO name",
+        "ALTER TABLE jobs DROP title",
+        "ALTER TABLE jobs RENAME TO tasks",
+        "ALTER TABLE jobs RENAME title TO name; ALTER TABLE jobs ADD title",
+        "CREATE TABLE new(id INTEGER PRIMARY KEY, cost); INSERT INTO new SELECT id, cost FROM jobs;
+         DROP TABLE jobs; ALTER TABLE new RENAME TO jobs",
+    ];
+    for (n, end) in ends.into_iter().enumerate() {
+        let name = format!("field-{n}");
+        client.publish(&name, 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title, cost)").unwrap();
+        client.create(&name, REGIONS[0], Some(&name)).unwrap();
+        client.sql(&name, "INSERT INTO jobs VALUES (1, 'Pump', 5)").unwrap();
+        let moment = now();
+        client.sql(&name, "UPDATE jobs SET title = 'Valve'").unwrap();
+        let release = format!(
+            "UPDATE jobs SET cost = NULL; CREATE VIRTUAL TABLE found USING fts5(body);
+             INSERT INTO found(rowid, body) SELECT id, title FROM jobs; {end}"
+        );
+        client.publish(&name, 2, &release).unwrap();
+        printed(&cluster, &["db", "restore", &name, &moment, "--without-release", "2"]);
+        let table = if end.ends_with("tasks") { "tasks" } else { "jobs" };
+        let read = format!("SELECT body, cost FROM found('pump') JOIN {table} ON id = found.rowid");
+        assert_eq!(client.sql(&name, &read).unwrap(), json!([["Pump", 5]]), "{end}");
+    }
+}
