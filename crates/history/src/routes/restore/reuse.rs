@@ -4,16 +4,19 @@
 //! in a restore or a copy of its table, or if a `REPLACE` both deleted and inserted it.
 //!
 //! The log doesn't say which statement made a change. But SQLite gives out only ids above all that
-//! are in use, so an insert below a live row named its id. Any other may be a stranger's.
+//! are in use, so an insert below a live row named its id. Any other may be a stranger's. A reseed
+//! logs each row that differs as a delete and an insert, and those stand for an update.
 
 use crate::load::RowStream;
 use crate::routes::json;
 use crate::{Shared, items, wait};
 use futures::TryStreamExt;
+use itertools::Itertools;
 use std::collections::{BTreeSet, HashMap};
 use std::hash::{DefaultHasher, Hasher};
 use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::Op;
+use tidewater_model::record::Event;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Lsn, Result, ValueRef};
 use tidewater_schema::sql::mentions;
@@ -87,6 +90,7 @@ pub fn note_reused(
         unchanged = highest_unchanged((shared, past), table, &later, [lowest, highest])?;
     }
     let named = below_a_live_row(if is_by_id { &later } else { &[] }, unchanged);
+    let reseeds = records_of(shared, [past, current], |event| matches!(event, Event::Reseed(_)))?;
     for steps in doubtful {
         let rowid = steps[0].rowid;
         let mut images = BTreeSet::from_iter(then.get(&rowid).copied());
@@ -101,6 +105,7 @@ pub fn note_reused(
                         // A change of a key that is not the rowid is logged like this.
                         false => is_next && !table.primary_key.is_empty(),
                     };
+                    let is_named = is_named || reseeds.contains(&step.at.0);
                     is_same = images.contains(&step.image)
                         || (is_same && deleted_at.0 == step.at.0 && is_named);
                 }
@@ -113,6 +118,16 @@ pub fn note_reused(
         }
     }
     Ok(())
+}
+
+/// Those of the records between two states that are of some kinds.
+pub fn records_of(
+    shared: &Shared,
+    [past, current]: [&Database; 2],
+    is_wanted: impl Fn(&Event) -> bool,
+) -> Result<BTreeSet<Lsn>> {
+    let records = items(shared.lake.records(Some(past), current));
+    records.filter_map_ok(|it| is_wanted(&it.event).then_some(it.position.lsn)).collect()
 }
 
 /// The highest rowid from `lowest` on whose row has not changed, or the first that is above `highest`.

@@ -2,7 +2,7 @@
 //! took another's id, and how far the counters have been.
 
 use super::files::{Files, Source, for_each_changed};
-use super::reuse::{note_reused, rowid_of};
+use super::reuse::{note_reused, records_of, rowid_of};
 use crate::routes::json;
 use crate::{items, tables};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -128,11 +128,8 @@ pub fn check_rows_can_be_paired(
         {
             continue;
         }
-        let mut upgrades = BTreeSet::new();
-        for record in items(shared.lake.records(Some(past), current)) {
-            let record = record?;
-            upgrades.extend((record.event == Event::Upgrade).then_some(record.position.lsn));
-        }
+        let upgrades = records_of(shared, [past, current], |event| *event == Event::Upgrade)?;
+        let reseeds = records_of(shared, [past, current], |it| matches!(it, Event::Reseed(_)))?;
         let key = json::key_columns(&table);
         for row in BTreeSet::from([was, table.id])
             .into_iter()
@@ -142,7 +139,12 @@ pub fn check_rows_can_be_paired(
             let has_no_key = key.is_empty()
                 || row.table != table.id
                 || row.values(&key).contains(&ValueRef::Null);
-            if row.op == Op::Update && has_no_key && !upgrades.contains(&row.lsn) {
+            let may_be_update = match row.op {
+                Op::Update => !upgrades.contains(&row.lsn),
+                Op::Insert => reseeds.contains(&row.lsn),
+                Op::Delete => false,
+            };
+            if may_be_update && has_no_key {
                 let cause = release.map_or("it has been made again".into(), |it| {
                     format!("release {it} numbered its rows anew")
                 });

@@ -30,6 +30,7 @@ cases! {
     wrong_lake_starts_alone_on_old_store,
     wrong_lock_taken_by_a_stopped_old_copy_is_not_in_force,
     wrong_lost_moment_denies_that_a_database_existed,
+    wrong_only_deleted_doubles_rows_after_a_reseed,
     wrong_put_back_group_serves_without_lake,
     wrong_put_back_group_unnoticed_after_outage,
     wrong_reseed_gives_one_name_to_two_databases,
