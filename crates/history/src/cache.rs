@@ -59,6 +59,10 @@ impl Copies {
         Self { memory_bytes, contents: Mutex::default() }
     }
 
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
     /// The nearest copy before this one, in memory or on disk, unless it is busy being loaded.
     fn roll_forward(&self, cached: &Cached<'_>, on_disk: bool) -> Result<Option<Copy>> {
         let (db, version, _) = cached.key;

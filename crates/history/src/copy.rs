@@ -6,6 +6,7 @@ use crate::file::OpenFile;
 use crate::load::{Loader, RowStream, doubtful_indexes};
 use crate::pages::{Folder, Reader, Store};
 use crate::partial::{Layout, Need, Partials, Progress, TableSource};
+use crate::room::SMALL_BYTES;
 use crate::{Shared, failed, tables, wait};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
@@ -187,7 +188,14 @@ impl Copy {
                 .collect()
         };
         for places in stale(self, false).chunks(TABLES_AT_ONCE) {
-            self.load_together(shared, places)?;
+            let scans = places.iter().map(|place| (&*self.database, self.tables[*place].table.id));
+            let sized = places.iter().copied().zip(shared.scan_bytes(scans)?).collect::<Vec<_>>();
+            // A large table is loaded by itself.
+            for run in sized.chunk_by(|one, next| one.1.max(next.1) <= SMALL_BYTES) {
+                let (places, bytes): (Vec<_>, Vec<_>) = run.iter().copied().unzip();
+                let _turn = shared.room.for_scans(&self.database.name, bytes.iter().sum());
+                self.load_together(shared, &places)?;
+            }
             // Inserting rows has moved the counters.
             self.tables
                 .iter_mut()

@@ -49,7 +49,8 @@ pub fn write(
     }
 }
 
-fn open(shared: &Shared) -> Result<(NamedTempFile, Connection)> {
+/// A scratch file, and a connection that is loading it.
+pub fn open(shared: &Shared) -> Result<(NamedTempFile, Connection)> {
     let file = NamedTempFile::new_in(&shared.folder).map_err(failed)?;
     let connection = Connection::open(&file).map_err(failed)?;
     start_loading(&connection).map_err(failed)?;

@@ -25,6 +25,7 @@ mod releases;
 mod replays;
 mod reseed;
 mod retyped;
+mod room;
 pub mod routes;
 mod tables;
 
@@ -43,6 +44,8 @@ use tokio::sync::Semaphore;
 
 /// Requests that may have a thread at once. Others wait their turn.
 const THREADS: usize = 32;
+/// Those of them that diffs, exports and the like may have, so that they leave some for reads.
+const TOOL_THREADS: usize = THREADS / 2;
 const BATCHES_AHEAD: usize = 2;
 /// Most of these are only waiting for history to be complete.
 const READS_IN_FLIGHT: usize = 1024;
@@ -67,6 +70,8 @@ struct Shared {
     /// For large copies and exports. Nothing in it outlives the process.
     folder: PathBuf,
     threads: Arc<Semaphore>,
+    tool_threads: Arc<Semaphore>,
+    room: room::Room,
 }
 
 /// Starts answering reads of the past on a lake node.
@@ -89,6 +94,8 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
         reseeded_at: Default::default(),
         folder,
         threads: Arc::new(Semaphore::new(THREADS)),
+        tool_threads: Arc::new(Semaphore::new(TOOL_THREADS)),
+        room: room::Room::new(net.config().lake.query_memory.as_u64()),
     }));
     tokio::spawn(history.clone().keep_tidy());
     let reader = history.clone();
@@ -132,6 +139,14 @@ impl History {
         let (shared, turn) = (self.0.clone(), self.0.threads.clone().acquire_owned().await);
         let done = tokio::task::spawn_blocking(move || (work(&shared), turn).0).await;
         done.unwrap_or_else(|_| Err(Code::Unavailable.error("this lake node is stopping")))
+    }
+
+    async fn on_tool_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Shared) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let turn = self.0.tool_threads.clone().acquire_owned().await;
+        self.on_thread(move |shared| (work(shared), turn).0).await
     }
 }
 

@@ -13,7 +13,7 @@ use std::hash::{BuildHasher, RandomState};
 use tidewater_lake::Database;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Code, ColumnId, Result, TableId, ValueRef, Version};
-use tidewater_schema::sql::{Tokens, cause, commas, quote};
+use tidewater_schema::sql::{cause, commas, quote};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
 /// Enough overwritten values to tell whether a release makes different ones alike.
@@ -262,10 +262,7 @@ fn compared<'a>(
 fn is_contentless(stop: &Stop, table: &str) -> rusqlite::Result<bool> {
     let select = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?";
     let sql: String = stop.file.connection.query_row(select, [table], |row| row.get(0))?;
-    let tokens = Tokens::new(&sql);
-    Ok(tokens.all().any(|at| {
-        tokens.is(at, "content") && tokens.is(at + 1, "=") && tokens.name(at + 2).is_empty()
-    }))
+    Ok(tables::is_contentless(&sql))
 }
 
 /// An R*Tree, in place of the shadow table that lists its rows.

@@ -4,6 +4,7 @@ use tidewater_engine::App;
 use tidewater_lake::Database;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
 use tidewater_model::{Code, Result, Version};
+use tidewater_schema::sql::Tokens;
 use tidewater_schema::{Captured, sequence_table};
 
 /// About how much memory a table's definition takes.
@@ -31,35 +32,55 @@ pub fn is_visible(table: &Table) -> bool {
     !table.shadow || table.name.ends_with("_content")
 }
 
+/// Whether a full-text table keeps only its index.
+pub fn is_contentless(sql: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    tokens.all().any(|at| {
+        tokens.is(at, "content") && tokens.is(at + 1, "=") && tokens.name(at + 2).is_empty()
+    })
+}
+
 /// As they are stored, with the tables and columns that only older versions know.
 pub fn stored(app: Option<&App>, database: &Database) -> Result<Vec<Table>> {
-    let mut tables = Vec::new();
-    if let Some(app) = app {
-        for table in app.past_lens(database.version, database.version)?.tables() {
-            let missing = || Code::Unavailable.error(format!("no version defines {}", table.name));
-            // A dropped table may keep columns that only long retired versions knew.
-            let from_all = || as_stored(&app.unpacked_from(Version(1)), table);
-            tables.push(as_stored(app, table).or_else(from_all).ok_or_else(missing)?);
-        }
-        tables.sort_by_key(|table| table.id);
-    }
+    let mut tables = of_app(app, database.version, false)?;
     tables.extend(database.own_schema.iter().flat_map(|own| own.tables.iter().cloned()));
     tables.push(sequence_table());
     Ok(tables)
 }
 
+/// The app's stored tables and columns, under the last names that users knew them by.
+pub fn as_last_named(app: Option<&App>, version: Version) -> Result<Vec<Table>> {
+    of_app(app, version, true)
+}
+
+fn of_app(app: Option<&App>, version: Version, as_named: bool) -> Result<Vec<Table>> {
+    let mut tables = Vec::new();
+    if let Some(app) = app {
+        for table in app.past_lens(version, version)?.tables() {
+            let missing = || Code::Unavailable.error(format!("no version defines {}", table.name));
+            // A dropped table may keep columns that only long retired versions knew.
+            let from_all = || as_stored(&app.unpacked_from(Version(1)), table, as_named);
+            tables.push(as_stored(app, table, as_named).or_else(from_all).ok_or_else(missing)?);
+        }
+        tables.sort_by_key(|table| table.id);
+    }
+    Ok(tables)
+}
+
 /// Takes each definition from the last version that knew it.
-fn as_stored(app: &App, stored: &Captured) -> Option<Table> {
+fn as_stored(app: &App, stored: &Captured, as_named: bool) -> Option<Table> {
     let known =
         || app.versions().iter().rev().filter_map(|version| version.schema.table(stored.id));
     let columns = stored.columns.iter().map(|column| {
         let last = known().flat_map(|table| &table.columns).find(|known| known.id == column.id)?;
-        Some(Column { name: column.name.clone(), generated: column.generated, ..last.clone() })
+        let name = if as_named { &last.name } else { &column.name };
+        Some(Column { name: name.clone(), generated: column.generated, ..last.clone() })
     });
     let columns: Vec<_> = columns.collect::<Option<_>>()?;
     let primary_key = stored.primary_key.iter().map(|&place| columns[place].id).collect();
-    let (name, without_rowid) = (stored.name.clone(), stored.without_rowid);
-    Some(Table { name, columns, primary_key, without_rowid, ..known().next()?.clone() })
+    let (last, without_rowid) = (known().next()?, stored.without_rowid);
+    let name = if as_named { &last.name } else { &stored.name }.clone();
+    Some(Table { name, columns, primary_key, without_rowid, ..last.clone() })
 }
 
 /// The statements that make a schema's tables, and then those that make everything else.

@@ -153,6 +153,33 @@ describe("the console, when something fails", { concurrency: 3 }, () => {
       .waitFor();
   });
 
+  test("shows a NaN as one, and not as NULL", async (t) => {
+    const { app, name } = await workspaceOf(JOBS);
+    await manage("GET", `/v1/history/${name}/timeline?to=now`);
+    const sql = encodeURIComponent("SELECT CAST('NaN' AS DOUBLE)");
+    const page = await open(t, `/console/query?app=${app}&sql=${sql}`, { lake: app });
+    assert.deepEqual(await texts(page, "td .value"), ["NaN"]);
+  });
+
+  test("counts no regions without the catalog, and calls no version unused", async (t) => {
+    const { app } = await workspaceOf(JOBS);
+    const page = await open(t, "/console/overview");
+    const card = page.locator(".card", { hasText: `Rollout of ${app}` });
+    await page.route("**/v1/status", async (route) => {
+      const status = await (await route.fetch()).json();
+      await route.fulfill({ json: { ...status, regions: [], groups: [] } });
+    });
+    await page.route("**/v1/apps", (route) => route.fulfill({ json: { apps: [{ name: app }] } }));
+    await page.route(`**/v1/apps/${app}`, async (route) => {
+      const rollout = await (await route.fetch()).json();
+      const versions = [{ ...rollout.versions[0], last_used: null }];
+      await route.fulfill({ json: { ...rollout, versions } });
+    });
+    await page.reload();
+    assert.equal(await card.locator("td").last().innerText(), "Unknown");
+    assert.equal((await texts(page, ".figure"))[1].trim(), "Requests a second Unknown");
+  });
+
   test("keeps a tab's own zone, and no typed SQL after signing out", async (t) => {
     const { app, name } = await workspaceOf(JOBS);
     await manage("GET", `/v1/history/${name}/timeline?to=now`);

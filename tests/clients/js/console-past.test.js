@@ -106,6 +106,27 @@ describe("the console's past", { concurrency: 2 }, () => {
     }
   });
 
+  test("shows a deleted row as it was, and follows it through a rebuild", async (t) => {
+    const { client, publish, mark, link } = await workspaceOf("CREATE TABLE words (word, status)");
+    await client.execute("INSERT INTO words VALUES ('one', 'void'), ('two', 'done')");
+    const first = await mark();
+    await client.execute("DELETE FROM words WHERE word = 'one'");
+    await publish(`CREATE TABLE new (word); INSERT INTO new SELECT word FROM words;
+      DROP TABLE words; ALTER TABLE new RENAME TO words`);
+    await publish("ALTER TABLE words ADD status DEFAULT 'open'");
+    await client.execute("INSERT INTO words (word) VALUES ('three')");
+    const page = await open(t, `${link}?tab=changes&at=${first}`);
+    assert.deepEqual((await texts(page, "th")).slice(1, -1), [
+      "word",
+      "status",
+      "status (dropped)",
+    ]);
+    assert.deepEqual(await texts(page, "tr.delete .value"), ["one", "void"]);
+    assert.deepEqual(await texts(page, "tr.insert .value"), ["three", "open"]);
+    await page.locator("tr.delete").getByRole("link", { name: "History" }).click();
+    assert.deepEqual(await history(page), [["Deleted"], ["Added", "one", "void"]]);
+  });
+
   test("shows a table whose generated column a release has dropped", async (t) => {
     const { client, publish, link } = await workspaceOf("CREATE TABLE parts (n, twice AS (2 * n))");
     await publish("ALTER TABLE parts DROP twice; ALTER TABLE parts ADD thrice AS (3 * n)");

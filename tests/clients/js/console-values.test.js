@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { number } from "../../../crates/console/web/format.js";
 import { tellApart } from "../../../crates/console/web/grid.js";
 import { fromHrana, kindOf, parseExactly, toText } from "../../../crates/console/web/values.js";
 
@@ -15,6 +16,10 @@ test("infinite and odd reals stay reals, with their signs", () => {
     "-inf",
     "inf",
   ]);
+});
+
+test("a small rate doesn't read as none", () => {
+  assert.deepEqual([0, 0.02, 0.4, 12.4].map(number), ["0", "<0.1", "0.4", "12"]);
 });
 
 test("a change shows, however late or faint it is", () => {

@@ -22,21 +22,30 @@ fn changed_rows(changes: &Value) -> String {
         heading += &format!(". The first {shown} are shown: raise --limit for more");
     }
     let key = list(&changes["key_columns"]).iter().map(table::text).collect::<Vec<_>>().join(", ");
-    let rows: Vec<_> =
-        list(&changes["rows"]).iter().flat_map(|row| cells(row, &changes["columns"])).collect();
+    let rows: Vec<_> = list(&changes["rows"]).iter().flat_map(|row| cells(row, changes)).collect();
     heading + "\n" + &draw(&["Change", &key, "Column", "Before", "After"], &rows)
 }
 
 /// A line for each cell that changed. The row is named on the first.
-fn cells(row: &Value, columns: &Value) -> Vec<Value> {
+fn cells(row: &Value, changes: &Value) -> Vec<Value> {
     let key = list(&row["key"]).iter().map(literal).collect::<Vec<_>>().join(", ");
-    let differs =
-        |place: &usize| row["op"] != "update" || list(&row["changed"]).contains(&json!(place));
+    let (columns, is_among) = (&changes["columns"], |all, place| list(all).contains(&json!(place)));
+    let differs = |place: &usize| match row["op"] == "update" {
+        true => is_among(&row["changed"], *place),
+        false => !is_among(&row["absent"], *place),
+    };
     let side = |values: &Value, place: usize| values.get(place).map(literal).unwrap_or_default();
     let line = |(line, place): (usize, usize)| {
         let (op, key) =
             if line == 0 { (table::text(&row["op"]), key.as_str()) } else { (String::new(), "") };
-        json!([op, key, columns[place], side(&row["before"], place), side(&row["after"], place)])
+        let note = if is_among(&changes["dropped"], place) { " (dropped)" } else { "" };
+        json!([
+            op,
+            key,
+            table::text(&columns[place]) + note,
+            side(&row["before"], place),
+            side(&row["after"], place)
+        ])
     };
     (0..list(columns).len()).filter(differs).enumerate().map(line).collect()
 }

@@ -32,6 +32,7 @@ use source::Rowids;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_lake::Database;
 use tidewater_model::Result;
 use window::Window;
@@ -40,6 +41,8 @@ use window::Window;
 const MOST_TREES: usize = 256;
 /// A request that reads more of one table than this is better served by all of it.
 const REQUEST_BYTES: usize = 48 << 20;
+/// Parts may take this much, however small the cache is.
+const LEAST_ROOM: usize = 64 << 20;
 /// Each costs a wait for the store, and a run of the request.
 const MOST_FETCHES: usize = 64;
 /// Each reads an index's columns for all rows, which is still far less than loading the table.
@@ -93,6 +96,27 @@ pub struct Partials {
     trees: Vec<(usize, Option<usize>)>,
     /// The numbers of the trees that have been made, by the places of their roots.
     roots: HashMap<u32, usize>,
+    counted: Counted,
+}
+
+/// The bytes of all copies' parts. The cache doesn't know of those that it evicted while in use.
+static ALL_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// One copy's share of [`ALL_BYTES`].
+#[derive(Default)]
+struct Counted(usize);
+
+impl Counted {
+    fn set(&mut self, bytes: usize) {
+        ALL_BYTES.fetch_add(bytes, Relaxed);
+        ALL_BYTES.fetch_sub(std::mem::replace(&mut self.0, bytes), Relaxed);
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.set(0);
+    }
 }
 
 struct Partial {
@@ -111,6 +135,7 @@ pub struct Progress(HashMap<usize, Guess>);
 
 #[derive(Default)]
 struct Guess {
+    needs: usize,
     fetches: usize,
     index_scans: u32,
     /// The holes that were fetched last, and how many they were.
@@ -159,10 +184,44 @@ impl Partials {
     pub fn remove(&mut self, table: usize) {
         self.tables.remove(&table);
         self.roots.retain(|_, tree| self.trees[*tree].0 != table);
+        self.counted.set(self.bytes());
+    }
+
+    /// If parts fill their share of memory, forgets those of the tables that a request hasn't had to
+    /// fetch. Says whether there is room for more.
+    fn make_room(&mut self, shared: &Shared, progress: &Progress) -> bool {
+        let most = LEAST_ROOM.max(shared.copies.memory_bytes() as usize);
+        if ALL_BYTES.load(Relaxed) > most {
+            let unused = self.tables.iter_mut().filter(|(it, _)| !progress.0.contains_key(it));
+            for (table, partial) in unused {
+                self.roots
+                    .retain(|_, tree| !matches!(self.trees[*tree], (of, Some(_)) if of == *table));
+                partial.rows = RowTree::new(self.roots[&partial.layout.root], &partial.source);
+                (partial.indexes, partial.windows) = Default::default();
+            }
+            self.counted.set(self.bytes());
+        }
+        ALL_BYTES.load(Relaxed) <= most
     }
 
     /// `false` if the table must be loaded whole instead. `user` is charged for memory.
     pub fn meet(
+        &mut self,
+        shared: &Shared,
+        need: &Need,
+        (progress, user): (&mut Progress, &str),
+    ) -> Result<bool> {
+        // Two requests may each keep taking the other's parts away.
+        let needs = &mut progress.0.entry(need.table()).or_default().needs;
+        *needs += 1;
+        let is_met = *needs <= 2 * MOST_FETCHES
+            && self.make_room(shared, progress)
+            && self.fetch(shared, need, (progress, user))?;
+        self.counted.set(self.bytes());
+        Ok(is_met)
+    }
+
+    fn fetch(
         &mut self,
         shared: &Shared,
         need: &Need,

@@ -83,8 +83,10 @@ impl TableSource {
             Ok(Some(share))
         };
         let groups = self.by_group(ranges);
+        let threads = groups.len().clamp(1, THREADS.min(shared.room.most_groups()));
+        let _turn = wait(shared.room.for_groups(&self.database.name, threads));
         std::thread::scope(|scope| {
-            let shares = groups.chunks(groups.len().div_ceil(THREADS).max(1));
+            let shares = groups.chunks(groups.len().div_ceil(threads).max(1));
             let threads: Vec<_> =
                 shares.map(|it| scope.spawn(|| read(it.concat().into()))).collect();
             let ended = threads.into_iter().map(|thread| thread.join());

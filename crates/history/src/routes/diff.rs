@@ -3,26 +3,34 @@
 //! What differs between two moments, cell by cell. The reply is `{"from", "to", "schema", "tables"}`.
 //!
 //! `schema` lists what became of tables, columns and other objects, each as a sentence. `tables`
-//! has each table whose rows differ, as `{"table", "columns", "key_columns", "inserted", "updated",
-//! "deleted", "rows", "truncated"}`. The counts are whole, but `rows` has at most `limit`. A row is
-//! `{"op", "key", "rowid", "before", "after", "changed"}`: `before` and `after` line up with
-//! `columns` or are null, and `changed` has the places in `columns` where an update differs.
+//! has each table whose rows differ, as `{"table", "columns", "dropped", "key_columns", "inserted",
+//! "updated", "deleted", "rows", "truncated", "has_history"}`. The counts are whole, but `rows` has at
+//! most `limit`. `columns` ends with the dropped columns that those rows need, and `dropped` has
+//! their places. `has_history` says whether [one row](super::row) of it can be followed.
 //!
-//! Rows are paired by their primary key, or by rowid if they have none.
-//! A renamed table or column is compared with its old self, and so is a rebuilt one of the same name.
+//! A row is `{"op", "key", "rowid", "before", "after", "changed", "absent"}`: `before` and `after`
+//! line up with `columns` or are null, `changed` has the places where an update differs, and `absent`
+//! those of the columns that the row doesn't have.
 
-use super::pairing::Pairing;
+use super::comparison::{Lineup, Pair, describe_objects, pair_up};
+use super::holdings::{Holdings, Kind};
+use super::pairing::Side;
+use super::steps::is_written;
 use super::{At, json};
-use crate::{History, Shared, items, tables};
-use axum::Json;
+use crate::{History, Shared, failed, wait};
 use axum::extract::{Query, State};
-use serde::Deserialize;
-use serde_json::{Value, json};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, Serializer};
+use serde_json::Value;
+use std::collections::BTreeSet;
 use tidewater_control::Segments;
 use tidewater_lake::Database;
 use tidewater_model::changes::Op;
-use tidewater_model::schema::{Column, Object, Table};
-use tidewater_model::{Code, Result};
+use tidewater_model::memory::{MEMORY, claimed};
+use tidewater_model::{Code, Result, ValueRef};
+use tidewater_transfer::is_same;
 
 pub(super) const MOST_ROWS: usize = 100_000;
 
@@ -35,239 +43,157 @@ pub(super) struct Options {
     limit: Option<usize>,
 }
 
+#[derive(Serialize)]
+struct Reply {
+    from: Value,
+    to: Value,
+    schema: Vec<String>,
+    tables: Vec<TableDiff>,
+}
+
+#[derive(Serialize)]
+struct TableDiff {
+    table: String,
+    columns: Vec<String>,
+    dropped: Vec<usize>,
+    key_columns: Vec<String>,
+    inserted: u64,
+    updated: u64,
+    deleted: u64,
+    truncated: bool,
+    has_history: bool,
+    rows: Listing,
+}
+
+/// Rows stay encoded until the reply is written, since as JSON values they take ten times the memory.
+struct Listing {
+    lineup: Lineup,
+    rows: Vec<(Op, [Option<Vec<u8>>; 2])>,
+    /// The places of the columns that the reply has.
+    shown: BTreeSet<usize>,
+}
+
 pub(super) async fn get(
     State(history): State<History>,
     Segments(name): Segments<String>,
     Query(options): Query<Options>,
-) -> Result<Json<Value>> {
+) -> Result<impl IntoResponse> {
     let (from, to) = tokio::try_join!(
         history.named(&name, Some(options.from)),
         history.named(&name, options.to)
     )?;
-    let limit = options.limit.unwrap_or(200).min(MOST_ROWS);
-    let compare = move |shared: &Shared| {
-        Diff { shared, from: &from, to: &to, limit, room: json::LISTED_BYTES }.all(options.table)
+    let compare = move |shared: &Shared| -> Result<Bytes> {
+        let mut body = serde_json::to_vec(&all(shared, [from, to], &options)?).map_err(failed)?;
+        body.shrink_to_fit();
+        let mut claim = MEMORY.claim(&name);
+        claim.resize(body.len().saturating_sub(json::UNCOUNTED_BYTES))?;
+        Ok(claimed(body.into(), claim))
     };
-    history.on_thread(compare).await.map(Json)
+    Ok(([(CONTENT_TYPE, "application/json")], history.on_tool_thread(compare).await?))
 }
 
-/// What became of tables, columns and other objects between two states, each as a sentence.
-pub(super) fn schema_changes(
+fn all(shared: &Shared, [from, to]: [Database; 2], options: &Options) -> Result<Reply> {
+    let (from, to) = (Holdings::at(shared, from)?, Holdings::at(shared, to)?);
+    let mut pairs = pair_up(&from, &to);
+    let mut objects = describe_objects(&from.objects, &to.objects);
+    if let Some(name) = &options.table {
+        pairs.retain(|pair| {
+            let held = pair.old.iter().chain(&pair.new);
+            let mut names = held.flat_map(|held| [held.name(), held.table.name.clone()]);
+            names.any(|it| it.eq_ignore_ascii_case(name))
+        });
+        if pairs.is_empty() {
+            return Err(Code::NotFound.error(format!("there is no table {name} at either moment")));
+        }
+        objects.clear();
+    }
+    let limit = options.limit.unwrap_or(200).min(MOST_ROWS);
+    let (mut tables, mut room) = (Vec::new(), json::LISTED_BYTES);
+    for pair in &pairs {
+        // If its changes have expired, only its rows can tell.
+        let is_written =
+            |id| wait(is_written(shared, [&from.state, &to.state], id)).unwrap_or(true);
+        if !pair.same || pair.held().sources().into_iter().any(is_written) {
+            tables.extend(table(shared, pair, limit, &mut room)?);
+        }
+    }
+    let schema = pairs.iter().flat_map(Pair::describe).chain(objects).collect();
+    Ok(Reply { from: json::state(&from.state), to: json::state(&to.state), schema, tables })
+}
+
+fn table(
     shared: &Shared,
-    from: &Database,
-    to: &Database,
-) -> Result<Vec<String>> {
-    let diff = Diff { shared, from, to, limit: 0, room: 0 };
-    let ((old, old_objects), (new, new_objects)) = (diff.schema(from)?, diff.schema(to)?);
-    let pairs = pair_up(&old, &new, from.db == to.db);
-    let objects = describe_objects(&old_objects, &new_objects);
-    Ok(pairs.iter().flat_map(Pair::describe).chain(objects).collect())
-}
-
-struct Diff<'a> {
-    shared: &'a Shared,
-    from: &'a Database,
-    to: &'a Database,
+    pair: &Pair<'_>,
     limit: usize,
-    room: usize,
+    room: &mut usize,
+) -> Result<Option<TableDiff>> {
+    let lineup = pair.line_up();
+    let (mut counts, mut rows) = ([0u64; 3], Vec::new());
+    let mut shown = BTreeSet::from_iter(0..lineup.current);
+    pair.compare(shared, &lineup, |op, sides| {
+        counts[op as usize] += 1;
+        if rows.len() < limit && *room > 0 {
+            shown.extend(
+                (lineup.current..lineup.was_seen.len()).filter(|at| has(&lineup, &sides, *at)),
+            );
+            *room = room.saturating_sub(describe(&lineup, &shown, op, &sides).to_string().len());
+            rows.push((op, sides.map(|side| side.as_ref().map(Side::encode))));
+        }
+    })?;
+    let ([inserted, updated, deleted], total) = (counts, counts.iter().sum::<u64>());
+    let (held, key) = (pair.held(), json::key_columns(&pair.held().table));
+    Ok((total > 0).then(|| TableDiff {
+        table: held.name(),
+        columns: shown.iter().map(|at| lineup.columns[1][*at].name.clone()).collect(),
+        dropped: (lineup.current..shown.len()).collect(),
+        key_columns: json::key_names(&key).into_iter().map(String::from).collect(),
+        inserted,
+        updated,
+        deleted,
+        truncated: total > rows.len() as u64,
+        has_history: held.kind == Kind::Plain,
+        rows: Listing { lineup, rows, shown },
+    }))
 }
 
-/// One table at both moments. It exists at one of them at least.
-struct Pair<'a> {
-    old: Option<&'a Table>,
-    new: Option<&'a Table>,
-    /// Whether ids mean the same at both.
-    same: bool,
+/// Whether a row has a column. One that only older clients see counts if it holds something, or changed.
+fn has(lineup: &Lineup, sides: &[Option<Side<'_>>; 2], at: usize) -> bool {
+    let [old, new] = sides.each_ref().map(|side| side.as_ref().map(|side| side.values[at]));
+    match (old, new) {
+        (Some(old), None) => lineup.was_seen[at].is_some_and(|seen| seen || old != ValueRef::Null),
+        _ if at < lineup.current => true,
+        (Some(old), Some(new)) => at < lineup.compared && !is_same(old, new),
+        (None, new) => new != Some(ValueRef::Null),
+    }
 }
 
-impl Diff<'_> {
-    fn all(mut self, only: Option<String>) -> Result<Value> {
-        let ((old, old_objects), (new, new_objects)) =
-            (self.schema(self.from)?, self.schema(self.to)?);
-        let mut pairs = pair_up(&old, &new, self.from.db == self.to.db);
-        let mut sentences = Vec::new();
-        match only {
-            Some(name) => {
-                let is_it = |table: Option<&Table>| {
-                    table.is_some_and(|t| t.name.eq_ignore_ascii_case(&name))
-                };
-                pairs.retain(|pair| is_it(pair.old) || is_it(pair.new));
-                if pairs.is_empty() {
-                    return Err(
-                        Code::NotFound.error(format!("there is no table {name} at either moment"))
-                    );
-                }
-            }
-            None => sentences = describe_objects(&old_objects, &new_objects),
-        }
-        let sentences: Vec<_> = pairs.iter().flat_map(Pair::describe).chain(sentences).collect();
-        let tables = pairs.iter().filter_map(|pair| self.table(pair).transpose());
-        let tables = tables.collect::<Result<Vec<_>>>()?;
-        let (from, to) = (json::state(self.from), json::state(self.to));
-        Ok(json!({"from": from, "to": to, "schema": sentences, "tables": tables}))
-    }
-
-    fn schema(&self, database: &Database) -> Result<(Vec<Table>, Vec<Object>)> {
-        let release = self.shared.release(database.app, database.version)?;
-        let app = release.app.as_ref();
-        let objects =
-            tables::schemas(app, database).flat_map(|schema| schema.objects.iter().cloned());
-        Ok((tables::visible(app, database), objects.collect()))
-    }
-
-    /// Asking for changes is much cheaper than reading the table twice.
-    fn is_untouched(&self, pair: &Pair<'_>) -> bool {
-        let (Some(table), true) = (pair.new, pair.same) else { return false };
-        let mut both = [self.from, self.to];
-        both.sort_by_key(|state| state.position());
-        items(self.shared.lake.changes(both[0], both[1], table.id)).next().is_none()
-    }
-
-    fn table(&mut self, pair: &Pair<'_>) -> Result<Option<Value>> {
-        if self.is_untouched(pair) {
-            return Ok(None);
-        }
-        let table = pair.new.or(pair.old).expect("a table at one moment");
-        let (columns, key) = (json::stored_columns(table), json::key_columns(table));
-        let old_columns = pair.as_before(&columns);
-        let place = |key: &Column| columns.iter().position(|column| column.id == key.id);
-        let key_places: Vec<_> = key.iter().filter_map(place).collect();
-        let rows = |state, table: Option<&Table>| {
-            table.map(|table| items(self.shared.lake.rows(state, table.id))).into_iter().flatten()
+fn describe(
+    lineup: &Lineup,
+    shown: &BTreeSet<usize>,
+    op: Op,
+    sides: &[Option<Side<'_>>; 2],
+) -> Value {
+    let row = sides.iter().flatten().next_back().expect("a row at one moment");
+    let is_there = Vec::from_iter(shown.iter().map(|at| has(lineup, sides, *at)));
+    let [before, after] = sides.each_ref().map(|side| {
+        let (side, places) = (side.as_ref()?, shown.iter().zip(&is_there));
+        let value = |(at, is_there): (&usize, &bool)| match is_there {
+            true => side.values[*at],
+            false => ValueRef::Null,
         };
-        let (mut counts, mut listed) = ([0u64; 3], Vec::new());
-        let pairing = Pairing {
-            shared: self.shared,
-            columns: [&old_columns, &columns],
-            key: &key_places,
-            is_stored_by_key: pair.is_stored_by_key(),
-        };
-        pairing.run(rows(self.from, pair.old), rows(self.to, pair.new), |[old, new]| {
-            let (op, row) = match (&old, &new) {
-                (None, Some(row)) => (Op::Insert, row),
-                (Some(old), Some(row))
-                    if !json::changed(Some(&old.values), Some(&row.values)).is_empty() =>
-                {
-                    (Op::Update, row)
-                }
-                (Some(row), None) => (Op::Delete, row),
-                _ => return,
-            };
-            counts[op as usize] += 1;
-            if listed.len() < self.limit && self.room > 0 {
-                let key = Vec::from_iter(key_places.iter().map(|place| row.values[*place]));
-                let [before, after] = [&old, &new].map(|it| it.as_ref().map(|it| &it.values[..]));
-                let change = json::difference(op, &key, row.rowid, before, after);
-                self.room = self.room.saturating_sub(change.to_string().len());
-                listed.push(change);
-            }
-        })?;
-        let ([inserted, updated, deleted], total) = (counts, counts.iter().sum::<u64>());
-        Ok((total > 0).then(|| {
-            json!({
-                "table": table.name,
-                "columns": json::names(&columns),
-                "key_columns": json::key_names(&key),
-                "inserted": inserted,
-                "updated": updated,
-                "deleted": deleted,
-                "truncated": total > listed.len() as u64,
-                "rows": listed,
-            })
+        Some(Vec::from_iter(places.map(value)))
+    });
+    let key = Vec::from_iter(lineup.key.iter().map(|at| row.values[*at]));
+    let mut change = json::difference(op, &key, row.rowid, before.as_deref(), after.as_deref());
+    change["absent"] = (0..shown.len()).filter(|place| !is_there[*place]).collect();
+    change
+}
+
+impl Serialize for Listing {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.rows.iter().map(|(op, sides)| {
+            let sides = sides.each_ref().map(|side| Side::decode(side.as_ref()?));
+            describe(&self.lineup, &self.shown, *op, &sides)
         }))
     }
-}
-
-fn pair_up<'a>(old: &'a [Table], new: &'a [Table], same_database: bool) -> Vec<Pair<'a>> {
-    let with_id =
-        |tables: &'a [Table], id| tables.iter().find(|table| same_database && table.id == id);
-    let mut gone: Vec<_> = old.iter().filter(|table| with_id(new, table.id).is_none()).collect();
-    let mut pairs = Vec::new();
-    for table in new {
-        let same = with_id(old, table.id);
-        let namesake = gone.iter().position(|gone| gone.name.eq_ignore_ascii_case(&table.name));
-        let old = same.or_else(|| namesake.map(|place| gone.remove(place)));
-        pairs.push(Pair { old, new: Some(table), same: same.is_some() });
-    }
-    pairs.extend(gone.into_iter().map(|old| Pair { old: Some(old), new: None, same: false }));
-    pairs
-}
-
-impl Pair<'_> {
-    /// Whether the lake's order brings each primary key together with itself, or is all there is to
-    /// go by, because the old rows lack the key.
-    fn is_stored_by_key(&self) -> bool {
-        let (Some(old), Some(new)) = (self.old, self.new) else { return true };
-        let is_stored_by = |table: &Table| table.without_rowid || json::is_keyed_by_rowid(table);
-        let is_new = |key: &Column| self.counterpart(key, &old.columns).is_none();
-        (self.same && old.sql == new.sql && is_stored_by(new))
-            || json::key_columns(new).iter().any(is_new)
-    }
-
-    fn counterpart<'c>(&self, column: &Column, among: &'c [Column]) -> Option<&'c Column> {
-        among.iter().find(|other| match self.same {
-            true => other.id == column.id,
-            false => other.name.eq_ignore_ascii_case(&column.name),
-        })
-    }
-
-    /// What to ask an old row for, to line it up with these columns.
-    fn as_before(&self, columns: &[Column]) -> Vec<Column> {
-        let old = self.old.map_or(&[][..], |table| &table.columns);
-        let before = |column: &Column| match self.counterpart(column, old) {
-            Some(old) => old.clone(),
-            None if self.same => column.clone(),
-            // No row has a column of id zero, so this reads as its default.
-            None => Column { id: Default::default(), ..column.clone() },
-        };
-        columns.iter().map(before).collect()
-    }
-
-    fn describe(&self) -> Vec<String> {
-        let (old, new) = match (self.old, self.new) {
-            (Some(old), Some(new)) => (old, new),
-            (Some(old), None) => return vec![format!("Table {} was dropped", old.name)],
-            (None, new) => {
-                return new
-                    .map(|new| format!("Table {} was created", new.name))
-                    .into_iter()
-                    .collect();
-            }
-        };
-        let (table, mut sentences) = (&new.name, Vec::new());
-        if old.name != new.name {
-            sentences.push(format!("Table {} was renamed to {table}", old.name));
-        }
-        for was in old.columns.iter().filter(|was| self.counterpart(was, &new.columns).is_none()) {
-            sentences.push(format!("Column {table}.{} was dropped", was.name));
-        }
-        for column @ Column { name, declared_type, .. } in &new.columns {
-            let Some(was) = self.counterpart(column, &old.columns) else {
-                sentences.push(format!("Column {table}.{name} was added"));
-                continue;
-            };
-            if was.name != *name {
-                sentences.push(format!("Column {table}.{} was renamed to {name}", was.name));
-            }
-            if was.declared_type != *declared_type {
-                sentences.push(format!("Column {table}.{name} was retyped to {declared_type}"));
-            }
-        }
-        sentences
-    }
-}
-
-fn describe_objects(old: &[Object], new: &[Object]) -> Vec<String> {
-    let among =
-        |objects: &[Object], object: &Object| objects.iter().any(|other| other.name == object.name);
-    let sentence = |object: &Object, verb| {
-        let kind = format!("{:?}", object.kind).replace("VirtualTable", "Virtual table");
-        format!("{kind} {} was {verb}", object.name)
-    };
-    let dropped =
-        old.iter().filter(|object| !among(new, object)).map(|object| sentence(object, "dropped"));
-    let differing = new.iter().filter(|object| !old.contains(object));
-    let made = differing
-        .map(|object| sentence(object, if among(old, object) { "changed" } else { "created" }));
-    dropped.chain(made).collect()
 }

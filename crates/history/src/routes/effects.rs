@@ -1,25 +1,28 @@
 //! What each of a run of records did: to the schema, and to how many rows of which tables.
 //!
-//! Rows are known by their primary key and counted once for each record, so one that is replaced
-//! was updated, and one that a transaction adds and then deletes is not counted.
+//! A record's counts are those of the [diff](super::diff) across it. So a row that is replaced was
+//! updated, and one that is left as it was, or that a transaction adds and then deletes, is not counted.
+//! Only a record that changes the schema is really compared so. The others are read from their changes.
 
-use super::{diff, json};
-use crate::{Shared, tables, wait};
+use super::comparison::{Pair, describe_objects, op_of, pair_up};
+use super::holdings::{Held, Holdings, Kind, key_places};
+use super::json;
+use super::pairing::{Pairing, Side, Strays};
+use super::steps::{each_step, is_written};
+use crate::{Shared, wait};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_lake::{Cut, Database, LoggedRecord};
 use tidewater_model::changes::Op;
 use tidewater_model::record::Event;
-use tidewater_model::schema::Table;
-use tidewater_model::{Lsn, Result, SnapshotId, TableId};
+use tidewater_model::schema::Column;
+use tidewater_model::{Lsn, Result, TableId, ValueRef};
 
 const TABLES_AT_ONCE: usize = 8;
 /// The rows of one table that a record's entry names.
 const KEYS_LISTED: usize = 3;
-/// Past this many, a row that was replaced under a distant rowid counts as deleted and inserted.
-const ROWS_PAIRED: usize = 100_000;
 
 #[derive(Default)]
 pub struct Effect {
@@ -39,70 +42,103 @@ pub fn of(
         .map(|record| (record.row.lsn, Arc::new(record.schema)))
         .collect();
     let after = |record: &LoggedRecord| {
-        let own_schema = own.iter().rfind(|(lsn, _)| *lsn <= record.position.lsn);
-        let own_schema = own_schema.map(|(_, schema)| schema.clone());
-        Database { version: record.version, own_schema, last: record.clone(), ..to.clone() }
+        let lsn = record.position.lsn;
+        let own_schema = own.iter().rfind(|(since, _)| *since <= lsn).map(|(_, it)| it.clone());
+        let cut = Cut { snapshot: record.snapshot, time: None, lsn: Some(lsn) };
+        Database { version: record.version, own_schema, last: record.clone(), cut, ..to.clone() }
     };
-    // Changes from the first record's snapshot on, less those of the records before it.
-    let mut start = Database { cut: Cut::at(SnapshotId(first.snapshot.0 - 1)), ..after(first) };
-    start.last.position.lsn.0 -= 1;
-    let mut state = match before {
-        Some(before) => after(before),
-        None => Database { version: first.version, ..after(&start.last) },
-    };
+    // The snapshot of the record before may have expired, so its state is read through the first's.
+    let mut start = LoggedRecord { version: before.unwrap_or(first).version, ..first.clone() };
+    start.position.lsn.0 -= 1;
+    let start = after(&start);
 
-    let (mut effects, mut written) = (Vec::new(), Tables::default());
+    let (mut holdings, mut state) = (Holdings::at(shared, start.clone())?, start.clone());
+    let (mut effects, mut tables) = (BTreeMap::<_, Effect>::new(), Tables::default());
+    tables.note(&holdings);
+    let mut reshapings = BTreeMap::new();
     for record in records {
         let next = after(record);
         let is_reshaped = (state.version, &state.own_schema) != (next.version, &next.own_schema);
-        let schema = match is_reshaped && record.event != Event::Delete {
-            true => diff::schema_changes(shared, &state, &next)?,
-            false => Vec::new(),
-        };
-        effects.push(Effect { schema, tables: Vec::new() });
-        written.note(shared, &next)?;
+        if is_reshaped && record.event != Event::Delete {
+            holdings = Holdings::at(shared, next.clone())?;
+            tables.note(&holdings);
+            reshapings.insert(record.position.lsn, [state, next.clone()]);
+        }
         state = next;
     }
-    let tallies = written.0.iter().map(|(id, named)| tally(shared, &start, to, *id, named));
-    let tallies = stream::iter(tallies).buffered(TABLES_AT_ONCE).try_collect::<Vec<_>>();
-    for (named, tallies) in written.0.values().zip(wait(tallies)?) {
-        for (record, effect) in records.iter().zip(&mut effects) {
-            let lsn = record.position.lsn;
-            effect.tables.extend(tallies.get(&lsn).map(|it| it.describe(as_of(named, lsn))));
+
+    let (span, mut written) = ([&start, to], BTreeSet::new());
+    for (id, eras) in tables.written(shared, span)? {
+        for (lsn, tally) in tally(shared, span, eras)? {
+            if reshapings.contains_key(&lsn) {
+                written.insert((lsn, id));
+            } else {
+                effects
+                    .entry(lsn)
+                    .or_default()
+                    .tables
+                    .extend(tally.describe(&as_of(eras, lsn).held));
+            }
         }
     }
-    Ok(effects)
+    for (lsn, [from, to]) in reshapings {
+        let (from, to) = (Holdings::at(shared, from)?, Holdings::at(shared, to)?);
+        let (pairs, effect) = (pair_up(&from, &to), effects.entry(lsn).or_default());
+        effect.schema = pairs.iter().flat_map(Pair::describe).collect();
+        effect.schema.extend(describe_objects(&from.objects, &to.objects));
+        for pair in
+            pairs.iter().filter(|it| !it.same || written.contains(&(lsn, it.held().table.id)))
+        {
+            let (lineup, mut tally) = (pair.line_up(), Tally::default());
+            pair.compare(shared, &lineup, |op, sides| tally.add_row(op, &lineup.key, &sides))?;
+            effect.tables.extend(tally.describe(pair.held()));
+        }
+    }
+    Ok(records.iter().map(|it| effects.remove(&it.position.lsn).unwrap_or_default()).collect())
 }
 
 /// Each table that the records could write to, as it was defined from each LSN on.
 #[derive(Default)]
-struct Tables(BTreeMap<TableId, Vec<(Lsn, Table)>>);
+struct Tables(BTreeMap<TableId, Vec<Era>>);
+
+struct Era {
+    since: Lsn,
+    held: Held,
+    columns: Vec<Column>,
+    key: Vec<usize>,
+    pairing: Pairing,
+}
 
 impl Tables {
-    /// An older client can still write to a table that the database's version has dropped.
-    fn note(&mut self, shared: &Shared, state: &Database) -> Result<()> {
-        let visible = |version| -> Result<_> {
-            let release = shared.release(state.app, version)?;
-            Ok(tables::visible(release.app.as_ref(), &Database { version, ..state.clone() }))
-        };
-        let mut tables = visible(state.version)?;
-        if (1..state.version.0).contains(&state.last.writer.0) {
-            let mut older = visible(state.last.writer)?;
-            older.retain(|old| tables.iter().all(|table| table.id != old.id));
-            tables.append(&mut older);
-        }
-        for table in tables {
-            let named = self.0.entry(table.id).or_default();
-            if named.last().is_none_or(|(_, known)| *known != table) {
-                named.push((state.position().lsn, table));
+    fn note(&mut self, holdings: &Holdings) {
+        for held in &holdings.tables {
+            let eras = self.0.entry(held.table.id).or_default();
+            if eras.last().is_none_or(|era| era.held != *held) {
+                let (since, columns) = (holdings.state.position().lsn, held.columns());
+                let key = key_places(&held.table, &columns);
+                let strays_by = if held.is_stored_by_key() { Vec::new() } else { key.clone() };
+                let pairing = Pairing { key: strays_by, values: Vec::new() };
+                eras.push(Era { since, held: held.clone(), columns, key, pairing });
             }
         }
-        Ok(())
+    }
+
+    fn written(&self, shared: &Shared, span: [&Database; 2]) -> Result<Vec<(TableId, &[Era])>> {
+        let asked = self.0.iter().map(async |(id, eras)| -> Result<_> {
+            for source in eras[0].held.sources() {
+                if is_written(shared, span, source).await? {
+                    return Ok(Some((*id, &eras[..])));
+                }
+            }
+            Ok(None)
+        });
+        let answers = wait(stream::iter(asked).buffered(TABLES_AT_ONCE).try_collect::<Vec<_>>())?;
+        Ok(answers.into_iter().flatten().collect())
     }
 }
 
-fn as_of(named: &[(Lsn, Table)], lsn: Lsn) -> &Table {
-    &named[named.partition_point(|(since, _)| *since <= lsn).saturating_sub(1)].1
+fn as_of(eras: &[Era], lsn: Lsn) -> &Era {
+    &eras[eras.partition_point(|era| era.since <= lsn).saturating_sub(1)]
 }
 
 /// What one record did to one table.
@@ -114,70 +150,59 @@ struct Tally {
 }
 
 impl Tally {
-    fn describe(&self, table: &Table) -> Value {
+    fn add(&mut self, op: Op, key: impl FnOnce() -> Value) {
+        self.counts[op as usize] += 1;
+        self.keys.extend((self.keys.len() < KEYS_LISTED).then(key));
+    }
+
+    fn add_row(&mut self, op: Op, key: &[usize], sides: &[Option<Side<'_>>; 2]) {
+        let row = sides.iter().flatten().next_back().expect("a row at one moment");
+        self.add(op, || match key {
+            [] => json::values(&[row.rowid]),
+            key => key.iter().map(|at| json::value(row.values[*at])).collect(),
+        });
+    }
+
+    fn describe(&self, held: &Held) -> Option<Value> {
         let [inserted, updated, deleted] = self.counts;
-        json!({
-            "table": table.name,
-            "inserted": inserted,
-            "updated": updated,
-            "deleted": deleted,
-            "key_columns": json::key_names(&json::key_columns(table)),
-            "keys": self.keys,
+        (!self.keys.is_empty()).then(|| {
+            json!({
+                "table": held.name(),
+                "inserted": inserted,
+                "updated": updated,
+                "deleted": deleted,
+                "key_columns": json::key_names(&json::key_columns(&held.table)),
+                "keys": self.keys,
+            })
         })
     }
 }
 
-/// One record's changes to one key.
-struct Net {
-    key: Value,
-    /// The place in the record of the first, and whether that was an insert.
-    first: (u32, bool),
-    inserts_less_deletes: i64,
-}
-
-async fn tally(
-    shared: &Shared,
-    from: &Database,
-    to: &Database,
-    table: TableId,
-    named: &[(Lsn, Table)],
-) -> Result<BTreeMap<Lsn, Tally>> {
-    let keys: Vec<_> = named.iter().map(|(lsn, it)| (*lsn, json::key_columns(it))).collect();
-    let (mut tallies, mut nets) = (BTreeMap::new(), BTreeMap::new());
-    let mut batches = shared.lake.changes(from, to, table);
-    while let Some(rows) = batches.try_next().await? {
-        for row in rows {
-            let (_, columns) = keys.iter().rfind(|(lsn, _)| *lsn <= row.lsn).unwrap_or(&keys[0]);
-            let (key, first) = (json::key(&row, columns), (row.sequence, row.op == Op::Insert));
-            // Many rows may have a key with a NULL in it.
-            let has_null = key.as_array().is_some_and(|key| key.contains(&Value::Null));
-            let rowid = json::rowid(&row).filter(|_| has_null);
-            let net = nets.entry((row.lsn, key.to_string(), rowid));
-            let net = net.or_insert(Net { key, first, inserts_less_deletes: 0 });
-            net.first = net.first.min(first);
-            net.inserts_less_deletes +=
-                i64::from(row.op == Op::Insert) - i64::from(row.op == Op::Delete);
-        }
-        if nets.len() > ROWS_PAIRED {
-            count(std::mem::take(&mut nets), &mut tallies);
-        }
+/// One for each record that wrote to a table, even if it changed nothing.
+fn tally(shared: &Shared, span: [&Database; 2], eras: &[Era]) -> Result<BTreeMap<Lsn, Tally>> {
+    let (held, mut tallies) = (&eras[0].held, BTreeMap::<_, Tally>::new());
+    let _turn = shared.turn_to_scan(&span.map(|state| (state, held.table.id)))?;
+    if let Kind::Tree(tree) = &held.kind {
+        tree.each_change(shared, span, |lsn, op, id| {
+            tallies.entry(lsn).or_default().add(op, || json::values(&[ValueRef::Integer(id)]));
+        })?;
+        return Ok(tallies);
     }
-    count(nets, &mut tallies);
+    let mut count = |lsn: Lsn, sides: [Option<Side<'_>>; 2]| {
+        let (era, tally) = (as_of(eras, lsn), tallies.entry(lsn).or_default());
+        if let Some(op) = op_of(&sides, era.columns.len()) {
+            tally.add_row(op, &era.key, &sides);
+        }
+    };
+    let mut strays = Strays::new(shared);
+    each_step(shared, span, held.table.id, |lsn, rows| {
+        let era = as_of(eras, lsn);
+        let sides = rows.map(|row| row.map(|row| Side::of(row, &era.columns)));
+        count(lsn, era.pairing.without_strays(sides, &lsn.0.to_be_bytes(), &mut strays)?);
+        Ok(())
+    })?;
+    strays.show(|key, sides| {
+        count(Lsn(u64::from_be_bytes(*key.first_chunk().expect("it begins with one"))), sides);
+    })?;
     Ok(tallies)
-}
-
-fn count(nets: BTreeMap<(Lsn, String, Option<i64>), Net>, tallies: &mut BTreeMap<Lsn, Tally>) {
-    for ((lsn, ..), Net { key, first: (_, is_new), inserts_less_deletes }) in nets {
-        let op = match inserts_less_deletes {
-            1.. => Op::Insert,
-            ..0 => Op::Delete,
-            0 if is_new => continue,
-            0 => Op::Update,
-        };
-        let tally = tallies.entry(lsn).or_default();
-        tally.counts[op as usize] += 1;
-        if tally.keys.len() < KEYS_LISTED {
-            tally.keys.push(key);
-        }
-    }
 }

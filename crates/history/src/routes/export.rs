@@ -37,11 +37,11 @@ pub(super) async fn get(
     let (file, position) = match options {
         Options { at, written_off: false } => {
             let database = history.named(&name, at.or(Some(At::Now))).await?;
-            history.on_thread(move |shared| from_lake(shared, &database)).await?
+            history.on_tool_thread(move |shared| from_lake(shared, &database)).await?
         }
         Options { at: None | Some(At::Now), .. } => {
             let (group, info) = history.0.control.written_off_copy(&name).await?;
-            history.on_thread(move |shared| from_home(shared, group, &info)).await?
+            history.on_tool_thread(move |shared| from_home(shared, group, &info)).await?
         }
         _ => {
             return Err(
@@ -62,6 +62,7 @@ pub(super) async fn get(
 fn from_lake(shared: &Shared, database: &Database) -> Result<(File, Position)> {
     let release = shared.release(database.app, database.version)?;
     let file = export::write(shared, release.app.as_ref(), database, &|out, table| {
+        let _turn = shared.turn_to_scan(&[(database, table.id)])?;
         let rows = shared.lake.rows(database, table.id);
         Loader::new(table, rows, false).write(out, &mut { usize::MAX }).map(drop)
     })?;

@@ -13,6 +13,8 @@ use tidewater_transfer::is_same;
 
 /// A reply stops listing rows once they take this many bytes.
 pub const LISTED_BYTES: usize = 16 << 20;
+/// So much of a reply claims no memory, and so a small one is never refused.
+pub const UNCOUNTED_BYTES: usize = 1 << 20;
 
 pub fn value(value: ValueRef<'_>) -> Value {
     match value {
@@ -70,7 +72,7 @@ pub fn stored_columns(table: &Table) -> Vec<Column> {
         .collect()
 }
 
-pub fn names(columns: &[Column]) -> Vec<&str> {
+fn names(columns: &[Column]) -> Vec<&str> {
     columns.iter().map(|column| column.name.as_str()).collect()
 }
 

@@ -145,7 +145,7 @@ pub(super) async fn fork(
         }
         Ok(reply)
     };
-    history.on_thread(fork).await.map(Json)
+    history.on_tool_thread(fork).await.map(Json)
 }
 
 fn fill(file: &OpenFile, made: &OpenFile, copy: &mut Reservation) -> Result<()> {

@@ -19,17 +19,22 @@
 //! | `POST /v1/history/DB/fork`, and `/v1/history/DB/import` | [`load`] |
 //! | `POST /v1/lake/write-off` | [`write_off`] |
 
+mod comparison;
 pub mod diff;
 mod effects;
 pub mod export;
+mod holdings;
 mod json;
 mod lineage;
 pub mod load;
 mod pairing;
 mod rebuilds;
+mod renumbered;
 pub mod restore;
 pub mod row;
+mod steps;
 pub mod timeline;
+mod trees;
 pub mod write_off;
 
 pub(crate) use load::Imports;

@@ -1,8 +1,10 @@
-//! Pairs a table's rows at two moments by their primary key, or by rowid if they have none.
+//! Pairs a table's rows at two moments by their primary key. Those that have none are paired by
+//! rowid, or by their values if the table has been numbered anew.
 //!
 //! The lake gives rows in order of rowid, which a key may have left for another. Rows that don't meet
 //! their own key there wait in a scratch file, so memory doesn't grow with them.
 
+use super::trees::TreeRow;
 use crate::{Shared, failed};
 use rusqlite::Connection;
 use std::cmp::Ordering;
@@ -10,7 +12,12 @@ use tempfile::NamedTempFile;
 use tidewater_lake::StoredRow;
 use tidewater_model::changes::Key;
 use tidewater_model::schema::Column;
-use tidewater_model::{Result, ValueRef};
+use tidewater_model::{Result, Value, ValueRef};
+
+pub enum Row {
+    Stored(StoredRow),
+    OfTree(TreeRow),
+}
 
 /// One row at one moment.
 pub struct Side<'a> {
@@ -19,55 +26,86 @@ pub struct Side<'a> {
     pub values: Vec<ValueRef<'a>>,
 }
 
-pub struct Pairing<'a> {
-    pub shared: &'a Shared,
-    /// What to read of the old rows and of the new, so that they line up.
-    pub columns: [&'a [Column]; 2],
-    /// The places of the primary key among those.
-    pub key: &'a [usize],
-    /// Whether rows can be paired just by where they are stored.
-    pub is_stored_by_key: bool,
+/// What rows are known by, as places among their columns. With neither, it is where they are stored.
+#[derive(Default)]
+pub struct Pairing {
+    pub key: Vec<usize>,
+    /// For a row with no key, or with a NULL in it.
+    pub values: Vec<usize>,
 }
 
 /// Rows by key and moment.
-struct Strays {
-    scratch: Connection,
-    _file: NamedTempFile,
+pub struct Strays<'a> {
+    shared: &'a Shared,
+    /// Made for the first.
+    scratch: Option<(Connection, NamedTempFile)>,
 }
 
-impl Pairing<'_> {
-    /// Both runs are in the lake's order. Shows each row with its counterpart, if it has one.
+impl Row {
+    fn key(&self) -> Key<'_> {
+        match self {
+            Self::Stored(row) => row.key(),
+            Self::OfTree(row) => Key::Rowid(if let Value::Integer(id) = row[0] { id } else { 0 }),
+        }
+    }
+
+    fn side<'a>(&'a self, columns: &'a [Column]) -> Side<'a> {
+        match self {
+            Self::Stored(row) => Side::of(row, columns),
+            Self::OfTree(row) => {
+                let value = |column: &'a Column| match column.id.0 {
+                    0 => column.added_default.as_ref(),
+                    place => row.get(place as usize).map_or(ValueRef::Null, Value::as_ref),
+                };
+                Side { rowid: row[0].as_ref(), values: columns.iter().map(value).collect() }
+            }
+        }
+    }
+}
+
+impl<'a> Side<'a> {
+    pub fn of(row: &'a StoredRow, columns: &'a [Column]) -> Self {
+        let rowid = match row.key() {
+            Key::Rowid(rowid) => ValueRef::Integer(rowid),
+            Key::Primary(_) => ValueRef::Null,
+        };
+        Self { rowid, values: row.values(columns) }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        [&self.rowid].into_iter().chain(&self.values).for_each(|value| value.encode(&mut bytes));
+        bytes
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let mut values = ValueRef::decode_all(bytes);
+        Some(Self { rowid: values.next()?, values: values.collect() })
+    }
+}
+
+impl Pairing {
+    /// Both runs are in the lake's order, and `columns` line them up. Shows each row with its
+    /// counterpart, if it has one.
     pub fn run(
         &self,
-        mut old: impl Iterator<Item = Result<StoredRow>>,
-        mut new: impl Iterator<Item = Result<StoredRow>>,
+        shared: &Shared,
+        [old, new]: [&mut dyn Iterator<Item = Result<Row>>; 2],
+        columns: [&[Column]; 2],
         mut show: impl FnMut([Option<Side<'_>>; 2]),
     ) -> Result<()> {
-        let mut strays = None;
+        let mut strays = Strays::new(shared);
         let (mut left, mut right) = (old.next().transpose()?, new.next().transpose()?);
         loop {
             let order = match (&left, &right) {
-                (None, None) => return strays.map_or(Ok(()), |strays: Strays| strays.show(show)),
+                (None, None) => return strays.show(|_, sides| show(sides)),
                 (Some(left), Some(right)) => left.key().cmp(&right.key()),
                 (Some(_), None) => Ordering::Less,
                 (None, Some(_)) => Ordering::Greater,
             };
             let rows = [left.take_if(|_| order.is_le()), right.take_if(|_| order.is_ge())];
-            let mut sides =
-                [0, 1].map(|at| rows[at].as_ref().map(|row| side(row, self.columns[at])));
-            let keys = [0, 1].map(|at| self.key_of(sides[at].as_ref()?));
-            for (at, key) in keys.iter().enumerate().filter(|_| keys[0] != keys[1]) {
-                if let Some((key, side)) =
-                    key.as_ref().and_then(|key| Some((key, sides[at].take()?)))
-                {
-                    let strays = match &mut strays {
-                        Some(strays) => strays,
-                        none => none.insert(Strays::new(self.shared)?),
-                    };
-                    strays.add(key, at, &side).map_err(failed)?;
-                }
-            }
-            show(sides);
+            let sides = [0, 1].map(|at| rows[at].as_ref().map(|row| row.side(columns[at])));
+            show(self.without_strays(sides, &[], &mut strays)?);
             if order.is_le() {
                 left = old.next().transpose()?;
             }
@@ -77,61 +115,86 @@ impl Pairing<'_> {
         }
     }
 
+    /// Of two rows that are stored in one place, puts aside those whose counterparts may be
+    /// elsewhere. Their keys there begin with `prefix`.
+    pub fn without_strays<'a>(
+        &self,
+        mut sides: [Option<Side<'a>>; 2],
+        prefix: &[u8],
+        strays: &mut Strays<'_>,
+    ) -> Result<[Option<Side<'a>>; 2]> {
+        let keys = [0, 1].map(|at| self.key_of(sides[at].as_ref()?));
+        for (at, key) in keys.iter().enumerate().filter(|_| keys[0] != keys[1]) {
+            if let Some((key, side)) = key.as_ref().and_then(|key| Some((key, sides[at].take()?))) {
+                strays.add(&[prefix, key].concat(), at, &side)?;
+            }
+        }
+        Ok(sides)
+    }
+
     /// `None` if the row can only be paired by where it is stored.
-    fn key_of(&self, side: &Side<'_>) -> Option<Vec<u8>> {
-        let key = self.key.iter().map(|place| side.values[*place]);
-        let is_usable = !self.is_stored_by_key && key.clone().all(|value| value != ValueRef::Null);
-        is_usable.then(|| encode(key)).filter(|key| !key.is_empty())
+    pub fn key_of(&self, side: &Side<'_>) -> Option<Vec<u8>> {
+        let has_key =
+            !self.key.is_empty() && self.key.iter().all(|at| side.values[*at] != ValueRef::Null);
+        let places = if has_key { &self.key } else { &self.values };
+        let mut key = vec![u8::from(has_key)];
+        places.iter().for_each(|at| side.values[*at].encode(&mut key));
+        (!places.is_empty()).then_some(key)
     }
 }
 
-fn side<'a>(row: &'a StoredRow, columns: &'a [Column]) -> Side<'a> {
-    let rowid = match row.key() {
-        Key::Rowid(rowid) => ValueRef::Integer(rowid),
-        Key::Primary(_) => ValueRef::Null,
-    };
-    Side { rowid, values: row.values(columns) }
-}
+impl<'a> Strays<'a> {
+    pub fn new(shared: &'a Shared) -> Self {
+        Self { shared, scratch: None }
+    }
 
-fn encode<'a>(values: impl Iterator<Item = ValueRef<'a>>) -> Vec<u8> {
-    let mut bytes = Vec::new();
-    values.for_each(|value| value.encode(&mut bytes));
-    bytes
-}
-
-impl Strays {
-    fn new(shared: &Shared) -> Result<Self> {
-        let file = NamedTempFile::new_in(&shared.folder).map_err(failed)?;
+    fn open(&self) -> Result<(Connection, NamedTempFile)> {
+        let file = NamedTempFile::new_in(&self.shared.folder).map_err(failed)?;
         let scratch = Connection::open(&file).map_err(failed)?;
         let schema = "PRAGMA journal_mode = OFF; BEGIN;
-            CREATE TABLE pairs(key, old, new); CREATE INDEX by_key ON pairs(key)";
+            CREATE TABLE pairs(key, lacks, old, new); CREATE INDEX by_key ON pairs(key, lacks)";
         scratch.execute_batch(schema).map_err(failed)?;
-        Ok(Self { scratch, _file: file })
+        Ok((scratch, file))
     }
 
-    /// A key may come twice at one moment, if it wasn't the table's key then.
-    fn add(&self, key: &[u8], at: usize, side: &Side<'_>) -> rusqlite::Result<()> {
-        let row = encode([side.rowid].into_iter().chain(side.values.iter().copied()));
-        let column = ["old", "new"][at];
+    /// A key may come many times at one moment. Those rows are paired in the order of their coming.
+    pub fn add(&mut self, key: &[u8], at: usize, side: &Side<'_>) -> Result<()> {
+        let opened = self.scratch.take().map_or_else(|| self.open(), Ok)?;
+        let (scratch, _) = self.scratch.insert(opened);
+        let (row, column) = (side.encode(), ["old", "new"][at]);
         let join = format!(
-            "UPDATE pairs SET {column} = ?2
-             WHERE rowid = (SELECT rowid FROM pairs WHERE key = ?1 AND {column} ISNULL)"
+            "UPDATE pairs SET {column} = ?2, lacks = NULL
+             WHERE rowid = (SELECT rowid FROM pairs WHERE key = ?1 AND lacks = {at})"
         );
-        if self.scratch.prepare_cached(&join)?.execute((key, &row))? == 0 {
-            let add = format!("INSERT INTO pairs(key, {column}) VALUES (?1, ?2)");
-            self.scratch.prepare_cached(&add)?.execute((key, &row))?;
+        let run = |sql: &str| scratch.prepare_cached(sql)?.execute((key, &row));
+        if run(&join).map_err(failed)? == 0 {
+            let add = format!("INSERT INTO pairs(key, lacks, {column}) VALUES (?1, 1 - {at}, ?2)");
+            run(&add).map_err(failed)?;
         }
         Ok(())
     }
 
-    fn show(self, mut show: impl FnMut([Option<Side<'_>>; 2])) -> Result<()> {
-        let mut select = self.scratch.prepare("SELECT old, new FROM pairs").map_err(failed)?;
+    /// With their keys, in the order of their coming.
+    pub fn show(self, show: impl FnMut(&[u8], [Option<Side<'_>>; 2])) -> Result<()> {
+        self.show_by("rowid", show).map_err(failed)
+    }
+
+    pub fn show_by_key(self, show: impl FnMut(&[u8], [Option<Side<'_>>; 2])) -> Result<()> {
+        self.show_by("key", show).map_err(failed)
+    }
+
+    fn show_by(
+        self,
+        order: &str,
+        mut show: impl FnMut(&[u8], [Option<Side<'_>>; 2]),
+    ) -> rusqlite::Result<()> {
+        let Some((scratch, _)) = &self.scratch else { return Ok(()) };
+        let mut select =
+            scratch.prepare(&format!("SELECT old, new, key FROM pairs ORDER BY {order}"))?;
         let mut pairs = select.raw_query();
-        while let Some(pair) = pairs.next().map_err(failed)? {
-            show([0, 1].map(|at| {
-                let mut values = ValueRef::decode_all(pair.get_ref_unwrap(at).as_blob().ok()?);
-                Some(Side { rowid: values.next()?, values: values.collect() })
-            }));
+        while let Some(pair) = pairs.next()? {
+            let blob = |at| pair.get_ref_unwrap(at).as_blob().ok();
+            show(blob(2).unwrap_or_default(), [0, 1].map(|at| Side::decode(blob(at)?)));
         }
         Ok(())
     }

@@ -19,6 +19,7 @@
 //! that didn't exist then.
 
 use super::lineage::{self, Generation};
+use super::renumbered::Rebuilds;
 use super::{At, json};
 use crate::{History, Shared, items, tables};
 use axum::Json;
@@ -65,7 +66,7 @@ pub(super) async fn get(
         Some(_) => history.later(&at, options.to).await?,
         None => at.clone(),
     };
-    history.on_thread(move |shared| answer(shared, &at, &to, &options, key)).await.map(Json)
+    history.on_tool_thread(move |shared| answer(shared, &at, &to, &options, key)).await.map(Json)
 }
 
 fn answer(
@@ -86,7 +87,9 @@ fn answer(
     let generations = lineage::of(shared, at, to, table)?;
     let limit = options.limit.unwrap_or(200).clamp(1, MOST_CHANGES);
     let search = Search { shared, to, key, rowid: options.rowid, limit };
-    let Followed { last, changes, truncated } = search.follow(&generations, table.id)?;
+    let Followed { last, changes, truncated, is_lost } = search
+        .follow_renumbered(&generations[0], at)?
+        .map_or_else(|| search.follow(&generations, table.id), Ok)?;
 
     // Of the dropped columns, only those that this row had are worth a place.
     let absent: Vec<_> = changes.iter().map(Change::absent).collect();
@@ -105,7 +108,7 @@ fn answer(
         listed.push(change);
     }
     listed.reverse();
-    let is_replaced = last.id != generations[0].id || last.rekeyed_in.is_some();
+    let is_replaced = is_lost || last.id != generations[0].id || last.rekeyed_in.is_some();
     Ok(json!({
         "to": json::state(to),
         "table": last.table().name,
@@ -157,9 +160,30 @@ struct Followed<'a> {
     last: &'a Generation,
     changes: Vec<Change<'a>>,
     truncated: bool,
+    /// Whether a release made it a row that can't be told.
+    is_lost: bool,
 }
 
 impl Search<'_> {
+    /// For a row of an app's table that is known only by a rowid, if releases have changed those.
+    fn follow_renumbered<'a>(
+        &self,
+        of: &'a Generation,
+        at: &Database,
+    ) -> Result<Option<Followed<'a>>> {
+        let rowid =
+            self.rowid.or_else(|| self.key.as_ref().filter(|_| of.key.is_empty())?[0].as_i64());
+        let Some(rowid) = rowid.filter(|_| of.rekeyed_in.is_none()) else { return Ok(None) };
+        let Some(rebuilds) = Rebuilds::of(self.shared, self.to, of.id)? else { return Ok(None) };
+        let trail = rebuilds.follow(rowid, at.position().lsn, 2 * self.limit + 2)?;
+        let key = self.key.as_ref().filter(|_| !of.key.is_empty());
+        let rows = trail
+            .rows
+            .into_iter()
+            .filter(|row| key.is_none_or(|it| json::key(row, &of.key) == *it));
+        Ok(Some(Followed { is_lost: trail.is_lost, ..self.last_of(of, rows, false) }))
+    }
+
     /// Goes from the newest generation to the oldest. Wherever the row is lost on the way back to
     /// the one that was `asked` about, what came later was another row's, and it starts again.
     fn follow<'a>(&self, generations: &'a [Generation], asked: TableId) -> Result<Followed<'a>> {
@@ -181,7 +205,12 @@ impl Search<'_> {
             if followed.truncated && !is_by_rowid && keeps_key {
                 continue;
             }
+            // The copy gave a deleted row's rowid to another.
+            let is_taken = is_by_rowid
+                && was_copied
+                && earlier.changes.last().is_none_or(|it| it.row.op == Op::Delete);
             let is_joined = (can_be_told || is_before_asked)
+                && !is_taken
                 && join(&mut earlier.changes, &mut followed.changes, rebuilt);
             if is_joined {
                 let all = earlier.changes.len() + followed.changes.len();
@@ -205,9 +234,10 @@ impl Search<'_> {
         // The rowid of the change before, and whether that left the row there.
         let mut before = None;
         let key = self.key.as_ref().filter(|_| of.is_keyed_by_rowid());
-        let changes = match self.rowid.or_else(|| key?[0].as_i64()) {
-            Some(rowid) => self.shared.lake.changes_at(self.to, of.id, rowid),
-            None => self.shared.lake.all_changes(self.to, of.id),
+        let (lake, to) = (&self.shared.lake, self.to);
+        let (changes, _turn) = match self.rowid.or_else(|| key?[0].as_i64()) {
+            Some(rowid) => (lake.changes_at(to, of.id, rowid), None),
+            None => (lake.all_changes(to, of.id), self.shared.turn_to_scan(&[(to, of.id)])?),
         };
         for row in items(changes) {
             let mut row = row?;
@@ -231,10 +261,19 @@ impl Search<'_> {
                 truncated |= found.len() > 2 * self.limit + 2 && found.pop_first().is_some();
             }
         }
-        let rows = paired(found.into_values());
+        Ok(self.last_of(of, found.into_values(), truncated))
+    }
+
+    fn last_of<'a>(
+        &self,
+        of: &'a Generation,
+        rows: impl Iterator<Item = StoredRow>,
+        truncated: bool,
+    ) -> Followed<'a> {
+        let rows = paired(rows);
         let excess = rows.len().saturating_sub(self.limit);
         let changes = rows.into_iter().skip(excess).map(|row| Change { row, of }).collect();
-        Ok(Followed { last: of, changes, truncated: truncated || excess > 0 })
+        Followed { last: of, changes, truncated: truncated || excess > 0, is_lost: false }
     }
 }
 

@@ -18,10 +18,10 @@
 //!
 //! With `effects`, each of `records` also says what it did. `schema` has sentences as in a diff, and
 //! `tables` has `{"table", "inserted", "updated", "deleted", "key_columns", "keys"}` for each table
-//! whose rows it wrote, with the keys of up to three of them.
+//! whose rows it changed, with the keys of up to three of them.
 
 use super::{At, before_deletion, effects, json};
-use crate::{History, items};
+use crate::{History, Shared, items};
 use axum::Json;
 use axum::extract::{Query, State};
 use serde::Deserialize;
@@ -71,48 +71,48 @@ pub(super) async fn get(
     };
     let [buckets, limit] =
         [options.buckets, options.limit].map(|n| n.unwrap_or(100).clamp(1, MOST_LISTED));
-    history
-        .on_thread(move |shared| {
-            let (mut counts, mut events, mut records) =
-                (vec![0u64; buckets], VecDeque::new(), VecDeque::new());
-            let (mut first, end) = (None, to.last.time);
-            let is_empty = from.as_ref().is_some_and(|from| from.position() >= to.position());
-            let logged = (!is_empty).then(|| items(shared.lake.records(from.as_ref(), &to)));
-            for record in logged.into_iter().flatten() {
-                let record = record?;
-                let start = first.get_or_insert_with(|| record.clone()).time;
-                match record.event {
-                    Event::Write => counts[bucket(record.time, start, end, buckets)] += 1,
-                    _ => keep_last(&mut events, record.clone(), MOST_LISTED),
-                }
-                keep_last(&mut records, record, limit + 1);
+    let is_tool = options.effects;
+    let answer = move |shared: &Shared| {
+        let (mut counts, mut events, mut records) =
+            (vec![0u64; buckets], VecDeque::new(), VecDeque::new());
+        let (mut first, end) = (None, to.last.time);
+        let is_empty = from.as_ref().is_some_and(|from| from.position() >= to.position());
+        let logged = (!is_empty).then(|| items(shared.lake.records(from.as_ref(), &to)));
+        for record in logged.into_iter().flatten() {
+            let record = record?;
+            let start = first.get_or_insert_with(|| record.clone()).time;
+            match record.event {
+                Event::Write => counts[bucket(record.time, start, end, buckets)] += 1,
+                _ => keep_last(&mut events, record.clone(), MOST_LISTED),
             }
-            let before = match records.len() > limit {
-                true => records.pop_front(),
-                false => from.map(|from| from.last),
-            };
-            let (records, first) = (Vec::from(records), first.as_ref().unwrap_or(&to.last));
-            let mut listed: Vec<_> = records.iter().map(|it| describe(&to, it)).collect();
-            if options.effects {
-                let effects = effects::of(shared, &to, before.as_ref(), &records)?;
-                for (record, effect) in listed.iter_mut().zip(effects) {
-                    record["schema"] = effect.schema.into();
-                    record["tables"] = effect.tables.into();
-                }
+            keep_last(&mut records, record, limit + 1);
+        }
+        let before = match records.len() > limit {
+            true => records.pop_front(),
+            false => from.map(|from| from.last),
+        };
+        let (records, first) = (Vec::from(records), first.as_ref().unwrap_or(&to.last));
+        let mut listed: Vec<_> = records.iter().map(|it| describe(&to, it)).collect();
+        if options.effects {
+            let effects = effects::of(shared, &to, before.as_ref(), &records)?;
+            for (record, effect) in listed.iter_mut().zip(effects) {
+                record["schema"] = effect.schema.into();
+                record["tables"] = effect.tables.into();
             }
-            Ok(Json(json!({
-                "to": json::state(&to),
-                "deleted": deleted.map(|deleted| deleted.last.time.to_string()),
-                "first": json::moment(&to, first.position.lsn),
-                "start": first.time.to_string(),
-                "end": end.to_string(),
-                "writes": counts.iter().sum::<u64>(),
-                "buckets": counts,
-                "events": events.iter().map(|it| describe(&to, it)).collect::<Value>(),
-                "records": listed,
-            })))
-        })
-        .await
+        }
+        Ok(Json(json!({
+            "to": json::state(&to),
+            "deleted": deleted.map(|deleted| deleted.last.time.to_string()),
+            "first": json::moment(&to, first.position.lsn),
+            "start": first.time.to_string(),
+            "end": end.to_string(),
+            "writes": counts.iter().sum::<u64>(),
+            "buckets": counts,
+            "events": events.iter().map(|it| describe(&to, it)).collect::<Value>(),
+            "records": listed,
+        })))
+    };
+    if is_tool { history.on_tool_thread(answer).await } else { history.on_thread(answer).await }
 }
 
 /// The state before the last records, unless there are no more than those to read.

@@ -12,6 +12,7 @@ mod commands;
 mod copies;
 mod damaged_store;
 mod dev;
+mod differences;
 mod evacuation;
 mod exports;
 mod faults;

@@ -58,9 +58,13 @@ export async function changes(page) {
   const sentences = schema.map((sentence) => h("li", "", sentence));
   // A dropped table has its name only at the earlier moment.
   const isDropped = (/** @type {string} */ table) => schema.includes(`Table ${table} was dropped`);
+  const mayBeRenumbered = (/** @type {any} */ { table, key_columns: [key], rows }) =>
+    !schema.some((sentence) => sentence.endsWith(` was renamed to ${table}`)) &&
+    (key === "rowid" || rows.some((/** @type {any} */ row) => row.key.includes(null)));
   const cards = tables.map((changed) =>
     tableCard(changed, {
       at: isDropped(changed.table) ? query.from : query.to,
+      from: mayBeRenumbered(changed) ? query.from : undefined,
       more: !only && here({ table: changed.table }),
     }),
   );
@@ -81,23 +85,28 @@ export function countBadges({ inserted, updated, deleted }) {
 }
 
 /**
- * One table's rows that differ. The table has its name `at` that moment, and `more` lists more rows.
- * @type {(changed: any, links: {at: string, more: string | false}) => HTMLElement}
+ * One table's rows that differ. The table has its name `at` that moment, deleted rows had their
+ * rowids at `from`, and `more` lists more rows.
+ * @type {(changed: any, links: {at: string, from?: string, more: string | false}) => HTMLElement}
  */
-export function tableCard(changed, { at, more }) {
-  const { table: name, columns, rows, truncated } = changed;
-  const line = (/** @type {any} */ { op, key, rowid, before, after, changed }) => {
-    const places = changed.map(Number);
+export function tableCard(changed, { at, from, more }) {
+  const { table: name, columns, dropped = [], rows, truncated } = changed;
+  const hasHistory = changed.has_history ?? true;
+  const line = (/** @type {any} */ { op, key, rowid, before, after, changed, absent = [] }) => {
+    const [places, lacked] = [changed.map(Number), absent.map(Number)];
     const cells = (after ?? before).map((/** @type {any} */ value, /** @type {number} */ n) =>
-      places.includes(n) ? changedCell(before[n], value) : cell(value),
+      places.includes(n) ? changedCell(before[n], value) : !lacked.includes(n) && cell(value),
     );
     const which = rowParams(key, rowid);
-    const href = withParams(location.pathname, { at, tab: "row", table: name, ...which });
-    return row(
-      [badge(OPERATIONS[op], op), ...cells, h("a", { href, className: "row-link" }, "History")],
-      op,
-    );
+    // A rebuild may have given a deleted row's rowid to another.
+    const of = op === "delete" ? from : null;
+    const href = withParams(location.pathname, { at, of, tab: "row", table: name, ...which });
+    const history = hasHistory && h("a", { href, className: "row-link" }, "History");
+    return row([badge(OPERATIONS[op], op), ...cells, history], op);
   };
+  const names = columns.map((/** @type {string} */ column, /** @type {number} */ n) =>
+    dropped.map(Number).includes(n) ? `${column} (dropped)` : column,
+  );
   const footer = h(
     "footer",
     "",
@@ -106,5 +115,5 @@ export function tableCard(changed, { at, more }) {
     more && linkButton("Show more", more),
   );
   const heading = [h("h2", "", name), ...countBadges(changed)];
-  return card(heading, table(["", ...columns, ""], rows.map(line)), truncated && footer);
+  return card(heading, table(["", ...names, ""], rows.map(line)), truncated && footer);
 }

@@ -9,6 +9,7 @@ use crate::file::OpenFile;
 use crate::load::{RowStream, key_values};
 use crate::releases::{Carried, ReleaseReport, check_between};
 use crate::replays::Upgrades;
+use crate::room::SCAN_BYTES;
 use crate::routes::at_least;
 use crate::{Shared, failed, tables, wait};
 use futures::future::join_all;
@@ -119,6 +120,8 @@ impl Files {
         let (state, releases) = (past.clone(), Vec::new());
         let mut files =
             Self { current: empty()?, wanted: empty()?, state, releases, is_partial: true };
+        // Later rounds read little, and may be holding writers back.
+        let _turn = shared.room.for_scans(&past.name, SCAN_BYTES);
         if files.catch_up(source, current.clone())?.is_none() {
             return Ok(None);
         }

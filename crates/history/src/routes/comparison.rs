@@ -1,0 +1,245 @@
+//! Matches the tables and columns of two moments, and finds the rows that differ.
+//!
+//! A renamed table or column is compared with its old self, and so is a rebuilt one of the same name.
+
+use super::holdings::{Held, Holdings, Kind, key_places};
+use super::json;
+use super::pairing::{Pairing, Row, Side};
+use crate::{Shared, items};
+use tidewater_lake::Database;
+use tidewater_model::changes::Op;
+use tidewater_model::schema::{Column, Object};
+use tidewater_model::{ColumnId, Result, Value};
+
+/// One table at both moments. It exists at one of them at least.
+pub struct Pair<'a> {
+    states: [&'a Database; 2],
+    pub old: Option<&'a Held>,
+    pub new: Option<&'a Held>,
+    /// Whether ids mean the same at both.
+    pub same: bool,
+}
+
+/// The columns that a table has at either moment: first those that users see at the second, then
+/// its remnants, and last those that it has only at the first.
+pub struct Lineup {
+    /// What to ask a row of each moment for.
+    pub columns: [Vec<Column>; 2],
+    /// How many of them users see at the second moment, and how many are stored then.
+    pub current: usize,
+    pub compared: usize,
+    /// Whether users saw each at the first moment, or `None` if it wasn't stored.
+    pub was_seen: Vec<Option<bool>>,
+    /// The places of the primary key.
+    pub key: Vec<usize>,
+}
+
+pub fn pair_up<'a>(from: &'a Holdings, to: &'a Holdings) -> Vec<Pair<'a>> {
+    let states = [&from.state, &to.state];
+    let is_dropped = |held: &Held| held.kind == Kind::Dropped;
+    let itself = |among: &'a Holdings, held: &Held| {
+        let is_it = |it: &&Held| it.table.id == held.table.id && is_dropped(it) == is_dropped(held);
+        among.tables.iter().find(is_it).filter(|_| from.state.db == to.state.db)
+    };
+    let gone = from.tables.iter().filter(|old| !is_dropped(old) && itself(to, old).is_none());
+    let (mut gone, mut pairs) = (Vec::from_iter(gone), Vec::new());
+    for new in &to.tables {
+        let same = itself(from, new);
+        let was_seen = || from.tables.iter().any(|old| old.table.id == new.table.id);
+        // The rows of one that was dropped meanwhile count as deleted, whatever became of them.
+        if is_dropped(new) && same.is_none() && was_seen() {
+            continue;
+        }
+        let namesake = gone.iter().position(|gone| gone.name().eq_ignore_ascii_case(&new.name()));
+        let old = same.or_else(|| namesake.map(|place| gone.remove(place)));
+        pairs.push(Pair { states, old, new: Some(new), same: same.is_some() });
+    }
+    pairs.extend(gone.into_iter().map(|old| Pair {
+        states,
+        old: Some(old),
+        new: None,
+        same: false,
+    }));
+    pairs
+}
+
+/// What a pair of rows amounts to, if they differ in any of the first `compared` columns.
+pub fn op_of([old, new]: &[Option<Side<'_>>; 2], compared: usize) -> Option<Op> {
+    match (old, new) {
+        (None, new) => new.as_ref().map(|_| Op::Insert),
+        (_, None) => Some(Op::Delete),
+        (Some(old), Some(new)) => {
+            let changed = json::changed(Some(&old.values[..compared]), Some(&new.values));
+            (!changed.is_empty()).then_some(Op::Update)
+        }
+    }
+}
+
+impl<'a> Pair<'a> {
+    /// As it last was.
+    pub fn held(&self) -> &'a Held {
+        self.new.or(self.old).expect("a table at one moment")
+    }
+
+    fn counterpart<'c>(&self, column: &Column, among: &'c [Column]) -> Option<&'c Column> {
+        among.iter().find(|other| match self.same {
+            true => other.id == column.id,
+            false => other.name.eq_ignore_ascii_case(&column.name),
+        })
+    }
+
+    pub fn line_up(&self) -> Lineup {
+        let (held, table) = (self.held(), &self.held().table);
+        let seen = self.old.map_or(&[][..], |old| &old.table.columns);
+        let remnants = self.old.map_or(&[][..], |old| &old.remnants);
+        // No row has a column of id zero, so it reads as its default.
+        let lacked = |column: &Column| Column { id: ColumnId(0), ..column.clone() };
+        let mut new = held.columns();
+        let (current, compared) = (new.len() - held.remnants.len(), new.len());
+        let (mut old, mut was_seen) = (Vec::new(), Vec::new());
+        for (place, column) in new.iter().enumerate() {
+            let is_itself = self.same || self.new.is_none();
+            let by_id =
+                |among: &'a [Column]| among.iter().find(|it| is_itself && it.id == column.id);
+            let by_name = || self.counterpart(column, seen).filter(|_| place < current);
+            let (as_seen, as_remnant) = (by_id(seen).or_else(by_name), by_id(remnants));
+            was_seen.push(as_seen.map(|_| true).or(as_remnant.map(|_| false)));
+            let unknown = || if self.same { column.clone() } else { lacked(column) };
+            old.push(as_seen.or(as_remnant).cloned().unwrap_or_else(unknown));
+        }
+        let key = key_places(table, &new);
+        for column in self.old.iter().flat_map(|old| old.columns()) {
+            if old.iter().all(|known| known.id != column.id) {
+                was_seen.push(Some(seen.contains(&column)));
+                new.push(Column { added_default: Value::Null, ..lacked(&column) });
+                old.push(column);
+            }
+        }
+        Lineup { columns: [old, new], current, compared, was_seen, key }
+    }
+
+    /// Shows each row that differs.
+    pub fn compare(
+        &self,
+        shared: &Shared,
+        lineup: &Lineup,
+        mut show: impl FnMut(Op, [Option<Side<'_>>; 2]),
+    ) -> Result<()> {
+        self.each_row(shared, lineup, |sides| {
+            if let Some(op) = op_of(&sides, lineup.compared) {
+                show(op, sides);
+            }
+        })
+    }
+
+    /// Shows each row with its counterpart, if it has one.
+    pub fn each_row(
+        &self,
+        shared: &Shared,
+        lineup: &Lineup,
+        show: impl FnMut([Option<Side<'_>>; 2]),
+    ) -> Result<()> {
+        let pairing = self.pairing(shared, lineup)?;
+        let sides = [self.old, self.new].into_iter().zip(self.states);
+        let scans = sides.filter_map(|(held, state)| Some((held?.sources(), state)));
+        let scans = scans.flat_map(|(ids, state)| ids.into_iter().map(move |id| (state, id)));
+        let _turn = shared.turn_to_scan(&Vec::from_iter(scans))?;
+        with_rows((shared, self.states[0]), self.old, |old| {
+            with_rows((shared, self.states[1]), self.new, |new| {
+                let columns = lineup.columns.each_ref().map(Vec::as_slice);
+                pairing.run(shared, [old, new], columns, show)
+            })
+        })
+    }
+
+    fn pairing(&self, shared: &Shared, lineup: &Lineup) -> Result<Pairing> {
+        let (Some(old), Some(new)) = (self.old, self.new) else { return Ok(Pairing::default()) };
+        if self.same && old.table.sql == new.table.sql && new.is_stored_by_key() {
+            return Ok(Pairing::default());
+        }
+        let is_shared =
+            |place: &usize| *place < lineup.compared && lineup.was_seen[*place].is_some();
+        let keys = [lineup.key.clone(), key_places(&old.table, &lineup.columns[0])];
+        let key = keys.into_iter().find(|key| !key.is_empty() && key.iter().all(is_shared));
+        let is_renumbered = !self.same
+            || old.table.primary_key != new.table.primary_key
+            || self.is_renumbered_by_release(shared)?;
+        let values = (0..lineup.current).filter(|place| is_renumbered && is_shared(place));
+        Ok(Pairing { key: key.unwrap_or_default(), values: values.collect() })
+    }
+
+    fn is_renumbered_by_release(&self, shared: &Shared) -> Result<bool> {
+        let mut versions = self.states.map(|state| state.version);
+        versions.sort();
+        let release = shared.release(self.states[1].app, versions[1])?;
+        let Some(app) = release.app.as_ref().filter(|_| versions[0] < versions[1]) else {
+            return Ok(false);
+        };
+        Ok(app.renumbering(versions[0])?.iter().any(|(_, id)| *id == self.held().table.id))
+    }
+
+    /// What became of it and its columns, each as a sentence.
+    pub fn describe(&self) -> Vec<String> {
+        let plain = |held: Option<&'a Held>| held.filter(|it| it.kind == Kind::Plain);
+        let (old, new) = match (plain(self.old), plain(self.new)) {
+            (Some(old), Some(new)) => (&old.table, &new.table),
+            (Some(old), None) => return vec![format!("Table {} was dropped", old.name())],
+            (None, new) => {
+                return Vec::from_iter(new.map(|new| format!("Table {} was created", new.name())));
+            }
+        };
+        let (table, mut sentences) = (&new.name, Vec::new());
+        if old.name != new.name {
+            sentences.push(format!("Table {} was renamed to {table}", old.name));
+        }
+        for was in old.columns.iter().filter(|was| self.counterpart(was, &new.columns).is_none()) {
+            sentences.push(format!("Column {table}.{} was dropped", was.name));
+        }
+        for column @ Column { name, declared_type, .. } in &new.columns {
+            let Some(was) = self.counterpart(column, &old.columns) else {
+                sentences.push(format!("Column {table}.{name} was added"));
+                continue;
+            };
+            if was.name != *name {
+                sentences.push(format!("Column {table}.{} was renamed to {name}", was.name));
+            }
+            if was.declared_type != *declared_type {
+                sentences.push(format!("Column {table}.{name} was retyped to {declared_type}"));
+            }
+        }
+        sentences
+    }
+}
+
+fn with_rows(
+    (shared, state): (&Shared, &Database),
+    held: Option<&Held>,
+    take: impl FnOnce(&mut dyn Iterator<Item = Result<Row>>) -> Result<()>,
+) -> Result<()> {
+    match held {
+        None => take(&mut std::iter::empty()),
+        Some(Held { kind: Kind::Tree(tree), table, .. }) => {
+            tree.read((shared, state), &table.name, |rows| {
+                take(&mut rows.map(|row| row.map(Row::OfTree)))
+            })
+        }
+        Some(Held { table, .. }) => {
+            take(&mut items(shared.lake.rows(state, table.id)).map(|row| row.map(Row::Stored)))
+        }
+    }
+}
+
+pub fn describe_objects(old: &[Object], new: &[Object]) -> Vec<String> {
+    let among =
+        |objects: &[Object], object: &Object| objects.iter().any(|other| other.name == object.name);
+    let sentence = |object: &Object, verb| {
+        let kind = format!("{:?}", object.kind).replace("VirtualTable", "Virtual table");
+        format!("{kind} {} was {verb}", object.name)
+    };
+    let dropped =
+        old.iter().filter(|object| !among(new, object)).map(|object| sentence(object, "dropped"));
+    let differing = new.iter().filter(|object| !old.contains(object));
+    let made = differing
+        .map(|object| sentence(object, if among(old, object) { "changed" } else { "created" }));
+    dropped.chain(made).collect()
+}
