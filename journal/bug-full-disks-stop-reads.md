@@ -12,10 +12,14 @@ the leader had any reserve left, whatever its size.
 full. From that moment the node and its leaders refuse writes. An upgrade first claims room for its entry on every
 member, and leaves half of each disk's reserve.
 
+That left reads waiting if more than the ballast was on its way: a large commit went on logging its chunks, and small ones
+could have 32 MiB uncommitted. Now a commit is called off as soon as a member has no room, and small ones queue with the
+large ones once 1 MiB of a group's log is uncommitted.
+
 **Data that it reached.** A disk that an earlier release filled to the last byte needs some space freed by hand.
 
 **Cost.** 16 MiB of disk on each edge. An upgrade needs six times its entry's size free, above half of the reserve.
-Reads can still wait if more than the ballast was on its way when two disks filled.
+A group commits at most about 1 MiB in each round trip to a member.
 
 **Test.** `reads_go_on_and_writes_are_refused_when_two_disks_fill` and `a_release_leaves_room_to_delete_a_database`,
-since the cases need root.
+since the cases need root. Also `reads_go_on_when_two_disks_fill_while_more_than_their_ballast_is_on_its_way`.

@@ -69,7 +69,9 @@ impl Lake {
         while let Some(batch) = batches.try_next().await? {
             for (db, row) in batch.databases().iter().copied().map(DbId).zip(stored_rows(&batch)) {
                 let claim = claims.get(&db).filter(|_| row.rowid == log::POSITION_ROW);
-                if claim.is_some_and(|claim| answers(claim, &row.logged_record())) {
+                if let Some(claim) = claim
+                    && answers(claim, &row.logged_record()?)
+                {
                     claims.remove(&db);
                 }
             }

@@ -23,6 +23,7 @@ mod read;
 mod reseed;
 mod routes;
 mod settings;
+mod uploads;
 mod write_off;
 
 pub use files::{is_containing_panics, is_wide};

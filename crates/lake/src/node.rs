@@ -257,7 +257,7 @@ impl Lake {
                 let (ids, names) = (batch.databases(), batch.names());
                 let rows = stored_rows(&batch).into_iter().enumerate();
                 for (at, row) in rows.filter(|(_, row)| row.rowid == log::POSITION_ROW) {
-                    let link = row.logged_record().link();
+                    let link = row.logged_record()?.link();
                     databases.push((DbId(ids[at]), link, names.value(at).into()));
                 }
             }

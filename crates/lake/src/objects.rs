@@ -11,8 +11,8 @@ use crate::manifest::{
     Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, SHARDS_FOLDER, Stored, checked,
 };
 use crate::protocol::{Commit, Condition, State, Tag, Trouble, behind_error};
+use crate::uploads::Uploads;
 use bytes::Bytes;
-use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, PutMode};
@@ -26,18 +26,12 @@ use std::time::Duration;
 use tidewater_model::lineage::{ClusterId, Heard};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DAMAGED_OBJECT, Error, ShardId, SnapshotId, Timestamp};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
-/// A put gets this, and a second more for each MiB.
-const PUT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Puts of this size take turns, so that a slow store finishes some rather than timing all out.
-const LARGE_PUT_BYTES: usize = 256 << 10;
-/// How much of those may be under way. One put counts for half of it at most.
-const BYTES_IN_FLIGHT: usize = 32 << 20;
 /// A put that failed is reported for this long, unless a later one succeeds.
 const PUT_ERROR_TIME: Duration = Duration::from_secs(60);
 /// How often, and for how long, a reader looks for the first commit since this node started. That
@@ -88,7 +82,7 @@ pub(crate) struct Objects {
     pub is_inherited: AtomicBool,
     /// `None` if the store is taken as it is.
     pub canvass: Option<Canvass>,
-    in_flight: Semaphore,
+    uploads: Uploads,
     latest: Mutex<Arc<Head>>,
     /// When the last put failed and why, if it did.
     put_error: Mutex<Option<(Instant, String)>>,
@@ -108,7 +102,7 @@ impl Objects {
             heard: Mutex::default(),
             is_inherited: AtomicBool::default(),
             canvass: None,
-            in_flight: Semaphore::new(BYTES_IN_FLIGHT),
+            uploads: Uploads::new(),
             latest: Mutex::default(),
             put_error: Mutex::default(),
             shared_read: tokio::sync::Mutex::default(),
@@ -229,17 +223,13 @@ impl Objects {
 
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Outcome<()> {
         metrics::counter!("tidewater_lake_written_bytes_total").increment(bytes.len() as u64);
-        let is_large = bytes.len() >= LARGE_PUT_BYTES;
-        let share = if is_large { bytes.len().min(BYTES_IN_FLIGHT / 2) } else { 0 };
-        let _turn =
-            OptionFuture::from(is_large.then(|| self.in_flight.acquire_many(share as u32))).await;
-        // A large one shares the link with the others that are under way.
-        let crossing = bytes.len() + if is_large { BYTES_IN_FLIGHT } else { 0 };
-        let timeout = PUT_TIMEOUT + Duration::from_secs(crossing as u64 >> 20);
-        let put = self.request("put", path, timeout, |store, path| async move {
+        let upload = self.uploads.begin(bytes.len()).await;
+        let put = self.request("put", path, upload.timeout, |store, path| async move {
             store.put(&path, bytes.into()).await.map(drop)
         });
-        self.note_put(put.await)
+        let put = put.await;
+        self.uploads.end(upload, put.is_ok());
+        self.note_put(put)
     }
 
     fn note_put<T>(&self, put: Outcome<T>) -> Outcome<T> {
@@ -352,6 +342,7 @@ impl Objects {
             }
             other => other?,
         };
+        self.uploads.note_read();
         let head = Arc::new(Head::decode_checked(&bytes).map_err(|e| Fault::unreadable(&path, e))?);
         if self.check_owner(&head).is_ok() {
             self.canvass.iter().for_each(|it| it.saw(&head));

@@ -211,7 +211,7 @@ impl Lake {
             read(self.objects.clone(), self.want(db, Lane::Log, cut, rows, &STORED_ROW).await?);
         while let Some(batch) = batches.try_next().await? {
             if let Some(row) = stored_rows(&batch).iter().find(|it| it.rowid == log::POSITION_ROW) {
-                return Ok(Some(row.logged_record()));
+                return row.logged_record().map(Some);
             }
         }
         Ok(None)

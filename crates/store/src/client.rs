@@ -21,7 +21,7 @@ pub const EXTERNAL_STORE: NodeId = NodeId(0);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// It covers the whole body. The lake allows its largest files more than the library's 30 s, and
 /// keeps shorter limits of its own for the rest.
-const REQUEST_TIME: Duration = Duration::from_secs(180);
+const REQUEST_TIME: Duration = Duration::from_secs(3600);
 
 /// Waits until the store answers, and refuses it unless it passes the [`probe`](crate::probe).
 pub async fn connect(net: &Net) -> io::Result<Arc<dyn ObjectStore>> {

@@ -7,7 +7,7 @@
 use super::Home;
 use crate::entry::{Effect, Item};
 use crate::env::CallId;
-use crate::leader::{self, Began, Ticket, Want};
+use crate::leader::{self, Began, CommitKind, Ticket, Want};
 use crate::pages::{Fault, View};
 use tidewater_engine::{App, Commit, Delta};
 use tidewater_model::planted::planted;
@@ -120,7 +120,8 @@ impl Home<'_> {
 
     /// Whether a commit of this weight need not wait for its turn.
     pub(super) fn has_turn(&mut self, db: DbId, commit: &Commit, weight: u64) -> bool {
-        self.pass(db, leader::cost(&commit.changes, weight), size(commit)).is_ok()
+        !self.is_log_crowded()
+            && self.pass(db, leader::cost(&commit.changes, weight), size(commit)).is_ok()
     }
 
     /// Logs a small commit that was made on the cached view, in this very step.
@@ -153,8 +154,13 @@ impl Home<'_> {
         let Prepared { place, view, item, summary } = prepared;
         let queue = self.replica.buffer.queue_of(place.db);
         let staged = self.leader.shipper.backlog.stage(queue, summary.cost);
-        self.stage(item, call, move |home, ready| {
+        let kind = if place.upgrade { CommitKind::Upgrade } else { CommitKind::Write };
+        self.stage_commit((item, kind), call, move |home, ready| {
             home.leader.shipper.backlog.unstage(queue, staged);
+            let ready = match ready {
+                Ok(ready) => ready,
+                Err(error) => return then(home, Err(error)),
+            };
             if !place.upgrade
                 && let Err(error) =
                     home.check_commit(call, place.db, summary.weight, summary.writer, began)

@@ -3,8 +3,13 @@
 use super::Home;
 use crate::entry::Item;
 use crate::env::{CallId, Reply};
-use crate::leader::{Call, Ready, Ticket};
+use crate::leader::{Call, CommitKind, Ready, Ticket};
+use tidewater_model::Result;
 use tidewater_model::planted::planted;
+
+/// Once disks are full, what is on its way must fit in their ballast, or reads would wait behind it. A
+/// group's commits may take this part of that.
+const BALLAST_PARTS: u64 = 16;
 
 pub type Then<T> = Box<dyn FnOnce(&mut Home<'_>, T) + Send>;
 
@@ -32,6 +37,12 @@ impl Waiter {
     }
 }
 
+fn never_called_off(
+    then: impl FnOnce(&mut Home<'_>, Ready) + Send + 'static,
+) -> Then<Result<Ready>> {
+    Box::new(|home, ready| then(home, ready.expect("only commits are called off")))
+}
+
 impl Home<'_> {
     /// Adds an item to the next entry.
     pub fn log(&mut self, item: &Item<'_>) -> Ticket {
@@ -53,8 +64,27 @@ impl Home<'_> {
     ) {
         match items.len() <= self.env.config.chunk_bytes {
             true => then(self, Ready::Whole(items)),
-            false => self.leader.staging.add(self.env, items, call, Box::new(then)),
+            false => self.leader.staging.add(self.env, (items, None), call, never_called_off(then)),
         }
+    }
+
+    /// As [`Home::stage`], for a commit that fails if the members run out of room meanwhile.
+    pub(super) fn stage_commit(
+        &mut self,
+        (items, kind): (Vec<u8>, CommitKind),
+        call: Option<CallId>,
+        then: impl FnOnce(&mut Home<'_>, Result<Ready>) + Send + 'static,
+    ) {
+        match items.len() <= self.env.config.chunk_bytes && !self.is_log_crowded() {
+            true => then(self, Ok(Ready::Whole(items))),
+            false => self.leader.staging.add(self.env, (items, Some(kind)), call, Box::new(then)),
+        }
+    }
+
+    /// Whether even small commits must be staged.
+    pub(super) fn is_log_crowded(&self) -> bool {
+        let most = self.env.config.raft.ballast_bytes / BALLAST_PARTS;
+        most > 0 && self.leader.log.is_behind_by(self.env, most)
     }
 
     /// As [`Home::stage`], for items that nobody waits for. They go last, however small.
@@ -63,18 +93,36 @@ impl Home<'_> {
         items: Vec<u8>,
         then: impl FnOnce(&mut Home<'_>, Ready) + Send + 'static,
     ) {
-        self.leader.staging.add_last(self.env, items, Box::new(then));
+        self.leader.staging.add_last(self.env, items, never_called_off(then));
     }
 
     pub fn log_ready(&mut self, ready: Ready) -> Ticket {
         ready.commit(self.env, &mut self.leader.log)
     }
 
+    fn call_off_without_room(&mut self, kind: CommitKind) {
+        if !self.leader.staging.has(kind) {
+            return;
+        }
+        let room = match kind {
+            CommitKind::Write if planted("drop-when-buffer-full") => Ok(()),
+            CommitKind::Write => self.env.room.admit(self.replica.id, 0, 0),
+            CommitKind::Upgrade => self.claim_for_upgrade(0),
+        };
+        if let Err(error) = room {
+            for then in self.leader.staging.call_off(self.env, &mut self.leader.log, kind) {
+                then(self, Err(error.clone()));
+            }
+        }
+    }
+
     pub(super) fn log_chunks(&mut self) {
+        self.call_off_without_room(CommitKind::Write);
+        self.call_off_without_room(CommitKind::Upgrade);
         while let Some((then, ready)) =
             self.leader.staging.log_chunks(self.env, &mut self.leader.log)
         {
-            then(self, ready);
+            then(self, Ok(ready));
         }
     }
 

@@ -53,7 +53,7 @@ pub struct Leader {
     pub term: Term,
     pub log: Log,
     held: Held<Waiter>,
-    pub staging: Staging<log::Then<Ready>>,
+    pub staging: Staging<log::Then<Result<Ready, Error>>>,
     pub cache: Cache,
     pub moves: Moves,
     pub apps: ProposedApps,

@@ -8,7 +8,7 @@ use super::commit::Prepared;
 use super::ran::{Ran, rolled_back, sql_reply};
 use crate::env::JobKind;
 use crate::leader::{Began, Call, Latest, Ticket};
-use crate::pages::View;
+use crate::pages::{Fault, View};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_engine::{Budget, Client, Context, Done, Outcome, Transaction, Writes};
@@ -46,7 +46,9 @@ impl Home<'_> {
         let client = Arc::new(Client::new(name, age));
         self.env.callers.follow(id, client.clone());
         let work = move |disk: &dyn Disk| {
-            let (request, mut pages) = (call.sql().1, view.reader(disk));
+            let pins = call.pins_pages && writes == Writes::Locked;
+            let mut pages = if pins { view.pinned_reader(disk) } else { view.reader(disk) };
+            let request = call.sql().1;
             let context = setting.context(&mut pages, writes, Budget::Full);
             let context = Context { client: Some(&client), ..context };
             let outcome = match transaction {
@@ -130,7 +132,11 @@ impl Home<'_> {
             Ran::NotDone(Outcome::NeedsUpgrade(version)) => {
                 self.upgrade(db, Some(version), Some(call));
             }
-            // It writes, or it needs its pages to hold still.
+            // A file that an upgrade has replaced looks damaged, so only a second try can tell.
+            Ran::Faulted(fault) if !call.pins_pages || matches!(fault, Fault::Overtaken) => {
+                self.read_slowly(Call { pins_pages: true, ..call });
+            }
+            Ran::Faulted(fault) => self.wait_for_repair(db, call, &fault),
             _ => self.write_slowly(call, 0),
         }
     }

@@ -19,7 +19,7 @@ use tidewater_replication::Disk;
 
 /// Past these, the log or the checkpoints are not keeping up, and writes are shed.
 const UNCOMMITTED_BYTES: u64 = 32 << 20;
-const CHECKPOINTS_BEHIND: u64 = 3;
+const STAGED_ITEMS: usize = 1024;
 
 /// What the engine needs beside pages, in a form that can go to another thread.
 pub struct Setting {
@@ -134,9 +134,9 @@ impl Home<'_> {
 
     pub(super) fn is_overloaded(&self) -> bool {
         self.env.raft.uncommitted_bytes(self.replica.id) > UNCOMMITTED_BYTES
-            || self.env.applied_bytes
-                > CHECKPOINTS_BEHIND * self.env.config.checkpoint_bytes.max(64 << 20)
-                && self.env.room.left_on_disk() > 0
+            || self.leader.staging.count() > STAGED_ITEMS
+            || self.env.are_checkpoints_behind()
+                && self.env.applied_bytes > self.env.config.most_unwritten_bytes + (128 << 20)
     }
 
     pub(super) fn run_inline(&mut self, mut call: Call, weight: u64) {

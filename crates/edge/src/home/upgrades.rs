@@ -108,7 +108,7 @@ impl Home<'_> {
         }
     }
 
-    fn claim_for_upgrade(&mut self, bytes: u64) -> Result<()> {
+    pub(super) fn claim_for_upgrade(&mut self, bytes: u64) -> Result<()> {
         self.env.room.claim_for_upgrade(self.replica.id, bytes, self.env.now.steady)
     }
 
@@ -247,9 +247,12 @@ impl Home<'_> {
                         if let Err(error) = home.claim_for_upgrade(prepared.entry_bytes()) {
                             return home.upgrade_later(&upgrade, error);
                         }
-                        home.commit_prepared(prepared, began, id, move |home, _| {
+                        home.commit_prepared(prepared, began, id, move |home, logged| {
                             drop(share);
-                            home.end_slow_upgrade(db, verdict, upgrade.call);
+                            match logged {
+                                Ok(_) => home.end_slow_upgrade(db, verdict, upgrade.call),
+                                Err(error) => home.upgrade_later(&upgrade, error),
+                            }
                         });
                     });
                 }

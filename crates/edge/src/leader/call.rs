@@ -26,6 +26,8 @@ pub struct Call {
     pub confirmed: bool,
     /// Whether it has turned out to be a write that needs more than the core's budget.
     pub writes_slowly: bool,
+    /// Whether a slow read of it has lost its pages, so that the next must pin them.
+    pub pins_pages: bool,
     /// When it first ran on another thread. Its time limit counts from then, however often it runs.
     pub began_slowly: Option<Duration>,
     /// How it ended when it ran beside the core.
@@ -40,6 +42,7 @@ impl Call {
             arrived,
             confirmed,
             writes_slowly: false,
+            pins_pages: false,
             began_slowly: None,
             speculation: None,
             what,

@@ -37,6 +37,6 @@ pub use quota::Quota;
 pub use rewrites::{LargeWrite, NextTry, Rewrites, Try};
 pub use rifts::{Rifts, Screened};
 pub use shipper::{Gathered, Shipper, cost};
-pub use staging::{Ready, Staging};
+pub use staging::{CommitKind, Ready, Staging};
 pub use sweep::{SWEEP_QUOTA, Sweep};
 pub use turns::{Turn, Turns, Want};

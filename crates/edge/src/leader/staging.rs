@@ -28,8 +28,16 @@ struct QueuedItems<Then> {
     logged: usize,
     /// Nobody waits for it.
     goes_last: bool,
+    /// Set if it may be called off for want of room.
+    commit: Option<CommitKind>,
     call: Option<CallId>,
     then: Then,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum CommitKind {
+    Write,
+    Upgrade,
 }
 
 /// Items that one small step now commits or drops.
@@ -58,15 +66,42 @@ impl<Then> Staging<Then> {
         Self { queue: Vec::new(), busy_until: Duration::ZERO, next_trickle: Duration::ZERO }
     }
 
-    pub fn add(&mut self, env: &mut Env, items: Vec<u8>, call: Option<CallId>, then: Then) {
+    pub fn add(
+        &mut self,
+        env: &mut Env,
+        (items, commit): (Vec<u8>, Option<CommitKind>),
+        call: Option<CallId>,
+        then: Then,
+    ) {
         let id = env.next_serial();
-        self.queue.push(QueuedItems { id, items, logged: 0, goes_last: false, call, then });
+        self.queue.push(QueuedItems { id, items, logged: 0, goes_last: false, commit, call, then });
+    }
+
+    pub fn count(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn has(&self, kind: CommitKind) -> bool {
+        self.queue.iter().any(|it| it.commit == Some(kind))
+    }
+
+    /// Drops the commits of one kind, with what has been logged of them.
+    pub fn call_off(&mut self, env: &mut Env, log: &mut Log, kind: CommitKind) -> Vec<Then> {
+        let dropped = self.queue.extract_if(.., |it| it.commit == Some(kind));
+        let discard = |it: QueuedItems<Then>| {
+            if it.logged > 0 {
+                Ready::Staged(it.id).discard(env, log);
+            }
+            it.then
+        };
+        dropped.map(discard).collect()
     }
 
     /// For items that nobody waits for. They go last, however small.
     pub fn add_last(&mut self, env: &mut Env, items: Vec<u8>, then: Then) {
         let id = env.next_serial();
-        self.queue.push(QueuedItems { id, items, logged: 0, goes_last: true, call: None, then });
+        let (commit, call) = (None, None);
+        self.queue.push(QueuedItems { id, items, logged: 0, goes_last: true, commit, call, then });
     }
 
     pub fn bytes(&self) -> usize {

@@ -12,6 +12,7 @@ mod edits;
 mod flush;
 mod index;
 mod loose;
+mod pin;
 mod slots;
 mod source;
 #[cfg(test)]
@@ -22,6 +23,7 @@ pub use cleaning::Allowance;
 pub use edits::Edits;
 pub use flush::Flush;
 pub use index::{Head, Index};
+pub use pin::Pin;
 pub use slots::{Slot, Slots, checksum};
 pub use source::{Reach, Source};
 pub use writer::{Pack, Writer};
@@ -30,7 +32,8 @@ use crate::pages::FileId;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
-use std::{io, ops::Range, sync::Arc};
+use std::sync::{Arc, Weak};
+use std::{io, ops::Range};
 use tidewater_replication::Disk;
 
 pub const BLOCK_PAGES: u32 = u64::BITS;
@@ -79,9 +82,14 @@ impl Packs {
     /// Deletes the files that no block needs. The stored checkpoint must have the index as it is.
     pub fn remove_unused(&self, disk: &dyn Disk) -> io::Result<()> {
         let (state, index) = (self.state.lock(), self.index.read());
-        let is_used = |name: &str| u32::from_str_radix(name, 16).is_ok_and(|id| state.has(id));
+        let pins: Vec<_> = state.pins.iter().filter_map(Weak::upgrade).collect();
+        let is_needed = |id| state.has(id) || pins.iter().any(|pin| pin.keeps(id));
+        let is_used = |name: &str| u32::from_str_radix(name, 16).is_ok_and(is_needed);
         let packs = crate::files::remove_others(disk, &packs_folder(&self.folder), is_used);
-        packs.and(loose::remove_unused(disk, &self.folder, &index))
+        match pins.is_empty() {
+            true => packs.and(loose::remove_unused(disk, &self.folder, &index)),
+            false => packs,
+        }
     }
 }
 

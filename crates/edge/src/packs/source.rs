@@ -3,7 +3,7 @@
 use super::index::{Head, Place};
 use super::loose::{self, LOOSE};
 use super::slots::{SLOT_BYTES, Slots};
-use super::{BLOCK_PAGES, Packs, bit};
+use super::{BLOCK_PAGES, Packs, Pin, bit};
 use crate::pages::FileId;
 use std::collections::VecDeque;
 use std::{io, ops::Range, sync::Arc};
@@ -41,6 +41,8 @@ pub struct Source<'a> {
     /// The last that was read, by its last link.
     chain: Option<(Place, Chain)>,
     has_missed_a_file: bool,
+    /// Where the blocks are, if only its file is read.
+    pin: Option<Arc<Pin>>,
 }
 
 fn link_check(file: FileId, block: u32, bytes: &[u8]) -> [u8; 4] {
@@ -61,10 +63,25 @@ pub(super) fn encode_link(file: FileId, block: u32, head: &Head, edits: &[u8], o
 
 impl<'a> Source<'a> {
     pub fn new(reach: Reach<'a>, packs: Arc<Packs>) -> Self {
-        Self { reach, packs, open: VecDeque::new(), chain: None, has_missed_a_file: false }
+        Self {
+            reach,
+            packs,
+            open: VecDeque::new(),
+            chain: None,
+            has_missed_a_file: false,
+            pin: None,
+        }
+    }
+
+    #[must_use]
+    pub fn through(self, pin: Option<Arc<Pin>>) -> Self {
+        Self { pin, ..self }
     }
 
     pub fn head(&self, file: FileId, block: u32) -> io::Result<Head> {
+        if let Some(pin) = &self.pin {
+            return Ok(pin.head(block));
+        }
         let index = match self.reach {
             Reach::Disk(_) => self.packs.index.read(),
             Reach::Cached(_) => self.packs.index.try_read().ok_or(io::ErrorKind::WouldBlock)?,

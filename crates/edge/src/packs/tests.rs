@@ -161,3 +161,27 @@ fn a_damaged_link_never_shows_an_older_page_and_spares_those_that_it_does_not_ed
         assert!(found == (!damaged.contains(&number)).then_some(*page), "page {number}");
     }
 }
+
+#[test]
+fn a_pinned_reader_keeps_its_pages_through_checkpoints_and_cleaning() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    model.change();
+    let mut stored = model.stored();
+    let mut store = loose_store(&disk, stored, &model.loose_file());
+    for _ in 0..3 {
+        let backlog = store.backlog(DB, &stored);
+        let mut view = View::load(Reach::Disk(&disk), store.packs.clone(), &backlog).unwrap();
+        let (mut reader, pages) = (view.pinned_reader(&disk), model.pages.0.clone());
+        for _ in 0..20 {
+            (0..5).for_each(|_| store.commit(DB, &mut stored, model.change()));
+            checkpoint(&disk, &mut store, 1 << 20, |_| {});
+        }
+        for (number, page) in (0..).zip(&pages) {
+            assert!(reader.fetch(number).unwrap().page == *page, "page {number}");
+        }
+        let kept = disk.used_bytes();
+        drop(reader);
+        checkpoint(&disk, &mut store, 0, |_| {});
+        assert!(disk.used_bytes() < kept, "what it kept is not deleted");
+    }
+}

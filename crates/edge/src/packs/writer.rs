@@ -4,14 +4,15 @@ use super::index::{Head, Index, Place};
 use super::loose::LOOSE;
 use super::slots::{SLOT_BYTES, Slot};
 use super::source::{self, Reach, Source};
-use super::{BLOCK_PAGES, Block, Packs};
+use super::{BLOCK_PAGES, Block, Packs, Pin};
 use crate::files::Failure;
 use crate::pages::FileId;
 use parking_lot::MutexGuard;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
-use std::{io, sync::Arc};
+use std::io;
+use std::sync::{Arc, Weak};
 use tidewater_model::planted::planted;
 use tidewater_replication::{Disk, File};
 
@@ -43,6 +44,7 @@ pub struct Pack {
 pub(super) struct WriterState {
     pub packs: BTreeMap<u32, Pack>,
     pub loose_bytes: u64,
+    pub pins: Vec<Weak<Pin>>,
     /// The pack that each kind is appended to. Every start begins new ones.
     pub open: [Option<u32>; 2],
     /// Each pack that has bytes to sync, and how many.
@@ -60,6 +62,7 @@ impl WriterState {
             next_serial: packs.iter().map(|pack| pack.serial + 1).max().unwrap_or(0),
             packs: packs.into_iter().map(|pack| (pack.id, pack)).collect(),
             loose_bytes: 0,
+            pins: Vec::new(),
             open: [None; 2],
             unsynced: BTreeMap::new(),
             has_new_names: false,

@@ -2,11 +2,11 @@
 //!
 //! Every page that is newer than the packs is in memory, and the rest are read from them when
 //! needed. A clone is a snapshot that another thread can read. If a later checkpoint replaces a
-//! page that the snapshot needs, the read fails: it never mixes two states.
+//! page that the snapshot needs, the read fails unless it is pinned: it never mixes two states.
 
 use super::table::Table;
 use super::{Backlog, Extent, FileId};
-use crate::packs::{Edits, Packs, Reach, Slot, Slots, Source, checksum};
+use crate::packs::{Edits, Packs, Pin, Reach, Slot, Slots, Source, checksum};
 use std::{hint::black_box, io, sync::Arc};
 use tidewater_engine::{Delta, Page, PageFault, Pages};
 use tidewater_replication::Disk;
@@ -140,11 +140,18 @@ impl View {
             view: self,
             reach: Reach::Disk(disk),
             source: None,
+            pin: None,
             run: None,
             reads: 0,
             allowed: u32::MAX,
             fault: None,
         }
+    }
+
+    /// As [`View::reader`], but no checkpoint can overtake it from now on. That keeps garbage on the disk.
+    pub fn pinned_reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
+        let pin = Some(self.packs.pin(self.file));
+        Reader { pin, ..self.reader(disk) }
     }
 
     /// Pages for the core's thread, which gives up on a request that needs the disk, or much of its file.
@@ -185,6 +192,7 @@ pub struct Reader<'a> {
     source: Option<Source<'a>>,
     /// The pages that were read last.
     run: Option<Slots>,
+    pin: Option<Arc<Pin>>,
     reads: u32,
     allowed: u32,
     /// Why the engine was refused a page.
@@ -201,8 +209,8 @@ impl Reader<'_> {
         if let Some(slot) = self.run.as_ref().and_then(slot) {
             return Ok(slot);
         }
-        let source =
-            self.source.get_or_insert_with(|| Source::new(self.reach, self.view.packs.clone()));
+        let open = || Source::new(self.reach, self.view.packs.clone()).through(self.pin.take());
+        let source = self.source.get_or_insert_with(open);
         let run = self.run.insert(source.run_around(self.view.file, number)?);
         slot(run).ok_or_else(|| Fault::Damaged(vec![number]))
     }

@@ -228,6 +228,29 @@ fn reads_go_on_and_writes_are_refused_when_two_disks_fill() {
 }
 
 #[test]
+fn reads_go_on_when_two_disks_fill_while_more_than_their_ballast_is_on_its_way() {
+    for (writes, rows_each) in [(1, 8000), (400, 6)] {
+        for spared in route(A).members {
+            let mut fleet = Fleet::with(|config| config.raft.ballast_bytes = 1 << 20);
+            let databases = || (0..writes).map(|n| DbId(100 + n));
+            databases().for_each(|db| fleet.create(A, db));
+            fleet.wait(5.0);
+            let send = |db| fleet.send_sql(A, db, request(&insert(rows_each)));
+            let writes: Vec<_> = databases().map(send).collect();
+            route(A).members.into_iter().filter(|node| *node != spared).for_each(|node| {
+                fleet.disks[&node].set_capacity(Some(fleet.disks[&node].used_bytes()))
+            });
+            fleet.wait(10.0);
+            for (db, write) in databases().zip(writes) {
+                let reply = fleet.reply(write);
+                let is_taken = reply.is_ok() && rows(&sql_reply(reply)).is_ok();
+                assert_eq!(fleet.contents(A, db).len() as u32, u32::from(is_taken) * rows_each);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_release_leaves_room_to_delete_a_database() {
     let (mut fleet, db) = (Fleet::new(), DbId(11));
     let mut versions = with_app(&mut fleet, db);

@@ -246,6 +246,30 @@ fn a_slow_read_holds_up_nobody_and_sees_one_state() {
 }
 
 #[test]
+fn a_slow_read_that_a_checkpoint_overtook_runs_again_and_still_holds_up_nobody() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 300);
+    fleet.wait(4.0);
+    fleet.restart_group(A);
+    fleet.leader(A);
+    fleet.stall_jobs = true;
+    let slow = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 200000) \
+                SELECT count(DISTINCT length(body)) FROM t WHERE (SELECT max(i) FROM n) > 0";
+    let read = fleet.send_sql(A, DB, request(slow));
+    fleet.until("it has started", |fleet| fleet.stalled_jobs() == 1);
+    fleet.sql(A, DB, "UPDATE t SET body = randomblob(500) WHERE id = 300");
+    fleet.wait(4.0);
+    fleet.stall_jobs = false;
+    fleet.step();
+    fleet.stall_jobs = true;
+    fleet.until("it has started again", |fleet| fleet.stalled_jobs() == 1);
+    fleet.sql(A, DB, "UPDATE t SET body = randomblob(500) WHERE id = 200");
+    assert!(!fleet.is_answered(read));
+    fleet.stall_jobs = false;
+    assert_eq!(rows(&sql_reply(fleet.reply(read))).unwrap(), [[Value::from(1)]]);
+}
+
+#[test]
 fn a_large_write_goes_in_chunks_and_applies_wholly_or_not_at_all() {
     let mut fleet = Fleet::new();
     fleet.create(A, OTHER);

@@ -26,6 +26,7 @@ impl Job {
         let deleted = self.for_each_row(Lane::Deleted, cut, |db, row| {
             latest = latest.max(row.time);
             gone.insert(db);
+            Ok(())
         });
         deleted.await?;
 
@@ -38,16 +39,17 @@ impl Job {
         if self.lane == Lane::Own || dropped_in.is_some() {
             let log = self.for_each_row(Lane::Log, cut, |db, row| {
                 if self.lane == Lane::Own && row.rowid == log::OWN_SCHEMA_ROW {
-                    let schema: Schema = row.detail().unwrap_or_default();
+                    let schema: Schema = row.detail()?.unwrap_or_default();
                     own_tables.insert(db, schema.tables.iter().map(|table| table.id).collect());
                 } else if self.lane == Lane::Own && row.rowid == log::COPY_ROW {
                     whole_copies.extend(row.completed_at().map(|_| db));
                 } else if dropped_in.is_some_and(|version| row.version >= version) {
                     gone.insert(db);
                 } else {
-                    return;
+                    return Ok(());
                 }
                 latest = latest.max(row.time);
+                Ok(())
             });
             log.await?;
         }
@@ -76,13 +78,13 @@ impl Job {
         &self,
         lane: Lane,
         cut: Cut,
-        mut visit: impl FnMut(DbId, StoredRow),
+        mut visit: impl FnMut(DbId, StoredRow) -> Outcome<()>,
     ) -> Outcome<()> {
         let want = self.want(lane, cut, Rows::Live, &STORED_ROW, Values::Encoded);
         let mut batches = read(self.lake.objects.clone(), want);
         while let Some(batch) = batches.try_next().await? {
-            let rows = batch.databases().iter().zip(stored_rows(&batch));
-            rows.for_each(|(db, row)| visit(DbId(*db), row));
+            let mut rows = batch.databases().iter().zip(stored_rows(&batch));
+            rows.try_for_each(|(db, row)| visit(DbId(*db), row))?;
         }
         Ok(())
     }

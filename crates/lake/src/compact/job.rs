@@ -87,7 +87,11 @@ impl Job {
             after_snapshot = Some(to);
         }
         let [before, after] = [&old, &new].map(|runs| runs.iter().map(Run::rows).sum::<u64>());
-        assert_eq!(before, after, "a rewrite keeps every row");
+        // Only damage to a file without checksums can hide a row from the rewrite.
+        if before != after {
+            let message = format!("a rewrite found {after} of {before} rows: a file is damaged");
+            return Err(tidewater_model::Code::Unavailable.error(message).into());
+        }
         Ok(LaneEdit::Replace { old, new })
     }
 

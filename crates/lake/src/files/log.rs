@@ -5,11 +5,14 @@
 //! newest base is the checkpoint of the watermarks. Retention keeps live rows, and so keeps those.
 
 use crate::manifest::Lane;
+use crate::objects::{Fault, Outcome};
 use crate::{LoggedRecord, StoredRow};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewater_model::changes::{Op, Row, UsedKey};
 use tidewater_model::record::{Event, Record, Reseed};
-use tidewater_model::{ColumnId, Epoch, GroupId, Lsn, Position, TableId, Timestamp, ValueRef};
+use tidewater_model::{
+    Code, ColumnId, Epoch, GroupId, Lsn, Position, TableId, Timestamp, ValueRef,
+};
 
 /// Every record: its epoch, and its event unless that is a write.
 pub const POSITION_ROW: i64 = 0;
@@ -108,33 +111,48 @@ impl StoredRow {
     }
 
     /// The event or the schema in a row of the log.
-    pub(crate) fn detail<T: DeserializeOwned>(&self) -> Option<T> {
-        let ValueRef::Blob(bytes) = self.field(DETAIL)? else { return None };
-        Some(postcard::from_bytes(bytes).expect("the log holds what ingest encoded"))
+    pub(crate) fn detail<T: DeserializeOwned>(&self) -> Outcome<Option<T>> {
+        match self.field(DETAIL) {
+            Some(ValueRef::Blob(bytes)) => {
+                postcard::from_bytes(bytes).map(Some).map_err(|_| self.damaged())
+            }
+            Some(ValueRef::Null) | None => Ok(None),
+            Some(_) => Err(self.damaged()),
+        }
+    }
+
+    /// Only a file of 0.2.0 or earlier can bring such a row, but compaction may have copied it since.
+    fn damaged(&self) -> Fault {
+        let Self { lsn, snapshot, .. } = self;
+        let message = format!(
+            "record {lsn} of snapshot {snapshot} can't be read from the lake's log: a file that \
+             0.2.0 or earlier wrote was damaged"
+        );
+        Code::Unavailable.error(message).into()
     }
 
     /// For a [`HOME_ROW`], the group and its region.
-    pub(crate) fn home(&self) -> (GroupId, String) {
-        match self.detail() {
+    pub(crate) fn home(&self) -> Outcome<(GroupId, String)> {
+        Ok(match self.detail()? {
             Some(Event::Create { group, region, .. } | Event::Adopt { group, region }) => {
                 (group, region)
             }
             Some(Event::Reseed(reseed)) => (reseed.group, reseed.region),
             _ => Default::default(),
-        }
+        })
     }
 
-    pub(crate) fn logged_record(&self) -> LoggedRecord {
+    pub(crate) fn logged_record(&self) -> Outcome<LoggedRecord> {
         let Some(ValueRef::Integer(epoch)) = self.field(EPOCH) else {
-            panic!("every position in the log has an epoch");
+            return Err(self.damaged());
         };
-        LoggedRecord {
+        Ok(LoggedRecord {
             position: Position { epoch: Epoch(epoch as u32), lsn: self.lsn },
             time: self.time,
             snapshot: self.snapshot,
             version: self.version,
             writer: self.writer,
-            event: self.detail().unwrap_or(Event::Write),
-        }
+            event: self.detail()?.unwrap_or(Event::Write),
+        })
     }
 }

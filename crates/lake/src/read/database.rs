@@ -154,14 +154,14 @@ impl Lake {
                             group: GroupId::default(),
                             region: String::new(),
                             first_lsn: Some(Lsn(1)),
-                            last: row.logged_record(),
+                            last: row.logged_record()?,
                             cut,
                         });
                     }
                     (log::HOME_ROW, Some(database)) => {
-                        (database.group, database.region) = row.home();
+                        (database.group, database.region) = row.home()?;
                     }
-                    (log::OWN_SCHEMA_ROW, Some(database)) => database.own_schema = row.detail(),
+                    (log::OWN_SCHEMA_ROW, Some(database)) => database.own_schema = row.detail()?,
                     (log::COPY_ROW, Some(database)) => database.first_lsn = row.completed_at(),
                     _ => {}
                 }
@@ -225,9 +225,9 @@ impl Lake {
         let records = move |rows: Vec<StoredRow>| {
             let positions =
                 rows.iter().filter(|row| row.rowid == log::POSITION_ROW && row.lsn >= first);
-            positions.map(StoredRow::logged_record).collect()
+            positions.map(|row| Ok(row.logged_record()?)).collect()
         };
-        rows.map_ok(records).boxed()
+        rows.map(move |rows| records(rows?)).boxed()
     }
 
     /// The idempotency keys of its retained records, of those that have not expired.
@@ -249,9 +249,15 @@ impl Lake {
         let live = self.stored(&Database { cut, ..to.clone() }, Lane::LOG_TABLE, Rows::Live);
         let schemas = |rows: Vec<StoredRow>| {
             let rows = rows.into_iter().filter(|row| row.rowid == log::OWN_SCHEMA_ROW);
-            rows.filter_map(|row| Some(OwnSchemaRecord { schema: row.detail()?, row })).collect()
+            let record = |row: StoredRow| -> Result<_> {
+                Ok(row.detail()?.map(|schema| OwnSchemaRecord { schema, row }))
+            };
+            rows.map(record).filter_map(Result::transpose).collect::<Result<Vec<_>>>()
         };
-        live.chain(self.all_changes(to, Lane::LOG_TABLE)).map_ok(schemas).try_concat().await
+        live.chain(self.all_changes(to, Lane::LOG_TABLE))
+            .map(|rows| schemas(rows?))
+            .try_concat()
+            .await
     }
 
     fn stored(&self, database: &Database, table: TableId, rows: Rows) -> RowStream {

@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
-use tidewater_lake::manifest::{File, Kind, Lane, ShardManifest, Stored};
+use tidewater_lake::manifest::{File, HEAD_PATH, Kind, Lane, ShardManifest, Stored};
 use tidewater_lake::{Cut, Lake, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
@@ -316,5 +316,40 @@ fn no_flipped_bit_in_a_table_s_file_without_checksums_makes_a_reader_panic() {
             }
         }
         assert!(refused > 100, "{refused} of {}", sound.len());
+    });
+}
+
+#[test]
+fn no_flipped_bit_in_a_log_file_without_checksums_makes_a_reader_panic() {
+    run(async {
+        let (node, mut world) = start(2, |it| it.config.shards = 1).await;
+        let db = world.create();
+        world.log(db, Event::Write);
+        world.settle(&node).await;
+        node.lake.stop();
+        let id = node.store.peek().await.unwrap().shards[0].manifest;
+        let mut head = node.store.peek().await.unwrap();
+        assert_eq!(id, None, "nothing has been compacted");
+        let file = &mut head.shards[0].fresh.last_mut().unwrap().file;
+        file.tail.checksum = None;
+        let damaged = file.id.path(Some(SHARD), Kind::Parquet);
+        put(&node, &HEAD_PATH.into(), head.encode()).await;
+
+        let (sound, mut refused) = (get(&node, &damaged).await, 0);
+        for at in 0..sound.len() {
+            let mut bytes = sound.to_vec();
+            bytes[at] ^= 1 << (at % 3 * 3);
+            put(&node, &damaged, bytes).await;
+            let (cold, _) = node.lake.as_stored().await.unwrap();
+            let read = async {
+                for database in cold.databases(|_| true).await?.values() {
+                    cold.records(None, database).try_concat().await?;
+                    cold.own_schemas(database).await?;
+                }
+                Result::<()>::Ok(())
+            };
+            refused += u32::from(read.await.is_err_and(|it| it.message.contains("lake's log")));
+        }
+        assert!(refused > 0, "no flip left the file well formed");
     });
 }

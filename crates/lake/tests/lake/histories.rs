@@ -270,6 +270,15 @@ fn tables_with_too_many_rows_to_hold_are_shredded_all_the_same() {
 
 #[test]
 fn a_large_put_has_time_to_share_a_slow_store_with_others() {
+    land_a_megabyte_whose_put_takes(30);
+}
+
+#[test]
+fn a_large_put_gets_more_time_from_a_store_that_is_slower_still() {
+    land_a_megabyte_whose_put_takes(120);
+}
+
+fn land_a_megabyte_whose_put_takes(seconds: u64) {
     crate::run(async {
         let (node, mut world) = start(1, |_| {}).await;
         let db = world.create();
@@ -281,8 +290,8 @@ fn a_large_put_has_time_to_share_a_slow_store_with_others() {
         Change { table, op: Op::Insert, key: Key::Rowid(1), row: Row(&row) }.encode(&mut bytes);
         let log = &mut world.databases.get_mut(&db).unwrap().log;
         log.last_mut().unwrap().record.changes = Changes(bytes.into());
-        node.store.set(|verb, path| match (verb, path.extension()) {
-            (Verb::Put, Some("parquet")) => Fate::Slow(Duration::from_secs(30)),
+        node.store.set(move |verb, path| match (verb, path.extension()) {
+            (Verb::Put, Some("parquet")) => Fate::Slow(Duration::from_secs(seconds)),
             _ => Fate::Done,
         });
         world.settle(&node).await;

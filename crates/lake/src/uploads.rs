@@ -1,0 +1,69 @@
+//! Decides when a put may start, and how long it may take.
+//!
+//! The library shows no progress of an upload, so a slow store can't be told from one that will never
+//! answer. If a large put times out while reads are answered, the store is taken to be half as fast.
+
+use parking_lot::Mutex;
+use std::time::Duration;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+
+/// A put gets this, and a second more for each MiB.
+const LEAST_TIME: Duration = Duration::from_secs(10);
+/// Puts of this size take turns, so that a slow store finishes some rather than timing all out.
+const LARGE_BYTES: usize = 256 << 10;
+/// How much of those may be under way. One put counts for half of it at most, unless the store is slow.
+const BYTES_IN_FLIGHT: usize = 32 << 20;
+const MOST_SLOWNESS: u32 = 16;
+
+pub(crate) struct Uploads {
+    in_flight: Semaphore,
+    /// How many times longer than usual a put may take.
+    slowness: Mutex<u32>,
+    last_read: Mutex<Option<Instant>>,
+}
+
+/// One put's turn.
+pub(crate) struct Upload<'a> {
+    pub timeout: Duration,
+    bytes: usize,
+    slowness: u32,
+    began: Instant,
+    _share: Option<SemaphorePermit<'a>>,
+}
+
+impl Uploads {
+    pub fn new() -> Self {
+        let in_flight = Semaphore::new(BYTES_IN_FLIGHT);
+        Self { in_flight, slowness: Mutex::new(1), last_read: Mutex::default() }
+    }
+
+    pub fn note_read(&self) {
+        *self.last_read.lock() = Some(Instant::now());
+    }
+
+    pub async fn begin(&self, bytes: usize) -> Upload<'_> {
+        let is_slow = *self.slowness.lock() > 1;
+        let share = if is_slow { BYTES_IN_FLIGHT } else { bytes.min(BYTES_IN_FLIGHT / 2) };
+        // A large one shares the link with the others that are under way.
+        let (_share, crossing) = match bytes >= LARGE_BYTES {
+            true => (self.in_flight.acquire_many(share as u32).await.ok(), bytes + BYTES_IN_FLIGHT),
+            false => (None, bytes),
+        };
+        let slowness = *self.slowness.lock();
+        let timeout = slowness * (LEAST_TIME + Duration::from_secs(crossing as u64 >> 20));
+        Upload { timeout, bytes, slowness, began: Instant::now(), _share }
+    }
+
+    pub fn end(&self, upload: Upload<'_>, is_stored: bool) {
+        let Upload { timeout, bytes, slowness, began, .. } = upload;
+        let (took, mut known) = (began.elapsed(), self.slowness.lock());
+        let answers_reads = self.last_read.lock().is_some_and(|at| at > began + timeout / 2);
+        if bytes < LARGE_BYTES {
+        } else if !is_stored && took >= timeout && answers_reads {
+            *known = (2 * slowness).clamp(*known, MOST_SLOWNESS);
+        } else if is_stored && took.as_secs_f64() < (bytes as f64 / 4e6) * f64::from(slowness) {
+            *known = (slowness / 2).clamp(1, *known);
+        }
+    }
+}
