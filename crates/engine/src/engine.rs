@@ -98,6 +98,11 @@ impl Transaction {
         self.0.progress.read_only
     }
 
+    /// Whether it began in the request that returned it, which may have ended another.
+    pub fn is_new(&self) -> bool {
+        !self.0.progress.is_resumed
+    }
+
     /// Whether the node needs its memory for another database. If so, drop it.
     pub fn has_lost_its_memory(&self) -> bool {
         self.0.memory.is_revoked()

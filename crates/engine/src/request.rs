@@ -53,8 +53,9 @@ pub fn resume(
     request: &SqlRequest,
     context: Context<'_>,
 ) -> Result<Done, Stop> {
-    let Suspended { connection, capture, uncommitted, progress, memory, spill, .. } =
+    let Suspended { connection, capture, uncommitted, mut progress, memory, spill, .. } =
         *transaction.0;
+    progress.is_resumed = true;
     // A version may have been retired, or the app locked, since the transaction began.
     if let (Some(app), Some(lens)) = (context.app, &capture.lens)
         && !(context.failed_upgrade && (request.version.is_none() || progress.has_only_read()))

@@ -64,6 +64,8 @@ pub struct Receipt {
     pub watermarks: Vec<(DbId, Lsn)>,
     /// Versions that records needed and the lake lacks.
     pub missing_versions: Vec<(AppId, Version)>,
+    /// If the shipment had versions: each app's newest that no shipment can add to. They need not be sent.
+    pub settled_versions: Vec<(AppId, Version)>,
     /// Each shard's ingester, by shard number. An empty shipment asks for just this.
     pub ingesters: Vec<NodeId>,
     /// The lake may have called history complete up to here. A group that registers, or is founded

@@ -3,7 +3,7 @@
 use super::commit::{Place, Prepared};
 use crate::env::Reply;
 use crate::pages::{Fault, View};
-use tidewater_engine::{Done, Outcome, Rewrite};
+use tidewater_engine::{Done, Outcome, Rewrite, Transaction};
 use tidewater_model::home::GroupReply;
 use tidewater_model::sql::SqlReply;
 use tidewater_model::{Code, Error, Position};
@@ -39,6 +39,12 @@ impl Ran {
             }
             (other, None) => Self::NotDone(other),
         }
+    }
+
+    /// Whether it left a transaction open that it began itself.
+    pub fn has_begun_anew(&self) -> bool {
+        let (Self::Done(done, _) | Self::Rewrote(done, ..)) = self else { return false };
+        done.transaction.as_ref().is_some_and(Transaction::is_new)
     }
 }
 

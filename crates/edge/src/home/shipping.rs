@@ -54,6 +54,6 @@ impl Home<'_> {
                 flight.as_of,
             )
         });
-        leader.shipper.settle(self.env, &mut leader.log, flight, receipt);
+        leader.shipper.settle(self.env, self.replica, &mut leader.log, flight, receipt);
     }
 }

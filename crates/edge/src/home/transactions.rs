@@ -98,7 +98,8 @@ impl Home<'_> {
             Basis { view, writes, snapshot: None },
             open,
             move |home, call, ran| {
-                home.finish_locked(call, ran, began);
+                let at = if ran.has_begun_anew() { home.env.now.steady } else { began.at };
+                home.finish_locked(call, ran, Began { at, ..began });
             },
         );
     }
@@ -108,7 +109,8 @@ impl Home<'_> {
         let (db, began) = (call.db(), open.began());
         let finish = {
             let view = view.clone();
-            move |home: &mut Home<'_>, call: Call, ran| {
+            move |home: &mut Home<'_>, call: Call, ran: Ran| {
+                let began = if ran.has_begun_anew() { home.env.now.steady } else { began };
                 // A file that an upgrade or a move has replaced has no pages, which looks like damage.
                 let has_file =
                     home.replica.state.stored(db).is_some_and(|it| it.file(db) == view.file);

@@ -68,6 +68,8 @@ pub struct Lake {
     /// The most that one shipment has carried, and the numbers of all that it has taken.
     pub most_versions: usize,
     pub versions: BTreeSet<Version>,
+    /// The versions that other groups brought it long ago.
+    pub settled_versions: Vec<(AppId, Version)>,
     pub records: BTreeMap<DbId, Vec<Record>>,
     pub complete: BTreeMap<GroupId, Timestamp>,
     /// Each is known by its place here.
@@ -123,6 +125,7 @@ impl Lake {
             *mark = sender.mark.max(*mark);
         }
         self.versions.extend(shipment.versions.iter().map(|(it, _)| it.version));
+        receipt.settled_versions.clone_from(&self.settled_versions);
         receipt.judged_by = (shipment.is_question && !self.cannot_vouch).then(SnapshotId::default);
         if let Some(part) = shipment.part {
             receipt.part = Some(self.parts.len().to_le_bytes().to_vec().into());

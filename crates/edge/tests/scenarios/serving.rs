@@ -270,6 +270,36 @@ fn a_slow_read_that_a_checkpoint_overtook_runs_again_and_still_holds_up_nobody()
 }
 
 #[test]
+fn each_transaction_has_its_own_minute_though_one_request_ends_it_and_begins_the_next() {
+    use tidewater_model::sql::{Command, Statement};
+    let write = "INSERT INTO t (body) VALUES (1)";
+    let kinds = [
+        ("BEGIN", write, "COMMIT"),
+        ("BEGIN", write, "ROLLBACK"),
+        ("BEGIN READONLY", "SELECT * FROM t", "COMMIT"),
+    ];
+    for (begin, work, end) in kinds {
+        let mut fleet = Fleet::new();
+        let mut session = Session::default();
+        let mut send = |fleet: &mut Fleet, statements: &[&str]| {
+            let execute = |sql: &&str| Command::Execute(Statement::new(*sql, Vec::new()));
+            let commands = statements.iter().map(execute).collect();
+            let request = SqlRequest { commands, ..within(session.clone(), "") };
+            let reply = fleet.run(A, DB, request);
+            fleet.wait(4.0);
+            reply.is_ok() && {
+                let reply = sql_reply(reply);
+                session = reply.session.clone();
+                rows(&reply).is_ok()
+            }
+        };
+        assert!(send(&mut fleet, &[begin]));
+        assert!((0..20).all(|_| send(&mut fleet, &[work, end, begin])), "{begin} and {end}");
+        assert_eq!((0..20).take_while(|_| send(&mut fleet, &[work])).count(), 14);
+    }
+}
+
+#[test]
 fn a_large_write_goes_in_chunks_and_applies_wholly_or_not_at_all() {
     let mut fleet = Fleet::new();
     fleet.create(A, OTHER);

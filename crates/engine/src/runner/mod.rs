@@ -71,6 +71,8 @@ pub struct Rules {
 #[derive(Default)]
 pub struct Progress {
     pub read_only: bool,
+    /// It began in an earlier request.
+    pub is_resumed: bool,
     /// An error has rolled it back, and its client has yet to end it.
     has_failed: bool,
     watching_savepoints: bool,

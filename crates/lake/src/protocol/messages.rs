@@ -87,6 +87,8 @@ pub struct Bulletin {
     pub time: Timestamp,
     pub shards: Vec<ShardNews>,
     pub versions: BTreeMap<AppId, Version>,
+    /// Each app's newest version whose time is in history that is complete, and so can't change.
+    pub settled_versions: Vec<(AppId, Version)>,
     /// The furthest that any group's history has been called complete.
     pub complete_to: Timestamp,
     pub lineage: Option<Arc<Lineage>>,
@@ -111,7 +113,12 @@ impl Bulletin {
             Group::Live { complete_to, .. } => Some(*complete_to),
             Group::Retired => None,
         });
+        let settled = apps.0.iter().map(|(app, index)| {
+            let all = index.versions.iter();
+            (*app, Version(all.take_while(|it| it.time <= head.stamp().complete_to).count() as u32))
+        });
         Self {
+            settled_versions: settled.collect(),
             snapshot: head.snapshot,
             time: head.stamp().time,
             shards: shards.collect(),

@@ -54,6 +54,7 @@ struct Waiter<Caller> {
     claims: Vec<Claim>,
     /// The newest version of each app that its shipment has or needs.
     needs: BTreeMap<AppId, Version>,
+    has_versions: bool,
 }
 
 struct Flush {
@@ -191,7 +192,7 @@ impl<Caller> Round<Caller> {
         let was_left_out = self.offer.senders.iter().any(|it| bulletin.rift(Some(it)).is_some());
         // A shard may have been loaded from a later snapshot than this bulletin's.
         let snapshot = shards.values().flatten().map(|shard| shard.snapshot).max();
-        for Waiter { caller, group, claims, needs, .. } in self.waiters {
+        for Waiter { caller, group, claims, needs, has_versions, .. } in self.waiters {
             if was_left_out && bulletin.rift(group.as_ref()).is_none() {
                 out.push(super::ingester::refusal(caller, "another group's shipment was refused"));
                 continue;
@@ -203,6 +204,10 @@ impl<Caller> Round<Caller> {
             let particulars = Receipt {
                 snapshot: snapshot.unwrap_or_default(),
                 missing_versions: missing.collect(),
+                settled_versions: match has_versions {
+                    true => bulletin.settled_versions.clone(),
+                    false => Vec::new(),
+                },
                 ..Receipt::default()
             };
             let (mut receipt, mut doubts) =
@@ -233,7 +238,8 @@ impl<Caller> Waiter<Caller> {
             let needed = needs.entry(app).or_insert(version);
             *needed = version.max(*needed);
         }
-        Self { caller, since, group: shipment.sender.clone(), claims, needs }
+        let has_versions = !shipment.versions.is_empty();
+        Self { caller, since, group: shipment.sender.clone(), claims, needs, has_versions }
     }
 }
 

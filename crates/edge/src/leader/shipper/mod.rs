@@ -300,6 +300,7 @@ impl Shipper {
     pub fn settle(
         &mut self,
         env: &mut Env,
+        replica: &Replica,
         log: &mut Log,
         flight: Flight,
         receipt: Option<Receipt>,
@@ -323,8 +324,14 @@ impl Shipper {
         if !flight.spans.is_empty() {
             self.missing = receipt.missing_versions.into_iter().collect();
         }
-        self.has_unlogged |= flight.versions > self.versions_taken;
-        self.versions_taken = self.versions_taken.max(flight.versions);
+        // A new group logs every version that there is, and the lake has nearly all of them.
+        let (settled, logged) =
+            (BTreeMap::from_iter(receipt.settled_versions), &replica.state.versions);
+        let is_wanted = |_, app, version| settled.get(&app).is_none_or(|it| *it < version);
+        let first_wanted = logged.places(flight.versions as usize, is_wanted).next();
+        let taken = first_wanted.unwrap_or(logged.count()) as u64;
+        self.has_unlogged |= taken > self.versions_taken;
+        self.versions_taken = self.versions_taken.max(taken);
         let shards = receipt.ingesters.len() as u32;
         if shards > 0 {
             env.ingesters = receipt.ingesters;
