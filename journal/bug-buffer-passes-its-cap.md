@@ -16,5 +16,8 @@ schema counts for its encoded size. Eight times that counts towards the next che
 
 **Cost.** A database that changes its own schema often brings checkpoints sooner.
 
+A batch that meets a full buffer may be partly made. It was suspected of then getting `BUFFER_FULL`, which would deny that. It gets
+`OUTCOME_UNKNOWN`, and the case now checks so.
+
 **Test.** The first case, and `p9_a_databases_own_schema_counts_for_its_size`. The case on memory is too large for the
 test suite, so it is run by hand.

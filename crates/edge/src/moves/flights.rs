@@ -16,12 +16,17 @@ use tidewater_model::{AppId, DbId, GroupId, NodeId, Version};
 /// An offer is taken for lost after this long, even if the target answers others.
 const LOST_AFTER: Duration = Duration::from_secs(5);
 const UNREACHABLE_AFTER: Duration = Duration::from_secs(8);
+/// A record is never split, so one offer may be far larger than a parcel. It gets this long for each
+/// parcel's worth past the first few, before it counts as unanswered.
+const TIME_FOR_A_PARCEL: Duration = Duration::from_millis(100);
+const USUAL_PARCELS: usize = 4;
 
 pub(super) struct Flight {
     offer: Offer,
     /// For each part, whether it was the one that may carry its database's records.
     had_records: Vec<bool>,
     bytes: usize,
+    /// When it should have arrived.
     sent: Duration,
     sent_to: NodeId,
     /// It was turned away, or went to a member that doesn't lead.
@@ -89,14 +94,23 @@ impl Home<'_> {
             urgent,
         };
         let (number, now) = (offer.number, self.env.now.steady);
+        let slack = self.slack_for(bytes);
         let link = self.link(target);
         if link.flights.is_empty() {
             link.silent_since = now;
+        }
+        if !slack.is_zero() {
+            link.silent_since = link.silent_since.max(now) + slack;
         }
         let (sent, sent_to, is_wanted_again) = (now, link.leader, false);
         let flight = Flight { offer, had_records, bytes, sent, sent_to, is_wanted_again };
         link.flights.insert(number, flight);
         self.send_offer(target, number);
+    }
+
+    fn slack_for(&self, bytes: usize) -> Duration {
+        let parcels = bytes / self.env.config.parcel_bytes;
+        TIME_FOR_A_PARCEL * parcels.saturating_sub(USUAL_PARCELS) as u32
     }
 
     /// Whether a part belongs to its database's current round.
@@ -108,10 +122,11 @@ impl Home<'_> {
     }
 
     pub(super) fn send_offer(&mut self, target: GroupId, number: u64) {
-        let now = self.env.now.steady;
+        let bytes = self.link(target).flights[&number].bytes;
+        let sent = self.env.now.steady + self.slack_for(bytes);
         let link = self.link(target);
         let flight = link.flights.get_mut(&number).expect("the offer is in flight");
-        (flight.sent, flight.sent_to, flight.is_wanted_again) = (now, link.leader, false);
+        (flight.sent, flight.sent_to, flight.is_wanted_again) = (sent, link.leader, false);
         let (to, body) = (link.leader, Body::Offer(flight.offer.clone()));
         self.env.send(to, PeerMessage::new(target, body));
     }
@@ -124,7 +139,9 @@ impl Home<'_> {
             return;
         };
         if !matches!(answer, Answer::NotLeader { .. }) {
-            (link.leader, link.silent_since, link.is_unreachable) = (from, now, false);
+            let others = link.flights.iter().filter(|(other, _)| **other != number);
+            let since = others.map(|(_, it)| it.sent).fold(now, Duration::max);
+            (link.leader, link.silent_since, link.is_unreachable) = (from, since, false);
             link.flights.values_mut().for_each(|it| it.is_wanted_again |= it.sent_to != from);
         }
         match answer {

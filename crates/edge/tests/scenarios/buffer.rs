@@ -289,15 +289,18 @@ fn the_releases_of_an_outage_go_to_the_lake_a_few_at_a_time() {
 fn a_group_does_not_ship_the_versions_that_the_lake_has_long_had() {
     use tidewater_model::{AppId, Version};
     let (mut fleet, mut versions) = (Fleet::new(), Vec::new());
-    for n in 0..200 {
-        let sql = format!("CREATE TABLE t{n} (body)");
+    for n in 0..50 {
+        let sql = match n {
+            0 => "CREATE TABLE t (body)".into(),
+            _ => format!("ALTER TABLE t ADD COLUMN c{n}"),
+        };
         versions.push(crate::serving::next_version(&versions, &sql, false));
     }
-    fleet.lake.settled_versions = vec![(AppId(1), Version(198))];
+    fleet.lake.settled_versions = vec![(AppId(1), Version(48))];
     fleet.call(A, GroupCall::Publish(versions)).unwrap();
     let published = fleet.now().wall;
     fleet.until("that time is complete", |fleet| fleet.lake.complete[&A] > published);
-    assert!(fleet.lake.versions.iter().map(|it| it.0).eq((1..=32).chain(199..=200)));
+    assert!(fleet.lake.versions.iter().map(|it| it.0).eq((1..=32).chain(49..=50)));
 }
 
 #[test]

@@ -317,6 +317,18 @@ fn a_target_that_falls_silent_is_not_sent_every_copy_again() {
 }
 
 #[test]
+fn a_large_record_is_offered_once_however_long_the_target_takes_to_log_it() {
+    let mut fleet = Fleet::new();
+    fleet.lake.down = true;
+    fleet.sql(A, DB, "INSERT INTO t VALUES (1, randomblob(6000000))");
+    assert_eq!(result(fleet.call(A, move_to(B, DB))).unwrap(), Epoch(2));
+    let sizes = fleet.overheard.iter().map(|it| postcard::to_stdvec(&it.2).unwrap().len());
+    assert_eq!(sizes.filter(|bytes| *bytes > 6_000_000).count(), 1);
+    fleet.lake.down = false;
+    fleet.check_lake(B, DB);
+}
+
+#[test]
 fn a_move_that_comes_again_after_a_move_back_does_nothing() {
     let mut fleet = Fleet::new();
     let late = GroupCall::Move { databases: vec![(DB, Epoch(1))], target: route(B) };
