@@ -56,7 +56,7 @@ pub fn unreachable_store(error: object_store::Error) -> Error {
     Code::Unavailable.error("the object store can't be reached: try again")
 }
 
-/// The name of a token's note.
-pub fn name_of(caller: &Grant) -> String {
-    crc32fast::hash(format!("{:?}", caller.id).as_bytes()).to_string()
+/// The name of a token's note, or of the note of one of its clients.
+pub fn name_of(caller: &Grant, client: Option<&str>) -> String {
+    crc32fast::hash(format!("{:?}{}", caller.id, client.unwrap_or_default()).as_bytes()).to_string()
 }

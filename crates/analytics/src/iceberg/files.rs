@@ -4,12 +4,14 @@
 //! signatures are ignored. No byte is served before it has passed its checksum.
 
 use super::Catalog;
+use super::appendices::gone;
 use super::publish::{Folder, INDEX_FILE, Index, Wrapped, is_public};
 use axum::body::Body;
 use axum::extract::{Extension, Path, State};
 use axum::http::header::*;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
 use object_store::GetRange;
 use tidewater_auth::Grant;
 use tidewater_model::{Code, Result, check_name};
@@ -29,7 +31,6 @@ pub async fn read(
     }
     let folder = Folder(format!("{app}/{publication}"));
     let lake = &catalog.engine.reader().lake;
-    let gone = || Code::NotFound.error("that file is gone, or never was: load the table again");
     let index = lake.object::<Index>(folder.path(INDEX_FILE)).await?.ok_or_else(gone)?;
 
     let head = method == Method::HEAD;
@@ -41,10 +42,18 @@ pub async fn read(
         Some(asked) => asked.as_range(size).map_err(|it| Code::BadRequest.error(it.to_string())),
     };
     let (size, range, body) = match index.data_file(&file) {
-        Some((shard, file)) => {
-            let range = range_of(file.bytes)?;
-            let bytes = lake.file_bytes(*shard, file, range.clone()).await?.ok_or_else(gone)?;
-            (file.bytes, range, Body::from_stream(bytes))
+        Some((shard, file, appendix)) => {
+            let size = file.bytes + appendix.map_or(0, |it| it.bytes);
+            let range = range_of(size)?;
+            let own = range.start.min(file.bytes)..range.end.min(file.bytes);
+            let bytes = lake.file_bytes(shard, file, own).await?.ok_or_else(gone)?;
+            let mut rest = None;
+            if let Some(appendix) = appendix.filter(|_| range.end > file.bytes) {
+                let [start, end] = [range.start, range.end].map(|it| it.saturating_sub(file.bytes));
+                let all = catalog.appendix_bytes(shard, file, appendix).await?;
+                rest = Some(Ok(all.slice(start as usize..end as usize)));
+            }
+            (size, range, Body::from_stream(bytes.chain(stream::iter(rest))))
         }
         None => {
             let Wrapped(bytes) = &*lake.object(folder.path(&file)).await?.ok_or_else(gone)?;

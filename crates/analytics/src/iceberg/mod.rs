@@ -4,6 +4,7 @@
 //! snapshot: manifests and position deletes are written to the store, where any lake node can serve
 //! them. Clients never get the store's keys. They read through [`files`], with their own token.
 
+mod appendices;
 mod files;
 mod manifests;
 mod publish;
@@ -14,6 +15,7 @@ mod sweep;
 
 use crate::Engine;
 use axum::routing::get;
+use bytes::Bytes;
 use moka::future::Cache;
 use object_store::ObjectStore;
 use publish::Published;
@@ -38,6 +40,7 @@ struct Catalog {
     /// `http` or `https`.
     scheme: &'static str,
     published: Cache<(AppId, TableId, SnapshotId), Arc<Published>>,
+    appendices: Cache<Vec<u8>, Bytes>,
 }
 
 impl Catalog {
@@ -69,14 +72,18 @@ pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
         engine,
         scheme: if has_tls { "https" } else { "http" },
         published: published.build(),
+        appendices: appendices::cache(),
     };
     tokio::spawn(sweep::sweep(catalog.store().clone()));
+    let of_client = axum::Router::new()
+        .route("/namespaces", get(rest::namespaces))
+        .route("/namespaces/{app}", get(rest::namespace).head(rest::namespace_exists))
+        .route("/namespaces/{app}/tables", get(rest::tables))
+        .route("/namespaces/{app}/tables/{table}", get(rest::table).head(rest::table_exists));
     let routes = axum::Router::new()
         .route("/v1/config", get(rest::config))
-        .route("/v1/namespaces", get(rest::namespaces))
-        .route("/v1/namespaces/{app}", get(rest::namespace).head(rest::namespace_exists))
-        .route("/v1/namespaces/{app}/tables", get(rest::tables))
-        .route("/v1/namespaces/{app}/tables/{table}", get(rest::table).head(rest::table_exists))
+        .nest("/v1", of_client.clone())
+        .nest("/v1/{client}", of_client)
         .route("/files/{app}/{publication}/{file}", get(files::read))
         .fallback(rest::unsupported)
         .method_not_allowed_fallback(rest::unsupported);

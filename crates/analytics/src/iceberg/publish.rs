@@ -1,8 +1,9 @@
 //! Writes what makes one table at one snapshot an Iceberg table, into a new folder of the store.
 //!
-//! No data is copied. The folder's index says which of the lake's files its data files are, and is
+//! No data is stored again. The folder's index says which of the lake's files its data files are, and is
 //! the only way to reach them, so a path under one app can never lead to another's rows.
 
+use super::appendices::Appendix;
 use super::manifests::{self, Content, Entry, Listed};
 use super::{Catalog, schema};
 use crate::computed::virtual_columns;
@@ -17,7 +18,7 @@ use serde_json::{Value, json};
 use tidewater_lake::manifest::{File, Stored};
 use tidewater_lake::{ALL_DATABASES, AddedDefault, Picked, Rows, Scan};
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Result, ShardId, Timestamp, Version};
+use tidewater_model::{Code, Result, ShardId, Timestamp};
 use tidewater_schema::sql::commas;
 
 pub(super) const ROOT: &str = "iceberg";
@@ -65,10 +66,13 @@ pub struct Index {
     pub time: Timestamp,
     /// The lake's file behind each `data-N.parquet`.
     files: Vec<(ShardId, File)>,
+    /// What is served after each of them. Format 1 has none.
+    appendices: Vec<Option<Appendix>>,
 }
 
 impl Stored for Index {
     const MAGIC: &[u8; 4] = b"TWIN";
+    const FORMAT: u8 = 2;
 }
 
 /// Any other file of a publication, as the store holds it. Clients get the bytes inside.
@@ -94,9 +98,10 @@ impl Folder {
 }
 
 impl Index {
-    pub fn data_file(&self, name: &str) -> Option<&(ShardId, File)> {
+    pub fn data_file(&self, name: &str) -> Option<(ShardId, &File, Option<&Appendix>)> {
         let number: usize = name.strip_prefix("data-")?.strip_suffix(".parquet")?.parse().ok()?;
-        self.files.get(number)
+        let (shard, file) = self.files.get(number)?;
+        Some((*shard, file, self.appendices.get(number).and_then(Option::as_ref)))
     }
 }
 
@@ -108,12 +113,17 @@ pub fn is_public(file: &str) -> bool {
 impl Catalog {
     pub async fn publish(&self, app: &AppAt, table: &Table) -> Result<Published> {
         let files = self.live_files(app, table).await?;
-        let fields = schema::fields(&app.app, &self.as_written(app, table, &files).await?);
+        let fields = schema::fields(&app.app, table);
+        let defaults = Vec::from_iter(table.columns.iter().filter_map(AddedDefault::of));
+        let appendices = self.appendices(&files, &schema::shreds(&fields), &defaults).await?;
         let schema = schema::to_json(&fields);
         let snapshot = app.view.cut.snapshot.0 as i64;
         let folder = Folder(format!("{}/{snapshot}-{:016x}", app.name(), rand::random::<u64>()));
 
-        let (data, deletes) = self.write_deletes(&folder, &files).await?;
+        let (mut data, deletes) = self.write_deletes(&folder, &files).await?;
+        for (entry, appendix) in data.iter_mut().zip(&appendices) {
+            entry.bytes += appendix.as_ref().map_or(0, |it| it.bytes);
+        }
         let mut listed = Vec::new();
         for (name, content, entries) in [
             ("data.avro", Content::Data, &data),
@@ -128,7 +138,8 @@ impl Catalog {
         }
         self.put(&folder, "snapshot.avro", manifests::manifest_list(snapshot, &listed)).await?;
         let files = files.iter().map(|picked| (picked.shard, picked.file().clone())).collect();
-        self.put_object(&folder, INDEX_FILE, Index { time: app.view.time, files }).await?;
+        self.put_object(&folder, INDEX_FILE, Index { time: app.view.time, files, appendices })
+            .await?;
 
         let last_column = schema::last_field_id(&app.app, table, &fields);
         let metadata = table_metadata(app, table, &folder, schema, last_column, [&data, &deletes]);
@@ -158,21 +169,6 @@ impl Catalog {
             true => Ok(files),
             false => Err(Code::Unavailable.error("compaction is rewriting this table: try again")),
         }
-    }
-
-    /// The table without the columns whose added default is not yet written into `files`. Version 2
-    /// of the format has no defaults, so readers would show NULL in their place.
-    async fn as_written(&self, app: &AppAt, table: &Table, files: &[Picked]) -> Result<Table> {
-        let is_unwritten = |it: &AddedDefault| files.iter().any(|file| file.defaults.lack(it));
-        let (lake, mut shown) = (&self.engine.reader().lake, table.clone());
-        for default in table.columns.iter().filter_map(AddedDefault::of).filter(is_unwritten) {
-            let before = lake.version(app.app.version.app, Version(default.added_in.0 - 1)).await?;
-            // If the table came with the column, no row is older than it.
-            if before.schema.table(table.id).is_some() {
-                shown.columns.retain(|column| column.id != default.shred.column);
-            }
-        }
-        Ok(shown)
     }
 
     /// Gives the entries of the data files, and of the position deletes that it wrote for them.

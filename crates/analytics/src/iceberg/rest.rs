@@ -7,6 +7,7 @@ use axum::extract::{Extension, Path, RawQuery, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, HOST, USER_AGENT};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
 use tidewater_auth::Grant;
@@ -17,6 +18,18 @@ use tidewater_model::{Code, Error};
 pub struct RestError(Option<&'static str>, Error);
 
 type Reply<T = Json<Value>> = Result<T, RestError>;
+
+#[derive(Deserialize)]
+pub struct InApp {
+    app: String,
+}
+
+#[derive(Deserialize)]
+pub struct OfTable {
+    client: Option<String>,
+    app: String,
+    table: String,
+}
 
 const NO_SUCH_TABLE: Option<&str> = Some("NoSuchTableException");
 
@@ -47,7 +60,9 @@ pub async fn config() -> Json<Value> {
         "GET /v1/{prefix}/namespaces/{namespace}/tables/{table}",
         "HEAD /v1/{prefix}/namespaces/{namespace}/tables/{table}",
     ];
-    Json(json!({"defaults": {}, "overrides": {}, "endpoints": endpoints}))
+    // Each client gets a prefix of its own, by which its loads are told from those of others.
+    let own = json!({"prefix": format!("{:016x}", rand::random::<u64>())});
+    Json(json!({"defaults": {}, "overrides": own, "endpoints": endpoints}))
 }
 
 pub async fn namespaces(
@@ -70,7 +85,7 @@ pub async fn namespaces(
 pub async fn namespace(
     State(catalog): State<Catalog>,
     Extension(grant): Extension<Grant>,
-    Path(app): Path<String>,
+    Path(InApp { app }): Path<InApp>,
 ) -> Reply {
     catalog.app(&grant, &app).await?;
     Ok(Json(json!({"namespace": [app], "properties": {}})))
@@ -79,7 +94,7 @@ pub async fn namespace(
 pub async fn namespace_exists(
     State(catalog): State<Catalog>,
     Extension(grant): Extension<Grant>,
-    Path(app): Path<String>,
+    Path(InApp { app }): Path<InApp>,
 ) -> Reply<StatusCode> {
     catalog.app(&grant, &app).await.map(|_| StatusCode::NO_CONTENT)
 }
@@ -87,7 +102,7 @@ pub async fn namespace_exists(
 pub async fn tables(
     State(catalog): State<Catalog>,
     Extension(grant): Extension<Grant>,
-    Path(app): Path<String>,
+    Path(InApp { app }): Path<InApp>,
 ) -> Reply {
     let app = catalog.app(&grant, &app).await?;
     let tables = app.tables().map(|table| json!({"namespace": [app.name()], "name": table.name}));
@@ -97,7 +112,7 @@ pub async fn tables(
 pub async fn table_exists(
     State(catalog): State<Catalog>,
     Extension(grant): Extension<Grant>,
-    Path((app, table)): Path<(String, String)>,
+    Path(OfTable { app, table, .. }): Path<OfTable>,
 ) -> Reply<StatusCode> {
     table_named(&catalog.app_of_table(&grant, &app).await?, &table).map(|_| StatusCode::NO_CONTENT)
 }
@@ -105,12 +120,12 @@ pub async fn table_exists(
 pub async fn table(
     State(catalog): State<Catalog>,
     Extension(grant): Extension<Grant>,
-    Path((app, table)): Path<(String, String)>,
+    Path(OfTable { client, app, table }): Path<OfTable>,
     headers: HeaderMap,
 ) -> Reply {
     let newest = catalog.app_of_table(&grant, &app).await?;
     let id = table_named(&newest, &table)?.id;
-    let load = catalog.join_series(&grant, &newest, id).await?;
+    let load = catalog.join_series(&grant, client.as_deref(), &newest, id).await?;
     let app = &load.app;
     let table = app.app.version.schema.table(id).expect("a series is joined where the table is");
     let key = (app.app.version.app, table.id, app.view.cut.snapshot);

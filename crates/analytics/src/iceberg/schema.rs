@@ -5,7 +5,7 @@ use crate::tables::{Kind, Source, columns_of};
 use serde_json::{Value, json};
 use std::collections::HashSet;
 use tidewater_lake::App;
-use tidewater_lake::layout::Envelope;
+use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_model::StorageClass;
 use tidewater_model::schema::{Generated, Table};
 
@@ -53,6 +53,11 @@ pub fn to_json(fields: &[Field]) -> Value {
     let fields: Value = fields.iter().map(field).collect();
     let id = crc32fast::hash(fields.to_string().as_bytes()) >> 1;
     json!({"type": "struct", "schema-id": id, "fields": fields})
+}
+
+/// The lake's columns behind the table's own fields.
+pub fn shreds(fields: &[Field]) -> Vec<Shred> {
+    fields.iter().filter_map(|field| Shred::from_field_id(field.id)).collect()
 }
 
 /// It counts dropped columns too, as long as they ever held a value.

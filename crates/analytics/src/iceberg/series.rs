@@ -1,8 +1,8 @@
 //! Keeps the tables of one statement at one snapshot.
 //!
-//! The protocol loads a table at a time, and says nothing of statements. So loads with one token
-//! that follow each other closely are taken for a series, until one repeats a table. The series is
-//! noted in the store, since each load may reach another node.
+//! The protocol loads a table at a time, and says nothing of statements. So one client's loads that
+//! follow each other closely are taken for a series, which moves on only where no statement can be
+//! half loaded. The series is noted in the store, since each load may reach another node.
 
 use super::Catalog;
 use super::publish::Folder;
@@ -18,14 +18,18 @@ use tidewater_model::{Code, Moment, Result, SnapshotId, TableId, Timestamp};
 pub(super) const FOLDER: &str = "series";
 /// A longer pause ends a series.
 const PAUSE: Duration = Duration::from_secs(3);
+/// A series that never pauses must still move on. From this age it does so at the table that it
+/// began with, which most likely begins a statement again.
+const OLD: Duration = Duration::from_secs(60);
 /// Well within the time for which the lake keeps replaced files.
-const LONGEST: Duration = Duration::from_secs(60);
+const LONGEST: Duration = Duration::from_secs(120);
 
 #[derive(Serialize, Deserialize)]
 struct Series {
     snapshot: SnapshotId,
     began: Timestamp,
     last_load: Timestamp,
+    /// In the order of their first loads.
     tables: Vec<TableId>,
 }
 
@@ -34,8 +38,11 @@ impl Stored for Series {
 }
 
 impl Series {
-    fn goes_on_at(&self, now: Timestamp) -> bool {
-        now.since(self.last_load) < PAUSE && now.since(self.began) < LONGEST
+    /// No statement loads a table twice. So a client that has loaded no other begins a new one.
+    fn goes_on_with(&self, table: TableId, now: Timestamp) -> bool {
+        let (age, is_first) = (now.since(self.began), self.tables.first() == Some(&table));
+        let begins_again = is_first && (self.tables.len() == 1 || age >= OLD);
+        now.since(self.last_load) < PAUSE && age < LONGEST && !begins_again
     }
 }
 
@@ -48,12 +55,19 @@ pub struct Load {
 
 impl Catalog {
     /// The app as a load of `table` should see it. `newest` has that table.
-    pub async fn join_series(&self, grant: &Grant, newest: &AppAt, table: TableId) -> Result<Load> {
-        let path = Folder(format!("{}/{FOLDER}", newest.name())).path(&notes::name_of(grant));
+    pub async fn join_series(
+        &self,
+        grant: &Grant,
+        client: Option<&str>,
+        newest: &AppAt,
+        table: TableId,
+    ) -> Result<Load> {
+        let path =
+            Folder(format!("{}/{FOLDER}", newest.name())).path(&notes::name_of(grant, client));
         for _ in 0..TRIES {
             let ((series, mode), now) =
                 (notes::read::<Series>(&**self.store(), &path).await?, Timestamp::now());
-            let series = series.filter(|it| it.goes_on_at(now) && !it.tables.contains(&table));
+            let series = series.filter(|it| it.goes_on_with(table, now));
             let earlier = match &series {
                 Some(series) => self.app_at(series.snapshot, newest, table).await?,
                 None => None,
@@ -65,14 +79,16 @@ impl Catalog {
                     newest.clone(),
                 )
             });
-            series.tables.push(table);
+            if !series.tables.contains(&table) {
+                series.tables.push(table);
+            }
             if notes::write(&**self.store(), &path, &Series { last_load: now, ..series }, mode)
                 .await?
             {
                 return Ok(Load { app, path, noted: now });
             }
         }
-        Err(Code::Unavailable.error("this token is loading too many tables at once: try again"))
+        Err(Code::Unavailable.error("this client is loading too many tables at once: try again"))
     }
 
     /// The time that a slow load has taken is no pause.

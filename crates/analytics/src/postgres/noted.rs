@@ -25,7 +25,7 @@ impl Stored for Catalogued {
 }
 
 fn path(app: &AppAt, caller: &Grant) -> Path {
-    format!("postgres/{}/{}", app.name(), notes::name_of(caller)).into()
+    format!("postgres/{}/{}", app.name(), notes::name_of(caller, None)).into()
 }
 
 pub async fn note(

@@ -25,8 +25,11 @@ pub struct Load {
 
 impl Load {
     pub fn new(client: &Client, app: &str) -> Result<Self, Failure> {
+        let config = client.get("/iceberg/v1/config").map_err(with_code)?;
+        let prefix = config["overrides"]["prefix"].as_str().unwrap_or_default();
         let load = |table| {
-            let reply = client.get(&format!("/iceberg/v1/namespaces/{app}/tables/{table}"));
+            let reply =
+                client.get(&format!("/iceberg/v1/{prefix}/namespaces/{app}/tables/{table}"));
             reply.map(|mut reply| reply["metadata"].take()).map_err(with_code)
         };
         let (entries, tip) = (load("entries")?, load("tip")?);

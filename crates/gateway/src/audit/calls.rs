@@ -46,7 +46,7 @@ impl Audited {
             ("POST", ["v1", "tokens"]) => ("token", &[]),
             ("POST", ["v1", "tokens", "revoke"]) => ("revoke", &[]),
             ("POST", ["v1", "lake", it @ ("query" | "write-off" | "reseed")]) => (*it, &[]),
-            ("GET", ["iceberg", "v1", "namespaces", app, "tables", table]) => {
+            ("GET", ["iceberg", "v1", .., "namespaces", app, "tables", table]) => {
                 ("query", &[("app", app), ("table", table)])
             }
             ("POST", ["v1", "regions", region, it @ ("evacuate" | "reopen")]) => {

@@ -1,5 +1,6 @@
 //! Parquet files: making fresh ones from records, shredding, writing and reading.
 
+mod appendix;
 mod fresh;
 pub(crate) mod log;
 mod pack;
@@ -11,6 +12,7 @@ mod unchecked;
 mod words;
 mod writer;
 
+pub use appendix::Lacking;
 pub use fresh::is_wide;
 pub(crate) use fresh::{encode_fresh, encode_part};
 pub(crate) use reader::OpenFile;

@@ -26,7 +26,9 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::metadata::{
+    ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
+};
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::statistics::Statistics;
 use std::ops::{Range, RangeInclusive};
@@ -96,8 +98,12 @@ impl OpenFile {
         Ok(Self { id: file.id, path: path.clone(), footer, fills_cache })
     }
 
+    pub(super) fn metadata(&self) -> &ParquetMetaData {
+        self.footer.metadata.metadata()
+    }
+
     fn groups(&self) -> &[RowGroupMetaData] {
-        self.footer.metadata.metadata().row_groups()
+        self.metadata().row_groups()
     }
 
     pub fn path(&self) -> &Path {

@@ -64,7 +64,7 @@ fn within(piece: &Piece, bytes: &Bytes, range: &Range<u64>) -> Bytes {
     bytes.slice(place(range.start)..place(range.end))
 }
 
-fn unless_gone<T>(outcome: Outcome<T>) -> Result<Option<T>> {
+pub(super) fn unless_gone<T>(outcome: Outcome<T>) -> Result<Option<T>> {
     match outcome {
         Err(Fault::Gone(_)) => Ok(None),
         outcome => Ok(Some(outcome?)),

@@ -182,7 +182,7 @@ impl FileWriter {
     }
 }
 
-fn properties(schema: &Schema, style: Style) -> WriterProperties {
+pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
     let is_packed = style == Style::Packed;
     let compression = match style {
         Style::Mixed => Compression::LZ4_RAW,

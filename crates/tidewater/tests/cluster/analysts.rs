@@ -427,38 +427,84 @@ fn iceberg_reads_a_plus_as_a_space_unless_both_tables_exist() {
     assert!(column("a+b").is_err());
 }
 
+/// An app of the tables `t0` and `t1`, each of which is loaded at another lake node.
+struct TwoTables {
+    lakes: [Client; 2],
+    client: Client,
+    _cluster: tidewater_dev::Cluster,
+}
+
+impl TwoTables {
+    fn new() -> Self {
+        let cluster = cluster_with(&["--regions", "1", "--latency", "0"]);
+        let client = cluster.client();
+        client.publish("field", 1, "CREATE TABLE t0 (v); CREATE TABLE t1 (v)").unwrap();
+        client.create("acme", REGIONS[0], Some("field")).unwrap();
+        let lakes = ["lake-1", "lake-2"].map(|node| cluster.client_of(node).unwrap());
+        Self { lakes, client, _cluster: cluster }
+    }
+
+    /// The prefix of a new reader.
+    fn attach(&self) -> Value {
+        self.client.get("/iceberg/v1/config").unwrap()["overrides"]["prefix"].take()
+    }
+
+    fn load(&self, reader: &Value, n: usize) -> Option<u64> {
+        let prefix = reader.as_str().map_or(String::new(), |it| format!("/{it}"));
+        let loaded =
+            self.lakes[n].get(&format!("/iceberg/v1{prefix}/namespaces/field/tables/t{n}"));
+        loaded.ok()?["metadata"]["current-snapshot-id"].as_u64()
+    }
+
+    fn move_on(&self) -> Option<Value> {
+        self.client.script("acme", "INSERT INTO t0 VALUES (1)").ok()?;
+        self.client.post("/v1/lake/compact", json!({})).ok()
+    }
+}
+
 #[test]
 fn iceberg_tables_that_are_loaded_together_have_one_snapshot() {
-    let cluster = cluster_with(&["--regions", "1", "--latency", "0"]);
-    let client = cluster.client();
-    let schema: String = (0..200).map(|n| format!("CREATE TABLE t{n} (v);")).collect();
-    client.publish("field", 1, &schema).unwrap();
-    client.create("acme", REGIONS[0], Some("field")).unwrap();
-    let lakes = ["lake-1", "lake-2"].map(|node| cluster.client_of(node).unwrap());
-    let load = |n: usize| {
-        let loaded = lakes[n % 2].get(&format!("/iceberg/v1/namespaces/field/tables/t{n}"));
-        loaded.ok()?["metadata"]["current-snapshot-id"].as_u64()
-    };
-    let move_on = || {
-        client.script("acme", "INSERT INTO t0 VALUES (1)").ok()?;
-        client.post("/v1/lake/compact", json!({})).ok()
-    };
+    let app = TwoTables::new();
     // A round counts only if no two of its loads were far apart, which a busy machine can't promise.
-    eventually("the catalog moves on beside a series of loads", || {
-        move_on()?;
-        let (mut last, mut held) = (Instant::now(), None);
-        let began = last;
-        for n in 0..200 {
-            let asked = Instant::now();
-            let snapshot = load(n)?;
-            (last.elapsed().as_secs() < 3 && began.elapsed().as_secs() < 30).then_some(())?;
-            assert_eq!(snapshot, *held.get_or_insert(snapshot), "table {n}");
-            last = asked;
-            if n > 0 && began.elapsed().as_secs() >= 4 {
-                break;
+    let (reader, held) = eventually("the catalog moves on beside a series of loads", || {
+        app.move_on()?;
+        let (reader, other, began) = (app.attach(), app.attach(), Instant::now());
+        let (mut last, held, mut has_moved) = (began, app.load(&reader, 0)?, false);
+        loop {
+            // Any two of these may be one statement's.
+            for n in [1, 0] {
+                let asked = Instant::now();
+                let snapshot = app.load(&reader, n)?;
+                (last.elapsed().as_secs() < 3 && began.elapsed().as_secs() < 30).then_some(())?;
+                assert_eq!(snapshot, held, "table {n}");
+                last = asked;
             }
-            move_on()?;
+            if has_moved {
+                return Some((reader, held));
+            }
+            app.move_on()?;
+            has_moved = app.load(&other, 0)? > held;
         }
-        (load(0) > held).then_some(())
+    });
+    // A longer pause than the series allows.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert!(eventually("the table is loaded", || app.load(&reader, 1)) > held);
+}
+
+#[test]
+fn iceberg_statements_that_one_client_runs_at_once_have_one_snapshot_each() {
+    crate::open_bug::fails_with("one statement has two snapshots", || {
+        let app = TwoTables::new();
+        let (first, second) = eventually("the catalog moves on during a statement", || {
+            let reader = app.attach();
+            let first = app.load(&reader, 0);
+            app.move_on()?;
+            let first = first?;
+            // Another statement begins with the same table.
+            (app.load(&app.attach(), 0)? > first).then_some(())?;
+            app.load(&reader, 0)?;
+            Some((first, app.load(&reader, 1)?))
+        });
+        assert_eq!(first, second, "one statement has two snapshots");
     });
 }

@@ -121,7 +121,7 @@ fn an_entry_holds_only_what_its_handler_took() {
     assert_eq!(ann.post("/v1/lake/query", forged).unwrap_err().status, 400);
     eventually("Iceberg has the table", || {
         admin.post("/v1/lake/compact", json!({})).ok()?;
-        ann.get("/iceberg/v1/namespaces/field/tables/jobs?db=acme&table=x").ok()
+        ann.get("/iceberg/v1/any-client/namespaces/field/tables/jobs?db=acme&table=x").ok()
     });
 
     let trail = admin.get("/v1/audit?action=query").unwrap();

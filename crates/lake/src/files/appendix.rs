@@ -1,0 +1,140 @@
+//! Gives a file the columns that it lacks, for outside readers.
+//!
+//! A file has no column for what none of its rows holds, and an added default may not be written
+//! into it yet. Iceberg's format 2 has no defaults, and PyIceberg's filters go wrong on a missing
+//! column. So readers get the file's own bytes and then an appendix: those columns, and a footer
+//! that lists them with the rest.
+
+use super::shred::fill_defaults;
+use super::writer::{Style, properties};
+use super::{OpenFile, batch_of, conform, slices};
+use crate::layout::{self, Envelope, Shred};
+use crate::manifest::File;
+use crate::objects::{Fault, Outcome};
+use crate::{ALL_DATABASES, AddedDefault, Lake, Picked};
+use arrow::datatypes::Schema;
+use bytes::Bytes;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::errors::ParquetError;
+use parquet::file::metadata::*;
+use parquet::schema::types::{SchemaDescriptor, Type};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use tidewater_model::{Result, ShardId};
+
+/// What a file lacks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lacking {
+    /// The columns of its appendix. Each takes the place of the file's own, if there is one.
+    shreds: Vec<Shred>,
+    defaults: Vec<AddedDefault>,
+}
+
+impl Lake {
+    /// `None` if the file has all of these columns and defaults.
+    pub async fn lacking(
+        &self,
+        picked: &Picked,
+        shreds: &[Shred],
+        defaults: &[AddedDefault],
+    ) -> Result<Option<Lacking>> {
+        let open = OpenFile::open(&self.objects, picked.shard, picked.file(), true).await?;
+        let stored = BTreeSet::from_iter(layout::shreds_of(&open.schema()).map(|it| it.1));
+        let defaults =
+            Vec::from_iter(defaults.iter().filter(|it| picked.defaults.lack(it)).cloned());
+        let is_lacking = |it: &Shred| {
+            !stored.contains(it) || defaults.iter().any(|default| default.shred == *it)
+        };
+        let shreds = Vec::from_iter(shreds.iter().copied().filter(is_lacking));
+        Ok((!shreds.is_empty()).then_some(Lacking { shreds, defaults }))
+    }
+
+    /// The same bytes on every node, or `None` if the file has been deleted.
+    pub async fn appendix(
+        &self,
+        shard: ShardId,
+        file: &File,
+        lacking: &Lacking,
+    ) -> Result<Option<Bytes>> {
+        super::served::unless_gone(self.make_appendix(shard, file, lacking).await)
+    }
+
+    async fn make_appendix(
+        &self,
+        shard: ShardId,
+        file: &File,
+        lacking: &Lacking,
+    ) -> Outcome<Bytes> {
+        let open = OpenFile::open(&self.objects, shard, file, true).await?;
+        let unreadable = |error: ParquetError| Fault::unreadable(open.path(), error);
+        let schema = layout::schema(&[], &lacking.shreds);
+        let options = ArrowWriterOptions::new()
+            .with_properties(properties(&schema, Style::Plain))
+            .with_skip_arrow_metadata(true);
+        let mut writer = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options)
+            .expect("Parquet has every type of the layout");
+        let envelope = [Envelope::Version, Envelope::Op].map(Envelope::field_id);
+        let is_needed = |id| {
+            envelope.contains(&id) || lacking.defaults.iter().any(|it| it.shred.field_id() == id)
+        };
+        for (group, rows) in Vec::from_iter(open.group_rows()).into_iter().enumerate() {
+            let mut stored = batch_of(Schema::empty().into(), Vec::new(), rows.len());
+            if !lacking.defaults.is_empty() {
+                let fetched = open.clone().fetch(&self.objects, group, is_needed).await?;
+                stored = fetched.decode(&ALL_DATABASES, None)?.map_or(stored, |it| it.1);
+            }
+            for mut piece in slices(stored, lacking.shreds.len()) {
+                if !lacking.defaults.is_empty() {
+                    piece = fill_defaults(&piece, &lacking.defaults);
+                }
+                writer.write(&conform(&piece, &schema)).map_err(unreadable)?;
+            }
+            writer.flush().map_err(unreadable)?;
+            tokio::task::yield_now().await;
+        }
+        let columns_end = writer.bytes_written();
+        let added = writer.finish().map_err(unreadable)?;
+        let mut bytes = writer.inner()[..columns_end].to_vec();
+        let footer = joined(open.metadata(), &added, file.bytes as i64).map_err(unreadable)?;
+        ParquetMetaDataWriter::new(&mut bytes, &footer).finish().map_err(unreadable)?;
+        Ok(bytes.into())
+    }
+}
+
+/// The footer of a file's own columns, and of those of a file that follows it at `start`.
+fn joined(
+    own: &ParquetMetaData,
+    added: &ParquetMetaData,
+    start: i64,
+) -> Result<ParquetMetaData, ParquetError> {
+    let [own_root, added_root] = [own, added].map(|it| it.file_metadata().schema());
+    let added_names = BTreeSet::from_iter(added_root.get_fields().iter().map(|it| it.name()));
+    let is_kept = |field: &Type| !added_names.contains(field.name());
+    let fields = own_root.get_fields().iter().filter(|it| is_kept(it));
+    let fields = fields.chain(added_root.get_fields()).cloned().collect();
+    let root = Type::group_type_builder(own_root.name()).with_fields(fields).build()?;
+    let schema = Arc::new(SchemaDescriptor::new(root.into()));
+    let moved = |chunk: &ColumnChunkMetaData| {
+        (chunk.clone().into_builder())
+            .set_data_page_offset(start + chunk.data_page_offset())
+            .set_dictionary_page_offset(chunk.dictionary_page_offset().map(|it| start + it))
+            .build()
+    };
+    let group = |(own, added): (&RowGroupMetaData, &RowGroupMetaData)| {
+        let kept = own.columns().iter().filter(|it| is_kept(it.column_descr().self_type()));
+        let chunks = kept.cloned().map(Ok).chain(added.columns().iter().map(moved));
+        RowGroupMetaData::builder(schema.clone())
+            .set_num_rows(own.num_rows())
+            .set_total_byte_size(own.total_byte_size() + added.total_byte_size())
+            .set_column_metadata(chunks.collect::<Result<_, _>>()?)
+            .build()
+    };
+    let groups = own.row_groups().iter().zip(added.row_groups()).map(group);
+    let groups = groups.collect::<Result<_, _>>()?;
+    let about = own.file_metadata();
+    let maker = about.created_by().map(String::from);
+    let about = FileMetaData::new(about.version(), about.num_rows(), maker, None, schema, None);
+    Ok(ParquetMetaData::new(about, groups))
+}
