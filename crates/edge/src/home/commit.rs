@@ -206,9 +206,8 @@ impl Home<'_> {
     }
 
     fn note_logged(&mut self, place: Place, summary: &Summary, ticket: Ticket) {
-        let written = Some((place.position.lsn, self.env.now.wall));
         let latest = self.latest(place.db);
-        latest.written = written;
+        latest.written = ticket;
         (latest.position, latest.version, latest.ticket) =
             (place.position, summary.version, ticket);
         self.leader.log.add_weight(summary.weight);

@@ -26,7 +26,8 @@ impl Home<'_> {
         }
         let ticket = self.log(&Item::Complete(db, copy.clone()));
         let latest = self.latest(db);
-        (latest.position.lsn, latest.ticket) = (copy.as_of.lsn.next(), ticket);
+        (latest.position.lsn, latest.ticket, latest.written) =
+            (copy.as_of.lsn.next(), ticket, ticket);
         Ok(BUSY)
     }
 

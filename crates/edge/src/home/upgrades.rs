@@ -15,7 +15,7 @@ use crate::upgrade_memory::Share;
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
-use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
+use tidewater_model::{Code, DbId, Error, Lsn, Result, Timestamp, Version};
 use tidewater_replication::Disk;
 
 /// How many databases the sweep may look at in one step.
@@ -137,13 +137,17 @@ impl Home<'_> {
         Allowance { memory_bytes, is_home: true, ..Allowance::default() }
     }
 
-    /// A database is written after a release only just as that arrives, when this leader remembers
-    /// it, or while its upgrade is held back.
+    /// With the time of the database's last record, which is what a replay of its past goes by.
     pub(super) fn allowance_of(&mut self, db: DbId) -> Allowance {
         let latest = *self.latest(db);
-        let known = latest.written.filter(|(lsn, _)| *lsn == latest.position.lsn);
-        let bound = latest.failed_upgrade.then_some(self.env.now.wall);
-        let last_write = known.map(|(_, time)| time).or(bound).unwrap_or_default();
+        let last_write = match self.leader.log.settle_time(self.env, latest.written) {
+            Some(proposed) => proposed,
+            None => match self.replica.state.databases[&db].identity.written_at {
+                // It may have been written at any time since the release.
+                Timestamp(0) if latest.failed_upgrade => self.replica.state.time,
+                committed => committed,
+            },
+        };
         Allowance { last_write, ..self.allowance() }
     }
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tidewater_engine::{Client, Transaction};
 use tidewater_model::home::{GroupCall, Refusal};
 use tidewater_model::sql::TransactionId;
-use tidewater_model::{Code, DbId, Lsn, Position, Timestamp, Version};
+use tidewater_model::{Code, DbId, Lsn, Position, Version};
 
 const QUEUED_CALLS: usize = 4096;
 /// Each pins a connection. The first bound counts a group's databases that have any.
@@ -34,8 +34,8 @@ pub struct Latest {
     pub failed_upgrade: bool,
     /// This leader's last try at upgrading it.
     pub upgrade_tried: Option<UpgradeTry>,
-    /// The last commit that this leader logged for it, and when.
-    pub written: Option<(Lsn, Timestamp)>,
+    /// The proposal that has its last record.
+    pub written: Ticket,
     /// The last proposal that changed the database.
     pub ticket: Ticket,
 }
@@ -81,7 +81,7 @@ impl Active {
             version: database.identity.version,
             failed_upgrade: database.identity.failed_upgrade.is_some(),
             upgrade_tried: None,
-            written: None,
+            written: Ticket::default(),
             ticket: Ticket::default(),
         };
         let (holder, snapshots, slow_reads, requests, queue, reads) = Default::default();

@@ -14,6 +14,7 @@ pub struct Ticket(u64);
 
 struct Proposal {
     id: LogId,
+    time: Timestamp,
     /// What its records will add to the buffer.
     weight: u64,
 }
@@ -123,7 +124,7 @@ impl Log {
             Ok(id) => {
                 self.next_items.clear();
                 let weight = std::mem::take(&mut self.next_weight);
-                self.proposed.push_back(Proposal { id, weight });
+                self.proposed.push_back(Proposal { id, time: self.time, weight });
             }
             Err(_) => self.refused = true,
         }
@@ -143,6 +144,15 @@ impl Log {
     /// How many proposals must commit before this one does, unless it has.
     pub fn ahead_of(&self, ticket: Ticket) -> Option<usize> {
         ticket.0.checked_sub(self.committed + 1).map(|ahead| ahead as usize)
+    }
+
+    /// The time of a proposal that isn't committed yet. If it is still being gathered, that ends.
+    pub fn settle_time(&mut self, env: &mut Env, ticket: Ticket) -> Option<Timestamp> {
+        let ahead = self.ahead_of(ticket)?;
+        if ahead == self.proposed.len() {
+            self.flush(env);
+        }
+        self.proposed.get(ahead).map(|proposal| proposal.time)
     }
 
     /// The entries that are proposed and not committed, oldest first.
