@@ -21,8 +21,8 @@ loses the transaction, and from then on the home is only asked to roll it back.
 commit without one statement, where `@libsql/client` used to close the stream. Giving a batch's failure as its first
 step's error outside a transaction too would crash Node: `migrate` never awaits its first step.
 
-**What is left.** The serverless driver also drops its baton at a broken connection or a proxy's error. The server then
-sees a new stream, like any other. The manual says so.
+**What is left.** The serverless driver also drops its baton at a broken connection or a proxy's error. That has
+[a fix of its own](bug-serverless-driver-forgets.md).
 
 **Data.** Parts that were committed stay. History shows each as a record of its own.
 

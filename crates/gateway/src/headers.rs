@@ -6,6 +6,9 @@ use hyper::HeaderMap;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Headers<'a> {
     pub host: Option<&'a [u8]>,
+    /// The host and scheme that a proxy says its client used.
+    pub first_host: Option<&'a [u8]>,
+    pub first_scheme: Option<&'a [u8]>,
     pub origin: Option<&'a [u8]>,
     pub authorization: Option<&'a [u8]>,
     pub schema: Option<&'a [u8]>,
@@ -17,6 +20,8 @@ impl<'a> Headers<'a> {
     pub fn note(&mut self, name: &str, value: &'a [u8]) {
         let known = [
             ("host", &mut self.host),
+            ("x-forwarded-host", &mut self.first_host),
+            ("x-forwarded-proto", &mut self.first_scheme),
             ("origin", &mut self.origin),
             ("authorization", &mut self.authorization),
             ("tidewater-schema", &mut self.schema),

@@ -8,15 +8,16 @@ use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
 use crate::cursor::Cursor;
 use crate::foreign_keys::{may_end_with_keys_off, refuse_if_off};
+use crate::mark::{Mark, drivers_sql};
 use crate::read::{self, RequestKind, malformed, required};
 use crate::salvage::salvage;
-use crate::standing::{Outline, Results, Sent};
+use crate::standing::{Outline, Results, Sent, Standing};
 use crate::write::{self, Encode};
 use serde::Deserialize;
 use std::io::{self, Write};
 use std::mem::take;
 use tidewater_model::sql::{Command, Output, Session, SqlError, SqlRequest};
-use tidewater_model::{Code, DbId, Error, Result};
+use tidewater_model::{Code, DbId, Error, Result, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -48,6 +49,11 @@ pub struct Exchange {
     resumed: bool,
     close: bool,
     may_end_with_keys_off: bool,
+    /// That of the URL that the request came to.
+    mark: Option<Mark>,
+    /// Whether the client needs a [`Mark`] while it is in a transaction.
+    forgets: bool,
+    base_url: Option<String>,
     /// By how much stored SQL has made the request longer than its body.
     pub copied_bytes: usize,
 }
@@ -56,6 +62,7 @@ pub struct Exchange {
 pub fn parse(
     endpoint: Endpoint,
     json: &[u8],
+    mark: Option<Mark>,
     batons: &Batons,
     binding: impl FnOnce() -> String,
 ) -> Result<(SqlRequest, Exchange)> {
@@ -75,6 +82,10 @@ pub fn parse(
         }
     };
     exchange.copied_bytes = expansion.copied_bytes;
+    exchange.forgets = drivers_sql(&commands).is_some();
+    if let Some(mark) = mark {
+        exchange.arrive_at(mark, &commands);
+    }
     let (request, sent) = exchange.stream.standing.request(commands, exchange.close);
     exchange.may_end_with_keys_off = exchange.close && may_end_with_keys_off(&request);
     exchange.sent = sent;
@@ -96,7 +107,7 @@ pub fn unread(
     if !stream.standing.names_transaction() {
         return None;
     }
-    if let Ok((_, exchange)) = parse(endpoint, json, batons, || binding.into()) {
+    if let Ok((_, exchange)) = parse(endpoint, json, None, batons, || binding.into()) {
         return Some(exchange);
     }
     let mut exchange = Exchange::new(endpoint, Some(stream));
@@ -124,8 +135,37 @@ impl Exchange {
             sent: Sent::default(),
             close: matches!(endpoint, Endpoint::Execute | Endpoint::Batch),
             may_end_with_keys_off: false,
+            mark: None,
+            forgets: false,
+            base_url: None,
             copied_bytes: 0,
         }
+    }
+
+    fn arrive_at(&mut self, mut mark: Mark, commands: &[Command]) {
+        if !self.resumed {
+            self.stream.standing = Standing::forgotten(mark.transaction);
+            mark.forgotten_at.get_or_insert_with(Timestamp::now);
+        }
+        if mark.is_left(commands) {
+            self.stream.standing.leave();
+        }
+        self.mark = Some(mark);
+    }
+
+    /// Sends a client that forgets to a URL that names its transaction, and back when that ends.
+    /// `root` is the database's URL as the client knows it, with no closing slash.
+    pub fn steer(&mut self, root: impl FnOnce() -> Option<String>) {
+        let open = self.stream.standing.open_transaction().filter(|_| !self.close);
+        self.base_url = match (open, self.mark) {
+            (Some(transaction), known) if known.is_some() || self.forgets => {
+                let known = known.filter(|mark| mark.transaction == transaction);
+                let mark = known.unwrap_or(Mark { transaction, forgotten_at: None });
+                root().map(|root| format!("{root}/{}/{mark}/", Mark::SEGMENT))
+            }
+            (None, Some(_)) => root().map(|root| root + "/"),
+            _ => None,
+        };
     }
 
     fn read_pipeline(
@@ -213,7 +253,8 @@ impl Exchange {
         }
         self.stream.serial = self.stream.serial.wrapping_add(1);
         let baton = (!self.close).then(|| batons.seal(&self.stream, &binding()));
-        Ok(Reply { endpoint: self.endpoint, answered: self.answered, results, baton })
+        let Self { endpoint, answered, base_url, .. } = self;
+        Ok(Reply { endpoint, answered, results, baton, base_url })
     }
 }
 
@@ -230,6 +271,8 @@ pub struct Reply {
     answered: Vec<Option<&'static str>>,
     results: Results,
     baton: Option<String>,
+    /// Clients keep it for the life of a connection, so it never names another node or region.
+    base_url: Option<String>,
 }
 
 impl Encode for Reply {
@@ -283,7 +326,7 @@ impl Reply {
     fn write_stream_fields(&self, out: &mut impl Write) -> io::Result<()> {
         out.write_all(br#"{"baton":"#)?;
         write::json(out, &self.baton)?;
-        // Clients keep a `base_url` for the life of a connection, which outlasts any node or region.
-        out.write_all(br#","base_url":null"#)
+        out.write_all(br#","base_url":"#)?;
+        write::json(out, &self.base_url)
     }
 }

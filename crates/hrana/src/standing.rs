@@ -7,7 +7,7 @@
 use crate::Ending;
 use serde::{Deserialize, Serialize};
 use tidewater_model::sql::{
-    Columns, Command, Condition, Description, Output, Session, SqlError, SqlRequest,
+    Columns, Command, Condition, Description, Output, Session, SqlError, SqlRequest, TransactionId,
 };
 use tidewater_model::{Code, Error, Result};
 
@@ -47,6 +47,22 @@ pub(crate) struct Sent {
 }
 
 impl Standing {
+    /// For a client that has dropped its baton. Its last request may have been a `COMMIT`.
+    pub fn forgotten(transaction: TransactionId) -> Self {
+        let session = Session { transaction: Some(transaction), ..Session::default() };
+        Self { session, lost: Some(Lost { may_have_committed: true, is_left: false }) }
+    }
+
+    /// Lets the next statement start afresh, if the transaction is lost.
+    pub fn leave(&mut self) {
+        self.lost.iter_mut().for_each(|lost| lost.is_left = true);
+    }
+
+    /// The transaction that the client is in, be it lost or not.
+    pub fn open_transaction(&self) -> Option<TransactionId> {
+        self.session.transaction.filter(|_| !self.is_left())
+    }
+
     pub fn names_transaction(&self) -> bool {
         self.session.transaction.is_some()
     }

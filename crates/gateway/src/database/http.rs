@@ -1,7 +1,7 @@
 //! One Hrana request over HTTP, from its body to its reply. This is the hot path.
 
 use super::target::Target;
-use super::{Answer, Databases, Rights};
+use super::{Answer, Databases, Rights, root};
 use crate::admission::{Admitted, Held};
 use crate::body::RequestBody;
 use crate::encoding::{Encoded, HEAVY_BYTES, encode};
@@ -47,6 +47,7 @@ pub struct Call<'a> {
     /// Clients of Hrana 3 keep the baton of a reply that has too few results. Those of Hrana 2 hide
     /// its error, and end their transaction at any HTTP error.
     pub is_version_3: bool,
+    pub path: &'a str,
     pub target: &'a Target<'a>,
     pub rights: Rights,
     pub forward: Forward,
@@ -89,6 +90,11 @@ impl Call<'_> {
                 Err(error) => exchange.refused(error, headers.idempotency_key.is_some())?,
             }
         };
+        if self.target.moment.is_none() {
+            let extra = if self.target.mark.is_some() { 4 } else { 2 };
+            exchange
+                .steer(|| root::url(&databases.router.net().config(), headers, self.path, extra));
+        }
         Ok(self.reply(databases, exchange, results, position))
     }
 
@@ -102,7 +108,7 @@ impl Call<'_> {
         let (request, exchange) = match body {
             Posted::Whole(body) => {
                 held.grow(body.len())?;
-                parse(self.endpoint, body, &databases.batons, || self.binding())?
+                parse(self.endpoint, body, self.target.mark, &databases.batons, || self.binding())?
             }
             Posted::Arriving(body) => {
                 Box::pin(async { self.parse(databases, body.read(held).await?).await }).await?
@@ -150,12 +156,14 @@ impl Call<'_> {
     }
 
     async fn parse(&self, databases: &Databases, body: Bytes) -> Result<(SqlRequest, Exchange)> {
+        let mark = self.target.mark;
         if body.len() < HEAVY_BYTES {
-            return parse(self.endpoint, &body, &databases.batons, || self.binding());
+            return parse(self.endpoint, &body, mark, &databases.batons, || self.binding());
         }
         let (endpoint, batons, binding) = (self.endpoint, databases.batons.clone(), self.binding());
-        let parsed =
-            parsing::on_worker(body.len(), move || parse(endpoint, &body, &batons, || binding));
+        let parsed = parsing::on_worker(body.len(), move || {
+            parse(endpoint, &body, mark, &batons, || binding)
+        });
         parsed.await
     }
 

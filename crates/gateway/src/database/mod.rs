@@ -5,6 +5,7 @@ mod home;
 mod http;
 mod past;
 mod rollback;
+mod root;
 mod target;
 mod websocket;
 
@@ -136,7 +137,7 @@ impl Databases {
         let rights = Rights::of(&self.authority.verify(headers.bearer())?, &target)?;
         let Resource::Call(endpoint) = resource else { return Err(target::no_such_path()) };
         let is_version_3 = path.rsplit('/').filter(|it| !it.is_empty()).nth(1) == Some("v3");
-        let call = http::Call { endpoint, is_version_3, target: &target, rights, forward };
+        let call = http::Call { endpoint, is_version_3, path, target: &target, rights, forward };
         call.answer(self, headers, body).await
     }
 

@@ -4,6 +4,7 @@ use crate::headers::Headers;
 use percent_encoding::percent_decode_str;
 use std::borrow::Cow;
 use std::fmt;
+use tidewater_hrana::Mark;
 use tidewater_hrana::http::Endpoint;
 use tidewater_model::{Code, Error, Moment, Result, Version, check_name};
 
@@ -12,6 +13,8 @@ pub struct Target<'a> {
     pub name: Cow<'a, str>,
     pub moment: Option<Moment>,
     pub version: Option<Version>,
+    /// Says where a stream stands, not which database it is of.
+    pub mark: Option<Mark>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,12 +31,15 @@ impl<'a> Target<'a> {
         let mut segments = path.split('/').filter(|segment| !segment.is_empty()).skip(1).peekable();
         let name = argument(segments.next())?;
         check_name("database", &name)?;
-        let mut target = Self { name, moment: None, version: None };
+        let mut target = Self { name, moment: None, version: None, mark: None };
         if segments.next_if_eq(&"at").is_some() {
             target.moment = Some(argument(segments.next())?.parse()?);
         }
         if segments.next_if_eq(&"schema").is_some() {
             target.version = Some(version(&argument(segments.next())?)?);
+        }
+        if segments.next_if_eq(&Mark::SEGMENT).is_some() {
+            target.mark = Some(argument(segments.next())?.parse()?);
         }
         if let Some(header) = headers.schema {
             let named = version(&String::from_utf8_lossy(header))?;

@@ -5,11 +5,11 @@ use serde_json::{Value as Json, json};
 use tidewater_hrana::Batons;
 use tidewater_hrana::http::{Endpoint, parse, unread};
 use tidewater_model::sql::{Command, SqlRequest};
-use tidewater_model::{Code, DbId, Result, Value};
+use tidewater_model::{Code, DbId, Result, Timestamp, Value};
 
 pub fn exchange(endpoint: Endpoint, body: &[u8], url: &str) -> Result<(SqlRequest, String)> {
     let batons = Batons::new([7; 32]);
-    let (request, mut exchange) = parse(endpoint, body, &batons, || url.into())?;
+    let (request, mut exchange) = parse(endpoint, body, None, &batons, || url.into())?;
     let reply = echo(&request);
     let results = exchange.answered(Some(DbId(5)), reply.results, reply.session);
     let reply = exchange.reply(results, &batons, || url.into());
@@ -24,6 +24,18 @@ fn pipeline(baton: &Json, requests: Json) -> Result<(SqlRequest, Json)> {
 
 fn execute(stmt: Json) -> Json {
     json!({"type": "execute", "stmt": stmt})
+}
+
+#[test]
+fn a_forgotten_transaction_is_refused_only_for_as_long_as_it_could_have_lasted() {
+    let body = json!({"requests": [execute(json!({"sql": "x"}))]}).to_string();
+    let runs = |mark: &str| {
+        let (mark, batons) = (mark.parse().ok(), Batons::new([7; 32]));
+        let parsed = parse(Endpoint::Pipeline, body.as_bytes(), mark, &batons, String::new);
+        !parsed.unwrap().0.commands.is_empty()
+    };
+    let ago = |seconds: i64| format!("1f-{}", Timestamp::now().0 - seconds * 1_000_000);
+    assert_eq!([runs("1f"), runs(&ago(1)), runs(&ago(61))], [false, false, true]);
 }
 
 #[test]
@@ -108,7 +120,7 @@ fn a_baton_carries_the_stream_and_opens_only_where_it_was_given() {
     let body = json!({"baton": first["baton"], "requests": []}).to_string();
     let open = |secret, url: &str| {
         let parsed =
-            parse(Endpoint::Pipeline, body.as_bytes(), &Batons::new(secret), || url.into());
+            parse(Endpoint::Pipeline, body.as_bytes(), None, &Batons::new(secret), || url.into());
         parsed.map(|(_, exchange)| exchange.database()).ok()
     };
     assert_eq!(open([7; 32], "/db/a/"), Some(Some(DbId(5))));

@@ -63,7 +63,7 @@ fn the_serverless_driver_drizzle_and_prisma_work() {
 
 #[test]
 fn a_transaction_that_fails_commits_nothing_through_any_client() {
-    run("js", &["node", "--test", "js/transactions.test.js"]);
+    run("js", &["node", "--test", "js/transactions.test.js", "js/faults.test.js"]);
 }
 
 #[test]

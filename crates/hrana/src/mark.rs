@@ -1,0 +1,74 @@
+//! Keeps a transaction in the URL of a client that would otherwise forget it.
+//!
+//! `@tursodatabase/serverless` drops its baton when a connection breaks or a proxy answers with an
+//! error, and sends the rest of its transaction as a new stream. But it keeps its `base_url`. So
+//! that names the transaction for as long as it is open, and a request that comes there with no
+//! baton is part of a lost one.
+//!
+//! No other client gets such a URL: Python's and Go's would keep it for their next streams.
+
+use std::{fmt, str::FromStr};
+use tidewater_model::sql::{Command, Condition, Step, TransactionId};
+use tidewater_model::{Code, Error, Timestamp, limits};
+
+/// What follows [`Mark::SEGMENT`] in a database's URL.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Mark {
+    pub(crate) transaction: TransactionId,
+    /// When the client first came without its baton.
+    pub(crate) forgotten_at: Option<Timestamp>,
+}
+
+impl Mark {
+    pub const SEGMENT: &str = "in";
+
+    /// Whether a client that forgot the transaction has left it by now. It believes that there is
+    /// none, so it may never send `ROLLBACK`.
+    pub(crate) fn is_left(self, commands: &[Command]) -> bool {
+        let is_over = |at| Timestamp::now().since(at) > limits::TRANSACTION_TIME;
+        let begins = |sql: &str| {
+            let mut words = sql.trim_end().trim_end_matches(';').split_ascii_whitespace();
+            words.next().is_some_and(|it| it.eq_ignore_ascii_case("BEGIN"))
+                && words.all(|it| it.bytes().all(|byte| byte.is_ascii_alphabetic()))
+        };
+        self.forgotten_at.is_some_and(|at| is_over(at) || drivers_sql(commands).is_some_and(begins))
+    }
+}
+
+/// The SQL of a request that has one of the two shapes that only that driver sends.
+pub(crate) fn drivers_sql(commands: &[Command]) -> Option<&str> {
+    match commands {
+        [Command::Sequence(sql), Command::GetAutocommit] => Some(sql),
+        [Command::Batch(steps)] => match &steps[..] {
+            [first, Step { condition: Some(Condition::IsAutocommit), statement }] => {
+                (statement.sql == "SELECT 1").then_some(&first.statement.sql)
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+impl fmt::Display for Mark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}", self.transaction.0)?;
+        self.forgotten_at.iter().try_for_each(|at| write!(f, "-{}", at.0))
+    }
+}
+
+impl FromStr for Mark {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let (id, time) = text.split_once('-').map_or((text, None), |(id, time)| (id, Some(time)));
+        let read = || {
+            let transaction = TransactionId(u128::from_str_radix(id, 16).ok()?);
+            let micros = time.map(str::parse::<u64>).transpose().ok()?;
+            let forgotten_at = micros.map(i64::try_from).transpose().ok()?.map(Timestamp);
+            Some(Self { transaction, forgotten_at })
+        };
+        read().ok_or_else(|| {
+            Code::NotFound.error("this URL names no transaction: use the database's own, /db/NAME/")
+        })
+    }
+}
