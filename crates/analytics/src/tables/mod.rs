@@ -5,6 +5,7 @@ mod listed;
 mod provider;
 mod pushdown;
 mod reader;
+mod rekeyed;
 mod remade;
 mod scan;
 mod slices;

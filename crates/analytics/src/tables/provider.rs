@@ -1,6 +1,7 @@
 //! A table of the lake, for DataFusion's planner.
 
 use super::pushdown::Bounds;
+use super::rekeyed::FeedKey;
 use super::remade::check_names;
 use super::{Column, LakeScan, Reader, ScanSpec, Slice, Source};
 use crate::computed::{ClassesHeld, Computed, Generator, ViewQuery, held_by};
@@ -287,6 +288,8 @@ impl TableProvider for LakeTable {
         let bounds = Bounds::of(filters);
         let mut scan = self.lake_scan(&columns, &bounds);
         check_names(&self.reader.lake, &self.app, &self.table, &scan).await.map_err(from_lake)?;
+        let feed_key = FeedKey::of(&self.reader.lake, &self.app, &self.table, &mut scan).await;
+        let feed_key = feed_key.map_err(from_lake)?;
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
         let computed = self.computed(&ids, &mut scan).map_err(from_lake)?;
         let names = bounds.names.as_ref().filter(|names| names.len() <= MAX_NAMES_TO_FIND);
@@ -305,6 +308,7 @@ impl TableProvider for LakeTable {
             scan,
             slices,
             computed,
+            feed_key,
             partitions,
             is_narrowed: names.is_some(),
             in_stored_order: self.in_stored_order,

@@ -1,5 +1,6 @@
 //! The operator that reads a table from the lake.
 
+use super::rekeyed::FeedKey;
 use super::{Column, Reader, SharedScan, Slice, Source, leaf_methods, leaf_properties};
 use crate::computed::Computed;
 use crate::errors::from_lake;
@@ -29,6 +30,7 @@ pub struct ScanSpec {
     pub scan: Scan,
     pub slices: Vec<Slice>,
     pub computed: Option<Computed>,
+    pub feed_key: Option<FeedKey>,
     pub partitions: usize,
     /// Whether the query was planned to read only databases that it names.
     pub is_narrowed: bool,
@@ -82,6 +84,17 @@ impl LakeScan {
     }
 
     fn stored_batches(&self, partition: usize) -> BoxStream<'static, Result<RecordBatch>> {
+        let batches = self.unchecked_batches(partition);
+        let Some(key) = self.spec.feed_key.clone() else { return batches };
+        let shared = Arc::new((key, self.reader.lake.clone(), self.spec.clone()));
+        let checked = batches.and_then(move |batch| {
+            let shared = shared.clone();
+            async move { shared.0.check(&shared.1, &shared.2.scan, &batch).await.map(|()| batch) }
+        });
+        checked.boxed()
+    }
+
+    fn unchecked_batches(&self, partition: usize) -> BoxStream<'static, Result<RecordBatch>> {
         if self.spec.in_stored_order {
             let (lake, scan) = (self.reader.lake.clone(), self.spec.scan.clone());
             let slices = stream::iter(self.spec.slices.clone());
