@@ -10,4 +10,5 @@
   time with less than half of it spent on a processor starts again, twice at most.
 - **Data that it reached:** Stuck databases try again when their leader starts.
 - **Cost:** On an overloaded node, a runaway upgrade may hold its writers up to three times as long.
-- **Test:** The first case. The second takes two minutes, so it is run by hand.
+- **Test:** The first case. The second takes two minutes, so CI has
+  `failures::an_upgrade_whose_time_runs_out_in_a_pause_starts_again` in its place.

@@ -10,12 +10,16 @@ if the statement has no journal of its own. The session was then in autocommit, 
 (`runner/failed.rs`). Every statement in it fails with `CONFLICT`, `get_autocommit` says false, `ROLLBACK` ends it, and `COMMIT`
 ends it and fails. Requests, batches and scripts all pass there.
 
-**Not chosen.** A journal for every statement would let a transaction outlive a row that is too long. It would also change what
-other errors leave behind, from what SQLite does. The manual said that such a row fails only its statement, and now says this.
+A row that is too long fails only its statement, as the manual promises. Each write in a client's transaction keeps a journal
+(`sqlite/c/journals.patch`), which is played back only for that error, so other errors leave what they leave in SQLite. A
+full-text index's inner statements keep none, and count on the outer one's. The first fix rolled the transaction back instead, and
+weakened the manual.
 
 **Stored data.** What was committed stays, and only the application can tell that it was part of something.
 
-**Cost.** A program that relies on `OR ROLLBACK` or `RAISE(ROLLBACK)` must now send `ROLLBACK` after the error.
+**Cost.** A program that relies on `OR ROLLBACK` or `RAISE(ROLLBACK)` must now send `ROLLBACK` after the error. A write in a
+transaction copies each page that an earlier one has changed, once.
 
-**Tests.** The cases, and `failures::whatever_error_ends_a_transaction_its_rest_fails`. The twin in the engine's suite expects
+**Tests.** The cases, `failures::a_value_or_row_that_is_too_long_fails_only_its_statement` and
+`failures::whatever_error_ends_a_transaction_its_rest_fails`. The twin in the engine's suite expects
 these failures where stock SQLite goes on.

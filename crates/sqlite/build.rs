@@ -10,10 +10,9 @@ fn main() {
     let out = PathBuf::from(env::var("OUT_DIR").expect("Cargo names a folder"));
     let mut patched =
         fs::read_to_string(format!("{folder}/sqlite3.c")).expect("SQLite's source is there");
-    for name in
-        ["c/hooks.patch", "c/limits.patch", "c/guards.patch", "c/loading.patch", "c/versions.patch"]
-    {
-        let text = fs::read_to_string(name).expect("the patch is there");
+    for name in ["hooks", "limits", "guards", "loading", "versions", "journals", "damage"] {
+        let name = format!("c/{name}.patch");
+        let text = fs::read_to_string(&name).expect("the patch is there");
         let patch = diffy::Patch::from_str(&text).expect("it is a patch");
         patched = diffy::apply(&patched, &patch)
             .unwrap_or_else(|error| panic!("{name} must fit this SQLite: {error}"));

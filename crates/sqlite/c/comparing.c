@@ -114,7 +114,8 @@ static int twConvert(Mem *pMem, char type){
 
 /* The functions whose result may be one of their arguments, untouched. */
 static const char *const twPassing[] = {
-  "coalesce", "ifnull", "iif", "if", "lag", "lead", "first_value", "last_value", "nth_value", 0
+  "coalesce", "ifnull", "iif", "if", "lag", "lead", "first_value", "last_value", "nth_value",
+  "likely", "unlikely", "likelihood", 0
 };
 
 /* The functions that compare their arguments, or calculate with them. All others read them as they
@@ -177,8 +178,17 @@ static void twViewOrder(Walker *pWalker, ExprList *pList){
   }
 }
 
+/* `likely(a) IS likely(b) COLLATE BINARY` is how upgrades ask whether two values were written alike.
+** Published versions' plans hold it. */
+static int twComparesAsWritten(const Expr *p){
+  static const char *const azLikely[] = { "likely", 0 };
+  return p->op==TK_IS && twIsCallOf(p->pLeft, azLikely) && p->pRight->op==TK_COLLATE
+      && strcmp(p->pRight->u.zToken, "BINARY")==0 && twIsCallOf(p->pRight->pLeft, azLikely);
+}
+
 static int twViewExprStep(Walker *pWalker, Expr *p){
   int i;
+  if( twComparesAsWritten(p) ) return WRC_Continue;
   switch( p->op ){
     case TK_EQ: case TK_NE: case TK_LT: case TK_LE: case TK_GT: case TK_GE:
     case TK_IS: case TK_ISNOT:

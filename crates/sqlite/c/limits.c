@@ -36,3 +36,8 @@ void tidewater_plan_as_like(sqlite3 *db, const char *zName, int nArg, int noCase
   FuncDef *pDef = sqlite3FindFunction(db, zName, nArg, SQLITE_UTF8, 0);
   pDef->funcFlags |= SQLITE_FUNC_LIKE | (noCase ? 0 : SQLITE_FUNC_CASE);
 }
+
+/* Turns journals.patch on or off. */
+void tidewater_journal_statements(sqlite3 *db, int on){
+  db->twJournals = on!=0;
+}

@@ -37,6 +37,20 @@ pub fn start_loading(connection: &Connection) -> rusqlite::Result<()> {
     connection.pragma_update(None, "ignore_check_constraints", true)
 }
 
+/// Runs `work`, in which a value or row that is too long undoes only its statement. SQLite keeps no
+/// journal for most statements, and then has to roll back their transaction.
+pub fn journaling<T>(connection: &Connection, work: impl FnOnce() -> T) -> T {
+    unsafe extern "C" {
+        fn tidewater_journal_statements(db: *mut ffi::sqlite3, on: std::ffi::c_int);
+    }
+    // SAFETY: the connection is open, and only a flag of its own is set.
+    let set = |on| unsafe { tidewater_journal_statements(connection.handle(), on) };
+    set(1);
+    let done = work();
+    set(0);
+    done
+}
+
 /// Whether a commit would fail on a deferred foreign key.
 pub fn has_deferred_violations(connection: &Connection) -> bool {
     let (mut now, mut most) = (0, 0);

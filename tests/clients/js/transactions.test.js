@@ -54,8 +54,6 @@ const FAILURES = {
     manage("POST", `/v1/databases/${db.name}/move`, { region: (await regions())[1] }),
   "an argument is half a surrogate pair": (run) => assert.rejects(run(INSERT, ["\ud83d"])),
   "a request is too large": (run) => assert.rejects(run(INSERT, ["x".repeat(33 << 20)])),
-  "a row is over the limit": (run) =>
-    assert.rejects(run("INSERT INTO entries VALUES (printf('%.*c', (8 << 20) - 2, 'x') || 'x')")),
   "a statement passes a limit": (run) =>
     assert.rejects(
       run(`WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 40)
@@ -91,6 +89,23 @@ describe("no part of a transaction commits", { concurrency: 4 }, () => {
         assert.deepEqual(await entries(db), []);
       });
     }
+  }
+});
+
+test("a row that is over the limit fails only its statement", async () => {
+  for (const begin of Object.values(CLIENTS)) {
+    const db = await withEntries();
+    const { run, commit, close } = await begin(db);
+    try {
+      await run(INSERT, ["first"]);
+      const large = "INSERT INTO entries VALUES (printf('%.*c', (8 << 20) - 2, 'x') || 'x')";
+      await assert.rejects(run(large), { code: "SQLITE_TOOBIG" });
+      await run(INSERT, ["second"]);
+      await commit();
+    } finally {
+      await close();
+    }
+    assert.deepEqual(await entries(db), ["first", "second"]);
   }
 });
 

@@ -13,6 +13,7 @@ use crate::connection::{Connection, Statement, Statements};
 use crate::host::Host;
 use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop, too_big};
 use crate::pragmas::{self, Handling};
+use crate::sqlite::Row;
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
 use crate::{Writes, arguments, codes, large, remnants};
@@ -239,8 +240,12 @@ impl Runner<'_, '_> {
         let room = limits::REPLY_BYTES.saturating_sub(earlier);
         let wanted = want_rows && !statement.columns.is_empty();
         let mut values = Vec::with_capacity(if wanted { 512 } else { 0 });
+        // A load stops at its first error, so it has no use for undoing one statement.
+        let journals = statement.writes && !self.connection.key.settings.loading;
         let ran = host.guard.watching(statement.kind, || {
-            statement.prepared.run(arguments, |row| !wanted || keep(host, row, &mut values, room))
+            let on_row = |row: Row<'_>| !wanted || keep(host, row, &mut values, room);
+            let run = || statement.prepared.run(arguments, on_row);
+            if journals { tidewater_sqlite::journaling(handle, run) } else { run() }
         });
         let failure = ran.err().map(|()| self.last_error());
         let is_kept = failure.is_none() && host.meter.pace(0).is_ok();

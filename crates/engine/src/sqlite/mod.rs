@@ -18,7 +18,7 @@ mod vfs;
 
 pub use handle::Handle;
 pub use heap::{bound_statement_memory, heap_bytes, is_on_a_node};
-pub use prepared::Prepared;
+pub use prepared::{Prepared, Row};
 pub use row_hook::RowChange;
 pub use savepoints::WATCH_SAVEPOINTS;
 

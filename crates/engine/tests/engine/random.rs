@@ -90,10 +90,31 @@ const STATEFUL: &[&str] = &[
     " \u{b}CREATE TRIGGER tidy AFTER INSERT ON c BEGIN DELETE FROM b; END",
     "\u{feff}DROP TRIGGER tidy",
 ];
+/// What a session sets or counts, and what would show it if another session's had stayed.
+const OF_A_SESSION: &[&str] = &[
+    "PRAGMA recursive_triggers = 1.0",
+    "PRAGMA recursive_triggers = 0",
+    "PRAGMA foreign_keys",
+    "SELECT count(*) FROM @ WHERE v LIKE 'red%'",
+    "DELETE FROM @ WHERE v LIKE 'RED'",
+    "UPDATE c SET w = (SELECT count(*) FROM a WHERE v LIKE 'RED%')",
+    "INSERT INTO c(k) SELECT abs(-9223372036854775807 - (k IS 2)) FROM a",
+    "SELECT count(*) FROM pragma_table_info('@')",
+];
 
-fn statement(random: &mut StdRng, is_stateful: bool) -> String {
+/// Each has all that the one before has.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Mix {
+    Plain,
+    Stateful,
+    Sessions,
+}
+
+fn statement(random: &mut StdRng, mix: Mix) -> String {
+    let is_stateful = mix >= Mix::Stateful;
     let mut kinds = vec![(WRITES, 75), (CONTROL, 22), (RARE, 3)];
     kinds.extend(is_stateful.then_some((STATEFUL, 25)));
+    kinds.extend((mix == Mix::Sessions).then_some((OF_A_SESSION, 25)));
     let kind = kinds.choose_weighted(random, |kind| kind.1).unwrap().0;
     let mut template = *kind.choose(random).unwrap();
     // In stock SQLite, FTS4 sets it to 0 as it writes out what it has held back.
@@ -112,18 +133,26 @@ fn statement(random: &mut StdRng, is_stateful: bool) -> String {
     template.chars().map(fill).collect()
 }
 
-fn run(seed: u64, is_stateful: bool) {
+fn run(seed: u64, mix: Mix) {
     println!("SEED={seed} cargo test -p tidewater-engine random");
     let (mut random, engine) = (StdRng::seed_from_u64(seed), Engine::new());
     let mut tenants: Vec<_> = (0..6).map(|_| Twin::new(&engine)).collect();
     tenants.iter_mut().for_each(|tenant| tenant.run(SCHEMA));
-    if is_stateful {
+    if mix >= Mix::Stateful {
         tenants.iter_mut().for_each(|tenant| tenant.run(STATEFUL_SCHEMA));
     }
     for _ in 0..400 {
         let tenant = random.random_range(0..tenants.len());
         let request: Vec<_> =
-            (0..random.random_range(1..5)).map(|_| statement(&mut random, is_stateful)).collect();
+            (0..random.random_range(1..5)).map(|_| statement(&mut random, mix)).collect();
+        // Once a transaction has used an R*Tree, we refuse this pragma and SQLite ignores it.
+        if mix == Mix::Sessions
+            && tenants[tenant].home.transaction.is_none()
+            && random.random_ratio(1, 4)
+        {
+            tenants[tenant]
+                .run(&[format!("PRAGMA case_sensitive_like = {}", random.random::<bool>())]);
+        }
         tenants[tenant].run(&request);
         if random.random_ratio(1, 8) {
             tenants[tenant].check();
@@ -140,12 +169,17 @@ fn seeds() -> std::ops::Range<u64> {
 
 #[test]
 fn interleaved_tenants_each_match_their_own_sqlite() {
-    seeds().for_each(|seed| run(seed, false));
+    seeds().for_each(|seed| run(seed, Mix::Plain));
 }
 
 #[test]
 fn so_do_tenants_with_virtual_tables_and_odd_text() {
-    seeds().for_each(|seed| run(seed, true));
+    seeds().for_each(|seed| run(seed, Mix::Stateful));
+}
+
+#[test]
+fn so_do_tenants_with_settings_of_their_own() {
+    seeds().for_each(|seed| run(seed, Mix::Sessions));
 }
 
 #[test]
@@ -153,5 +187,5 @@ fn so_do_tenants_with_virtual_tables_and_odd_text() {
 #[should_panic]
 fn a_connection_that_keeps_a_tenants_pages_is_caught() {
     tidewater_model::planted::plant(Some("connection-keeps-pages"));
-    run(0, false);
+    run(0, Mix::Plain);
 }

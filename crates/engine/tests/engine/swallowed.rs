@@ -56,6 +56,35 @@ fn an_index_that_has_lost_a_block_is_found_and_can_be_rebuilt() {
     assert_eq!(home.value("SELECT count(*) FROM notes WHERE notes MATCH 'a'"), 1.into());
 }
 
+/// An index of two rows, to which 0.2.0 did `damage`.
+fn damaged(damage: &str) -> Home {
+    let mut home = Home::with("CREATE VIRTUAL TABLE notes USING fts4(body)");
+    (0..2).for_each(|_| drop(home.sql(&insert(1)).unwrap()));
+    let damage = SqlRequest { access: Access::Load, ..single(damage) };
+    home.request(damage).unwrap().remove(0).unwrap();
+    home
+}
+
+const SEARCH: &str = "SELECT count(*) FROM notes WHERE notes MATCH 'a'";
+
+#[test]
+fn an_index_that_has_lost_a_root_fails_its_searches_and_merges_until_it_is_rebuilt() {
+    let mut home = damaged("UPDATE notes_segdir SET root = NULL WHERE idx = 0");
+    assert_eq!(home.code(SEARCH), "SQLITE_CORRUPT");
+    assert_eq!(home.code("INSERT INTO notes(notes) VALUES ('optimize')"), "SQLITE_CORRUPT");
+    assert_eq!(home.value("SELECT count(*) FROM notes"), 2.into());
+    home.sql("INSERT INTO notes(notes) VALUES ('rebuild')").unwrap();
+    assert_eq!(home.value(SEARCH), 2.into());
+}
+
+/// Expected to fail. If it passes, the bug is gone: remove this mark.
+#[test]
+#[should_panic(expected = "the search misses a row")]
+fn an_index_whose_lost_root_was_merged_away_misses_no_row() {
+    let mut home = damaged("DELETE FROM notes_segdir WHERE idx = 0");
+    assert_ne!(home.sql(SEARCH), Ok(vec![vec![1.into()]]), "the search misses a row");
+}
+
 #[test]
 fn a_large_schema_object_troubles_no_other_statement() {
     let mut twin = Twin::new(&Engine::new());

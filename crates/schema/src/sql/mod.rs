@@ -27,7 +27,7 @@ pub fn literal(text: &str) -> String {
 }
 
 /// SQL for whether two values are the very same. Comparing a retyped column converts it, but not
-/// through a function, and `likely` costs nothing.
+/// in this one spelling, which `sqlite/c/comparing.c` knows.
 pub fn same_value(one: &str, other: &str) -> String {
     format!("(likely({one}) IS likely({other}) COLLATE BINARY AND typeof({one}) = typeof({other}))")
 }

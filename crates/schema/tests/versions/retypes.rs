@@ -85,6 +85,24 @@ fn a_parameter_finds_what_it_wrote_and_what_was_there_by_way_of_the_index() {
 }
 
 #[test]
+fn a_hint_to_the_planner_changes_no_comparison() {
+    let mut fleet = retyped("TEXT", "INTEGER");
+    fleet.sql(1, "INSERT INTO t VALUES (1, '007', 0), (2, '10', 0)");
+    fleet.sql(2, "INSERT INTO t VALUES (3, 8, 0)");
+    for c in ["likely(c)", "unlikely(c)", "likelihood(c, 0.5)"] {
+        assert_eq!(fleet.sql(2, &format!("SELECT id FROM t WHERE {c} = 7")), "1");
+        assert_eq!(fleet.sql(2, &format!("SELECT id FROM t WHERE {c} IS likely(7)")), "1");
+        assert_eq!(fleet.sql(2, &format!("SELECT {c} FROM t ORDER BY {c}")), "'007' 8 '10'");
+        assert_eq!(fleet.sql(2, &format!("SELECT max({c}) FROM t")), "10");
+        assert_eq!(
+            fleet.sql(2, &format!("SELECT id FROM (SELECT id, {c} v FROM t) WHERE v < 8")),
+            "1"
+        );
+        assert_eq!(fleet.sql(1, &format!("SELECT id FROM t WHERE {c} = '8'")), "3");
+    }
+}
+
+#[test]
 fn an_older_text_client_finds_an_infinite_real_by_way_of_the_index() {
     let mut fleet = retyped("TEXT", "REAL");
     fleet.sql(2, "INSERT INTO t VALUES (1, 9e999, 0), (2, 'Inf', 0), (3, -9e999, 0), (4, 7, 0)");
