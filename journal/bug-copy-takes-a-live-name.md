@@ -11,7 +11,8 @@
 - **Fix:** Publishing follows the original's values through any number of copies and files, and refuses the file that
   leaves a copy with a live version's name. Triggers that pass on each kind of write lift the refusal.
 - **Not taken:** A first fix saw only a copy in one step, took any trigger as enough for a table, and none for a column.
-- **Data that it reached:** Where such a version is published, the older clients' rows are in the original. Retire those
-  versions in a release that copies the rows over.
+- **Data that it reached:** Where 0.3.0 or earlier published such a version, the older clients' rows are in the original.
+  Their further writes to it are refused, by triggers that only their lens has (`lens/strays.rs`). Reads don't change. Retire
+  those versions, or add triggers that pass writes on, in a release that copies the rows over.
 - **Cost:** Such a file needs `--retire-before`, triggers, or a rebuild or ALTER COLUMN in its place.
-- **Test:** The cases, and `versions/refusals.rs`.
+- **Test:** The cases, `versions/refusals.rs`, and `versions/earlier.rs` with versions that 0.3.0 made.

@@ -9,6 +9,8 @@
 - **Fix:** Publishing refuses a later comeback unless a file tends to the rows, and the upgrade then fails if any child
   has no parent. It refuses an insert that would take ids from a shared counter.
 - **Not taken:** Running the cascade would delete rows under an older version that still sees their parents.
-- **Data that it reached:** Versions that are published keep their result.
+- **Data that it reached:** A home fails the upgrade through a version of 0.3.0 or earlier in the same way, and a
+  replay keeps its result. In a database that has already upgraded, an inherited child can't be told from one that a
+  client wrote.
 - **Cost:** Clients' inserts into such a table still go on from the higher counter.
-- **Test:** The cases, and `versions/refusals.rs`.
+- **Test:** The cases, `versions/refusals.rs` and `versions/earlier.rs`.

@@ -61,7 +61,9 @@ impl<'a> Upgrades<'a> {
         let record = self.records.iter().find(|it| it.version >= release.version);
         let Some(record) = record.filter(|_| !release.tables.is_empty()) else { return Ok(false) };
         let (lsn, began) = (record.position.lsn, Lsn(record.position.lsn.0 - 1));
-        if began == self.past.position().lsn {
+        let sql = app.version(release.version).map_or("", |it| &it.sql);
+        let draws_alike = app.draws_alike(release.version);
+        if began == self.past.position().lsn && draws_alike {
             return Ok(false);
         }
         let before = match self.state(began) {
@@ -73,7 +75,6 @@ impl<'a> Upgrades<'a> {
             if record.version == release.version { self.state(lsn)? } else { before.clone() };
         let real = [self.stop(&before, from)?, self.stop(&after, release.version)?];
         let renumbered = app.renumbering(from)?;
-        let sql = app.version(release.version).map_or("", |it| &it.sql);
         for report in &release.tables {
             let Some(table) = replayed[1].tables.iter().find(|it| it.id == report.id) else {
                 continue;
@@ -88,6 +89,10 @@ impl<'a> Upgrades<'a> {
             let is_random = draws_for(sql, table, &replayed[1].tables)
                 || (draws(&table.sql)
                     && (report.inserted > 0 || before[0].is_none_or(|(_, old)| !draws(&old.sql))));
+            // Only a replay shows the home's rows at this version, and it draws other values.
+            if is_random && !draws_alike && record.version != release.version {
+                return Ok(true);
+            }
             let both = Both {
                 before,
                 after: [ours, theirs],

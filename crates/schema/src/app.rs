@@ -1,6 +1,6 @@
 //! All the versions of one app, and which of them a client may speak.
 
-use crate::lens::Lens;
+use crate::lens::{Lens, strays};
 use crate::pack::{PACKED_VERSIONS, VersionPack};
 use crate::plan::Plan;
 use crate::storage::Storage;
@@ -172,6 +172,11 @@ impl App {
         })
     }
 
+    /// Whether a replay of this version draws the random numbers that a home does.
+    pub fn draws_alike(&self, version: Version) -> bool {
+        self.version(version).is_some_and(|version| Plan::is_current(version))
+    }
+
     /// Refuses a version that is retired or not published.
     pub fn admit(&self, version: Version) -> Result<()> {
         let name = self.0.whole.first().map_or("the app", |first| &first.app_name);
@@ -234,8 +239,8 @@ impl App {
                 newest.oldest_live
             )));
         }
-        let mut lens =
-            Lens::new(&Plan::of(newest)?.storage, &newest.schema, &spoken.schema, client);
+        let (storage, guards) = (Plan::of(newest)?.storage, strays::guards(self, newest, spoken));
+        let mut lens = Lens::guarded(&storage, &newest.schema, &spoken.schema, client, guards);
         let app = self.unpacked_from(newest.oldest_live);
         for live in (newest.oldest_live.0..=stored.0).filter_map(|n| app.version(Version(n))) {
             lens.claim_names(&live.schema);

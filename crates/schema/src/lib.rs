@@ -5,6 +5,7 @@
 //! [`upgrade`] and a lens work on whatever connection they are given, and nothing here does I/O.
 
 mod app;
+mod copies;
 mod counter_names;
 mod describe;
 mod earlier;

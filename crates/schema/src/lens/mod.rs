@@ -8,6 +8,7 @@ mod entries;
 mod listing;
 mod own_ddl;
 mod search;
+pub(crate) mod strays;
 pub(crate) mod trigger_views;
 
 pub use captured::{Captured, CapturedColumn};
@@ -62,6 +63,17 @@ impl Lens {
         client: &Schema,
         writer: Version,
     ) -> Self {
+        Self::guarded(storage, newest, client, writer, Vec::new())
+    }
+
+    /// With triggers that only this version's clients fire.
+    pub(crate) fn guarded(
+        storage: &Storage,
+        newest: &Schema,
+        client: &Schema,
+        writer: Version,
+        guards: Vec<Entry>,
+    ) -> Self {
         let names = Names::of(client);
         let stored = storage.tables.iter().map(|t| Captured::stored(t, &names, client.table(t.id)));
         let shadows = newest.tables.iter().filter(|table| table.shadow).map(Captured::from);
@@ -76,6 +88,7 @@ impl Lens {
             entries: entries(storage, newest, client),
             ..Self::default()
         };
+        lens.entries.extend(guards);
         lens.claim_names(newest);
         lens.claim_names(client);
         if may_lack_marks(storage) {

@@ -7,7 +7,7 @@ use crate::sql::insert::Insert;
 use crate::sql::{Tokens, mentions};
 use crate::storage::{Storage, TreeKey};
 use std::sync::Arc;
-use tidewater_model::schema::{AppVersion, Table};
+use tidewater_model::schema::{AppVersion, Schema, Table};
 
 /// `DROP TABLE` leaves children in place, where SQLite deletes them or fails. For each parent that an
 /// earlier file dropped and this one makes again, these steps test that none is left.
@@ -15,22 +15,8 @@ pub fn orphan_tests(
     earlier: &[Arc<AppVersion>],
     events: &[ScriptEvent],
 ) -> Result<Vec<PlanStep>, Mistake> {
-    let (mut steps, Some((previous, last))) = (Vec::new(), earlier.last().zip(events.last()))
-    else {
-        return Ok(Vec::new());
-    };
-    for parent in
-        last.after.tables.iter().filter(|it| previous.schema.table_named(&it.name).is_none())
-    {
-        let had = earlier.iter().rposition(|it| it.schema.table_named(&parent.name).is_some());
-        // With foreign keys off, SQLite leaves them too.
-        let dropping = had.map(|at| &earlier[at + 1].sql).filter(|sql| !turns_keys_off(sql));
-        let Some(dropping) = dropping else { continue };
-        let is_child = |child: &&Table| {
-            refers(child, parent)
-                && previous.schema.table(child.id).is_some_and(|it| refers(it, parent))
-        };
-        let children = Vec::from_iter(last.after.tables.iter().filter(is_child));
+    let (mut steps, Some(last)) = (Vec::new(), events.last()) else { return Ok(Vec::new()) };
+    for (parent, children, dropping) in made_again(earlier, &last.after) {
         let made = events.iter().find(|event| event.after.table_named(&parent.name).is_some());
         let line = made.unwrap_or(last).line;
         let is_written = |table: &Table| {
@@ -52,15 +38,43 @@ pub fn orphan_tests(
             );
             return Err(Mistake { line: Some(line), cause });
         }
-        if !children.is_empty() {
-            // No key refers to the empty name, so this count is zero.
-            let (id, none, parent) = (u32::MAX, Some(String::new()), parent.name.clone());
-            let actions =
-                [Action::CountOrphans { id, parent: none }, Action::CompareOrphans { id, parent }];
-            steps.extend(actions.map(|action| PlanStep { line, action }));
-        }
+        // No key refers to the empty name, so this count is zero.
+        let (id, none, parent) = (u32::MAX, Some(String::new()), parent.name.clone());
+        let actions =
+            [Action::CountOrphans { id, parent: none }, Action::CompareOrphans { id, parent }];
+        steps.extend(actions.map(|action| PlanStep { line, action }));
     }
     Ok(steps)
+}
+
+/// The tables of `schema` that are new since `previous` and already have children, each with those.
+pub fn adopting<'a>(
+    previous: &Schema,
+    schema: &'a Schema,
+) -> impl Iterator<Item = (&'a Table, Vec<&'a Table>)> {
+    let new = schema.tables.iter().filter(|it| previous.table_named(&it.name).is_none());
+    new.filter_map(|parent| {
+        let is_child = |child: &&Table| {
+            previous.table(child.id).is_some_and(|it| refers(it, parent)) && refers(child, parent)
+        };
+        let children = Vec::from_iter(schema.tables.iter().filter(is_child));
+        (!children.is_empty()).then_some((parent, children))
+    })
+}
+
+/// Those of them that one of the `earlier` files dropped, each with that file too.
+pub fn made_again<'a>(
+    earlier: &'a [Arc<AppVersion>],
+    schema: &'a Schema,
+) -> impl Iterator<Item = (&'a Table, Vec<&'a Table>, &'a str)> {
+    let adopting =
+        earlier.last().into_iter().flat_map(|previous| adopting(&previous.schema, schema));
+    adopting.filter_map(|(parent, children)| {
+        let had = earlier.iter().rposition(|it| it.schema.table_named(&parent.name).is_some())?;
+        // With foreign keys off, SQLite leaves them too.
+        let dropping = &earlier[had + 1].sql;
+        (!turns_keys_off(dropping)).then_some((parent, children, &**dropping))
+    })
 }
 
 fn refers(child: &Table, parent: &Table) -> bool {

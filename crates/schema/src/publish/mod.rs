@@ -25,6 +25,7 @@ use crate::App;
 use crate::plan::Plan;
 use crate::sql::{cause, mentions};
 use crate::storage::Storage;
+pub(crate) use inheritance::{adopting, made_again};
 pub use reading::same_text;
 pub(crate) use script::scratch;
 use script::{Script, ScriptEvent, newlines};

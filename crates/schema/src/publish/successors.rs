@@ -5,10 +5,10 @@
 
 use super::Mistake;
 use super::script::ScriptEvent;
-use crate::sql::insert::Insert;
-use crate::sql::{Tokens, mentions, target};
+use crate::copies::{Filled, is_followed, named};
+use crate::sql::{Tokens, mentions};
 use std::sync::Arc;
-use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
+use tidewater_model::schema::{AppVersion, Column, Schema};
 use tidewater_model::{ColumnId, TableId, Version};
 
 /// What values may be copied into.
@@ -103,63 +103,26 @@ impl History<'_> {
 
 /// Adds what a statement fills from any of the `holders`. The first is the original.
 fn spread(holders: &mut Vec<Holder>, sql: &str, schema: &Schema) {
-    let tokens = Tokens::new(sql);
-    let is_read = |from: usize| {
-        let mut names = holders.iter().filter_map(|holder| match holder {
-            Holder::Table(id) => Some(&schema.table(*id)?.name),
-            Holder::Column(table, id) => {
-                Some(&schema.table(*table)?.columns.iter().find(|it| it.id == *id)?.name)
-            }
-            Holder::Passing(name) => Some(name),
-        });
-        names.any(|name| (from..tokens.all().end).any(|at| tokens.names(at, name)))
-    };
-    let mut filled = Vec::new();
-    if let Some((name, _)) = filled_table(&tokens).filter(|(_, source)| is_read(*source)) {
-        filled.push(match (schema.table_named(&name), &holders[0]) {
+    let names = Vec::from_iter(holders.iter().filter_map(|holder| match holder {
+        Holder::Table(id) => Some(schema.table(*id)?.name.as_str()),
+        Holder::Column(table, id) => {
+            Some(&schema.table(*table)?.columns.iter().find(|it| it.id == *id)?.name)
+        }
+        Holder::Passing(name) => Some(name),
+    }));
+    let of_column =
+        if let Holder::Column(table, _) = holders[0] { schema.table(table) } else { None };
+    let mut filled = match (Filled::by(sql, &names, of_column.map(|it| &*it.name)), of_column) {
+        (Some(Filled::Table(name)), _) => vec![match (schema.table_named(&name), &holders[0]) {
             (Some(table), Holder::Table(_)) => Holder::Table(table.id),
             _ => Holder::Passing(name),
-        });
-    } else if let Some(set) = tokens.level(tokens.all()).find(|at| tokens.is(*at, "SET"))
-        && let Holder::Column(table, _) = holders[0]
-        && let Some(table) = schema.table(table).filter(|it| mentions(tokens.text(0..set), &it.name))
-        // A value may also be chosen by the rows that the statement picks.
-        && is_read(set)
-    {
-        let assignments = tokens.list(tokens.until(set + 1, |at| tokens.is(at, "WHERE")));
-        let targets = assignments.iter().flat_map(|it| it.start..tokens.after(it.start));
-        let columns = targets.filter_map(|at| named(table, &tokens.name(at)));
-        filled.extend(columns.map(|column| Holder::Column(table.id, column.id)));
-    }
+        }],
+        (Some(Filled::Columns(names)), Some(table)) => {
+            let columns = names.iter().filter_map(|name| named(table, name));
+            columns.map(|column| Holder::Column(table.id, column.id)).collect()
+        }
+        _ => Vec::new(),
+    };
     filled.retain(|holder| !holders.contains(holder));
     holders.extend(filled);
-}
-
-/// The table that an `INSERT … SELECT` or a `CREATE TABLE … AS` fills, and where its query starts.
-fn filled_table(tokens: &Tokens) -> Option<(String, usize)> {
-    let from = tokens.all().find(|at| tokens.is(*at, "FROM"))?;
-    let is_table = tokens.is(0, "CREATE") && (1..3).any(|at| tokens.is(at, "TABLE"));
-    let made = tokens.level(2..from).find(|at| is_table && tokens.is(at + 1, "AS"));
-    match Insert::of(tokens) {
-        Some(insert) if insert.source.start < from => Some((insert.table, insert.source.start)),
-        Some(insert) => Some((insert.table, from)),
-        None => made.map(|at| (tokens.name(at), at + 1)),
-    }
-}
-
-fn named<'a>(table: &'a Table, name: &str) -> Option<&'a Column> {
-    table.columns.iter().find(|column| column.name.eq_ignore_ascii_case(name))
-}
-
-/// Whether for each kind of write, a trigger on the old table names the heir.
-fn is_followed(newest: &Schema, old: Option<&Table>, writes: &[&str], heir: &str) -> bool {
-    let Some(old) = old else { return false };
-    let passes_on = |sql: &str, write: &str| {
-        let tokens = Tokens::new(sql);
-        target(sql).eq_ignore_ascii_case(&old.name)
-            && tokens.until(0, |at| tokens.is(at, "ON")).any(|at| tokens.is(at, write))
-            && mentions(sql, heir)
-    };
-    let triggers = || newest.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
-    writes.iter().all(|write| triggers().any(|it| passes_on(&it.sql, write)))
 }

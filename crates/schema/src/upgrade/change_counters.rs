@@ -14,11 +14,16 @@ struct Counts {
     total: u64,
     /// The connection's own total when the running statement began.
     start: u64,
+    /// They are the connection's own, reshaping included.
+    are_raw: bool,
 }
 
 impl Counts {
     fn seen_by(self, call: &Context<'_>) -> rusqlite::Result<[u64; 2]> {
         let (changes, total) = change_counts(call)?;
+        if self.are_raw {
+            return Ok([changes, total]);
+        }
         // Once a trigger's statement has finished, the connection's count is of that.
         let changes = if total == self.start { self.changes } else { changes };
         Ok([changes, self.total + total - self.start])
@@ -39,15 +44,17 @@ impl ChangeCounters {
         Ok(Self(shared))
     }
 
-    /// Each migration starts as on a new connection.
-    pub fn reset(&self) {
-        *self.0.lock() = Counts::default();
+    /// Each migration starts as on a new connection, unless it is to get what 0.2.0 gave it.
+    pub fn reset(&self, are_raw: bool) {
+        *self.0.lock() = Counts { are_raw, ..Counts::default() };
     }
 
     pub fn before_statement(&self, connection: &Connection) {
         let mut counts = self.0.lock();
         counts.start = connection.total_changes();
-        set_last_insert_rowid(connection, counts.last_rowid);
+        if !counts.are_raw {
+            set_last_insert_rowid(connection, counts.last_rowid);
+        }
     }
 
     pub fn count_statement(&self, connection: &Connection) {

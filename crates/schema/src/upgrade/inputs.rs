@@ -7,7 +7,8 @@ use tidewater_model::Timestamp;
 pub struct Inputs {
     /// The database's id. With a version's secret, it decides what that migration draws.
     pub db: u64,
-    /// Takes the secrets' place in a new database, whose making is never replayed.
+    /// Takes the secrets' place in a new database, whose making is never replayed. At a home it also
+    /// stands in for a version that has none.
     pub entropy: u128,
     /// When the database was last written. No migration's clock reads an earlier time.
     pub last_write: Timestamp,
@@ -19,12 +20,11 @@ pub struct Inputs {
 }
 
 impl Inputs {
-    /// The key of the random numbers in a new database, or else under a version's secret.
+    /// The key of the random numbers. A replay of a version that has no secret gets none.
     pub(super) fn key(&self, is_new: bool, secret: Option<[u8; 32]>) -> Option<[u8; 32]> {
-        let secret = match is_new {
-            true => blake3::hash(&self.entropy.to_le_bytes()).into(),
-            false => secret?,
-        };
+        let fresh =
+            (is_new || self.is_home).then(|| blake3::hash(&self.entropy.to_le_bytes()).into());
+        let secret = secret.filter(|_| !is_new).or(fresh)?;
         Some(blake3::keyed_hash(&secret, &self.db.to_le_bytes()).into())
     }
 }

@@ -6,6 +6,7 @@
 
 mod change_counters;
 mod counters;
+mod heirs;
 mod inputs;
 mod keys;
 mod orphans;
@@ -303,7 +304,8 @@ impl<'a> Upgrader<'a> {
                     Some(key) => repeatable.start_keyed(now, key, version),
                     None => repeatable.start(now, inputs.db, version),
                 }
-                change_counters.reset();
+                let is_replay = !inputs.is_home && from > Version(0);
+                change_counters.reset(is_replay && Plan::is_earlier(published(version)?));
                 let mut older = None;
                 if Plan::is_earlier(published(version)?) {
                     let guards = inputs.is_home && from > Version(0);
@@ -323,6 +325,9 @@ impl<'a> Upgrader<'a> {
         }
         (self.version, self.line) = (to, None);
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
+        if inputs.is_home && from > Version(0) {
+            self.refuse_heirs(&app, [from, to])?;
+        }
         self.touched.changes(
             self.connection,
             Some(&last.lens),

@@ -62,10 +62,7 @@ impl Upgrader<'_> {
             }
             Action::CompareOrphans { id, parent } => {
                 match orphans::count(connection, Some(parent))?.total() > self.orphans[id].total() {
-                    true => Err(misfit(format!(
-                        "{BROKEN_KEY}: {parent} is made again without rows that others refer to: \
-                         delete or change those others first"
-                    ))),
+                    true => Err(misfit(inherits(parent))),
                     false => Ok(()),
                 }
             }
@@ -100,6 +97,13 @@ impl Upgrader<'_> {
         // This also clears the count, which a rebuilt table can leave wrong.
         self.connection.execute_batch(STOP_DEFERRING)
     }
+}
+
+pub fn inherits(parent: &str) -> String {
+    format!(
+        "{BROKEN_KEY}: {parent} is made again without rows that others refer to: delete or change \
+         those others first"
+    )
 }
 
 fn run(

@@ -1,5 +1,5 @@
-//! Versions that 0.2.0 published keep their meaning, except that none wipes a value. Each file in
-//! `tests/earlier` is an app's versions as that release made them, their SQL included.
+//! Versions that 0.2.0 or 0.3.0 published keep their meaning, except that none does harm at a home.
+//! Each file in `tests/earlier` is an app's versions as that release made them, their SQL included.
 
 use crate::fleet::Fleet;
 use std::path::Path;
@@ -89,4 +89,84 @@ fn an_update_that_would_misread_a_retyped_value_fails_only_at_a_home() {
 
     let mut past = Fleet { is_home: false, ..published("blank") };
     assert_eq!(past.sql(3, "SELECT tag FROM jobs"), "NULL NULL");
+}
+
+/// From here on the versions are 0.3.0's. This one renames `jobs` to `old`, and a copy to `jobs`.
+#[test]
+fn a_write_to_a_table_whose_copy_has_its_name_is_refused_until_triggers_pass_it_on() {
+    let mut fleet = published("swapped");
+    let writes = [
+        "INSERT INTO jobs VALUES (3, 'a')",
+        "UPDATE jobs SET tag = 'b'",
+        "DELETE FROM jobs WHERE id = 1",
+    ];
+    for write in writes {
+        let refusal = fleet.try_sql(1, write).unwrap_err();
+        assert!(refusal.contains("a copy in the place of jobs,"), "{write}: {refusal}");
+    }
+    assert_eq!(fleet.sql(1, "SELECT * FROM jobs"), "1|'boiler' 2|'007'");
+    assert_eq!(fleet.sql(1, "SELECT name FROM sqlite_schema"), "'jobs'");
+    fleet.sql(2, "INSERT INTO old VALUES (4, 'c')");
+
+    let passing = ["INSERT", "UPDATE", "DELETE"].map(|on| {
+        format!(
+            "CREATE TRIGGER on_{on} AFTER {on} ON old BEGIN
+             DELETE FROM jobs; INSERT INTO jobs SELECT * FROM old; END;"
+        )
+    });
+    fleet.publish(&passing.concat());
+    writes.into_iter().for_each(|write| drop(fleet.sql(1, write)));
+    assert_eq!(fleet.sql(3, "SELECT * FROM jobs"), "2|'b' 3|'b' 4|'b'");
+}
+
+/// `spare` fills a new column, and later gives it the name of `tag`. `aside` renames `tag` first.
+#[test]
+fn so_is_a_value_for_a_column_whose_copy_has_its_name() {
+    for mut fleet in ["spare", "aside"].map(published) {
+        for write in ["INSERT INTO jobs VALUES (3, 'a')", "UPDATE jobs SET tag = 'b'"] {
+            let refusal = fleet.try_sql(1, write).unwrap_err();
+            assert!(refusal.contains("in the place of jobs.tag,"), "{write}: {refusal}");
+        }
+        fleet.sql(1, "INSERT INTO jobs(id) VALUES (3)");
+        fleet.sql(1, "UPDATE jobs SET id = 4, tag = tag WHERE id = 1");
+        assert_eq!(fleet.sql(1, "SELECT * FROM jobs"), "2|'007' 3|NULL 4|'boiler'");
+    }
+}
+
+/// It makes `tag` again, and then `jobs`, and fills neither from the old one.
+#[test]
+fn a_namesake_that_is_no_copy_stops_no_write() {
+    let mut fleet = published("fresh");
+    for version in 1..=3 {
+        fleet.sql(version, "INSERT INTO jobs(tag) VALUES ('a')");
+    }
+}
+
+/// Version 2 drops `jobs`, and version 3 makes it again.
+#[test]
+fn a_table_that_is_made_again_inherits_no_children_at_a_home() {
+    let with_part = |is_home| {
+        let fleet = Fleet { is_home, ..published("again") };
+        fleet.connection.execute("INSERT INTO parts VALUES (1)", []).unwrap();
+        fleet
+    };
+    let mut fleet = with_part(true);
+    let failure = fleet.upgrade().unwrap_err();
+    assert!(failure.version.0 == 3 && failure.cause.contains("made again"), "{failure}");
+    fleet.publish("DELETE FROM parts");
+    assert_eq!(fleet.sql(4, "SELECT count(*) FROM parts"), "0");
+
+    assert_eq!(published("again").sql(3, "SELECT count(*) FROM jobs"), "0");
+    assert_eq!(with_part(false).sql(3, "SELECT * FROM parts"), "1");
+}
+
+/// Version 2 gives each row a random tag.
+#[test]
+fn a_home_draws_values_that_do_not_follow_from_the_databases_id() {
+    let drawn = |is_home, entropy| {
+        Fleet { is_home, entropy, ..published("random") }
+            .sql(2, "SELECT tag FROM jobs WHERE id = 1")
+    };
+    assert_ne!(drawn(true, 1), drawn(true, 2));
+    assert_eq!(drawn(false, 1), drawn(false, 2));
 }

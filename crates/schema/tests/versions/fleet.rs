@@ -11,13 +11,15 @@ pub struct Fleet {
     pub connection: Connection,
     pub stored: Version,
     pub is_home: bool,
+    pub entropy: u128,
 }
 
 impl Fleet {
     pub fn new(sql: &str) -> Self {
         let connection = Connection::open_in_memory().unwrap();
         connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL").unwrap();
-        let mut fleet = Self { app: App::default(), connection, stored: Version(0), is_home: true };
+        let mut fleet =
+            Self { app: App::default(), connection, stored: Version(0), is_home: true, entropy: 0 };
         fleet.publish(sql);
         fleet
     }
@@ -51,7 +53,8 @@ impl Fleet {
         self.connection.execute_batch("PRAGMA writable_schema = RESET").unwrap();
         if self.stored < self.app.newest() {
             self.connection.execute_batch("BEGIN").unwrap();
-            let inputs = Inputs { db: 1, is_home: self.is_home, ..Inputs::default() };
+            let inputs =
+                Inputs { db: 1, is_home: self.is_home, entropy: self.entropy, ..Inputs::default() };
             let upgraded = upgrade(
                 &self.connection,
                 &self.app,

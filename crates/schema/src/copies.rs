@@ -1,0 +1,60 @@
+//! Tells where a migration copies values to, and whether triggers keep such a copy up.
+
+use crate::sql::insert::Insert;
+use crate::sql::{Tokens, mentions, target};
+use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
+
+pub enum Filled {
+    Table(String),
+    Columns(Vec<String>),
+}
+
+impl Filled {
+    /// What a statement fills from anything with one of these names. An `UPDATE` counts only if it is
+    /// of the table `updated`.
+    pub fn by(sql: &str, names: &[&str], updated: Option<&str>) -> Option<Self> {
+        let tokens = Tokens::new(sql);
+        let is_read = |from: usize| {
+            names.iter().any(|name| (from..tokens.all().end).any(|at| tokens.names(at, name)))
+        };
+        if let Some((name, _)) = filled_table(&tokens).filter(|(_, source)| is_read(*source)) {
+            return Some(Self::Table(name));
+        }
+        let set = tokens.level(tokens.all()).find(|at| tokens.is(*at, "SET"))?;
+        // A value may also be chosen by the rows that the statement picks.
+        (mentions(tokens.text(0..set), updated?) && is_read(set)).then(|| {
+            let assignments = tokens.list(tokens.until(set + 1, |at| tokens.is(at, "WHERE")));
+            let targets = assignments.iter().flat_map(|it| it.start..tokens.after(it.start));
+            Self::Columns(targets.map(|at| tokens.name(at)).collect())
+        })
+    }
+}
+
+/// The table that an `INSERT … SELECT` or a `CREATE TABLE … AS` fills, and where its query starts.
+fn filled_table(tokens: &Tokens) -> Option<(String, usize)> {
+    let from = tokens.all().find(|at| tokens.is(*at, "FROM"))?;
+    let is_table = tokens.is(0, "CREATE") && (1..3).any(|at| tokens.is(at, "TABLE"));
+    let made = tokens.level(2..from).find(|at| is_table && tokens.is(at + 1, "AS"));
+    match Insert::of(tokens) {
+        Some(insert) if insert.source.start < from => Some((insert.table, insert.source.start)),
+        Some(insert) => Some((insert.table, from)),
+        None => made.map(|at| (tokens.name(at), at + 1)),
+    }
+}
+
+pub fn named<'a>(table: &'a Table, name: &str) -> Option<&'a Column> {
+    table.columns.iter().find(|column| column.name.eq_ignore_ascii_case(name))
+}
+
+/// Whether for each kind of write, a trigger on the old table names the heir.
+pub fn is_followed(newest: &Schema, old: Option<&Table>, writes: &[&str], heir: &str) -> bool {
+    let Some(old) = old else { return false };
+    let passes_on = |sql: &str, write: &str| {
+        let tokens = Tokens::new(sql);
+        target(sql).eq_ignore_ascii_case(&old.name)
+            && tokens.until(0, |at| tokens.is(at, "ON")).any(|at| tokens.is(at, write))
+            && mentions(sql, heir)
+    };
+    let triggers = || newest.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
+    writes.iter().all(|write| triggers().any(|it| passes_on(&it.sql, write)))
+}

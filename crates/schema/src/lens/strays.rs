@@ -1,0 +1,144 @@
+//! Refuses an older client's writes to a table or column whose name a copy has taken.
+//!
+//! Publishing refuses such a release, but 0.3.0 and earlier didn't. The write would land in the
+//! original, where newer clients never look.
+
+use crate::App;
+use crate::copies::{Filled, is_followed, named};
+use crate::names::HIDDEN;
+use crate::plan::Plan;
+use crate::sql::{Tokens, literal, quote};
+use crate::text::Entry;
+use tidewater_model::schema::{AppVersion, Column, Schema, Table};
+use tidewater_model::{ColumnId, TableId, Version};
+
+/// A table, or one of its columns.
+type Place = (TableId, Option<ColumnId>);
+/// The same by name, within one file.
+type Named = (String, Option<String>);
+
+const WRITES: [&str; 3] = ["INSERT", "UPDATE", "DELETE"];
+
+/// The triggers that refuse them. No version after `client` may be packed.
+pub fn guards(app: &App, newest: &AppVersion, client: &AppVersion) -> Vec<Entry> {
+    let mut later =
+        (client.version.0 + 1..=newest.version.0).filter_map(|n| app.version(Version(n)));
+    if later.all(|version| Plan::is_current(version)) {
+        return Vec::new();
+    }
+    let (schema, mut guards) = (&newest.schema, Vec::new());
+    let is_copied = |old, heir| copies(app, newest.version, old).contains(&heir);
+    for old in client.schema.tables.iter().filter(|table| !table.shadow) {
+        let kept = schema.table(old.id);
+        if let Some(heir) = schema.table_named(&old.name).filter(|heir| heir.id != old.id)
+            && !is_followed(schema, kept, &WRITES, &heir.name)
+            && is_copied((old.id, None), (heir.id, None))
+        {
+            guards.extend(WRITES.map(|write| guard(client.version, old, None, write)));
+        }
+        let is_new = |heir: &&Column| old.columns.iter().all(|known| known.id != heir.id);
+        for heir in kept.iter().flat_map(|table| &table.columns).filter(is_new) {
+            if let Some(column) = named(old, &heir.name).filter(|it| it.generated.is_none())
+                && !is_followed(schema, kept, &WRITES[..2], &heir.name)
+                && is_copied((old.id, Some(column.id)), (old.id, Some(heir.id)))
+            {
+                let writes = WRITES[..2].iter();
+                guards.extend(writes.map(|write| guard(client.version, old, Some(column), write)));
+            }
+        }
+    }
+    guards
+}
+
+fn guard(version: Version, table: &Table, column: Option<&Column>, write: &str) -> Entry {
+    let (mut name, mut what) = (format!("{HIDDEN}t{}_stray_{write}", table.id), table.name.clone());
+    let mut when = String::new();
+    if let Some(column) = column {
+        let value = quote(&column.name);
+        (name, what) = (format!("{name}_{}", column.id), format!("{what}.{}", column.name));
+        when = match write {
+            "INSERT" => format!("WHEN NEW.{value} IS NOT NULL"),
+            _ => format!("WHEN quote(NEW.{value}) <> quote(OLD.{value})"),
+        };
+    }
+    let message = literal(&format!(
+        "a later release put a copy in the place of {what}, so newer clients would never see this \
+         write of schema version {version}: update the client, or publish triggers that pass its \
+         writes on"
+    ));
+    let sql = format!(
+        "CREATE TRIGGER {name} BEFORE {write} ON {} {when} BEGIN SELECT RAISE(ABORT, {message}); END",
+        quote(&table.name)
+    );
+    let table_name = table.name.clone();
+    Entry { kind: "trigger", name, table_name, sql, table: None, columns: Vec::new() }
+}
+
+/// The original, and all that the files up to `last` have filled from it.
+fn copies(app: &App, last: Version, original: Place) -> Vec<Place> {
+    let mut places = vec![original];
+    for pair in app.unpacked_from(Version(1)).versions()[..last.0 as usize].windows(2) {
+        let mut names = Vec::from_iter(places.iter().filter_map(|it| name(&pair[0].schema, *it)));
+        let tokens = Tokens::new(&pair[1].sql);
+        for statement in tokens.statements() {
+            follow(&mut names, tokens.text(statement));
+        }
+        for place in names.iter().filter_map(|it| place(&pair[1].schema, it)) {
+            if !places.contains(&place) && place.1.is_some() == original.1.is_some() {
+                places.push(place);
+            }
+        }
+    }
+    places
+}
+
+/// Takes the holders of some values through one statement.
+fn follow(holders: &mut Vec<Named>, sql: &str) {
+    let (tokens, mut at) = (Tokens::new(sql), 0);
+    let is = |name: &String, other: &str| name.eq_ignore_ascii_case(other);
+    if tokens.eat(&mut at, &["DROP", "TABLE"]) {
+        tokens.eat(&mut at, &["IF", "EXISTS"]);
+        let table = tokens.eat_name(&mut at);
+        holders.retain(|it| !is(&it.0, &table));
+    } else if tokens.eat(&mut at, &["ALTER", "TABLE"]) {
+        let table = tokens.eat_name(&mut at);
+        let of_table = holders.iter_mut().filter(|it| is(&it.0, &table));
+        if tokens.eat(&mut at, &["RENAME", "TO"]) {
+            return of_table.for_each(|it| it.0 = tokens.name(at));
+        }
+        let (verb, at) = (at, at + 1 + usize::from(tokens.is(at + 1, "COLUMN")));
+        let is_it = |it: &Named| it.1.as_ref().is_some_and(|column| tokens.names(at, column));
+        if tokens.is(verb, "RENAME") {
+            of_table.filter(|it| is_it(it)).for_each(|it| it.1 = Some(tokens.name(at + 2)));
+        } else if tokens.is(verb, "DROP") {
+            holders.retain(|it| !(is(&it.0, &table) && is_it(it)));
+        }
+    } else {
+        let names = Vec::from_iter(holders.iter().map(|it| it.1.as_deref().unwrap_or(&it.0)));
+        let updated = holders.iter().find(|it| it.1.is_some()).map(|it| it.0.clone());
+        match (Filled::by(sql, &names, updated.as_deref()), updated) {
+            (Some(Filled::Table(table)), _) => holders.push((table, None)),
+            (Some(Filled::Columns(columns)), Some(table)) => {
+                holders.extend(columns.into_iter().map(|column| (table.clone(), Some(column))));
+            }
+            _ => {}
+        }
+    }
+}
+
+fn name(schema: &Schema, (table, column): Place) -> Option<Named> {
+    let table = schema.table(table)?;
+    let column = match column {
+        Some(id) => Some(table.columns.iter().find(|it| it.id == id)?.name.clone()),
+        None => None,
+    };
+    Some((table.name.clone(), column))
+}
+
+fn place(schema: &Schema, (table, column): &Named) -> Option<Place> {
+    let table = schema.table_named(table)?;
+    match column {
+        Some(name) => Some((table.id, Some(named(table, name)?.id))),
+        None => Some((table.id, None)),
+    }
+}
