@@ -6,7 +6,7 @@ Found by the tester of clients. Cases: `clients/loss_python_rebuild_cascades_tho
 
 **Cause.** The client closes its stream with each statement outside a transaction, and the session's pragmas go with it.
 
-**Fix.** `hrana/src/foreign_keys.rs` fails a last statement that has turned foreign keys off if its stream then closes.
+**Fix.** `hrana/src/in_vain.rs` fails a last statement that has turned foreign keys off if its stream then closes.
 On a WebSocket the close is the next message, so that one pragma waits 300 ms for it. Scripts, `migrate` and streams
 that stay open are untouched. The manual gives Alembic a safe way.
 

@@ -7,7 +7,7 @@
 use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
 use crate::cursor::Cursor;
-use crate::foreign_keys::{may_end_with_keys_off, refuse_if_off};
+use crate::in_vain::InVain;
 use crate::mark::{Mark, drivers_sql};
 use crate::read::{self, RequestKind, malformed, required};
 use crate::salvage::salvage;
@@ -48,7 +48,7 @@ pub struct Exchange {
     sent: Sent,
     resumed: bool,
     close: bool,
-    may_end_with_keys_off: bool,
+    in_vain: Option<InVain>,
     /// That of the URL that the request came to.
     mark: Option<Mark>,
     /// Whether the client needs a [`Mark`] while it is in a transaction.
@@ -87,7 +87,7 @@ pub fn parse(
         exchange.arrive_at(mark, &commands);
     }
     let (request, sent) = exchange.stream.standing.request(commands, exchange.close);
-    exchange.may_end_with_keys_off = exchange.close && may_end_with_keys_off(&request);
+    exchange.in_vain = exchange.close.then(|| InVain::of(&request)).flatten();
     exchange.sent = sent;
     Ok((request, exchange))
 }
@@ -134,7 +134,7 @@ impl Exchange {
             answered: Vec::new(),
             sent: Sent::default(),
             close: matches!(endpoint, Endpoint::Execute | Endpoint::Batch),
-            may_end_with_keys_off: false,
+            in_vain: None,
             mark: None,
             forgets: false,
             base_url: None,
@@ -216,8 +216,8 @@ impl Exchange {
         session: Session,
     ) -> Results {
         self.stream.db = db;
-        if self.may_end_with_keys_off {
-            refuse_if_off(&mut results, &session);
+        if let Some(in_vain) = self.in_vain {
+            in_vain.refuse(&mut results, &session);
         }
         self.stream.standing.succeed(take(&mut self.sent), results, session)
     }

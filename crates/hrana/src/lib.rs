@@ -10,8 +10,8 @@ mod baton;
 mod commands;
 mod cursor;
 mod ending;
-mod foreign_keys;
 pub mod http;
+mod in_vain;
 mod mark;
 mod read;
 mod rows;
@@ -22,6 +22,6 @@ mod write;
 
 pub use baton::Batons;
 pub use ending::Ending;
-pub use foreign_keys::may_end_with_keys_off;
+pub use in_vain::InVain;
 pub use mark::Mark;
 pub use write::Encode;

@@ -143,3 +143,11 @@ test("foreign keys are not said to be off for a session that ends at once", asyn
   await lasting.exec("PRAGMA foreign_keys = OFF");
   assert.deepEqual(await (await lasting.prepare("PRAGMA foreign_keys")).pluck().all(), [0]);
 });
+
+test("nor is a transaction said to be open", async () => {
+  const client = createClient(await withEntries());
+  for (const sql of ["BEGIN", "begin immediate;", "/* mine */ SAVEPOINT a"]) {
+    await assert.rejects(client.execute(sql), /no transaction is open/);
+  }
+  await client.executeMultiple("SAVEPOINT a; DELETE FROM entries; RELEASE a");
+});

@@ -134,6 +134,17 @@ def test_foreign_keys_are_turned_off_only_within_a_script(db: Database) -> None:
     assert connection.execute("SELECT * FROM visits").fetchall() == [(1,)]
 
 
+def test_a_savepoint_needs_a_transaction(db: Database) -> None:
+    connection = db.connect()
+    connection.execute("CREATE TABLE jobs (id)")
+    with pytest.raises(ValueError, match="send BEGIN first"):
+        connection.execute("SAVEPOINT trial")
+    for sql in ["BEGIN", "SAVEPOINT trial", "DROP TABLE jobs", "ROLLBACK TO trial"]:
+        connection.execute(sql)
+    connection.commit()
+    assert connection.execute("SELECT * FROM jobs").fetchall() == []
+
+
 class Base(DeclarativeBase):
     pass
 

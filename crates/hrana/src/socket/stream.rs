@@ -2,7 +2,7 @@
 
 use super::message::Response;
 use crate::cursor::Cursor;
-use crate::foreign_keys::{may_end_with_keys_off, refuse_if_off};
+use crate::in_vain::InVain;
 use crate::standing::{Sent, Standing};
 use crate::write;
 use std::collections::VecDeque;
@@ -44,7 +44,7 @@ pub(super) enum Progress {
 pub(super) struct Stream {
     standing: Standing,
     sent: Sent,
-    may_end_with_keys_off: bool,
+    in_vain: Option<InVain>,
     pub queue: VecDeque<Job>,
     running: Option<Started>,
     cursor: Option<Result<Peekable<Cursor>, SqlError>>,
@@ -91,7 +91,7 @@ impl Stream {
                 self.running = Some(started);
                 let request;
                 (request, self.sent) = self.standing.request(vec![command], false);
-                self.may_end_with_keys_off = may_end_with_keys_off(&request);
+                self.in_vain = InVain::of(&request);
                 return Some(Progress::Call(request));
             }
             Task::Close => match self.rollback() {
@@ -120,8 +120,8 @@ impl Stream {
         let closes = self.queue.front().is_some_and(|job| matches!(job.task, Task::Close));
         let mut results = match reply {
             Ok(SqlReply { mut results, session, .. }) => {
-                if self.may_end_with_keys_off && closes {
-                    refuse_if_off(&mut results, &session);
+                if let Some(in_vain) = self.in_vain.filter(|_| closes) {
+                    in_vain.refuse(&mut results, &session);
                 }
                 self.standing.succeed(take(&mut self.sent), results, session)
             }

@@ -29,7 +29,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_catalog::Forward;
-use tidewater_hrana::may_end_with_keys_off;
+use tidewater_hrana::InVain;
 use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
@@ -118,7 +118,7 @@ impl Route {
 
     async fn run(&self, token: Option<Arc<str>>, request: SqlRequest) -> Result<SqlReply> {
         let rights = self.rights(token.as_deref())?;
-        if may_end_with_keys_off(&request) {
+        if InVain::of(&request) == Some(InVain::KeysOff) {
             sleep(CLOSING_TIME).await;
         }
         let admitted = self.databases.admission.admit(&self.target.name)?;

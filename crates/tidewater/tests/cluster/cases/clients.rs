@@ -3,6 +3,7 @@
 cases! {
     loss_pragma_with_a_comment_is_accepted_and_rows_cascade,
     loss_python_rebuild_cascades_though_foreign_keys_were_turned_off,
+    loss_python_savepoint_is_accepted_and_lost,
     promise_alter_column_is_a_syntax_error_from_python,
     promise_http_stream_refuses_everything_after_a_failed_commit,
     promise_python_cannot_execute_rollback_of_a_lost_transaction,
