@@ -9,7 +9,10 @@ had written the file again with checksums.
 
 **What can be done:** a live row can be compared with its home, as a reseed compares them. To give no wrong answer
 meanwhile, the lake would have to refuse each database until it had fetched all of that one's pages. That has not been
-built. Damage that comes after the upgrade could be caught by hashing each old file at the first start, which would
+built: it would take the past and analysts' SQL away for as long as 2 million databases take to copy, and a difference
+could only be mended by stopping its group. Nor would it know what to check, since a file that 0.3.0 renewed looks like any
+other. The files have no statistics for values, so nothing in them gives a second opinion. `UPDATE t SET c = c` at the home
+writes its rows to the lake again. Damage that comes after the upgrade could be caught by hashing each old file at the first start, which would
 close only the time until compaction renews it.
 
 **What can't:** a value that has been overwritten or deleted since is in that file alone, and either value is one that

@@ -8,4 +8,8 @@ exactly. The parser in Python's client refuses any number that is too large for 
 **Why there is no fix at the server.** Whatever that client would accept is another value: the largest finite double, text or
 NULL. Each would be a wrong answer in place of an error. `CAST(x AS TEXT)` gives `Inf`.
 
+**Tried,** with the real client behind a proxy that changed the reply: `1.8e308` and the spellings just above the largest double,
+an integer of 309 digits, a long fraction, an exponent that overflows, bare `Infinity`, the strings `"Infinity"`, `"inf"` and
+`"1e999"`, `null`, and serde_json's private form of a number. It refuses each one.
+
 **Test.** `test_an_infinite_value_is_read` in `tests/clients/python`, which is expected to fail.

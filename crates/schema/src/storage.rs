@@ -195,8 +195,19 @@ impl StoredTable {
     }
 
     /// The trigger that does a `STRICT` table's checks on its retyped columns, which are `ANY` in
-    /// storage. It passes a value that an update leaves alone.
-    pub fn strict_trigger(&self, trigger: &str, event: &str, writer: &Table) -> Option<String> {
+    /// storage. It passes a value that an update leaves alone, and any value of a column that was
+    /// dropped before `newest` made the table `STRICT`.
+    pub fn strict_trigger(
+        &self,
+        trigger: &str,
+        event: &str,
+        writer: &Table,
+        newest: Option<&Table>,
+    ) -> Option<String> {
+        let is_checked = |column: &StoredColumn| {
+            newest.is_none_or(|table| table.columns.iter().any(|it| it.id == column.id))
+                || TableDefinition::new(&Tokens::new(&writer.sql)).strict
+        };
         let check = |column: &Column| {
             let stored = self.column(column.id)?;
             let [class] = allowed_classes(&column.declared_type) else { return None };
@@ -209,7 +220,7 @@ impl StoredTable {
                 "cannot store a value of another type in {} column {}.{}",
                 column.declared_type, writer.name, column.name
             ));
-            (self.strict && stored.retyped && stored.generated.is_none())
+            (self.strict && stored.retyped && stored.generated.is_none() && is_checked(stored))
                 .then(|| format!("SELECT RAISE(ABORT, {message}) WHERE {wrong}; "))
         };
         let checks: String = writer.columns.iter().filter_map(check).collect();

@@ -104,7 +104,9 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
         for event in ["INSERT", "UPDATE"] {
             let trigger = format!("{HIDDEN}t{}_strict_{event}", table.id);
             let known = client.table(table.id);
-            let sql = known.and_then(|known| table.strict_trigger(&trigger, event, known));
+            let sql = known.and_then(|known| {
+                table.strict_trigger(&trigger, event, known, newest.table(table.id))
+            });
             entries.extend(sql.map(|sql| entry("trigger", &trigger, &name, sql, None)));
         }
     }

@@ -199,6 +199,13 @@ impl<'a> Storing<'a> {
                     // Outside a STRICT table, that type makes numbers of what it can.
                     column.declared_type.clear();
                 }
+                if strict && !before.strict {
+                    // Its type may be none of a STRICT table's, and its values need not fit it.
+                    match !old.retyped && before.affinity(old, None) == Affinity::None {
+                        true => column.declared_type = "ANY".into(),
+                        false => column.retyped = column.generated.is_none(),
+                    }
+                }
                 column
                     .clauses
                     .retain(|c| matches!(c.kind, ClauseKind::Collate | ClauseKind::Generated));

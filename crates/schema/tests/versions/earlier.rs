@@ -91,6 +91,14 @@ fn an_update_that_would_misread_a_retyped_value_fails_only_at_a_home() {
     assert_eq!(past.sql(3, "SELECT tag FROM jobs"), "NULL NULL");
 }
 
+/// Version 2 inserts the job 3, adds a column, and fills that with `last_insert_rowid()`.
+#[test]
+fn a_replay_gets_the_last_rowid_that_ddl_left_and_a_home_that_of_sqlite() {
+    let read = "SELECT DISTINCT last FROM jobs";
+    assert_eq!(published("rowid").sql(2, read), "3");
+    assert_eq!(Fleet { is_home: false, ..published("rowid") }.sql(2, read), "1");
+}
+
 /// From here on the versions are 0.3.0's. This one renames `jobs` to `old`, and a copy to `jobs`.
 #[test]
 fn a_write_to_a_table_whose_copy_has_its_name_is_refused_until_triggers_pass_it_on() {

@@ -355,6 +355,32 @@ fn a_value_for_a_retyped_column_is_computed_for_each_row() {
 }
 
 #[test]
+fn a_dropped_column_keeps_its_values_and_its_type_when_its_table_becomes_strict() {
+    let types = ["", "BLOB", "ANY", "INT", "REAL", "VARCHAR(9)", "DATETIME", "AS (id || '')"];
+    for declared in types {
+        let first = format!("CREATE TABLE t(id INTEGER PRIMARY KEY, c {declared})");
+        let (mut fleet, stock) = (Fleet::new(&first), Stock::new(&first));
+        let write = |fleet: &mut Fleet, values: &str| {
+            let sql = match declared.contains("AS") {
+                true => "INSERT INTO t DEFAULT VALUES".into(),
+                false => format!("INSERT INTO t(c) VALUES {values}"),
+            };
+            fleet.sql(1, &sql);
+            stock.run(&sql).unwrap();
+        };
+        write(&mut fleet, "('007'), (7), (7.0), (1.5), ('n/a'), (x'00')");
+        fleet.publish(
+            "CREATE TABLE new(id INTEGER PRIMARY KEY) STRICT; INSERT INTO new SELECT id FROM t;
+             DROP TABLE t; ALTER TABLE new RENAME TO t",
+        );
+        write(&mut fleet, "('008'), (8), (8.0), ('none')");
+        for sql in ["SELECT * FROM t", "SELECT id FROM t WHERE c = '7' OR c = 8"] {
+            assert_eq!(fleet.sql(1, sql), written(stock.run(sql).unwrap()), "{declared}: {sql}");
+        }
+    }
+}
+
+#[test]
 fn any_stays_as_written_for_a_version_whose_table_was_strict() {
     let mut fleet = Fleet::new("CREATE TABLE t(id INTEGER PRIMARY KEY, a ANY, b ANY) STRICT");
     fleet.publish(
