@@ -37,3 +37,7 @@ text is now tried first, and the old one stays if SQLite refuses it.
 (`wrong_export_compares_as_written_through_a_subquery`). Now each name is restated as a query in the same scopes, and
 SQLite says what affinity that has with the types and without them. Aliases and numbers in `ORDER BY` are followed too
 (`an_exports_views_follow_a_retyped_column_wherever_it_is_passed`).
+
+A try with 29 other views then found that one `USING` on the column left every view unconverted, and that many forms
+were missed: parentheses, lists, `IN (SELECT …)`, `coalesce`, `DISTINCT` and compounds. The same test has them all. The
+last two compare values that no expression names, so there the column is converted as it leaves its table.

@@ -4,6 +4,7 @@
 //! A retyped column keeps `'007'` beside `7`, which SQLite allows only if it declares no type. So the
 //! conversion moves into the expressions that read it.
 
+mod places;
 mod readers;
 mod scopes;
 

@@ -1,8 +1,10 @@
 //! Converts a retyped column where a view or a trigger compares it, computes with it or sorts by it.
-//! What is only passed on stays as written.
+//! What is only passed on stays as written. Where it is compared without being named, it is
+//! converted as it leaves its table.
 
+use super::places::{is_compared_unnamed, is_sorted_by, is_used, sources};
 use super::scopes::{Scope, query_for};
-use super::{COMPARISONS, Retyped, Uses, converted, is_name, qualified};
+use super::{Retyped, Uses, converted, is_name, qualified};
 use crate::tables;
 use rusqlite::Connection;
 use std::collections::HashMap;
@@ -13,7 +15,6 @@ use tidewater_schema::sql::{Edits, Tokens, commas, quote};
 
 /// The name that a column has while the places that mean it are found.
 const MARK: &str = "__tw_retyped";
-const OPERATORS: [&str; 7] = ["+", "-", "*", "/", "%", "BETWEEN", "IN"];
 
 struct Reader<'a> {
     place: usize,
@@ -50,12 +51,14 @@ pub fn converting(
     for table in &schema.tables {
         for column in &table.columns {
             if let Some(affinity) = retyped.affinity(table, column) {
-                mark(&scratch.typed, [&table.name, &column.name], affinity, &mut readers)?;
+                // SQLite refuses to rename a column that a join is on. It is then followed as any name is.
+                _ = mark(&scratch.typed, [&table.name, &column.name], affinity, &mut readers);
             }
         }
     }
     let converted = |reader: &Reader| {
-        Some((reader.place, reader.checked(&scratch.typed, reader.converted(&scratch)?).ok()?))
+        let mut tries = [true, false].into_iter().filter_map(|it| reader.converted(&scratch, it));
+        Some((reader.place, tries.find_map(|sql| reader.checked(&scratch.typed, sql).ok())?))
     };
     Ok(readers.iter().filter_map(converted).collect())
 }
@@ -147,7 +150,7 @@ impl Reader<'_> {
         });
         // An alias comes before a column only where it is sorted by.
         match as_alias {
-            Some(Ok(affinity)) if self.is_sorted_by(at) => affinity,
+            Some(Ok(affinity)) if is_sorted_by(&self.tokens, at) => affinity,
             as_alias => lost(name).ok().or(as_alias.and_then(Result::ok))?,
         }
     }
@@ -158,19 +161,11 @@ impl Reader<'_> {
         scopes.iter().find_map(|(scope, _)| scope.results()).unwrap_or_default()
     }
 
-    /// Whether a token is the whole of a term of an `ORDER BY` or a `GROUP BY`.
-    fn is_sorted_by(&self, at: usize) -> bool {
-        let (tokens, ends) = (&self.tokens, ["", ",", ")", ";", "ASC", "DESC", "NULLS", "COLLATE"]);
-        clause_of(tokens, at) == Some("BY")
-            && tokens.follows(at, &["BY", ","])
-            && (tokens.is_any(at + 1, &ends)
-                || tokens.is_any(at + 1, &["HAVING", "ORDER", "LIMIT"]))
-    }
-
     /// The column that a result's number stands for.
     fn numbered(&self, at: usize) -> Option<Span> {
         let tokens = &self.tokens;
-        let number: usize = tokens.word(at).parse().ok().filter(|_| self.is_sorted_by(at))?;
+        let number: usize =
+            tokens.word(at).parse().ok().filter(|_| is_sorted_by(&self.tokens, at))?;
         let results = Scope::around(tokens, at)[0].0.results()?;
         let (result, before) = results.get(..number)?.split_last()?;
         let last = std::iter::successors(Some(result.start), |at| {
@@ -182,11 +177,50 @@ impl Reader<'_> {
             .then_some(result.start..last + 1)
     }
 
+    /// A query to take the place of a table or a view, if some of its columns must leave it converted.
+    fn converted_source(&self, at: usize, scratch: &Scratch) -> Option<String> {
+        let (tokens, source) = (&self.tokens, self.tokens.word(at));
+        let is_common = |with: usize| {
+            let name = tokens.names(with, &tokens.name(at))
+                && tokens.follows(with, &["WITH", "RECURSIVE", ","]);
+            let next = if tokens.is(with + 1, "(") { tokens.after(with + 1) } else { with + 1 };
+            name && tokens.is(next, "AS") && tokens.is_any(next + 1, &["(", "MATERIALIZED", "NOT"])
+        };
+        let all = scratch.typed.prepare(&format!("SELECT * FROM {source}")).ok()?;
+        let names = Vec::from_iter(all.column_names().map(String::from));
+        drop(all);
+        let lost = |name: &String| {
+            let select = format!("SELECT {} FROM {source}", quote(name));
+            is_compared_unnamed(tokens, name).then(|| scratch.lost_affinity(&select).ok())??
+        };
+        let lost = Vec::from_iter(names.iter().map(lost));
+        lost.iter().flatten().next().filter(|_| !tokens.all().any(is_common))?;
+        let values =
+            names.iter().map(|name| quote(name)).zip(lost).map(|(name, lost)| match lost {
+                Some(affinity) => format!("{} AS {name}", converted(affinity, &name)),
+                None => name,
+            });
+        let alias = if tokens.is_alias(at + 1) { String::new() } else { format!(" AS {source}") };
+        Some(format!("(SELECT {} FROM {source}){alias}", commas(values)))
+    }
+
+    /// A query in a table's place has no rowids or indexes, which SQLite wouldn't notice in a trigger
+    /// until that fired.
+    fn may_read_rowids(&self) -> bool {
+        let words = ["rowid", "_rowid_", "oid", "INDEXED"];
+        self.tokens.all().any(|at| words.iter().any(|word| self.tokens.names(at, word)))
+    }
+
     /// `None` if it converts nothing.
-    fn converted(&self, scratch: &Scratch) -> Option<String> {
+    fn converted(&self, scratch: &Scratch, with_sources: bool) -> Option<String> {
         let (tokens, mut uses) = (&self.tokens, Uses::new(&self.tokens));
         let is_word = |at: &usize| tokens.word(*at).contains(char::is_alphanumeric);
-        for at in tokens.all().skip(1).filter(is_word).filter(|at| is_used(tokens, *at)) {
+        for at in tokens
+            .all()
+            .skip(1)
+            .filter(is_word)
+            .filter(|at| is_used(tokens, qualified(tokens, *at)))
+        {
             if let Some(name) = self.numbered(at) {
                 let text = tokens.text(name);
                 if let Ok(Some(affinity)) = scratch.lost_affinity(&query_for(tokens, at, text)) {
@@ -197,6 +231,9 @@ impl Reader<'_> {
             {
                 uses.convert(at, affinity);
             }
+        }
+        for at in sources(tokens).filter(|_| with_sources && !self.may_read_rowids()) {
+            uses.edits.extend(self.converted_source(at, scratch).map(|it| (at, (at..at + 1, it))));
         }
         let mut edits = Edits::new(tokens);
         uses.write(&mut edits);
@@ -222,43 +259,4 @@ impl Reader<'_> {
         edits.surround(2..3, "", format!("({before})"));
         Ok(edits.apply(tokens.all()))
     }
-}
-
-fn is_used(tokens: &Tokens, at: usize) -> bool {
-    let start = qualified(tokens, at).start;
-    let is_operator = |at: usize| tokens.is_any(at, &COMPARISONS) || tokens.is_any(at, &OPERATORS);
-    let is_compound =
-        || tokens.all().any(|at| tokens.is_any(at, &["UNION", "INTERSECT", "EXCEPT"]));
-    let is_assigned = |start: usize| tokens.follows(start, &["SET", ","]);
-    match clause_of(tokens, start) {
-        // A compound can be sorted only by what it gives.
-        Some("BY") if !is_compound() => true,
-        // An assignment converts nothing at the home either.
-        Some("SET") if is_assigned(start) => false,
-        Some("SET") if tokens.follows(start, &["="]) && is_assigned(start - 2) => {
-            is_operator(at + 1)
-        }
-        _ => {
-            let is_argument = tokens.is(at + 1, ")")
-                && (tokens.follows(start, &["DISTINCT"])
-                    || (tokens.follows(start, &["("])
-                        && tokens.follows(start - 1, &["min", "max"])));
-            is_operator(start - 1)
-                || is_operator(at + 1)
-                || tokens.is(at + 1, "NOT")
-                || tokens.follows(start, &["CASE"])
-                || is_argument
-        }
-    }
-}
-
-/// The keyword of the clause that a token stands in, unless it stands within parentheses there.
-fn clause_of(tokens: &Tokens, at: usize) -> Option<&'static str> {
-    const CLAUSES: [&str; 9] =
-        ["BY", "SET", "SELECT", "FROM", "WHERE", "HAVING", "LIMIT", "ON", ";"];
-    let open = (0..at).rfind(|open| tokens.is(*open, "(") && tokens.after(*open) > at);
-    let before = tokens
-        .level(open.map_or(0, |open| open + 1)..at)
-        .filter(|at| !tokens.follows(*at, &["DISTINCT"]));
-    before.filter_map(|at| CLAUSES.into_iter().find(|word| tokens.is(at, word))).last()
 }

@@ -4,7 +4,7 @@
 use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Tokens, quote, target};
 
-const COMPOUNDS: [&str; 3] = ["UNION", "INTERSECT", "EXCEPT"];
+pub const COMPOUNDS: [&str; 3] = ["UNION", "INTERSECT", "EXCEPT"];
 const CLAUSES: [&str; 8] =
     ["WHERE", "GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "RETURNING", "SET"];
 

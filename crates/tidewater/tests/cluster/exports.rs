@@ -80,7 +80,8 @@ fn an_exports_views_follow_a_retyped_column_wherever_it_is_passed() {
     let cluster = cluster(1);
     let client = cluster.client();
     let first = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT); CREATE TABLE parts(id, cost TEXT);
-        INSERT INTO jobs VALUES (1, '7'), (2, '50'), (3, '100'); INSERT INTO parts SELECT * FROM jobs";
+        INSERT INTO jobs VALUES (1, '7'), (2, '50'), (3, '100'), (4, '007'); INSERT INTO parts SELECT * FROM jobs;
+        CREATE TABLE bills(cost TEXT); INSERT INTO bills VALUES ('07'); CREATE TABLE sizes AS SELECT 1 id, 7 n";
     let views = [
         "SELECT id, cost AS price FROM jobs",
         "SELECT id FROM (SELECT id, cost FROM jobs) WHERE cost > 10",
@@ -93,10 +94,42 @@ fn an_exports_views_follow_a_retyped_column_wherever_it_is_passed() {
         "SELECT id, cost amount FROM jobs ORDER BY amount",
         "SELECT id, price FROM v0 ORDER BY 2",
         "SELECT 0 UNION ALL SELECT id FROM (SELECT * FROM (SELECT * FROM jobs)) WHERE (cost < 60)",
+        "SELECT id FROM sizes WHERE n IN (SELECT cost FROM jobs)",
+        "SELECT 1 WHERE 7 IN (SELECT cost FROM jobs)",
+        "SELECT 1 WHERE (SELECT cost FROM jobs WHERE id=1) = 7",
+        "SELECT 1 WHERE 10 > (SELECT cost FROM jobs WHERE id=1)",
+        "SELECT 1 FROM jobs WHERE (cost) > 10",
+        "SELECT id FROM jobs WHERE 7 IN (cost, 1)",
+        "SELECT id FROM jobs WHERE (cost, id) > (10, 0)",
+        "SELECT id FROM jobs WHERE 20 BETWEEN 1 AND cost",
+        "SELECT id FROM jobs WHERE cost COLLATE NOCASE > 10",
+        "SELECT id FROM jobs WHERE CASE 7 WHEN cost THEN 1 END",
+        "SELECT id FROM jobs WHERE 7 IS NOT cost",
+        "SELECT id FROM jobs WHERE 7 IS DISTINCT FROM cost",
+        "SELECT id FROM jobs WHERE max(cost, 10) = 10",
+        "SELECT id FROM jobs WHERE nullif(cost, 7) ISNULL",
+        "SELECT id FROM jobs WHERE coalesce(cost, 0) > 10",
+        "SELECT jobs.id FROM jobs JOIN bills USING (cost)",
+        "SELECT id FROM jobs NATURAL JOIN bills",
+        "SELECT count(*) FROM (SELECT DISTINCT cost FROM jobs)",
+        "SELECT count(*) FROM (SELECT DISTINCT 1, cost FROM jobs)",
+        "SELECT count(DISTINCT cost) FROM jobs",
+        "SELECT count(*) FROM (SELECT cost FROM jobs UNION SELECT 7)",
+        "SELECT count(*) FROM (SELECT cost FROM jobs INTERSECT SELECT 7)",
+        "SELECT count(*) FROM jobs GROUP BY cost",
+        "SELECT id FROM (SELECT id FROM jobs ORDER BY cost LIMIT 3) UNION ALL SELECT 9",
+        "SELECT id FROM jobs WHERE cost LIKE '0%'",
+        "SELECT id, cost FROM jobs UNION ALL SELECT 9, 20 ORDER BY cost, id",
+        "SELECT * FROM jobs ORDER BY 2, 1",
+        "SELECT rank() OVER (ORDER BY cost) FROM jobs",
+        "SELECT max(cost) FROM jobs",
+        "SELECT DISTINCT id FROM jobs WHERE length(cost) > 2",
+        "SELECT id FROM jobs WHERE cost NOT LIKE '0%' AND replace(cost, '0', '') = '7'",
     ];
     let made = views.iter().enumerate().map(|(n, sql)| format!("CREATE VIEW v{n} AS {sql};"));
     let second = format!(
-        "ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER; {}
+        "ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER;
+         ALTER TABLE bills ALTER COLUMN cost TO cost INTEGER; {}
          CREATE TRIGGER swept INSTEAD OF DELETE ON v0 WHEN old.price > 10 BEGIN
             DELETE FROM parts WHERE id IN (SELECT id FROM v0 WHERE price < 60 AND id = old.id); END",
         String::from_iter(made)
