@@ -10,11 +10,12 @@ through all later schemas for each earlier one.
 
 **Fix.** A rebuild needs the old table to have been dropped, and a table that kept its own name is passed over at once.
 
-**What is left.** Once the table that was put aside is dropped too, the two look like a slow rebuild, and are joined.
+Once the table that was put aside is dropped too, the two look like a slow rebuild. A row is then joined to the old one
+only if it began with that one's values.
 
 **Data.** Nothing stored changes.
 
 **Cost.** None.
 
-**Tests.** `a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes`. The case rests on timing, so CI
-leaves it out.
+**Tests.** `a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes`, and the case, which takes a
+twentieth of its time limit.

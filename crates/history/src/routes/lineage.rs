@@ -22,6 +22,8 @@ pub struct Generation {
     pub key: Vec<Column>,
     /// The log's row for the record that replaced the generation before it.
     pub rebuilt: Option<StoredRow>,
+    /// Whether that generation lived on beside it for a while.
+    pub had_namesake: bool,
     /// Whether the database no longer had it in the end.
     pub is_dropped: bool,
     /// The version from which its rows have another key.
@@ -76,6 +78,7 @@ fn own(schemas: &[OwnSchemaRecord], table: &Table) -> Vec<Generation> {
         && let Some(rebuild) = Rebuild::of(schemas, later.id)
     {
         later.rebuilt = Some(rebuild.record.row.clone());
+        later.had_namesake = rebuild.was_put_aside;
         let earlier = generation(rebuild.old.id, rebuild.as_before(&later.columns));
         for later in &mut generations {
             let lacked = earlier.columns[later.columns.len()..].iter().cloned();
@@ -106,8 +109,8 @@ impl Generation {
                 columns.push(column);
             }
         }
-        let (key, rebuilt, is_dropped, rekeyed_in) = Default::default();
-        Self { id, columns, key, rebuilt, is_dropped, rekeyed_in, definitions }
+        let (key, rebuilt, had_namesake, is_dropped, rekeyed_in) = Default::default();
+        Self { id, columns, key, rebuilt, had_namesake, is_dropped, rekeyed_in, definitions }
     }
 
     /// As it last was.

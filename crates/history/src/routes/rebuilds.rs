@@ -13,6 +13,8 @@ pub struct Rebuild<'a> {
     new: &'a Table,
     /// By which the new table had the old one's name, and the old one was dropped.
     pub record: &'a OwnSchemaRecord,
+    /// Whether the old one lived on for a while under another name. It may then be no rebuild at all.
+    pub was_put_aside: bool,
 }
 
 impl<'a> Rebuild<'a> {
@@ -32,7 +34,12 @@ impl<'a> Rebuild<'a> {
             // A passing name, such as `new`, may have served to rebuild another table before.
             let named_for = schemas[at..].iter().take_while(has_name).count();
             let is_replaced = *name == last.name || dropped <= named_for;
-            is_replaced.then_some(Self { old, new, record: &schemas[at + dropped] })
+            is_replaced.then_some(Self {
+                old,
+                new,
+                record: &schemas[at + dropped],
+                was_put_aside: dropped > 0,
+            })
         };
         schemas.iter().enumerate().rev().find_map(taken_at)
     }

@@ -297,7 +297,8 @@ fn paired(rows: impl Iterator<Item = StoredRow>) -> Vec<StoredRow> {
 }
 
 /// Makes a rebuild read as what it did to the row: nothing, an update or a delete. Returns false if
-/// the earlier changes may be another row's, as a copy can give out rowids afresh.
+/// the earlier changes may be another row's, as a copy can give out rowids afresh, and a table
+/// that was put aside need not have been copied.
 fn join<'a>(earlier: &mut Vec<Change<'a>>, later: &mut Vec<Change>, rebuilt: &StoredRow) -> bool {
     let Some(last) = earlier.last().filter(|last| last.row.op != Op::Delete) else { return true };
     let Some(copy) = later.first_mut().filter(|first| first.row.lsn <= rebuilt.lsn) else {
@@ -310,7 +311,7 @@ fn join<'a>(earlier: &mut Vec<Change<'a>>, later: &mut Vec<Change>, rebuilt: &St
     let (old_key, new_key) = (last.row.values(&last.of.key), copy.row.values(&copy.of.key));
     let differs = changed.iter().any(|place| last.of.ever_had(*place));
     let is_by_rowid = new_key.is_empty() || new_key.contains(&ValueRef::Null);
-    if old_key != new_key || (is_by_rowid && differs) {
+    if old_key != new_key || ((is_by_rowid || copy.of.had_namesake) && differs) {
         return false;
     }
     match changed.is_empty() {

@@ -134,4 +134,6 @@ fn a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes() {
     };
     assert_eq!(history("orders_2026"), json!([["insert", "old"], ["update", "mended"]]));
     assert_eq!(history("orders"), json!([["insert", "new"]]));
+    client.sql("acme", "DROP TABLE orders_2026").unwrap();
+    assert_eq!(history("orders"), json!([["insert", "new"]]));
 }

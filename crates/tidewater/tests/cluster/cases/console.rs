@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/console`.
 
 cases! {
+    stop_row_history_after_many_scratch_tables,
     wrong_activity_counts_an_update_that_changed_nothing,
     wrong_activity_counts_replaced_rows_as_deleted,
     wrong_diff_misses_changes,
