@@ -24,8 +24,8 @@
 - **Left:** A client that takes its types from a result on one connection and copies on another gets the new type if the
   column changes in between. Nothing in its `COPY` says what it expects.
 - **Data that it reached:** None is stored. Ask again.
-- **Cost:** A query of the catalogs' types computes every view, and reads a small object in the store, as each binary `COPY`
+- **Cost:** A query of the catalogs' types computes every view, for up to 10 s each, and reads a small object in the store, as each binary `COPY`
   of a table does. For DuckDB it also reads each column that has held text against its declaration. A scan sends one more
   empty `COPY` for each generation. A column that is converted is read a value at a time.
 - **Tests:** The cases, and `wrong_binary_copy_is_not_in_the_types_that_were_told`, whose DuckDBs of several ages, ADBC and
-  psycopg stay connected through new types and a release.
+  psycopg stay connected through new types and a release. `stop_slow_view_blocks_the_catalogs` has a view that never ends.

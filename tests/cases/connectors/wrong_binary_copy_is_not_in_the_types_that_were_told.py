@@ -114,7 +114,9 @@ with cluster("--lakes", 1) as c:
     check_all(second, "10.0")
     check(second, "SELECT sum(hours), max(later) FROM jobs", [(4.5, 100)])
     joined = "SELECT sum(a.hours * b.hours) FROM jobs a JOIN jobs b USING (id)"
-    for duck in [second, attached(url, "SET threads = 1")]:
+    check(first, f"SELECT max(hours) FROM postgres_scan('{url}', 'public', 'jobs')", [(2,)])
+    by_views = attached(url, "SET pg_use_information_schema_introspection = true")
+    for duck in [second, by_views, attached(url, "SET threads = 1")]:
         check(duck, joined, [(7.25,)])
         check(duck, f"CREATE TEMP TABLE kept AS {joined}; FROM kept", [(7.25,)])
     check(second, "SELECT round(owed) FROM totals", [(50,)])

@@ -15,6 +15,7 @@ use tidewater_schema::sql::quote;
 /// for so many times as long as they took.
 const SLOW: Duration = Duration::from_secs(2);
 const REUSE: u32 = 20;
+const VIEW_TIME: Duration = Duration::from_secs(10);
 const SLOW_RELATIONS: u64 = 1024;
 
 pub struct Relation {
@@ -63,6 +64,14 @@ pub async fn computed(engine: &Engine, app: &AppAt, schema: &str, table: &Table)
     }
 }
 
+/// `None` for a view that takes too long. It mustn't keep clients from the app's tables.
+pub async fn unless_slow_view<T>(kind: Kind, work: impl Future<Output = T>) -> Option<T> {
+    match kind {
+        Kind::View => tokio::time::timeout(VIEW_TIME, work).await.ok(),
+        _ => Some(work.await),
+    }
+}
+
 /// The relations whose types were slow to find, by their version's time, and until when they count.
 pub struct Lister(moka::sync::Cache<(AppId, Timestamp, TableId), (Schema, Instant)>);
 
@@ -75,15 +84,16 @@ impl Default for Lister {
 impl Lister {
     pub async fn list(&self, engine: &Engine, app: &AppAt) -> Result<Vec<Relation>> {
         let (version, mut all) = (&app.app.version, Vec::new());
-        let is_newest = |at: Timestamp| Timestamp::now().since(at) < REUSE * SLOW;
+        let is_recent = Timestamp::now().since(app.view.time) < REUSE * VIEW_TIME;
         for relation @ (schema, kind, table) in Vec::from_iter(app.relations()) {
             let (key, began) = ((version.app, version.published_at, table.id), Instant::now());
-            let may_reuse = kind != Kind::History && is_newest(app.view.time);
+            let may_reuse = kind != Kind::History && is_recent;
             if let Some((columns, _)) = self.0.get(&key).filter(|it| may_reuse && began < it.1) {
                 all.push(Relation { schema, name: table.name.clone(), columns });
                 continue;
             }
-            let found = Relation::of(&computed(engine, app, schema, table).await?, relation);
+            let typed = unless_slow_view(kind, computed(engine, app, schema, table)).await;
+            let found = Relation::of(typed.transpose()?.as_ref().unwrap_or(app), relation);
             if may_reuse && began.elapsed() > SLOW {
                 self.0.insert(key, (found.columns.clone(), began + REUSE * began.elapsed()));
             }

@@ -3,7 +3,7 @@
 use super::generations::{Generations, pages_of};
 use super::{binary, text, type_for};
 use crate::dialect::selects;
-use crate::postgres::listing::{Relation, computed};
+use crate::postgres::listing::{Relation, computed, unless_slow_view};
 use crate::postgres::tools::expression;
 use crate::sql::{self, AppAt};
 use crate::tables::{ColumnTypes, Kind, Listed, Typing};
@@ -35,8 +35,14 @@ pub async fn list(
     }
     let (mut all, mut told) = (Vec::new(), Vec::new());
     for relation in Vec::from_iter(app.relations()) {
-        if only.as_ref().is_none_or(|it| *it == relation.2.name) {
-            let (listed, types) = list_one(engine, app, relation).await?;
+        let listing = list_one(engine, app, relation);
+        let found = match &only {
+            // It asks for a view that is left out when a query names it.
+            None => unless_slow_view(relation.1, listing).await,
+            Some(name) if *name == relation.2.name => Some(listing.await),
+            Some(_) => None,
+        };
+        if let Some((listed, types)) = found.transpose()? {
             told.push((listed.path(), types));
             all.push(listed);
         }

@@ -3,6 +3,7 @@
 cases! {
     loss_feed_skips_changes_after_a_read_at_a_time,
     loss_feed_skips_changes_as_current_setting_moves_the_snapshot,
+    promise_bound_values_and_formats_agree,
     stop_asyncpg_cannot_bind_a_parameter_that_is_used_twice,
     stop_asyncpg_cannot_bind_ordinary_parameters,
     stop_asyncpg_cannot_compute_with_a_wide_integer,
@@ -10,6 +11,7 @@ cases! {
     stop_iceberg_table_lists_a_snapshot_with_no_files,
     stop_idle_asyncpg_client_holds_up_a_stopping_lake_node,
     stop_one_odd_value_makes_a_table_unreadable_for_duckdb,
+    stop_slow_view_blocks_the_catalogs,
     wrong_asyncpg_float_divisor_becomes_an_integer,
     wrong_asyncpg_integer_parameter_makes_division_fractional,
     wrong_asyncpg_is_told_to_cut_a_price_to_an_integer,
