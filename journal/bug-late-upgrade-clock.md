@@ -6,13 +6,13 @@
 - **How it showed:** `DELETE … WHERE at > CURRENT_TIMESTAMP` deleted rows that were written while the upgrade was held
   back.
 - **Cause:** A migration's clock read the time of publishing.
-- **Fix:** It reads the later of that and the database's last record. A replay takes that from the lake. A home takes it
-  from the group's state, which has it for chaining records, so it outlasts restarts, elections, moves and idling. If that
-  record is still being gathered, its entry is proposed first, which fixes its time.
-- **Failed attempt:** The first fix took the time from the leader's memory, and used the present once that was forgotten.
-  The tester of fixes found that the home and a replay then differed.
+- **Fix:** It reads the later of that and the database's last write. A replay finds that in the lake's log. A home has it
+  in the database's identity, so it outlasts restarts, elections, moves and idling. If that write is still being gathered,
+  its entry is proposed first, which fixes its time.
+- **Failed attempts:** The first fix took the time from the leader's memory, and used the present once that was forgotten.
+  The tester of fixes found that the home and a replay then differed. The second took the last record's, so they
+  differed after a move, or an upgrade that got part of the way.
 - **Data that it reached:** Versions that 0.3.0 or earlier published keep their clock, so that past answers stay.
-- **Limit:** A home doesn't know the time of the lake's record that gives a database back from a written-off group. Until
-  the next record, a held-back upgrade there reads the group's time.
-- **Cost:** None. No format changed.
-- **Test:** The cases.
+- **Cost:** A database's identity has a new format, 9 bytes longer. A replay is refused if that write is past retention
+  and a move came between it and the moment. A database that is recovered from the lake goes by its last record there.
+- **Test:** The cases, and `wrong_late_upgrade_reads_the_time_of_a_move`.

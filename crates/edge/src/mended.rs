@@ -19,6 +19,7 @@ impl Replica {
         match fix {
             Fix::Reseeded(_, link) if epoch < link.position.epoch => {
                 (database.position, database.identity.written_at) = (link.position, link.time);
+                database.identity.changed_at = link.time;
                 database.sealed_for = None;
                 self.departed.push(db);
             }
@@ -63,6 +64,7 @@ impl Replica {
             tokens_revoked_before,
             failed_upgrade: None,
             written_at: follows.time,
+            changed_at: follows.time,
         };
         let (stored, position) = (new.stored, Position { epoch, ..follows.position });
         self.state.arriving.remove(&db);

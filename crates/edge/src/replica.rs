@@ -305,6 +305,7 @@ impl Replica {
             tokens_revoked_before: Timestamp(0),
             failed_upgrade: None,
             written_at: Timestamp(0),
+            changed_at: Timestamp(0),
         };
         let position = Position { epoch: Epoch(1), lsn: Lsn(0) };
         let stored = self.state.new_file();
@@ -392,6 +393,9 @@ impl Database {
     pub fn append(&mut self, db: DbId, time: Timestamp, event: Event) -> Record {
         let record = self.record(db, time, event);
         self.identity.written_at = time;
+        if tidewater_engine::is_write(&record.event) {
+            self.identity.changed_at = time;
+        }
         record
     }
 

@@ -61,21 +61,22 @@ pub struct Identity {
     pub failed_upgrade: Option<Box<(Version, String)>>,
     /// The time of its last record, for the next to follow. Zero if that is unknown.
     pub written_at: Timestamp,
+    /// That of the last one that [counts as a write](tidewater_engine::is_write).
+    pub changed_at: Timestamp,
 }
 
-/// An empty name comes first, where 0.2.0 and earlier, which had no `written_at`, have the real one.
+/// Two empty names come first. 0.3.0 has one and no `changed_at`, and earlier releases have neither time.
 impl Serialize for Identity {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { name, app, version, hidden, tokens_revoked_before, failed_upgrade, written_at } =
-            self;
+        let Self { name, app, version, hidden, tokens_revoked_before, failed_upgrade, .. } = self;
         let rest = (app, version, hidden, tokens_revoked_before, failed_upgrade);
-        ("", (name, written_at), rest).serialize(serializer)
+        ("", "", (name, self.written_at, self.changed_at), rest).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Identity {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, EitherIdentity)
+        deserializer.deserialize_tuple(4, EitherIdentity)
     }
 }
 
@@ -90,10 +91,17 @@ impl<'de> Visitor<'de> for EitherIdentity {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Identity, A::Error> {
         let cut_short = || A::Error::custom("the identity is cut short");
-        let (name, written_at) = match fields.next_element::<Box<str>>()?.ok_or_else(cut_short)? {
-            name if name.is_empty() => fields.next_element()?.ok_or_else(cut_short)?,
-            name => (name, Timestamp(0)),
-        };
+        let mut name: Box<str> = fields.next_element()?.ok_or_else(cut_short)?;
+        let (mut written_at, mut changed_at) = Default::default();
+        if name.is_empty() {
+            name = fields.next_element()?.ok_or_else(cut_short)?;
+            if name.is_empty() {
+                (name, written_at, changed_at) = fields.next_element()?.ok_or_else(cut_short)?;
+            } else {
+                written_at = fields.next_element()?.ok_or_else(cut_short)?;
+                changed_at = written_at;
+            }
+        }
         let (app, version, hidden, tokens_revoked_before, failed_upgrade) =
             fields.next_element()?.ok_or_else(cut_short)?;
         Ok(Identity {
@@ -104,6 +112,7 @@ impl<'de> Visitor<'de> for EitherIdentity {
             tokens_revoked_before,
             failed_upgrade,
             written_at,
+            changed_at,
         })
     }
 }

@@ -57,4 +57,4 @@ pub use tidewater_schema::App;
 pub use tidewater_sqlite::stack::with_full_depth;
 pub use tidewater_sqlite::start_loading;
 pub use trail::Trail;
-pub use upgrade::{Allowance, Created, Upgraded};
+pub use upgrade::{Allowance, Created, Upgraded, is_write};

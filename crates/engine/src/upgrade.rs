@@ -13,6 +13,7 @@ use crate::{App, Budget, Commit, Context, Engine, Rewrite, Scratch, request};
 use rustix::time::{ClockId, clock_gettime};
 use std::{sync::Arc, time::Duration};
 use tidewater_model::changes::Changes;
+use tidewater_model::record::Event;
 use tidewater_model::{Code, Error, Result, Timestamp, Version, limits};
 use tidewater_schema::{Captured, Failure, Inputs, Lens, Recorder};
 
@@ -81,6 +82,15 @@ impl Allowance {
         let Self { last_write, is_home, .. } = *self;
         Inputs { db: context.db.0, entropy: context.seed, last_write, is_home, ..Inputs::default() }
     }
+}
+
+/// Whether a record counts for [`Allowance::last_write`]. One that comes at a time of the cluster's
+/// choosing doesn't, so a migration gives the same rows whenever and wherever it runs.
+pub fn is_write(event: &Event) -> bool {
+    !matches!(
+        event,
+        Event::Upgrade | Event::LargeUpgrade { .. } | Event::Seal { .. } | Event::Adopt { .. }
+    )
 }
 
 /// A new database.

@@ -13,11 +13,11 @@ use futures::{StreamExt, stream};
 use rusqlite::Connection;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use tidewater_engine::{Allowance, App, Context, Upgraded};
+use tidewater_engine::{Allowance, App, Context, Upgraded, is_write};
 use tidewater_lake::Database;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::{ObjectKind, Table};
-use tidewater_model::{Code, Result, TableId, Version};
+use tidewater_model::{Code, Lsn, Moment, Result, TableId, Timestamp, Version};
 use tidewater_schema::retyped_columns;
 use tidewater_schema::sql::mentions;
 
@@ -271,10 +271,10 @@ impl Copy {
     pub fn migrate(&mut self, shared: &Shared, app: Option<&App>, to: Version) -> Result<Migrated> {
         self.load(shared, |_, _| true)?;
         self.tables.clear();
+        let last_write = last_write(shared, &self.database, app)?;
         let mut pages = Reader::new(&self.store);
         let context = Context { db: self.database.db, ..Context::new(&mut pages, app) };
         let scratch = Arc::new(Folder(shared.folder.to_path_buf()));
-        let last_write = self.database.last.time;
         let allowance = Allowance { scratch: Some(scratch), last_write, ..Allowance::default() };
         let mut touched = BTreeSet::new();
         let mut note = |changes: &Changes| touched.extend(changes.iter().map(|it| it.table));
@@ -316,6 +316,23 @@ impl Copy {
         self.load(shared, |_, _| true)?;
         OpenFile::new(shared, &self.store)
     }
+}
+
+/// When a database was last written, or any time that is before its next version was published.
+fn last_write(shared: &Shared, database: &Database, app: Option<&App>) -> Result<Timestamp> {
+    let (db, next, mut last) = (database.db, database.version.next(), database.last.clone());
+    let app = app.filter(|app| app.changes_data(database.version)).map(|it| it.unpacked_from(next));
+    let published_at = app.and_then(|app| Some(app.version(next)?.published_at));
+    while !is_write(&last.event) && published_at.is_some_and(|time| time < last.time) {
+        let before = Moment::Record { lsn: Lsn(last.position.lsn.0 - 1), db: None };
+        match wait(shared.lake.database(db, Some(before))) {
+            Ok(Some(state)) => last = state.last,
+            Err(error) if error.code != Code::NotFound => return Err(error),
+            // A recovery has skipped records.
+            _ => break,
+        }
+    }
+    Ok(last.time)
 }
 
 fn rejoin(first: Option<<RowStream as futures::Stream>::Item>, rest: RowStream) -> RowStream {

@@ -207,7 +207,9 @@ impl Home<'_> {
 
     fn note_logged(&mut self, place: Place, summary: &Summary, ticket: Ticket) {
         let latest = self.latest(place.db);
-        latest.written = ticket;
+        if !place.upgrade {
+            latest.written = ticket;
+        }
         (latest.position, latest.version, latest.ticket) =
             (place.position, summary.version, ticket);
         self.leader.log.add_weight(summary.weight);

@@ -15,7 +15,7 @@ use crate::upgrade_memory::Share;
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
-use tidewater_model::{Code, DbId, Error, Lsn, Result, Timestamp, Version};
+use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
 use tidewater_replication::Disk;
 
 /// How many databases the sweep may look at in one step.
@@ -137,17 +137,11 @@ impl Home<'_> {
         Allowance { memory_bytes, is_home: true, ..Allowance::default() }
     }
 
-    /// With the time of the database's last record, which is what a replay of its past goes by.
+    /// With the time of the database's last write, which is what a replay of its past goes by.
     pub(super) fn allowance_of(&mut self, db: DbId) -> Allowance {
-        let latest = *self.latest(db);
-        let last_write = match self.leader.log.settle_time(self.env, latest.written) {
-            Some(proposed) => proposed,
-            None => match self.replica.state.databases[&db].identity.written_at {
-                // It may have been written at any time since the release.
-                Timestamp(0) if latest.failed_upgrade => self.replica.state.time,
-                committed => committed,
-            },
-        };
+        let written = self.latest(db).written;
+        let proposed = self.leader.log.settle_time(self.env, written);
+        let last_write = proposed.unwrap_or(self.replica.state.databases[&db].identity.changed_at);
         Allowance { last_write, ..self.allowance() }
     }
 

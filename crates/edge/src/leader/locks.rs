@@ -34,7 +34,7 @@ pub struct Latest {
     pub failed_upgrade: bool,
     /// This leader's last try at upgrading it.
     pub upgrade_tried: Option<UpgradeTry>,
-    /// The proposal that has its last record.
+    /// The proposal that has its last write.
     pub written: Ticket,
     /// The last proposal that changed the database.
     pub ticket: Ticket,
