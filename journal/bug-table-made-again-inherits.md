@@ -10,7 +10,8 @@
   has no parent. It refuses an insert that would take ids from a shared counter.
 - **Not taken:** Running the cascade would delete rows under an older version that still sees their parents.
 - **Data that it reached:** A home fails the upgrade through a version of 0.3.0 or earlier in the same way, and a
-  replay keeps its result. In a database that has already upgraded, an inherited child can't be told from one that a
-  client wrote.
+  replay keeps its result.
+- **Still open:** A database that had already upgraded keeps those children. They can't be told from rows that a client
+  wrote with foreign keys off or deferred, so neither deleting them nor refusing their parents is safe.
 - **Cost:** Clients' inserts into such a table still go on from the higher counter.
 - **Test:** The cases, `versions/refusals.rs` and `versions/earlier.rs`.

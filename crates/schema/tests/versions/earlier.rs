@@ -168,6 +168,17 @@ fn a_table_that_is_made_again_inherits_no_children_at_a_home() {
     assert_eq!(with_part(false).sql(3, "SELECT * FROM parts"), "1");
 }
 
+/// Expected to fail. If it passes, the bug is gone: remove this mark.
+#[test]
+#[should_panic(expected = "the new job has the dropped one's part")]
+fn nor_does_it_in_a_database_that_an_earlier_release_upgraded() {
+    let mut fleet = Fleet { is_home: false, ..published("again") };
+    fleet.connection.execute("INSERT INTO parts VALUES (1)", []).unwrap();
+    _ = fleet.try_sql(3, "INSERT INTO jobs(tag) VALUES ('new')");
+    let inherited = fleet.sql(3, "SELECT count(*) FROM jobs JOIN parts ON job = id");
+    assert_eq!(inherited, "0", "the new job has the dropped one's part");
+}
+
 /// Version 2 gives each row a random tag.
 #[test]
 fn a_home_draws_values_that_do_not_follow_from_the_databases_id() {
