@@ -10,3 +10,6 @@
   on.
 - **Cost:** None.
 - **Test:** The case.
+- **Still open:** The above, for versions of 0.3.0 or earlier. Its test is expected to fail:
+  `earlier::history_has_the_default_that_follows_set_default`.
+  Correcting the version would change what past snapshots answer.

@@ -10,3 +10,5 @@
 - **Data that it reached:** Swapped values stay.
 - **Cost:** None.
 - **Test:** The cases, and `versions/views.rs`.
+- **Still open:** Where only SQLite can expand a `*`, the table becomes a subquery, which has no rowid. The test
+  `views::an_older_client_reads_a_rowid_beside_the_star_of_a_natural_join` is expected to fail.

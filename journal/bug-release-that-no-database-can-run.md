@@ -13,3 +13,5 @@
   can't get a new database.
 - **Cost:** Publishing takes as long as a creation more.
 - **Test:** The cases.
+- **Still open:** The above, for versions of 0.3.0 or earlier. Its test is expected to fail:
+  `failures::an_app_whose_earlier_version_passes_a_limit_gets_a_new_database`.

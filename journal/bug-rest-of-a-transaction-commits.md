@@ -18,7 +18,9 @@ weakened the manual.
 **Stored data.** What was committed stays, and only the application can tell that it was part of something.
 
 **Cost.** A program that relies on `OR ROLLBACK` or `RAISE(ROLLBACK)` must now send `ROLLBACK` after the error. A write in a
-transaction copies each page that an earlier one has changed, once.
+transaction copies each page that an earlier one has changed, once. One transaction of 20,000 inserts took 92, 149 and 147 ms
+before, and 106, 128 and 184 ms after (medians of seven, alternating, in test builds on a busy machine). The worst runs took
+209 and 808 ms. The later build also had other fixes, one of which paces heavy writers.
 
 **Tests.** The cases, `failures::a_value_or_row_that_is_too_long_fails_only_its_statement` and
 `failures::whatever_error_ends_a_transaction_its_rest_fails`. The twin in the engine's suite expects

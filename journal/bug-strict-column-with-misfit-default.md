@@ -9,3 +9,6 @@
   the two still can't be read.
 - **Cost:** None.
 - **Test:** The case.
+- **Still open:** The above, for versions of 0.3.0 or earlier. Its test is expected to fail:
+  `earlier::a_copy_of_the_past_takes_a_default_that_does_not_fit`.
+  Loading could skip the test of types, but imports rest on it.

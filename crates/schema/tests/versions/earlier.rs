@@ -189,3 +189,26 @@ fn a_home_draws_values_that_do_not_follow_from_the_databases_id() {
     assert_ne!(drawn(true, 1), drawn(true, 2));
     assert_eq!(drawn(false, 1), drawn(false, 2));
 }
+
+/// Version 2 adds a column with `ON DELETE SET DEFAULT DEFAULT 1`.
+/// Expected to fail. If it passes, the bug is gone: remove this mark.
+#[test]
+#[should_panic(expected = "history shows another value")]
+fn history_has_the_default_that_follows_set_default() {
+    let mut fleet = published("default");
+    assert_eq!(fleet.sql(2, "SELECT DISTINCT after FROM jobs"), "1");
+    let column = fleet.app.versions()[1].schema.tables[0].columns.last().unwrap();
+    assert_eq!(column.added_default, 1.into(), "history shows another value in older rows");
+}
+
+/// Version 2 adds `INTEGER DEFAULT ''` to a `STRICT` table. A database that 0.3.0 upgraded has such rows.
+/// Expected to fail. If it passes, the bug is gone: remove this mark.
+#[test]
+#[should_panic(expected = "cannot store TEXT value in INTEGER column")]
+fn a_copy_of_the_past_takes_a_default_that_does_not_fit() {
+    let mut fleet = published("misfit");
+    fleet.connection.execute("DELETE FROM jobs", []).unwrap();
+    fleet.upgrade().unwrap();
+    tidewater_sqlite::start_loading(&fleet.connection).unwrap();
+    fleet.connection.execute("INSERT INTO jobs VALUES (1, 'boiler', '')", []).unwrap();
+}
