@@ -2,8 +2,9 @@
 //! table's rows when they are first needed. Of a large table it may get just a part.
 
 use crate::apps::Release;
+use crate::clashes::doubtful_tables;
 use crate::file::OpenFile;
-use crate::load::{Loader, RowStream, doubtful_indexes};
+use crate::load::{Loader, RowStream};
 use crate::pages::{Folder, Reader, Store};
 use crate::partial::{Layout, Need, Partials, Progress, TableSource};
 use crate::room::SMALL_BYTES;
@@ -69,7 +70,7 @@ impl Copy {
         }
         let mut doubtful = Vec::new();
         if stored.iter().map(|it| &it.sql).chain(copy.indexes()).any(|sql| mentions(sql, "like")) {
-            copy.edit(shared, |copy| doubtful_indexes(copy).map(|found| doubtful = found))?;
+            copy.edit(shared, |copy| doubtful_tables(copy).map(|found| doubtful = found))?;
         }
         let all_roots =
             shared.engine.root_pages(Context::new(&mut Reader::new(&copy.store), None))?;
@@ -78,8 +79,7 @@ impl Copy {
                 all_roots.iter().filter(|(_, name)| name.eq_ignore_ascii_case(&table.name));
             let roots: Vec<_> = its_own.map(|(page, _)| *page).collect();
             if !roots.is_empty() {
-                let rolls_forward =
-                    !doubtful.iter().any(|[on, ..]| on.eq_ignore_ascii_case(&table.name));
+                let rolls_forward = !doubtful.iter().any(|on| on.eq_ignore_ascii_case(&table.name));
                 copy.tables.push(Slot {
                     table: Arc::new(table),
                     roots,

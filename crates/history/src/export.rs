@@ -4,7 +4,7 @@
 //! for a key whose values, as written, clash or are not found by the rows that refer to them. Such a
 //! column keeps its type, and what that converts is listed as it was written, in one more table.
 
-use crate::load::{is_clash, not_unique};
+use crate::clashes::{is_clash, not_unique};
 use crate::retyped::Retyped;
 use crate::{Shared, failed, tables};
 use rusqlite::{Connection, params};

@@ -9,6 +9,7 @@
 
 mod apps;
 mod cache;
+mod clashes;
 mod copy;
 mod dropped;
 mod earliest;

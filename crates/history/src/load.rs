@@ -1,16 +1,16 @@
 //! Writes the lake's rows into a SQLite table, with their rowids and storage classes.
 
+use crate::clashes::{allow_clashes, is_clash};
 use crate::{failed, items};
 use futures::stream::BoxStream;
-use rusqlite::{Connection, ffi, params_from_iter};
+use rusqlite::{Connection, params_from_iter};
 use std::iter::Peekable;
 use tidewater_lake::StoredRow;
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::schema::{Column, Generated, Table};
 use tidewater_model::{Result, ValueRef};
-use tidewater_schema::sql::{Edits, Tokens};
 use tidewater_schema::to_sqlite;
-use tidewater_transfer::{TableSql, copied_columns, may_clash};
+use tidewater_transfer::{TableSql, copied_columns};
 
 pub type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
 
@@ -82,57 +82,6 @@ pub fn written_columns(connection: &Connection, table: &Table) -> Result<(Vec<Co
     Ok((columns, sql))
 }
 
-pub fn is_clash(error: &rusqlite::Error) -> bool {
-    let codes = [ffi::SQLITE_CONSTRAINT_UNIQUE, ffi::SQLITE_CONSTRAINT_PRIMARYKEY];
-    error.sqlite_error().is_some_and(|error| codes.contains(&error.extended_code.get()))
-}
-
-/// The unique indexes in which rows that a home kept side by side may clash, as their table, name
-/// and SQL. Changes to such a table can't be applied one by one, as one row would replace another.
-pub fn doubtful_indexes(connection: &Connection) -> Result<Vec<[String; 3]>> {
-    let select = "SELECT tbl_name, name, sql FROM sqlite_schema WHERE sql GLOB 'CREATE UNIQUE *'";
-    let mut select = connection.prepare(select).map_err(failed)?;
-    let mut doubtful = Vec::new();
-    for index in select.query_map([], |row| row.try_into()).map_err(failed)? {
-        let (table, name, sql): (String, String, String) = index.map_err(failed)?;
-        if may_clash(connection, &sql)? {
-            doubtful.push([table, name, sql]);
-        }
-    }
-    Ok(doubtful)
-}
-
-/// Makes a table's doubtful indexes plain ones, and says whether it had any.
-fn allow_clashes(connection: &Connection, table: &str) -> Result<bool> {
-    let mut indexes = doubtful_indexes(connection)?;
-    indexes.retain(|[on, ..]| on.eq_ignore_ascii_case(table));
-    for [_, name, sql] in &indexes {
-        let edit = || {
-            connection.execute_batch("PRAGMA writable_schema = ON")?;
-            let update = "UPDATE sqlite_schema SET sql = ? WHERE type = 'index' AND name = ?";
-            connection.execute(update, [&not_unique(sql), name])?;
-            // This makes the statements that are prepared already start afresh.
-            let version: i32 =
-                connection.pragma_query_value(None, "schema_version", |row| row.get(0))?;
-            connection.pragma_update(None, "schema_version", version.wrapping_add(1))?;
-            connection.execute_batch("PRAGMA writable_schema = RESET")
-        };
-        edit().map_err(failed)?;
-    }
-    Ok(!indexes.is_empty())
-}
-
-/// A `CREATE UNIQUE INDEX` as a plain one, which says why it is so.
-pub fn not_unique(index: &str) -> String {
-    tracing::warn!(index, "stored rows clash in a unique index, so it is not unique in this copy");
-    let tokens = Tokens::new(index);
-    let mut edits = Edits::new(&tokens);
-    edits.replace(1..3, "INDEX");
-    // SQLite keeps no comment that comes before the name.
-    edits.surround(3..4, "", " /* not unique, as rows that were stored clash in it */");
-    edits.apply(tokens.all())
-}
-
 pub fn key_values(key: Key<'_>) -> Vec<ValueRef<'_>> {
     match key {
         Key::Rowid(rowid) => vec![ValueRef::Integer(rowid)],
@@ -147,28 +96,4 @@ fn cost(values: &[ValueRef<'_>]) -> usize {
         _ => 8,
     };
     2048 + values.iter().map(bytes).sum::<usize>()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn rows_that_clash_in_an_index_on_like_are_all_kept() {
-        let copy = Connection::open_in_memory().unwrap();
-        let schema = "BEGIN; CREATE TABLE t(code); CREATE UNIQUE INDEX codes ON t(code);
-            CREATE UNIQUE INDEX small ON t(length(code)) WHERE code LIKE 'a%'";
-        copy.execute_batch(schema).unwrap();
-        let mut insert = copy.prepare("INSERT INTO t VALUES (?)").unwrap();
-        insert.execute(["ABC"]).unwrap();
-        assert!(is_clash(&insert.execute(["ABD"]).unwrap_err()));
-        assert!(allow_clashes(&copy, "t").unwrap());
-        insert.execute(["ABD"]).unwrap();
-        assert!(
-            is_clash(&insert.execute(["ABD"]).unwrap_err()) && !allow_clashes(&copy, "t").unwrap()
-        );
-        let verdict = copy.pragma_query_value(None, "integrity_check", |row| row.get(0));
-        assert_eq!(verdict, Ok("ok".to_owned()));
-        assert!(not_unique("CREATE UNIQUE INDEX i ON t(a)").starts_with("CREATE INDEX i /* not"));
-    }
 }

@@ -43,7 +43,12 @@ pub fn may_clash(file: &Connection, index: &str) -> Result<bool> {
         return Ok(false);
     }
     let table = tidewater_schema::sql::target(index);
-    let columns = generated_columns(file, &table).map_err(unreadable)?;
-    let mut computed = columns.iter().filter(|(_, is_stored)| !is_stored);
-    Ok(mentions(index, "like") || computed.any(|(name, _)| mentions(index, name)))
+    let computed = computed_by_like(file, &table).map_err(unreadable)?;
+    Ok(mentions(index, "like") || computed.iter().any(|name| mentions(index, name)))
+}
+
+/// The virtual columns, whose values may not be those that their writer saw.
+pub fn computed_by_like(file: &Connection, table: &str) -> rusqlite::Result<Vec<String>> {
+    let columns = generated_columns(file, table)?.into_iter();
+    Ok(columns.filter_map(|(name, is_stored)| (!is_stored).then_some(name)).collect())
 }
