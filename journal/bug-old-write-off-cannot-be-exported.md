@@ -8,4 +8,4 @@
 - **Fix:** A retired group whose members are all dead counts too.
 - **Data that it reached:** The writes were on the old disks all along.
 - **Cost:** None.
-- **Tests:** The case, which needs a binary of 0.2.0.
+- **Tests:** `a_region_that_an_old_release_wrote_off_can_be_exported`, on a stored cluster of 0.2.0.

@@ -12,7 +12,7 @@ use crate::names::no_such_database;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, NodeId, Result};
@@ -22,6 +22,8 @@ use tidewater_net::{CallError, Net, Service};
 const CACHED_NAMES: usize = 500_000;
 /// How long a request whose group is out of sight waits for the catalog's opinion.
 const SECOND_OPINION: Duration = Duration::from_secs(2);
+/// A group that points backwards for this long may have been put back, and so may do it for good.
+const POINTS_BACKWARDS: Duration = Duration::from_secs(1);
 
 /// One node's way to every database. Clones share their caches.
 #[derive(Clone)]
@@ -177,7 +179,7 @@ impl Router {
         home: &mut Home,
         call: &mut GroupCall,
     ) -> Result<(GroupReply, NodeId), Miss> {
-        let mut newest = Epoch::default();
+        let (mut newest, mut advanced) = (Epoch::default(), None);
         loop {
             if home.is_written_off() {
                 return Err(Miss::Lost);
@@ -188,6 +190,9 @@ impl Router {
                     // A group that is about to adopt the database again still points backwards.
                     if epoch > newest {
                         (newest, home.group) = (epoch, self.group(to.group, &to.members));
+                        advanced = Some(Instant::now());
+                    } else if advanced.is_some_and(|at| at.elapsed() > POINTS_BACKWARDS) {
+                        return Err(Miss::Lost);
                     }
                     attempts.pause(&home.group).await.map_err(Miss::Failed)?;
                 }

@@ -150,3 +150,12 @@ async fn a_write_in_doubt_is_neither_reported_nor_sent_again_while_its_lease_may
         assert!(sent.elapsed() > tidewater_net::LEASE);
     }
 }
+
+#[tokio::test]
+async fn a_name_is_looked_up_again_if_a_group_goes_on_pointing_backwards() {
+    let backwards = (0..1000).map(|_| Answer::Moved { group: 2, epoch: 4 });
+    let script = [Answer::Moved { group: 3, epoch: 5 }].into_iter().chain(backwards);
+    let (_, calls) = scripted(Vec::from_iter(script)).await.send(WRITE, None).await;
+    assert_eq!(calls[..3], [2, 3, 3]);
+    assert!(calls[3..].contains(&2));
+}

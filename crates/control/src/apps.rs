@@ -5,8 +5,9 @@
 
 use crate::Control;
 use crate::layout::route_in;
-use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde::Deserialize;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_catalog::{Sql, Timeouts};
 use tidewater_engine::{Context, Engine, MemoryPages};
@@ -19,6 +20,8 @@ use tidewater_model::{
 use tidewater_schema::{Migration, same_text};
 use tidewater_threads::workers::{self, Priority};
 
+/// How many apps a new group is given at a time.
+const APPS_AT_ONCE: usize = 8;
 /// The first byte of a stored definition.
 const DEFINITION_FORMAT: u8 = 1;
 /// How many versions are read from the catalog, or sent to a group, at a time.
@@ -266,16 +269,27 @@ impl Control {
         Ok(())
     }
 
-    /// Returns how many versions there were, over all apps.
-    pub(crate) async fn give_all_versions(&self, group: GroupId) -> Result<usize> {
-        let names = Sql::new("SELECT name FROM apps");
-        let mut count = 0;
-        for name in self.catalog().read(names, |row| row.get::<String>()).await? {
+    /// Gives a group every version but those that it `has`, which are each app's up to some number.
+    /// Returns how many it then has of the catalog's, over all apps.
+    pub(crate) async fn give_all_versions(
+        &self,
+        group: GroupId,
+        has: BTreeMap<AppId, Version>,
+    ) -> Result<usize> {
+        let apps = Sql::new("SELECT id, name, newest FROM apps");
+        let apps = self.catalog().read(apps, |row| (row.get(), row.get(), row.get())).await?;
+        let give = async |(app, name, newest): (AppId, String, usize)| {
+            let had = has.get(&app).map_or(0, |version| version.0 as usize);
+            if had >= newest {
+                return Ok::<_, Error>(newest);
+            }
             let versions = self.versions(&name).await?;
-            self.give_versions(group, &versions).await?;
-            count += versions.len();
-        }
-        Ok(count)
+            self.give_versions(group, &versions[had.min(versions.len())..]).await?;
+            Ok(versions.len())
+        };
+        let gives: Vec<_> = apps.into_iter().map(&give).collect();
+        let counts = stream::iter(gives).buffer_unordered(APPS_AT_ONCE);
+        Ok(counts.try_collect::<Vec<usize>>().await?.into_iter().sum())
     }
 }
 

@@ -65,12 +65,15 @@ impl Control {
                 break;
             }
         }
-        let done = |layout: &Layout| match layout.regions[name].state {
+        let done = |layout: &Layout| {
+            match layout.regions[name].state {
             RegionState::Evacuating => None,
             RegionState::Evacuated => Some(Ok(layout.regions[name].moved)),
-            RegionState::Open => Some(Err(Code::Conflict.error(format!(
-                "{name} was reopened, or a target was closed: see `tidewater status`"
+            RegionState::Open => Some(Err(Code::OutcomeUnknown.error(format!(
+                "{name} was reopened, or a target was closed, and the databases that had moved stay \
+                 where they are: see `tidewater status`"
             )))),
+        }
         };
         self.wait_for(&format!("the evacuation of {name}"), done).await?
     }
@@ -185,7 +188,8 @@ impl Control {
         self.catalog().write([sql.bind(name)]).await?;
         let done = |layout: &Layout| match layout.check_open(name) {
             Ok(()) => takes_databases(layout, name).then_some(Ok(())),
-            closed => Some(closed),
+            Err(_) => Some(Err(Code::OutcomeUnknown
+                .error(format!("{name} was reopened, and an evacuation has closed it again")))),
         };
         self.wait_for(&format!("reopening {name}"), done).await?
     }

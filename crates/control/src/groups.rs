@@ -75,8 +75,13 @@ impl Control {
             let call = NodeCall::FoundWithout(route.group, silent.clone());
             join_all(others.map(|node| self.call_node(*node, &call, Timeouts::STATUS))).await;
         }
-        let ready =
-            futures::try_join!(self.give_all_versions(route.group), self.registered(route.group));
+        // Another try must be quicker than the first, or releases might always overtake it.
+        let give = async {
+            let has = self.apps_in(route.group, Timeouts::COMMIT).await?;
+            let has = has.into_iter().map(|(app, _, newest)| (app, newest)).collect();
+            self.give_all_versions(route.group, has).await
+        };
+        let ready = futures::try_join!(give, self.registered(route.group));
         let (versions, ()) =
             ready.map_err(|e| told.into_iter().find_map(Result::err).unwrap_or(e))?;
         let open = Sql::new(

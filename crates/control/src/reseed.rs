@@ -108,6 +108,10 @@ impl Control {
         Ok(self.listings_where("?1 = ''", "").await?.into_iter().map(|it| (it.db, it)).collect())
     }
 
+    pub async fn listings_of(&self, databases: &[DbId]) -> Result<Vec<Listing>> {
+        self.listings_where("id IN (SELECT value FROM json_each(?1))", &json(&databases)).await
+    }
+
     pub async fn mend(&self, group: GroupId, what: Mend) -> Result<GroupReply> {
         Ok(self.router().call_group(group, GroupCall::Mend(what), Timeouts::SQL).await?.0)
     }
@@ -391,7 +395,7 @@ impl Control {
 
     /// Gives a group that was put back the versions that it has lost.
     pub async fn catch_up(&self, group: GroupId) -> Result<()> {
-        self.give_all_versions(group).await.map(drop)
+        self.give_all_versions(group, BTreeMap::new()).await.map(drop)
     }
 
     /// Deletes a database whose name a later one has. It is listed all the same, for its past.

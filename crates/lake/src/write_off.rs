@@ -16,6 +16,8 @@ use tidewater_net::Service;
 
 /// How often, and how many times, a step is tried.
 const TRIES: (Duration, usize) = (Duration::from_millis(250), 40);
+/// How soon, and for how long, a shipment that was turned away is sent again.
+const SHIP_AGAIN: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
 const SHIP_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Lake {
@@ -126,9 +128,19 @@ impl Lake {
         }
     }
 
+    /// An ingester turns a shipment away if it shares a round with a group that has parted from the
+    /// lake, as many have during a reseed. So this ships again, as an edge would.
     pub(crate) async fn ship(&self, to: NodeId, shipment: &Shipment) -> Result<()> {
-        let reply: Result<Receipt> =
-            self.net.call(to, Service::Ship, shipment, SHIP_TIMEOUT).await?;
-        reply.map(drop)
+        let began = tokio::time::Instant::now();
+        loop {
+            let reply: Result<Receipt> =
+                self.net.call(to, Service::Ship, shipment, SHIP_TIMEOUT).await?;
+            match reply {
+                Err(error) if error.code.is_transient() && began.elapsed() < SHIP_AGAIN.1 => {
+                    tokio::time::sleep(SHIP_AGAIN.0).await;
+                }
+                reply => return reply.map(drop),
+            }
+        }
     }
 }

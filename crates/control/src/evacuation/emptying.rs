@@ -28,7 +28,10 @@ impl Control {
             if creating.is_empty() {
                 break;
             }
-            self.finish_creates(creating.iter().collect()).await?;
+            if let Err(error) = self.finish_creates(creating.iter().collect()).await {
+                // The group must stay open for these, but the others needn't wait.
+                return self.move_everything(source).await.and(Err(error));
+            }
         }
         self.router()
             .call_group(source.group, GroupCall::SetClosed(true), Timeouts::COMMIT)

@@ -29,6 +29,20 @@ impl Reseeding {
         self.note_deleted(&deleted).await
     }
 
+    /// Users go on deleting databases, and revoking their tokens, until the group has stopped. So this
+    /// comes after that, for each database that it might be given back.
+    pub(super) async fn list_again(&mut self, group: GroupId) -> Result<()> {
+        if self.is_preview || group == GroupId::CATALOG {
+            return Ok(());
+        }
+        let lost = self.homeless().filter(|it| it.group == group || self.target_of(it) == group);
+        for page in lost.map(|it| it.db).collect::<Vec<_>>().chunks(ASKED_TOGETHER) {
+            let listed = self.control().listings_of(page).await?;
+            self.listings.extend(listed.into_iter().map(|it| (it.db, it)));
+        }
+        Ok(())
+    }
+
     /// A database that is served keeps its name. One that the catalog has given it to, and that no
     /// group holds, ends.
     pub(super) async fn free_names(&mut self, mut held: Vec<&DatabaseInfo>) -> Result<()> {

@@ -143,6 +143,7 @@ impl Reseeding {
             &held.iter().filter(has_moved_on).map(|it| it.db).chain(homeless).collect::<Vec<_>>(),
         )
         .await?;
+        self.list_again(group).await?;
 
         let mut fixes = Vec::new();
         for info in &held {
@@ -238,6 +239,10 @@ impl Reseeding {
                 (Action::DropCopy, Some((self.routes[owner].clone(), *epoch)))
             }
             Some(_) => return None,
+            // It is given back from the lake. A copy that pointed nowhere would pass for a delete.
+            None if self.was_completed(info) && self.moved_on(group, info).is_none() => {
+                (Action::DropCopy, Some((self.routes[&group].clone(), info.position.epoch)))
+            }
             // Its later home has lost it, and will be given it from the lake.
             None => {
                 let last = self.moved_on(group, info)?;
@@ -247,7 +252,8 @@ impl Reseeding {
         // With the store put back too, a group can't tell that it was. But only a delete that is
         // still under way leaves a copy in a group that wasn't.
         let is_its_delete = listing.is_some_and(Listing::is_being_deleted) && !was_put_back(status);
-        let discards_writes = !is_its_delete && !self.is_in_lake(info).await;
+        let is_harmless = is_its_delete || self.was_completed(info);
+        let discards_writes = !is_harmless && !self.is_in_lake(info).await;
         let step = Step::between(action, group, Some(info), in_lake);
         self.steps.lock().push(Step { discards_writes, ..step });
         Some(Fix::Drop(info.db, moved_to))

@@ -100,11 +100,28 @@ struct Reseeding {
 
 pub(crate) async fn post(
     State(history): State<History>,
-    Body(Options { preview, yes }): Body<Options>,
+    Body(options): Body<Options>,
+) -> Result<Json<Value>> {
+    let mut has_begun = false;
+    reseed(history, options, &mut has_begun).await.map_err(|error| match error.code {
+        code if !has_begun || code == Code::OutcomeUnknown => error,
+        _ => Code::OutcomeUnknown.error(format!(
+            "the reseed has begun, and must be run again to its end: {}",
+            error.message
+        )),
+    })
+}
+
+/// Sets `has_begun` once it may have changed something, so that no failure passes for a refusal.
+async fn reseed(
+    history: History,
+    Options { preview, yes }: Options,
+    has_begun: &mut bool,
 ) -> Result<Json<Value>> {
     let lake = history.0.lake.clone();
     let consent = yes == Some(true) && !preview;
     let was_adopted = consent && history.0.control.has_no_homes().await && lake.adopt().await?;
+    *has_begun = was_adopted;
     let (was_behind, (stored, head)) = (lake.is_behind().await?, lake.as_stored().await?);
     let mut run = Reseeding {
         lake: if preview { stored } else { lake.clone() },
@@ -125,11 +142,13 @@ pub(crate) async fn post(
     };
     let fenced = head.lineage.iter().flat_map(|lineage| lineage.fenced.clone()).collect();
     let is_catalog_new = run.control().refound_catalog(consent).await? || was_adopted;
+    *has_begun = is_catalog_new;
     let mut groups = run.find_groups(&fenced, false).await?;
     if was_behind {
         run.check_shards(&groups, lake.shards(&head)).await?;
     }
     if was_behind && !preview {
+        *has_begun = true;
         let homes = groups.iter().map(|it| it.0.group).filter(|id| *id != GroupId::CATALOG);
         lake.resume(&homes.collect::<Vec<_>>()).await?;
     }
@@ -140,6 +159,7 @@ pub(crate) async fn post(
     let mut troubled = Vec::new();
     if run.is_troubled(catalog.group, &status).await? {
         troubled.push(describe(&catalog, &status));
+        *has_begun = !preview;
         run.reseed_catalog(&catalog, &status).await?;
     }
     if !preview {
@@ -148,6 +168,7 @@ pub(crate) async fn post(
     }
     // Only a catalog that is in step can say which groups are missing from every disk.
     let emptied = run.control().emptied_groups(&run.ended(&fenced).await).await?;
+    *has_begun = !preview;
     let cause = "is gone from all its members' disks, and is rebuilt from the lake";
     troubled.extend(
         emptied.iter().map(|it| json!({"id": it.group, "region": it.region, "cause": cause})),
@@ -365,8 +386,15 @@ impl Reseeding {
         last.filter(|last| last.group != group && last.position().epoch > info.position.epoch)
     }
 
+    /// Whether this copy is still being filled, though the lake has seen it completed since.
+    fn was_completed(&self, info: &DatabaseInfo) -> bool {
+        let is_later =
+            |last: &Database| last.first_lsn.is_some() && last.position() > info.position;
+        info.is_hidden && self.in_lake.get(&info.db).is_some_and(is_later)
+    }
+
     fn note_owner(&mut self, group: GroupId, info: &DatabaseInfo) {
-        if self.moved_on(group, info).is_some() {
+        if self.moved_on(group, info).is_some() || self.was_completed(info) {
             return;
         }
         let owner = self.owners.entry(info.db).or_default();

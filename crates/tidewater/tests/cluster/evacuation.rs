@@ -224,3 +224,37 @@ fn a_rollout_counts_each_database_once_during_an_evacuation() {
         evacuated.unwrap();
     });
 }
+
+#[test]
+fn a_region_reopens_while_releases_go_on() {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    let cluster = crate::support::cluster_with(&["--regions", "2", "--latency", "60-60"]);
+    let (client, is_open) = (cluster.client(), AtomicBool::new(false));
+    let publish = |app: u32, version: u32| {
+        let sql = format!("CREATE TABLE t{version}(a)");
+        client.persistently(|it| it.publish(&format!("app{app}"), version, &sql)).unwrap();
+    };
+    std::thread::scope(|threads| {
+        for first in 0..10 {
+            threads.spawn(move || (first..200).step_by(10).for_each(|app| publish(app, 1)));
+        }
+    });
+    client.persistently(|it| it.post("/v1/regions/eu-west/evacuate", json!({}))).unwrap();
+    std::thread::scope(|threads| {
+        threads.spawn(|| {
+            client.persistently(|it| it.post("/v1/regions/eu-west/reopen", json!({}))).unwrap();
+            is_open.store(true, Relaxed);
+        });
+        // Giving a group every app in turn takes 12 s.
+        for version in 2.. {
+            assert!(version < 14, "the region has not reopened");
+            for _ in 0..50 {
+                if is_open.load(Relaxed) {
+                    return;
+                }
+                std::thread::sleep(std::time::Duration::from_millis(100));
+            }
+            publish(0, version);
+        }
+    });
+}

@@ -87,8 +87,8 @@ fn write_fixture() {
 
 #[test]
 fn every_released_version_s_data_opens_whole() {
-    let archives: Vec<_> =
-        std::fs::read_dir(folder()).unwrap().map(|e| e.unwrap().path()).collect();
+    let paths = std::fs::read_dir(folder()).unwrap().map(|e| e.unwrap().path());
+    let archives: Vec<_> = paths.filter(|path| path.is_file()).collect();
     assert!(!archives.is_empty());
     for archive in archives {
         let mut cluster = Cluster::prepare(PROGRAM, &OPTIONS, &[]).unwrap();
@@ -111,6 +111,19 @@ fn a_bucket_that_names_no_cluster_is_enough_to_rebuild_one() {
     });
     let costs = cluster.client().patiently(|it| it.sql("acme", "SELECT id, cost FROM jobs"));
     assert_eq!(costs.unwrap(), json!([[1, 31], [2, 2.5]]));
+}
+
+/// In this fixture the lake has row 1 of `acme`, and only eu-west, which was written off, has row 2.
+#[test]
+fn a_region_that_an_old_release_wrote_off_can_be_exported() {
+    let mut cluster = Cluster::prepare(PROGRAM, &OPTIONS[2..], &[]).unwrap();
+    tar(cluster.dir(), "-xzf", &folder().join("written-off/0.2.0.tar.gz"), &[]);
+    cluster.start_again().unwrap();
+    let file = cluster.dir().join("acme.sqlite");
+    let words = ["db", "export", "acme", file.to_str().unwrap(), "--written-off"];
+    eventually("it is exported", || tidewater(&cluster, &words).status.success().then_some(()));
+    let exported = rusqlite::Connection::open(&file).unwrap();
+    assert_eq!(exported.query_row("SELECT sum(id) FROM jobs", [], |row| row.get(0)), Ok(3));
 }
 
 fn check(cluster: &Cluster) {

@@ -264,7 +264,8 @@ fn a_written_off_copy_is_exported_though_its_members_know_of_deaths_or_one_is_go
         .persistently(|it| it.sql("acme", "CREATE TABLE IF NOT EXISTS jobs AS SELECT 1"))
         .unwrap();
     rows_at(&client, "acme", &now(), "SELECT 1");
-    cluster.cut("ap-south", "lake").unwrap();
+    let lakes = ["lake-1", "lake-2"];
+    lakes.iter().for_each(|node| cluster.kill(node).unwrap());
     client.persistently(|it| it.sql("acme", "UPDATE jobs SET rowid = 2")).unwrap();
     // The edges go one by one, so each hears of the deaths before its own.
     for node in edges("ap-south") {
@@ -272,8 +273,9 @@ fn a_written_off_copy_is_exported_though_its_members_know_of_deaths_or_one_is_go
         let path = format!("/v1/nodes/{node}/declare-dead");
         eventually("it is declared dead", || client.post(&path, json!({})).ok());
     }
-    cluster.heal().unwrap();
-    printed_json(&cluster, &["cluster", "write-off", "--recover-to", "us-east"]);
+    lakes.iter().for_each(|node| cluster.start_node(node).unwrap());
+    let words = ["cluster", "write-off", "--recover-to", "us-east"];
+    eventually("it is written off", || tidewater(&cluster, &words).status.success().then_some(()));
 
     let names: Vec<_> = edges("ap-south").collect();
     for back in [&names[..], &names[1..], &names[..2]] {

@@ -1,12 +1,14 @@
 //! The cases in `tests/cases/recovery`.
 
 cases! {
+    loss_name_used_again_during_a_reseed_leads_to_two_databases,
     loss_power_cut_after_init_empties_configuration,
     loss_power_cut_takes_folders_of_new_edges,
     loss_put_back_former_home_takes_writes,
     loss_one_table_stops_recovery_of_region,
     loss_reseed_after_plain_outage_loses_history,
     loss_reseed_deletes_database_that_catalog_lacks,
+    loss_reseed_deletes_database_that_was_loading_in_the_copy,
     loss_reseed_prefers_copy_that_had_moved_away,
     loss_reseed_takes_record_whose_parts_are_gone,
     loss_upgrade_during_a_reseed_never_reaches_the_lake,
@@ -14,6 +16,7 @@ cases! {
     loss_write_off_reports_too_late_a_time,
     loss_written_off_group_is_moved_and_erased,
     promise_command_gives_no_code_for_unknown_outcome,
+    promise_refused_reseed_is_applied_and_not_audited,
     stop_drained_edge_hides_emptied_groups_from_reseed,
     stop_emptied_catalog_cannot_be_reseeded,
     stop_interrupted_write_off_strands_databases,
