@@ -108,10 +108,17 @@ pub const SCRIBBLES: [&str; 2] = [
      AND (SELECT tag FROM tip) = -1",
 ];
 
-/// Adds more to a file than one batch of an import holds.
+/// Adds more to a file than one batch of an import holds, or one record of a restore.
 pub const PAD: &str = "CREATE TABLE padding AS SELECT zeroblob(1000000) AS bytes
-    FROM (VALUES (1), (2), (3), (4))";
-pub const PADDING_BYTES: i64 = 4_000_000;
+    FROM (VALUES (1), (2), (3), (4), (5))";
+pub const PADDING_BYTES: i64 = 5_000_000;
+
+/// As [`SPOIL`], so that the restore must bring the padding back too.
+pub fn spoil_padded() -> String {
+    SPOIL.replace("COMMIT", "UPDATE padding SET bytes = x'00'; COMMIT")
+}
+
+pub const ENTRY_COLUMNS: [&str; 3] = ["n", "tag", "prev"];
 
 /// As [`look_in`], in a database whose file was padded.
 pub fn look_padded() -> String {

@@ -135,6 +135,12 @@ pub struct Fork {
     pub import: Option<Import>,
 }
 
+impl Fork {
+    pub fn is_padded(&self) -> bool {
+        self.import.is_some_and(|import| !import.into_app)
+    }
+}
+
 /// The copy is made from an export, which had this tip and version.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Import {
@@ -151,6 +157,8 @@ pub enum ForkStep {
     /// A read while it is being made.
     Peek,
     Read,
+    /// An analyst's read of its entries, as they are once this time has come.
+    Query(Micros),
     Spoil,
     /// Spoils it further, unless it has been restored.
     Scribble {

@@ -24,26 +24,47 @@ struct Known {
     sent: Option<Micros>,
     /// What its file had, or else what its first read found.
     tip: Option<i64>,
+    /// What its home last gave, whether whole or spoilt.
+    entries: Vec<[Option<i64>; 3]>,
 }
 
 impl Forks {
     pub fn check(&mut self, line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         use State::{Absent, Spoilt, Whole};
         let Call::Fork { fork, step } = &event.call else { return };
-        let new = Known { may_be: &[Absent, Whole], sent: None, tip: fork.import.map(|it| it.tip) };
+        let tip = fork.import.map(|it| it.tip);
+        let new = Known { may_be: &[Absent, Whole], sent: None, tip, entries: Vec::new() };
         let known = self.0.entry(fork.name.clone()).or_insert(new);
         if *step == ForkStep::Make {
             known.sent = Some(event.sent);
         }
         let outcome = event.outcome.as_ref().map_err(|failure| failure.code.as_str());
+        if let (ForkStep::Read, Ok(Answer::Rows(table))) = (step, outcome) {
+            known.entries = entries(table);
+        }
         let (found, may_be): (_, &[State]) = match (step, outcome) {
+            // It follows a read of the whole fork, and nobody has changed that since.
+            (ForkStep::Query(_), Ok(Answer::Rows(table))) => {
+                report.tally("analysts' reads of a fork");
+                if entries(table) != known.entries {
+                    let (at_home, found) = (&known.entries, entries(table));
+                    let text = format!("analysts get {found:?} of {fork:?}, which has {at_home:?}");
+                    report.add(Promise::Copies, line, text);
+                }
+                return;
+            }
             (ForkStep::Make, Err("OUTCOME_UNKNOWN")) => return,
             (ForkStep::Make, Err(_)) => (Absent, &[Absent]),
             (ForkStep::Make, Ok(_)) => (Whole, &[Whole]),
             (ForkStep::Read, Err("NOT_FOUND")) => (Absent, known.may_be),
             (ForkStep::Spoil, Ok(_)) => (Whole, &[Spoilt]),
             (ForkStep::Restore(_), Err("OUTCOME_UNKNOWN")) => (Spoilt, &[Spoilt, Whole]),
-            (ForkStep::Restore(_), Ok(_)) => (Spoilt, &[Whole]),
+            (ForkStep::Restore(_), Ok(_)) => {
+                if fork.is_padded() {
+                    report.tally("large restores");
+                }
+                (Spoilt, &[Whole])
+            }
             (_, Ok(Answer::Rows(table))) if is_spoilt(table) => (Spoilt, known.may_be),
             (_, Ok(Answer::Rows(table))) => {
                 if let Err((promise, text)) = known.check_rows(event, fork, table, facts) {
@@ -92,6 +113,13 @@ impl Known {
         let look = Look { db: Some(source.clone()), at: *at, version: None, via: Via::Sql };
         looks::check_contents(&look, newest, table, facts).map_err(|it| (Promise::Copies, it.1))
     }
+}
+
+fn entries(table: &Table) -> Vec<[Option<i64>; 3]> {
+    let entry = |row: &Vec<_>| app::ENTRY_COLUMNS.map(|column| table.cell(row, column).as_i64());
+    let mut entries: Vec<_> = table.rows.iter().map(entry).collect();
+    entries.sort_unstable();
+    entries
 }
 
 /// Spoiling marks two tables. A read with only one of the marks is taken for whole, and fails as that.

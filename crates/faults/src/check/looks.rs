@@ -3,7 +3,7 @@
 
 use super::{Facts, Promise, Report};
 use crate::app;
-use crate::record::{Answer, Call, Event, Look, Moment, Table, Via};
+use crate::record::{Answer, Call, Event, ForkStep, Look, Moment, Table, Via};
 use serde_json::{Value, json};
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -54,7 +54,7 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         // Only Iceberg may leave the column out, until compaction has written its default.
         Call::Look(Look { via: Via::Sql | Via::Export | Via::Postgres, .. })
         | Call::Feed { .. }
-        | Call::Fork { .. }
+        | Call::Fork { step: ForkStep::Peek | ForkStep::Read, .. }
             if lacks_extra =>
         {
             Err((Promise::Versions, format!("its columns are {:?}", table.columns)))

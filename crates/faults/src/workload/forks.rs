@@ -39,12 +39,21 @@ impl Workload {
     pub(super) fn make_and_restore(&self, rng: &mut StdRng, fork: &Fork) -> bool {
         let made = self.beside(rng, fork, ForkStep::Make, ForkStep::Peek);
         let is_whole = self.take_fork_step(rng, fork, ForkStep::Read).is_ok();
+        let is_queried = is_whole && self.query_fork(rng, fork);
         let is_restored = made.is_ok() && is_whole && self.spoil_and_restore(rng, fork).is_some();
+        let is_queried = is_restored && self.query_fork(rng, fork) && is_queried;
         self.persist(|| {
             let deleted = self.take_fork_step(rng, fork, ForkStep::Delete);
             deleted.err().is_none_or(|failure| failure.code == "NOT_FOUND")
         });
-        is_restored
+        is_restored && is_queried
+    }
+
+    /// Analysts see only the databases of an app.
+    fn query_fork(&self, rng: &mut StdRng, fork: &Fork) -> bool {
+        let step = ForkStep::Query(self.recorder.now() + self.header.skew);
+        std::thread::sleep(Duration::from_micros(2 * self.header.skew as u64));
+        fork.is_padded() || self.take_fork_step(rng, fork, step).is_ok()
     }
 
     fn spoil_and_restore(&self, rng: &mut StdRng, fork: &Fork) -> Option<()> {
@@ -76,17 +85,13 @@ impl Workload {
         let call = Call::Fork { fork: fork.clone(), step };
         self.ask_any(rng, TIMEOUT_SECONDS, call, |client| match (step, fork.import) {
             (ForkStep::Make, Some(_)) => self.import(client, fork, region).map(|()| Answer::Done),
-            _ => send(client, fork, step, region),
+            _ => send(client, &self.header.app, fork, step, region),
         })
     }
 }
 
-fn send(
-    client: &Client,
-    Fork { name, source, at, import }: &Fork,
-    step: ForkStep,
-    region: &str,
-) -> Outcome {
+fn send(client: &Client, app: &str, fork: &Fork, step: ForkStep, region: &str) -> Outcome {
+    let (Fork { name, source, at, .. }, is_padded) = (fork, fork.is_padded());
     match step {
         ForkStep::Make => {
             let at = at.to_json().unwrap_or(json!("now"));
@@ -94,12 +99,19 @@ fn send(
             client.post(&format!("/v1/history/{source}/fork"), body)?;
         }
         ForkStep::Peek | ForkStep::Read => {
-            let is_padded = import.is_some_and(|import| !import.into_app);
             let sql = if is_padded { app::look_padded() } else { app::look_in(None) };
             return Stream::new(client, name, None).query(&sql).map(Answer::Rows);
         }
+        ForkStep::Query(time) => {
+            let columns = app::ENTRY_COLUMNS.join(", ");
+            let sql = format!("SELECT {columns} FROM entries WHERE _db = '{name}'");
+            return Workload::query(client, app, &sql, json!(show_time(time)));
+        }
         // The key keeps a late attempt from spoiling what has been restored.
-        ForkStep::Spoil => client.with_header("idempotency-key", name).script(name, app::SPOIL)?,
+        ForkStep::Spoil => {
+            let sql = if is_padded { app::spoil_padded() } else { app::SPOIL.into() };
+            client.with_header("idempotency-key", name).script(name, &sql)?
+        }
         ForkStep::Scribble { deletes } => {
             client.script(name, app::SCRIBBLES[usize::from(deletes)])?
         }

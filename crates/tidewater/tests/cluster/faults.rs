@@ -90,7 +90,14 @@ fn is_plain_ack(event: &Event) -> bool {
 }
 
 /// Each is applied to the last event that it can change.
-const LIES: [(Promise, Doctor); 20] = [
+const LIES: [(Promise, Doctor); 21] = [
+    (Promise::Copies, |event| match (&event.call, &mut event.outcome) {
+        (Call::Fork { step: ForkStep::Query(_), .. }, Ok(Answer::Rows(table))) => {
+            table.rows.push(vec![json!(-2); table.columns.len()]);
+            true
+        }
+        _ => false,
+    }),
     (Promise::Durable, |event| match &mut event.outcome {
         Ok(Answer::Appended { n, .. }) if !matches!(&event.call, Call::Write(it) if it.keyed) => {
             *n += 1;
