@@ -12,6 +12,7 @@ use tidewater_engine::Commit;
 use tidewater_model::home::{GroupRoute, NewDatabase, WholeCopy};
 use tidewater_model::lineage::{Heard, Rift, Standing};
 use tidewater_model::mend::{Fix, Piece, Rejoin};
+use tidewater_model::record::Record;
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
 
@@ -145,6 +146,8 @@ pub enum Item<'a> {
     Fix(Vec<Fix>),
     Rejoin(Rejoin),
     Recover(Vec<Piece<WholePages>>),
+    /// Rows of a large upgrade, to wait in the buffer for the lake.
+    Part(Box<Record>),
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

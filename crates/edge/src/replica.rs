@@ -223,6 +223,7 @@ impl Replica {
             Item::Swap { db, position, count, parts, effect } => {
                 self.swap_rewritten((db, position), count, parts, &effect);
             }
+            Item::Part(part) => self.buffer.push(Record { time: self.state.time, ..*part }),
             Item::Begin => self.state.lineage.begin_term(self.state.region.is_some()),
             Item::Heard { heard, standing } => {
                 self.state.lineage.hear(heard, standing, self.state.time);

@@ -66,7 +66,9 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
                 Err(error) if error.is_cancelled() => return,
                 Err(error) => std::panic::resume_unwind(error.into_panic()),
             },
-            Some(call) = calls.recv() => lake.receive(call, &mut idle).unwrap_or(Input::Tick),
+            Some(call) = calls.recv() => {
+                lake.receive(call, &mut idle, &mut tasks).unwrap_or(Input::Tick)
+            }
             _ = ticks.tick() => Input::Tick,
         };
         node.stands_aside = lake.stands_aside.load(Relaxed);
@@ -123,13 +125,27 @@ impl Lake {
         }
     }
 
-    fn receive(&self, call: Incoming, idle: &mut Idle) -> Option<Input<Responder>> {
+    fn receive(
+        &self,
+        call: Incoming,
+        idle: &mut Idle,
+        tasks: &mut JoinSet<Input<Responder>>,
+    ) -> Option<Input<Responder>> {
         if call.service == Service::Ship {
             let mut shipment: Shipment = call.decode()?;
             if let Some(part) = shipment.part.take() {
                 let lake = self.clone();
                 self.spawn(async move {
                     call.reply(&lake.store_part(*part).await.map_err(Error::from));
+                });
+                return None;
+            }
+            if shipment.records.iter().any(|record| record.event.has_stand_ins()) {
+                let lake = self.clone();
+                tasks.spawn(async move {
+                    logged("find parts", lake.fill_in_parts(&mut shipment.records).await);
+                    lake.leave_out_lost_parts(&mut shipment.records);
+                    Input::Ship(call.responder, shipment)
                 });
                 return None;
             }

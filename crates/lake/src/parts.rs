@@ -3,11 +3,14 @@
 //! The home sends them ahead, in sorted parts, before the upgrade commits. Each becomes a file that
 //! no snapshot has. The record then names them all, and they join the snapshot that takes it. Until
 //! the database's log has passed that LSN, a pin keeps each file from the sweep for orphans.
+//!
+//! An upgrade that commits while the lake is away has its parts in the buffer ahead of its record, which
+//! names them by their keys. Each one's receipt is stored beside the pins, and put into the record as it comes.
 
 use crate::Lake;
 use crate::files::encode_part;
 use crate::manifest::{Held, Kind, Lane, Mixed, ObjectId, Span, Stored, Tail};
-use crate::objects::Outcome;
+use crate::objects::{Fault, Outcome};
 use crate::protocol::Written;
 use bytes::Bytes;
 use object_store::path::Path;
@@ -15,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::record::Record;
+use tidewater_model::record::{PartKey, Record};
 use tidewater_model::shipping::{Part, Receipt};
 use tidewater_model::{Code, DbId, Lsn, Result, ShardId, SnapshotId, TableId};
 use tokio::time::Instant;
@@ -83,6 +86,10 @@ fn pin_folder(shard: ShardId) -> String {
     format!("pins/{shard}")
 }
 
+fn receipt_path(shard: ShardId, db: DbId, lsn: Lsn, key: PartKey) -> Path {
+    format!("{}/{:032x}.{}-{}", pin_folder(shard), key.0, db.0, lsn.0).into()
+}
+
 fn pinned_for(pin: &Path) -> Option<(DbId, Lsn)> {
     let (db, lsn) = pin.extension()?.split_once('-')?;
     Some((DbId(db.parse().ok()?), Lsn(lsn.parse().ok()?)))
@@ -106,8 +113,30 @@ impl Lake {
         }
     }
 
+    /// A record that still lacks a receipt is not taken, and comes again.
+    pub(crate) async fn fill_in_parts(&self, records: &mut [Record]) -> Outcome<()> {
+        let shards = self.objects.newest().await?.shards.len() as u32;
+        for Record { db, lsn, event, .. } in records {
+            for (key, place) in event.stand_ins() {
+                let path = receipt_path(db.shard(shards.max(1)), *db, *lsn, key);
+                match self.objects.get::<StoredPart>(path).await {
+                    Ok(stored) => *place = stored.encode(),
+                    Err(Fault::Gone(_)) => break,
+                    Err(fault) => return Err(fault),
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Whether the store has every file that a record names.
     pub async fn has_parts_of(&self, record: &Record) -> Result<bool> {
+        let mut records = [record.clone()];
+        self.fill_in_parts(&mut records).await?;
+        let [record] = &records;
+        if record.event.has_stand_ins() {
+            return Ok(false);
+        }
         let shards = self.objects.newest().await?.shards.len() as u32;
         let shard = record.db.shard(shards.max(1));
         let parts = StoredPart::files_of(record).into_iter().flatten();
@@ -115,8 +144,9 @@ impl Lake {
         Ok(self.objects.missing(paths.collect()).await?.is_empty())
     }
 
-    pub(crate) async fn store_part(&self, part: Part) -> Outcome<Receipt> {
-        let (head, Record { db, lsn, .. }) = (self.objects.newest().await?, &part.record);
+    pub(crate) async fn store_part(&self, mut part: Part) -> Outcome<Receipt> {
+        let (key, Record { db, lsn, .. }) = (part.take_key(), part.record.clone());
+        let head = self.objects.newest().await?;
         let Some(first) = part.record.changes.iter().next().filter(|_| !head.shards.is_empty())
         else {
             return Err(Code::Unavailable.error("the lake can't take this part").into());
@@ -144,6 +174,9 @@ impl Lake {
             table,
             held: held.into_iter().map(|(_, _, held, _)| held).collect(),
         };
+        if let Some(key) = key {
+            self.objects.put(&receipt_path(shard, db, lsn, key), stored.encode()).await?;
+        }
         Ok(Receipt { part: Some(stored.encode()), ..Receipt::default() })
     }
 

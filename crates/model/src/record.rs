@@ -44,6 +44,20 @@ impl Event {
         }
     }
 
+    pub fn is_part(&self) -> bool {
+        matches!(self, Self::Part { .. })
+    }
+
+    pub fn has_stand_ins(&self) -> bool {
+        self.parts().iter().any(|part| PartKey::of_stand_in(part).is_some())
+    }
+
+    /// The places of an upgrade's parts that were buffered, for the lake to fill in.
+    pub fn stand_ins(&mut self) -> Vec<(PartKey, &mut Bytes)> {
+        let Self::LargeUpgrade { parts } = self else { return Vec::new() };
+        parts.iter_mut().filter_map(|part| Some((PartKey::of_stand_in(part)?, part))).collect()
+    }
+
     /// The database's name, in a record that may be the first that the lake has of it.
     pub fn name(&self) -> Option<&str> {
         match self {
@@ -189,6 +203,30 @@ pub enum Event {
     LargeWrite {
         parts: Vec<Bytes>,
     },
+    /// No record of the database's log, but a [`Part`](crate::shipping::Part) that waits in the buffer
+    /// while the lake is away. It has the LSN of an upgrade that may never commit.
+    Part {
+        key: PartKey,
+        name: String,
+        first_sequence: u32,
+    },
+}
+
+/// Names a part before the lake has it. It is random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PartKey(pub u128);
+
+impl PartKey {
+    const MAGIC: &[u8] = b"TWPK\x01";
+
+    /// What an upgrade's record holds in place of the lake's receipt for the part.
+    pub fn stand_in(self) -> Bytes {
+        [Self::MAGIC, &self.0.to_le_bytes()].concat().into()
+    }
+
+    pub fn of_stand_in(part: &[u8]) -> Option<Self> {
+        Some(Self(u128::from_le_bytes(part.strip_prefix(Self::MAGIC)?.try_into().ok()?)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! the last one that it has of the database, so none of that matters.
 
 use crate::lineage::{Heard, Rift, Sender, Standing};
-use crate::record::Record;
+use crate::record::{Event, PartKey, Record};
 use crate::schema::AppVersion;
 use crate::{AppId, DbId, GroupId, Lsn, NodeId, SnapshotId, Timestamp, Version};
 use bytes::Bytes;
@@ -36,6 +36,26 @@ pub struct Part {
     pub name: String,
     /// How many changes the earlier parts hold.
     pub first_sequence: u32,
+}
+
+impl Part {
+    /// The form in which it waits in a buffer.
+    pub fn into_buffered(self, key: PartKey) -> Record {
+        let Self { record, name, first_sequence } = self;
+        Record { event: Event::Part { key, name, first_sequence }, ..record }
+    }
+
+    pub fn of_buffered(record: Record) -> Option<Self> {
+        let Event::Part { name, first_sequence, .. } = record.event.clone() else { return None };
+        Some(Self { record, name, first_sequence })
+    }
+
+    /// If it was buffered, this gives its key and leaves it like any other.
+    pub fn take_key(&mut self) -> Option<PartKey> {
+        let Event::Part { key, .. } = self.record.event else { return None };
+        self.record.event = Event::Upgrade;
+        Some(key)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -58,6 +58,8 @@ impl World {
                 return world.store_part(to, caller, *part);
             }
             world.store.ledger.note_arrival(&shipment);
+            let mut shipment = shipment;
+            world.store.fill_in_parts(&mut shipment.records);
             world.step_lake(to, Input::Ship(LakeCaller::Edge(caller), shipment));
         };
         if has_records && self.store.holds_shipments_of == Some(from) {

@@ -8,7 +8,7 @@ use tidewater_lake::StoredPart;
 use tidewater_lake::manifest::{Head, Mixed, ObjectId, Stored};
 use tidewater_lake::protocol::{Checkpoint, Commit, Condition, HeadRead, State, Tag, Taken};
 use tidewater_model::changes::Changes;
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::{Event, PartKey, Record};
 use tidewater_model::shipping::Part;
 use tidewater_model::{NodeId, ShardId};
 
@@ -24,6 +24,8 @@ pub struct Store {
     puts: u64,
     files: BTreeMap<ObjectId, Vec<Taken>>,
     parts: BTreeMap<ObjectId, Part>,
+    /// For the parts that were buffered.
+    receipts: BTreeMap<PartKey, StoredPart>,
 }
 
 impl Store {
@@ -45,11 +47,23 @@ impl Store {
         assert!(self.files.insert(id, records).is_none(), "P5: a file was written twice");
     }
 
-    pub fn write_part(&mut self, part: Part) -> StoredPart {
+    pub fn write_part(&mut self, mut part: Part) -> StoredPart {
+        let key = part.take_key();
         let id = ObjectId { nonce: self.parts.len() as u64, ..ObjectId::default() };
         let table = part.record.changes.iter().next().expect("a part has changes").table;
         self.parts.insert(id, part);
-        StoredPart { id, table, ..StoredPart::default() }
+        let stored = StoredPart { id, table, ..StoredPart::default() };
+        self.receipts.extend(key.map(|key| (key, stored.clone())));
+        stored
+    }
+
+    pub fn fill_in_parts(&self, records: &mut [Record]) {
+        for (key, place) in records.iter_mut().flat_map(|record| record.event.stand_ins()) {
+            if let Some(stored) = self.receipts.get(&key) {
+                reached("lake: a part that was buffered");
+                *place = stored.encode();
+            }
+        }
     }
 
     /// A record with the changes of its parts, which it takes out of those that a snapshot adds.

@@ -151,6 +151,11 @@ impl Home<'_> {
             (self.replica.buffer.queues.clone(), self.replica.pages.folder.clone());
         let search = move |disk: &dyn Disk| -> io::Result<_> {
             let mut found = Found::default();
+            let note = |found: &mut Found, record: &Record| {
+                if !record.event.is_part() {
+                    note(found, record);
+                }
+            };
             for queue in &queues {
                 for segment in &queue.segments {
                     if segment.weights().any(|(db, _)| is_wanted(db)) {

@@ -40,6 +40,9 @@ impl Home<'_> {
 
     pub fn take_receipt(&mut self, number: u64, receipt: Option<Receipt>) {
         let leader = &mut *self.leader;
+        if leader.shipper.settle_part(self.env, number, receipt.as_ref()) {
+            return;
+        }
         let Some(flight) = leader.shipper.take_flight(number) else {
             let (log, answer) = (&mut leader.log, receipt.as_ref());
             leader.rifts.hear_witness(self.env, self.replica, log, number, answer);

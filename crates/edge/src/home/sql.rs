@@ -113,6 +113,7 @@ impl Home<'_> {
             self.leader.locks.count_request(&self.replica.state, db);
         }
         if let Some(error) = self.awaited_upgrade(db, request.version) {
+            self.leader.rewrites.ask_for(db, self.env.now.steady);
             let ticket = self.latest(db).ticket;
             return self.answer(&call, ticket, Err(Refusal::Failed(error)));
         }
@@ -191,7 +192,12 @@ impl Home<'_> {
         let db = call.db();
         match outcome {
             Outcome::MustWait => self.enqueue(db, call),
-            Outcome::NeedsUpgrade(version) => self.upgrade(db, Some(version), Some(call)),
+            Outcome::NeedsUpgrade(version) => {
+                if self.leader.rewrites.has(db) {
+                    self.leader.rewrites.ask_for(db, self.env.now.steady);
+                }
+                self.upgrade(db, Some(version), Some(call));
+            }
             Outcome::Refused(error) => self.fail(&call, error),
             Outcome::Done(_) | Outcome::OverBudget => unreachable!("the caller deals with these"),
         }

@@ -1,10 +1,10 @@
 //! How far a large upgrade that has run is on its way to being committed: first its rows go to the
-//! lake in parts, then its pages into the log.
+//! lake in parts, or into the buffer if the lake is away, then its pages into the log.
 
 use bytes::Bytes;
 use std::{ops::Range, time::Duration};
 use tidewater_model::Version;
-use tidewater_model::record::Record;
+use tidewater_model::record::{PartKey, Record};
 use tidewater_model::shipping::Part;
 
 /// The database's writers wait this long for a lake that takes nothing, or as long again as the
@@ -20,6 +20,10 @@ pub struct Delivery {
     /// What the lake gave for each part so far, and how many changes they hold.
     parts: Vec<Bytes>,
     changes: u32,
+    /// The size of the rows that are in no part yet, with the one that has been read.
+    left_bytes: u64,
+    /// Whether the rest go into the buffer.
+    buffers: bool,
     /// How many pages the database will have, and how many have been read.
     count: u32,
     read: u32,
@@ -44,6 +48,7 @@ pub enum Due {
     SendPart(Box<Part>),
     /// The lake is not taking the rows.
     GiveUp,
+    BufferPart(Box<Part>),
     ReadPages,
     Swap,
 }
@@ -55,6 +60,8 @@ impl Delivery {
             progress: Progress::Rows,
             parts: Vec::new(),
             changes: 0,
+            left_bytes: 0,
+            buffers: false,
             count,
             read: 0,
             queued: 0,
@@ -65,6 +72,7 @@ impl Delivery {
     pub fn due(&self, began: Duration, now: Duration) -> Option<Due> {
         Some(match &self.progress {
             Progress::Rows => Due::ReadPart,
+            Progress::Part(part, _, None) if self.buffers => Due::BufferPart(part.clone()),
             &Progress::Part(_, since, None) if now > since + WAIT_FOR_LAKE.max(since - began) => {
                 Due::GiveUp
             }
@@ -85,6 +93,23 @@ impl Delivery {
         let part = Part { record, name, first_sequence: self.changes };
         self.changes += changes;
         self.progress = Progress::Part(part.into(), now, None);
+    }
+
+    pub fn note_left(&mut self, bytes: u64) {
+        self.left_bytes = bytes;
+    }
+
+    pub fn left_bytes(&self) -> u64 {
+        self.left_bytes
+    }
+
+    pub fn buffer_the_rest(&mut self) {
+        self.buffers = true;
+    }
+
+    pub fn note_part_buffered(&mut self, key: PartKey) {
+        self.parts.push(key.stand_in());
+        self.progress = Progress::Rows;
     }
 
     pub fn note_part_sent(&mut self, number: Option<u64>) {

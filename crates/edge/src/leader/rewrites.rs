@@ -7,7 +7,7 @@ use crate::env::{CallId, Env};
 use crate::pages::View;
 use crate::state::State;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tidewater_engine::{Done, Rewrite};
@@ -21,6 +21,8 @@ const LEAST_REST: Duration = Duration::from_secs(1);
 pub struct Rewrites {
     running: Option<Running>,
     waiting: BTreeMap<DbId, Waiting>,
+    /// The upgrades that requests have asked for, and the room that their rows are known to need.
+    asked_for: BTreeMap<DbId, u64>,
     /// Each holds its database's lock.
     writes: VecDeque<(LargeWrite, Box<Rewrite>, View)>,
 }
@@ -97,6 +99,24 @@ impl Rewrites {
         self.waiting.entry(db).or_insert(Waiting { until, next });
     }
 
+    /// A request needs the database's upgrade. The first to say so ends its rest.
+    pub fn ask_for(&mut self, db: DbId, now: Duration) {
+        if let Entry::Vacant(entry) = self.asked_for.entry(db) {
+            entry.insert(0);
+            let waiting = self.waiting.get_mut(&db).filter(|it| it.next == NextTry::Run);
+            waiting.into_iter().for_each(|waiting| waiting.until = now);
+        }
+    }
+
+    /// `None` unless a request has asked for the upgrade.
+    pub fn room_needed(&mut self, db: DbId) -> Option<&mut u64> {
+        self.asked_for.get_mut(&db)
+    }
+
+    pub fn note_upgraded(&mut self, db: DbId) {
+        self.asked_for.remove(&db);
+    }
+
     pub fn forget(&mut self, db: DbId) {
         self.waiting.remove(&db);
     }
@@ -104,6 +124,7 @@ impl Rewrites {
     /// Forgets the databases that have left, and lists those whose rest is over, the earliest first.
     pub fn due(&mut self, state: &State, now: Duration) -> Vec<(DbId, NextTry)> {
         self.waiting.retain(|db, _| state.databases.contains_key(db));
+        self.asked_for.retain(|db, _| state.databases.contains_key(db));
         let mut due = Vec::from_iter(self.waiting.iter().filter(|(_, it)| it.until <= now));
         due.sort_by_key(|(_, waiting)| waiting.until);
         due.into_iter().map(|(db, waiting)| (*db, waiting.next)).collect()

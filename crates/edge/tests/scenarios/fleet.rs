@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
 use tidewater_edge::{CallId, Config, Core, Job, JobKind, Output, PeerMessage, Reply, ShipmentId};
 use tidewater_model::home::*;
-use tidewater_model::record::Record;
+use tidewater_model::record::{PartKey, Record};
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
 use tidewater_model::sql::{self, SqlError, SqlReply, SqlRequest, Statement};
 use tidewater_model::*;
@@ -74,6 +74,7 @@ pub struct Lake {
     pub complete: BTreeMap<GroupId, Timestamp>,
     /// Each is known by its place here.
     pub parts: Vec<Part>,
+    pub buffered_parts: BTreeMap<PartKey, bytes::Bytes>,
     /// If set, it works in rounds, as a real one does.
     pub speed: Option<Speed>,
     waiting: VecDeque<Sent>,
@@ -127,11 +128,22 @@ impl Lake {
         self.versions.extend(shipment.versions.iter().map(|(it, _)| it.version));
         receipt.settled_versions.clone_from(&self.settled_versions);
         receipt.judged_by = (shipment.is_question && !self.cannot_vouch).then(SnapshotId::default);
-        if let Some(part) = shipment.part {
-            receipt.part = Some(self.parts.len().to_le_bytes().to_vec().into());
+        if let Some(mut part) = shipment.part {
+            let stored = bytes::Bytes::from(self.parts.len().to_le_bytes().to_vec());
+            if let Some(key) = part.take_key() {
+                self.buffered_parts.entry(key).or_insert(stored.clone());
+            }
+            receipt.part = Some(stored);
             self.parts.push(*part);
         }
-        for record in shipment.records.into_iter().filter(|_| !self.takes_no_records) {
+        for mut record in shipment.records.into_iter().filter(|_| !self.takes_no_records) {
+            for (key, place) in record.event.stand_ins() {
+                self.buffered_parts.get(&key).inspect(|stored| place.clone_from(stored));
+            }
+            assert!(!record.event.is_part(), "a part came among records");
+            if record.event.has_stand_ins() {
+                continue;
+            }
             let (db, log) = (record.db, self.records.entry(record.db).or_default());
             match log.get(record.lsn.0 as usize - 1) {
                 Some(taken) => assert_eq!(*taken, record, "a record came twice, and differed"),

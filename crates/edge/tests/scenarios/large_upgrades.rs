@@ -229,6 +229,103 @@ fn p9_without_the_lake_a_backfill_is_put_off_and_an_index_is_not() {
     assert_eq!(value(as_version(&mut fleet, 4, indexed)), ROWS.into());
 }
 
+/// Asks for version 3 as a client would, for as long as it is told to try again.
+fn read_newest(fleet: &mut Fleet) -> Value {
+    for _ in 0..60 {
+        match as_version(fleet, 3, SUM) {
+            reply if code(&reply) == Some(Code::Unavailable) => fleet.wait(0.5),
+            reply => return value(reply),
+        }
+    }
+    panic!("reads of the new version have stopped");
+}
+
+#[test]
+fn p9_a_backfill_that_a_read_needs_waits_for_the_lake_in_the_buffer() {
+    let outages: [fn(&mut Fleet, &mut Vec<Arc<AppVersion>>); 3] = [
+        |fleet, versions| {
+            fleet.lake.down = true;
+            publish(fleet, versions, BACKFILL, false);
+        },
+        // It has long been put off.
+        |fleet, versions| {
+            fleet.lake.down = true;
+            fleet.fill(A, DB, 1);
+            publish(fleet, versions, BACKFILL, false);
+            fleet.wait(40.0);
+        },
+        // The lake has some of its parts.
+        |fleet, versions| {
+            publish(fleet, versions, BACKFILL, false);
+            until_parts_are_sent(fleet);
+            fleet.lake.down = true;
+        },
+    ];
+    for (outage, home) in outages.into_iter().flat_map(|outage| [(outage, A), (outage, B)]) {
+        let (mut fleet, mut versions) = large();
+        outage(&mut fleet, &mut versions);
+        assert_eq!(read_newest(&mut fleet), ROWS.into());
+        fleet.sql(A, LARGE, "UPDATE t SET body = 'later' WHERE id = 1");
+        fleet.restart_group(A);
+        if home == B {
+            let databases = vec![(LARGE, Epoch(1))];
+            fleet.call(A, GroupCall::Move { databases, target: route(B) }).unwrap();
+            route(A).members.into_iter().for_each(|node| fleet.crash(node));
+        }
+        fleet.lake.down = false;
+        check_backfilled(&mut fleet, home, LARGE);
+        assert!(!fleet.lake.buffered_parts.is_empty());
+    }
+}
+
+#[test]
+fn p4_a_crash_while_a_backfill_is_buffered_leaves_all_of_it_or_none() {
+    for tenths in (1..120).step_by(13) {
+        let (mut fleet, mut versions) = large();
+        fleet.lake.down = true;
+        fleet.wait(4.0);
+        publish(&mut fleet, &mut versions, BACKFILL, false);
+        fleet.send_sql(A, LARGE, SqlRequest { version: Some(Version(3)), ..request(SUM) });
+        fleet.wait(f64::from(tenths) / 10.0);
+        crash(&mut fleet, tenths % 2 == 0);
+        assert_eq!(read_newest(&mut fleet), ROWS.into());
+        fleet.lake.down = false;
+        check_backfilled(&mut fleet, A, LARGE);
+        let leader = fleet.leader(A);
+        fleet.until("the buffer is empty", |fleet| {
+            fleet.core(leader).node_call(tidewater_model::home::NodeCall::Status).buffer_bytes == 0
+        });
+    }
+}
+
+#[test]
+fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again() {
+    let mut fleet =
+        Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 1 << 20));
+    let mut versions = with_app(&mut fleet, LARGE);
+    publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
+    for _ in 0..4 {
+        fleet.fill(A, LARGE, ROWS as u32 / 4);
+        fleet.sql(A, LARGE, "UPDATE t SET n = id WHERE n IS NULL");
+        fleet.wait(2.0);
+    }
+    fleet.lake.down = true;
+    fleet.fill(A, DB, 1);
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    while fleet.now().steady.as_secs() < 60 {
+        assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Unavailable));
+        fleet.wait(0.5);
+    }
+    for _ in 0..60 {
+        let write = fleet.send_sql(A, LARGE, request("UPDATE t SET body = random() WHERE id = 1"));
+        fleet.wait(0.5);
+        assert!(fleet.is_answered(write));
+    }
+    fleet.lake.down = false;
+    check_backfilled(&mut fleet, A, LARGE);
+    assert!(fleet.lake.buffered_parts.is_empty());
+}
+
 #[test]
 fn a_disk_without_room_puts_it_off_and_costs_nobody_a_write() {
     let (mut fleet, mut versions) = large();

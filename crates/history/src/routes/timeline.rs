@@ -155,7 +155,7 @@ fn describe(of: &Database, record: &LoggedRecord) -> Value {
         | Event::Reserve { region, .. }
         | Event::Complete { region, .. } => ("create", Some(region)),
         Event::Write | Event::LargeWrite { .. } => ("write", None),
-        Event::Upgrade | Event::LargeUpgrade { .. } => ("upgrade", None),
+        Event::Upgrade | Event::LargeUpgrade { .. } | Event::Part { .. } => ("upgrade", None),
         Event::Seal { .. } => ("seal", None),
         Event::Adopt { region, .. } => ("move", Some(region)),
         Event::Reseed(reseed) => ("reseed", Some(&reseed.region)),

@@ -5,10 +5,11 @@ use super::super::{Home, Waiter};
 use crate::entry::{Effect, Item};
 use crate::leader::{Delivery, Due, Ready, Shipper};
 use crate::pages::{Fault, View, WholePages};
+use rand::Rng;
 use std::{ops::Range, time::Duration};
 use tidewater_engine::{PAGE_BYTES, PageFault, Rewrite};
-use tidewater_model::record::{Event, Record};
-use tidewater_model::shipping::Receipt;
+use tidewater_model::record::{Event, PartKey, Record};
+use tidewater_model::shipping::{Part, Receipt};
 use tidewater_model::{DbId, Timestamp};
 use tidewater_replication::Disk;
 
@@ -26,7 +27,16 @@ impl Home<'_> {
         let (now, began) = (self.env.now.steady, self.running().began);
         match self.delivery().due(began, now) {
             Some(Due::ReadPart) => self.read_part(),
+            Some(Due::GiveUp) if self.may_buffer_the_rest() => self.buffer_the_rest(),
             Some(Due::GiveUp) => self.abandon_rewrite("the lake is not taking its rows"),
+            Some(Due::SendPart(_))
+                if self.leader.shipper.backlog.is_lake_away() && self.may_buffer_the_rest() =>
+            {
+                self.buffer_the_rest();
+            }
+            Some(Due::BufferPart(_)) if self.env.are_checkpoints_behind() => {}
+            Some(Due::BufferPart(part)) if self.may_buffer_the_rest() => self.buffer_part(*part),
+            Some(Due::BufferPart(_)) => self.abandon_rewrite("its rows don't fit the buffer"),
             Some(Due::SendPart(part)) => {
                 let shipment = Shipper::ship_part(self.env, self.replica, *part);
                 self.delivery().note_part_sent(shipment);
@@ -35,6 +45,39 @@ impl Home<'_> {
             Some(Due::Swap) => self.swap_once_settled(),
             None => {}
         }
+    }
+
+    /// The size is remembered, so that no later try holds the writers for nothing.
+    fn may_buffer_the_rest(&mut self) -> bool {
+        let (db, left) = (self.running().db, self.delivery().left_bytes());
+        self.leader.rewrites.room_needed(db).into_iter().for_each(|needed| *needed = left);
+        self.may_buffer(db)
+    }
+
+    fn buffer_the_rest(&mut self) {
+        self.delivery().buffer_the_rest();
+        self.deliver();
+    }
+
+    fn buffer_part(&mut self, part: Part) {
+        let (key, began) = (PartKey(self.env.random.random()), self.running().began);
+        let record = part.into_buffered(key);
+        let weight = crate::buffer::weight(&record);
+        let encode = move |_: &mut Rewrite, _: &mut View, _: &dyn Disk| {
+            Ok(Item::Part(record.into()).to_vec())
+        };
+        self.with_made(encode, move |home, item| {
+            home.stage_last(item, move |home, ready| {
+                if home.leader.rewrites.running().is_none_or(|running| running.began != began) {
+                    return ready.discard(home.env, &mut home.leader.log);
+                }
+                home.log_ready(ready);
+                home.leader.log.add_weight(weight);
+                home.env.room.buffered += weight;
+                home.delivery().note_part_buffered(key);
+                home.deliver();
+            });
+        });
     }
 
     /// Runs `work` on what the upgrade made. If it fails, the upgrade is put off.
@@ -61,12 +104,12 @@ impl Home<'_> {
 
     fn read_part(&mut self) {
         let read = |rewrite: &mut Rewrite, _: &mut View, _: &dyn Disk| {
-            let version = rewrite.commit.version;
-            Ok(rewrite.rows.pop()?.map(|changes| (changes.iter().count() as u32, changes, version)))
+            let (version, left) = (rewrite.commit.version, rewrite.rows.bytes());
+            Ok(rewrite.rows.pop()?.map(|it| (it.iter().count() as u32, it, version, left)))
         };
         self.with_made(read, |home, read| {
             let upgrade = home.running();
-            if let Some((count, changes, version)) = read {
+            if let Some((count, changes, version, left)) = read {
                 let database = &home.replica.state.databases[&upgrade.db];
                 // A part's event only says that its changes are net, as a large write's are too.
                 let record = Record {
@@ -78,6 +121,7 @@ impl Home<'_> {
                 };
                 let (name, now) = (database.identity.name.to_string(), home.env.now.steady);
                 home.delivery().note_part_read(record, name, count, now);
+                home.delivery().note_left(left);
             } else {
                 let parts = home.delivery().note_rows_done();
                 tracing::info!(db = %upgrade.db, parts, "the lake has a large record's rows");
@@ -102,7 +146,7 @@ impl Home<'_> {
     }
 
     fn read_pages(&mut self) {
-        if let Some(why) = self.lacks_room() {
+        if let Some(why) = self.lacks_room(0) {
             return self.abandon_rewrite(&why);
         }
         let (db, parcel_bytes) = (self.running().db, self.env.config.parcel_bytes);

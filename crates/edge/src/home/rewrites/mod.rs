@@ -1,7 +1,7 @@
 //! Decides when the upgrades that are too large for memory run.
 //!
 //! One that has to wait, for another, the disk or the lake, is listed as failed, so its database
-//! serves at the version that it has. One that fails on the rows is from then on only rehearsed,
+//! serves at the version that it has. Once a request needs it, it does without the lake if it can. One that fails on the rows is from then on only rehearsed,
 //! on a snapshot and without the lock, until a rehearsal gets further. So is an upgrade of any size
 //! that took long to fail.
 
@@ -35,8 +35,11 @@ enum Ending {
 impl Home<'_> {
     /// Takes over an upgrade that has turned out too large for memory, with its database's lock.
     pub(super) fn rewrite(&mut self, db: DbId, call: Option<Call>) {
-        call.into_iter().for_each(|call| self.enqueue(db, call));
         let until = self.env.now.steady;
+        if let Some(call) = call {
+            self.leader.rewrites.ask_for(db, until);
+            self.enqueue(db, call);
+        }
         if self.latest(db).failed_upgrade {
             self.leader.rewrites.wait(db, until, NextTry::Rehearse(None));
             self.lock(db).release();
@@ -81,10 +84,11 @@ impl Home<'_> {
     }
 
     /// Why it would be no use to hold the database's writers just now.
-    fn obstacle(&self, db: DbId) -> Option<String> {
+    fn obstacle(&mut self, db: DbId) -> Option<String> {
+        let may_buffer = self.may_buffer(db);
         let (database, now) = (&self.replica.state.databases[&db], self.replica.state.time);
-        let needs_lake =
-            self.app_of(db).is_some_and(|it| it.changes_data(database.identity.version));
+        let needs_lake = !may_buffer
+            && self.app_of(db).is_some_and(|it| it.changes_data(database.identity.version));
         if needs_lake && self.replica.buffer.oldest().is_some_and(|time| now.since(time) > LAKE_LAG)
         {
             return Some("the lake is not taking the group's records".into());
@@ -93,13 +97,21 @@ impl Home<'_> {
         if self.env.room.left_on_disk() < 2 * bytes {
             return Some(format!("the home's disk needs {} MiB free for it", (2 * bytes) >> 20));
         }
-        self.lacks_room()
+        self.lacks_room(0)
+    }
+
+    /// Whether the upgrade's rows may wait in the buffer. That shortens the outage that everybody's
+    /// writes can last, so it is only for one that a request needs.
+    fn may_buffer(&mut self, db: DbId) -> bool {
+        let needed = self.leader.rewrites.room_needed(db).copied();
+        self.leader.rewrites.write().is_none()
+            && needed.is_some_and(|bytes| self.lacks_room(bytes).is_none())
     }
 
     /// An upgrade gives way well before anyone's writes would be refused.
-    fn lacks_room(&self) -> Option<String> {
+    fn lacks_room(&self, adding: u64) -> Option<String> {
         let margin = self.env.config.buffer_bytes / 8;
-        let is_short = self.env.room.admit(self.replica.id, 0, margin).is_err();
+        let is_short = self.env.room.admit(self.replica.id, 0, margin + adding).is_err();
         is_short.then(|| "a member's buffer or disk is nearly full".into())
     }
 
@@ -193,6 +205,7 @@ impl Home<'_> {
     /// The upgrade has gone as far as the rows allow.
     fn finish_rewrite(&mut self, failure: UpgradeFailure) {
         let Try { db, to, .. } = self.running();
+        self.leader.rewrites.note_upgraded(db);
         let (until, _) = self.leader.rewrites.end(self.env);
         if failure.is_some() {
             let next = NextTry::Rehearse(Some((self.latest(db).position.lsn, to)));

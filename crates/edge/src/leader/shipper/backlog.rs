@@ -243,6 +243,10 @@ impl Backlog {
         }
     }
 
+    pub fn is_lake_away(&self) -> bool {
+        self.is_away
+    }
+
     /// For a shipment that the lake committed, or put off only because it was busy.
     pub fn note_lake_works(&mut self) {
         (self.failing_since, self.is_away) = (None, false);

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::record::Record;
+use tidewater_model::shipping::Part;
 use tidewater_model::{DbId, Lsn, NodeId, Timestamp};
 
 /// How far a queue may run ahead of its receipts, in parcels.
@@ -97,7 +98,7 @@ impl Cursor {
         }
         if !self.unspooled.is_empty() {
             let (mut records, from) = (std::mem::take(&mut self.unspooled), self.next);
-            self.add_span(index, load, records.iter(), window, env.now.steady);
+            self.add_spans(index, load, records.iter(), window, env.now.steady);
             records.drain(..(self.next - from) as usize);
             if records.is_empty() {
                 return self.gather(env, index, queue, load);
@@ -107,7 +108,7 @@ impl Cursor {
         }
         match queue.read_from(self.next) {
             Source::Fresh(records) => {
-                self.add_span(index, load, records, window, env.now.steady);
+                self.add_spans(index, load, records, window, env.now.steady);
                 None
             }
             Source::Spooled(segment) => {
@@ -160,7 +161,7 @@ impl Cursor {
     }
 
     /// Takes records until they fill a quarter of the window, or reach this round's limit.
-    fn add_span<'a>(
+    fn add_spans<'a>(
         &mut self,
         queue: usize,
         load: &mut Load,
@@ -176,13 +177,16 @@ impl Cursor {
         };
         let allowed = (self.catch_up.limit() - self.next) as usize;
         load.records.extend(records.take(allowed).take_while(fits).cloned());
-        let added = &load.records[start..];
-        let bytes = added.iter().map(weight).sum();
-        let records = added.iter().map(|record| (record.db, record.lsn)).collect();
-        let (attempt, first) = (self.attempt, self.next);
-        load.spans.push(Span { queue, attempt, first, bytes, sent, records });
-        self.next += added.len() as u64;
-        self.bytes_in_flight += bytes;
+        // A part is a span by itself.
+        let go_together = |a: &Record, b: &Record| !a.event.is_part() && !b.event.is_part();
+        for added in load.records[start..].chunk_by(go_together) {
+            let (bytes, is_part) = (added.iter().map(weight).sum(), added[0].event.is_part());
+            let records = added.iter().map(|record| (record.db, record.lsn)).collect();
+            let (attempt, first) = (self.attempt, self.next);
+            load.spans.push(Span { queue, attempt, first, bytes, sent, is_part, records });
+            self.next += added.len() as u64;
+            self.bytes_in_flight += bytes;
+        }
     }
 
     fn window_bytes(&self, parcel_bytes: usize) -> u64 {
@@ -215,7 +219,15 @@ pub struct Span {
     first: u64,
     bytes: u64,
     sent: Duration,
+    is_part: bool,
     records: Vec<(DbId, Lsn)>,
+}
+
+impl Span {
+    /// What the lake would say once it had taken all of it.
+    pub fn watermarks(&self) -> FxHashMap<DbId, Lsn> {
+        self.records.iter().copied().collect()
+    }
 }
 
 /// What is being gathered for one lake node.
@@ -226,6 +238,13 @@ pub struct Load {
 }
 
 impl Load {
+    /// Each travels alone. Void ones must have been left out.
+    pub fn take_parts(&mut self) -> Vec<(Span, Part)> {
+        let spans = self.spans.extract_if(.., |span| span.is_part && span.records[0].1 != VOID);
+        let parts = self.records.extract_if(.., |record| record.event.is_part());
+        spans.zip(parts.filter_map(Part::of_buffered)).collect()
+    }
+
     pub fn leave_out_void(&mut self, lineage: &Lineage) {
         if !lineage.has_void() {
             return;

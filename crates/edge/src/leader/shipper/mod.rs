@@ -42,6 +42,8 @@ pub struct Shipper {
     queues: Vec<Cursor>,
     pub backlog: Backlog,
     flights: BTreeMap<u64, Flight>,
+    /// The same for parts from the buffer.
+    parts: BTreeMap<u64, Span>,
     last_shipped: Duration,
     last_news: Duration,
     /// The lake node that gets the group's news, until it fails.
@@ -184,7 +186,12 @@ impl Shipper {
     pub fn ship_gathered(&mut self, env: &mut Env, replica: &Replica, gathered: Gathered) {
         for (to, mut load) in gathered.loads.into_iter().filter(|(_, it)| !it.records.is_empty()) {
             load.leave_out_void(&replica.state.lineage);
-            self.ship(env, replica, to, load, None);
+            for (span, part) in load.take_parts() {
+                self.parts.insert(Self::ship_part_to(env, replica, to, part), span);
+            }
+            if !load.spans.is_empty() {
+                self.ship(env, replica, to, load, None);
+            }
         }
     }
 
@@ -286,10 +293,23 @@ impl Shipper {
     /// Returns the shipment's number, unless no lake node is known.
     pub fn ship_part(env: &mut Env, replica: &Replica, part: Part) -> Option<u64> {
         let to = ingester_of(env, replica, replica.buffer.queue_of(part.record.db))?;
+        Some(Self::ship_part_to(env, replica, to, part))
+    }
+
+    fn ship_part_to(env: &mut Env, replica: &Replica, to: NodeId, part: Part) -> u64 {
         let (group, number) = (replica.id, env.next_serial());
         let shipment = Shipment { part: Some(part.into()), ..Shipment::default() };
         env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
-        Some(number)
+        number
+    }
+
+    /// Takes a shipment's outcome if that was a part from the buffer, and says whether it was.
+    pub fn settle_part(&mut self, env: &Env, number: u64, receipt: Option<&Receipt>) -> bool {
+        let Some(span) = self.parts.remove(&number) else { return false };
+        let stored = receipt.and_then(|receipt| receipt.part.as_ref());
+        let watermarks = stored.map(|_| span.watermarks()).unwrap_or_default();
+        self.has_unlogged |= self.queues[span.queue].settle(&span, &watermarks, env.now.steady);
+        true
     }
 
     pub fn take_flight(&mut self, number: u64) -> Option<Flight> {

@@ -2,7 +2,7 @@
 
 cases! {
     promise_batch_of_creates_overfills_the_buffer,
-    promise_large_upgrade_stops_reads_in_outage fails with "while the buffer has room, got UNAVAILABLE",
+    promise_large_upgrade_stops_reads_in_outage,
     stop_bound_portals_fill_lake_memory,
     stop_cursors_of_errors_fill_edge_memory,
     stop_diffs_at_once_fill_lake_memory,
