@@ -54,6 +54,7 @@ pub(crate) struct Attempts<'a> {
     deadline: Instant,
     /// Whether an earlier attempt may have run.
     in_doubt: bool,
+    last_doubt: Option<Box<(NodeId, Error)>>,
     has_lost_a_leader: bool,
     extended: bool,
     retries: u32,
@@ -75,6 +76,7 @@ impl<'a> Attempts<'a> {
             timeouts,
             deadline: Instant::now() + timeouts.find,
             in_doubt: false,
+            last_doubt: None,
             has_lost_a_leader: false,
             extended: false,
             retries: 0,
@@ -114,6 +116,11 @@ impl<'a> Attempts<'a> {
                 }
                 Ok(Err(Refusal::Failed(error))) if error.code == Code::NotHome => {}
                 Ok(Err(Refusal::Failed(error))) if error.code == Code::OutcomeUnknown => {
+                    // A home that can't say more, as of a key whose reply is lost, says it again.
+                    let told = Box::new((leader, error.clone()));
+                    if may_write(call) && self.last_doubt.replace(told.clone()) == Some(told) {
+                        return Err(error);
+                    }
                     self.doubt(call, error)?;
                 }
                 Ok(Err(Refusal::Failed(error))) => return Err(error),

@@ -10,7 +10,7 @@ use crate::{Context, Delta, Engine, PAGE_BYTES, Page};
 use rusqlite::Connection;
 use std::sync::Arc;
 use tidewater_model::changes::UsedKey;
-use tidewater_model::{Result, schema::Schema};
+use tidewater_model::{Epoch, Result, schema::Schema};
 use tidewater_schema::OwnSchema;
 
 impl Engine {
@@ -65,6 +65,20 @@ impl Engine {
             Ok(host.draft.borrow_mut().delta()?)
         });
         barred.map_err(Stop::into_error)
+    }
+
+    /// Has a copy that is to be a home in this epoch say nothing certain of earlier transactions.
+    pub fn note_recovery(&self, context: Context<'_>, epoch: Epoch) -> Result<Delta> {
+        let noted = Host::serve(context, |host| {
+            self.0.side.note_recovery(host, epoch)?;
+            Ok(host.draft.borrow_mut().delta()?)
+        });
+        noted.map_err(Stop::into_error)
+    }
+
+    /// The idempotency keys that a home still keeps.
+    pub fn used_keys(&self, context: Context<'_>) -> Result<Vec<UsedKey>> {
+        Host::serve(context, |host| self.0.side.keys(host)).map_err(Stop::into_error)
     }
 
     /// A home's own tables and objects, as its records carry them.

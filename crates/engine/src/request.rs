@@ -12,7 +12,7 @@ use crate::pragmas::Settings;
 use crate::runner::{Progress, Rules, Runner};
 use crate::shape::Shape;
 use crate::side::Results;
-use crate::{App, Commit, Context, Done, Rewrite, Transaction, Writes, commands, only_reads};
+use crate::{App, Commit, Context, Done, Rewrite, Transaction, Writes, commands, only_reads, side};
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::sql::{Access, SqlRequest, TransactionId};
@@ -282,7 +282,7 @@ fn give_back(shared: &Shared, host: &Host<'_>, mut connection: Box<Connection>) 
 fn new_id(host: &Host<'_>) -> TransactionId {
     let mut bytes = [0; 16];
     host.random_for("transaction").fill(&mut bytes);
-    TransactionId(u128::from_le_bytes(bytes))
+    side::in_epoch(u128::from_le_bytes(bytes), host.next.epoch)
 }
 
 /// All that the call has committed, given the shape that it found.
@@ -306,8 +306,6 @@ pub fn collect(
     let writer = host.capture.borrow().lens.as_ref().map_or(version, |lens| lens.writer());
     let writer = if planted("forget-the-writer") { version } else { writer };
     let is_empty = changes.0.is_empty() && delta.patches().next().is_none();
-    if let Some(key) = host.capture.borrow_mut().used_key.take() {
-        changes = changes.with_used_key(key);
-    }
+    let changes = changes.with_used_keys(host.capture.borrow_mut().used_key.take().as_slice());
     Ok((!is_empty).then_some(Commit { delta, changes, own_schema, version, writer }))
 }

@@ -16,9 +16,11 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_model::changes::UsedKey;
 use tidewater_model::sql::{Access, Output, Session, SqlError, SqlRequest, TransactionId};
-use tidewater_model::{Code, Error, Position, Timestamp, limits};
+use tidewater_model::{Code, Epoch, Error, Position, Timestamp, limits};
 
 const OWN_SCHEMA_KEY: &[u8] = b"";
+/// It holds the epoch of the last recovery, which lost the marks of earlier transactions.
+const RECOVERY_KEY: &[u8] = b"r";
 
 /// Keys are hashes, so the few that follow a new one are a fair sample. Looking at eight keeps
 /// expired ones to about an eighth of the file.
@@ -126,6 +128,24 @@ impl Side {
         self.put(host, &key.hash, key.expires.0, &[])
     }
 
+    /// Some may have expired.
+    pub fn keys(&self, host: &Host<'_>) -> Result<Vec<UsedKey>, Stop> {
+        if host.page_count(File::Side) == 0 {
+            return Ok(Vec::new());
+        }
+        self.with_handle(host, |handle| {
+            let sql = "SELECT key, expires FROM kept WHERE length(key) = 16";
+            let key = |row: &rusqlite::Row<'_>| {
+                Ok(UsedKey { hash: row.get(0)?, expires: Timestamp(row.get(1)?) })
+            };
+            handle.prepare(sql)?.query_map([], key)?.collect()
+        })
+    }
+
+    pub fn note_recovery(&self, host: &Host<'_>, epoch: Epoch) -> Result<(), Stop> {
+        self.put(host, RECOVERY_KEY, i64::MAX, &encode(&epoch))
+    }
+
     /// Notes that the request has committed the transaction that it names, if it has.
     pub fn mark_commit(&self, host: &Host<'_>, request: &SqlRequest) -> Result<(), Stop> {
         let id = request.session.transaction.filter(|_| request.access == Access::ReadWrite);
@@ -135,6 +155,14 @@ impl Side {
 
     /// Why a transaction is not open. A client that lost the reply to its `COMMIT` still names it.
     pub fn why_ended(&self, host: &Host<'_>, id: TransactionId) -> Result<Error, Stop> {
+        if let Some((recovery, _)) = self.get(host, RECOVERY_KEY)?
+            && epoch_of(id) < postcard::from_bytes(&recovery).map_err(|_| damaged())?
+        {
+            return Ok(Code::OutcomeUnknown.error(
+                "the transaction ended when its database was recovered from the lake. If its COMMIT \
+                 had been sent, read to find out whether it was applied",
+            ));
+        }
         Ok(match self.get(host, &commit_key(id))? {
             Some(_) => Code::OutcomeUnknown.error(
                 "an earlier request of this transaction has committed, and its reply was lost: don't \
@@ -206,6 +234,15 @@ fn decode_reply(
         (reply, []) => (reply, Timestamp(expires - DAY_MICROS)),
         (reply, made) => (reply, postcard::from_bytes(made)?),
     })
+}
+
+/// A transaction's id begins with the epoch in which it was given out.
+pub fn in_epoch(random: u128, epoch: Epoch) -> TransactionId {
+    TransactionId(u128::from(epoch.0) << 96 | random >> 32)
+}
+
+fn epoch_of(id: TransactionId) -> Epoch {
+    Epoch((id.0 >> 96) as u32)
 }
 
 /// One byte longer than the hash of any idempotency key.

@@ -8,7 +8,7 @@
 use crate::meter::Stop;
 use crate::{App, Budget, Context, Done, Engine, Pages, Transaction, Writes, request};
 use tidewater_model::sql::SqlRequest;
-use tidewater_model::{Code, DbId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Position, Result, Timestamp};
 
 /// Past either, a transaction keeps no trail. They bound its memory, and the work of making it again.
 const REQUESTS: usize = 256;
@@ -33,6 +33,7 @@ struct Earlier {
 struct Inputs {
     db: DbId,
     failed_upgrade: bool,
+    next: Position,
     now: Timestamp,
     seed: u128,
     writes: Writes,
@@ -46,8 +47,8 @@ impl Trail {
         context: Context<'_>,
         run: impl FnOnce(Context<'_>) -> Result<Done, Stop>,
     ) -> Result<Done, (Stop, Self)> {
-        let Context { app, budget, db, failed_upgrade, now, seed, .. } = context;
-        let inputs = Inputs { db, failed_upgrade, now, seed, writes: context.writes.clone() };
+        let Context { app, budget, db, failed_upgrade, next, now, seed, .. } = context;
+        let inputs = Inputs { db, failed_upgrade, next, now, seed, writes: context.writes.clone() };
         let mut done = match run(context) {
             Ok(done) => done,
             Err(stop) => return Err((stop, self)),
@@ -101,10 +102,11 @@ impl Engine {
         let lost = || Code::Conflict.error("the transaction was rolled back: run it again");
         let mut open = None;
         for Earlier { app, inputs, request, reply } in trail.requests {
-            let Inputs { db, failed_upgrade, now, seed, writes } = inputs;
+            let Inputs { db, failed_upgrade, next, now, seed, writes } = inputs;
             let context = Context {
                 db,
                 failed_upgrade,
+                next,
                 now,
                 seed,
                 writes,

@@ -144,6 +144,9 @@ fn rebuild(shared: &Shared, database: &Database, epoch: Epoch) -> Result<Copy> {
     let delta =
         shared.engine.adopt_copy(Context::new(&mut pages, None), own.unwrap_or_default())?;
     copy.store.apply(&delta, &shared.folder).map_err(failed)?;
+    let delta =
+        shared.engine.note_recovery(Context::new(&mut Reader::new(&copy.store), None), epoch)?;
+    copy.store.apply(&delta, &shared.folder).map_err(failed)?;
     let mut batches = shared.lake.used_keys(database);
     while let Some(keys) = wait(batches.try_next())? {
         for keys in keys.chunks(KEYS_AT_ONCE) {

@@ -66,21 +66,25 @@ impl Changes {
     }
 
     #[must_use]
-    pub fn with_used_key(self, key: UsedKey) -> Self {
+    pub fn with_used_keys(self, keys: &[UsedKey]) -> Self {
+        if keys.is_empty() {
+            return self;
+        }
         let (mut bytes, mut row) = (Vec::from(self.0), Vec::new());
-        append(&mut row, &key);
+        keys.iter().for_each(|key| append(&mut row, key));
         Change { table: USED_KEYS, op: Op::Insert, key: Key::Rowid(0), row: Row(&row) }
             .encode(&mut bytes);
         Self(bytes.into())
     }
 
-    pub fn used_key(&self) -> Option<UsedKey> {
-        let last: Change<'_> = sequence(&self.0).last()?;
-        (last.table == USED_KEYS).then(|| sequence(last.row.0).next())?
+    /// A write has one at most. A reseed has those that the lake had lost.
+    pub fn used_keys(&self) -> impl Iterator<Item = UsedKey> {
+        let last = sequence(&self.0).last().filter(|it: &Change<'_>| it.table == USED_KEYS);
+        sequence(last.map_or(&[][..], |it| it.row.0))
     }
 }
 
-/// No table has this id. A last change of it holds the [`UsedKey`] of the request that made the rest.
+/// No table has this id. A last change of it holds each [`UsedKey`] of the requests that made the rest.
 const USED_KEYS: TableId = TableId(u32::MAX - 3);
 
 /// All that the lake learns of an idempotency key: enough to refuse a repeat, but not its reply.
@@ -114,10 +118,10 @@ mod tests {
         change.encode(&mut bytes);
 
         let changes = Changes(bytes.into());
-        assert_eq!(changes.used_key(), None);
+        assert_eq!(changes.used_keys().next(), None);
         let key = UsedKey { hash: [9; 16], expires: Timestamp(5) };
-        let changes = changes.with_used_key(key);
-        assert_eq!(changes.used_key(), Some(key));
+        let changes = changes.with_used_keys(&[key, key]);
+        assert!(changes.used_keys().eq([key, key]));
         assert_eq!(changes.iter().collect::<Vec<_>>(), [change, change]);
         assert!(change.row.fields().map(|(_, value)| value).eq(values));
     }

@@ -7,7 +7,7 @@ use rusqlite::{params, params_from_iter};
 use std::io;
 use tidewater_engine::{App, Context, PAGE_BYTES};
 use tidewater_lake::{Cut, Database, LoggedRecord};
-use tidewater_model::changes::{Key, Row};
+use tidewater_model::changes::{Key, Row, UsedKey};
 use tidewater_model::home::{DatabaseInfo, GroupReply};
 use tidewater_model::mend::{Mend, Mended};
 use tidewater_model::record::Event;
@@ -20,6 +20,7 @@ pub struct HomeCopy {
     /// Described as the lake would describe it.
     pub database: Database,
     pub file: OpenFile,
+    pub keys: Vec<UsedKey>,
 }
 
 /// The columns that a record's rows have.
@@ -81,7 +82,8 @@ impl HomeCopy {
             last: LoggedRecord { position, time, snapshot, version, writer: version, event },
             cut: Cut::at(snapshot),
         };
-        Ok(Self { database, file: OpenFile::new(shared, &store)? })
+        let keys = shared.engine.used_keys(Context::new(&mut Reader::new(&store), None))?;
+        Ok(Self { database, keys, file: OpenFile::new(shared, &store)? })
     }
 
     /// Hands over the rowid, or zero, and the values of `columns` for each of a table's rows.

@@ -5,11 +5,11 @@
 
 use super::home::{HomeCopy, stored_columns};
 use crate::{Shared, items, tables, wait};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::iter::Peekable;
 use tidewater_engine::App;
 use tidewater_lake::{Database, Lake, StoredRow};
-use tidewater_model::changes::{Change, Changes, Key, Op, Row};
+use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
 use tidewater_model::record::{Event, Record, Reseed};
 use tidewater_model::schema::Table;
 use tidewater_model::{Lsn, Result, TableId, Timestamp, ValueRef};
@@ -17,6 +17,8 @@ use tidewater_model::{Lsn, Result, TableId, Timestamp, ValueRef};
 /// Changes up to this size travel in the record, and others ahead of it.
 const RECORD_BYTES: usize = 256 << 10;
 const PART_BYTES: usize = 16 << 20;
+/// They travel in the record, at 24 bytes each.
+const MOST_KEYS: usize = 250_000;
 /// Far more than one database can commit.
 const MOST_RECORDS_A_SECOND: u64 = 1_000_000;
 
@@ -135,9 +137,21 @@ impl Sides<'_> {
             changes: Changes::default(),
         };
         let Sink { counts, inline, parts, .. } = self.compare(Some(&record))?;
-        (record.event, record.changes) =
-            (Event::Reseed(Reseed { parts, ..reseed }.into()), Changes(inline.into()));
+        record.event = Event::Reseed(Reseed { parts, ..reseed }.into());
+        record.changes = Changes(inline.into()).with_used_keys(&self.lost_keys(now)?);
         Ok((record, counts))
+    }
+
+    /// The home's idempotency keys that the lake lacks, newest first.
+    fn lost_keys(&self, now: Timestamp) -> Result<Vec<UsedKey>> {
+        let held = self.in_lake.into_iter().flat_map(|it| items(self.lake.used_keys(it)));
+        let held = held.map(|key| key.map(|it| (it.hash, it.expires)));
+        let held = held.collect::<Result<HashSet<_>>>()?;
+        let mut lost = self.home.keys.clone();
+        lost.retain(|key| key.expires > now && !held.contains(&(key.hash, key.expires)));
+        lost.sort_by_key(|key| std::cmp::Reverse(key.expires));
+        lost.truncate(MOST_KEYS);
+        Ok(lost)
     }
 
     fn compare<'a>(&'a self, record: Option<&'a Record>) -> Result<Sink<'a>> {

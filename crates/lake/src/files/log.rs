@@ -26,6 +26,8 @@ const EPOCH: ColumnId = ColumnId(1);
 const DETAIL: ColumnId = ColumnId(2);
 /// The hash of a write's idempotency key, and when that expires.
 const KEY: [ColumnId; 2] = [ColumnId(3), ColumnId(4)];
+/// The keys that a reseed has brought back.
+const KEYS: ColumnId = ColumnId(5);
 
 /// Calls `add` with the table, rowid and fields of each row that a record writes.
 pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableId, i64, &[u8])) {
@@ -33,7 +35,7 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
     Row::push_field(fields, EPOCH, ValueRef::Integer(record.epoch.0.into()));
     match &record.event {
         Event::Write | Event::LargeWrite { .. } => {
-            if let Some(UsedKey { hash, expires }) = record.changes.used_key() {
+            if let Some(UsedKey { hash, expires }) = record.changes.used_keys().next() {
                 Row::push_field(fields, KEY[0], ValueRef::Blob(&hash));
                 Row::push_field(fields, KEY[1], ValueRef::Integer(expires.0));
             }
@@ -51,7 +53,14 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
         }
         event => push_detail(fields, event),
     }
+    let shared = fields.len();
+    if let Event::Reseed(_) = &record.event {
+        let keys: Vec<_> = record.changes.used_keys().collect();
+        let bytes = postcard::to_stdvec(&keys).expect("writing to memory can't fail");
+        Row::push_field(fields, KEYS, ValueRef::Blob(&bytes));
+    }
     add(Lane::LOG_TABLE, POSITION_ROW, fields);
+    fields.truncate(shared);
     match &record.event {
         Event::Create { .. } => {
             add(Lane::LOG_TABLE, HOME_ROW, fields);
@@ -96,7 +105,16 @@ impl StoredRow {
     }
 
     /// For a [`POSITION_ROW`].
-    pub(crate) fn used_key(&self) -> Option<UsedKey> {
+    pub(crate) fn used_keys(&self) -> Vec<UsedKey> {
+        match self.field(KEYS) {
+            Some(ValueRef::Blob(bytes)) => {
+                postcard::from_bytes(bytes).expect("the log holds what ingest encoded")
+            }
+            _ => self.used_key().into_iter().collect(),
+        }
+    }
+
+    fn used_key(&self) -> Option<UsedKey> {
         match KEY.map(|column| self.field(column)) {
             [Some(ValueRef::Blob(hash)), Some(ValueRef::Integer(expires))] => {
                 Some(UsedKey { hash: hash.try_into().ok()?, expires: Timestamp(expires) })

@@ -238,7 +238,7 @@ impl Lake {
         let after_time = Some(now.minus(life.max(limits::IDEMPOTENCY_KEY_LIFE)));
         let rows = Rows::Changes { after_snapshot: Some(horizon.snapshot), after_time };
         let keys = move |rows: Vec<StoredRow>| {
-            rows.iter().filter_map(StoredRow::used_key).filter(|key| key.expires > now).collect()
+            rows.iter().flat_map(StoredRow::used_keys).filter(|key| key.expires > now).collect()
         };
         self.stored(database, Lane::LOG_TABLE, rows).map_ok(keys).boxed()
     }

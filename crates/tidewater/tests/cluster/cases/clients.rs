@@ -6,6 +6,7 @@ cases! {
     loss_python_savepoint_is_accepted_and_lost,
     promise_alter_column_is_a_syntax_error_from_python,
     promise_http_stream_refuses_everything_after_a_failed_commit,
+    promise_keyed_repeat_is_told_that_a_healthy_group_has_no_leader,
     promise_python_cannot_execute_rollback_of_a_lost_transaction,
     stop_python_connection_is_tied_to_an_evacuated_region,
     stop_retry_module_hangs_on_a_stalled_edge,
