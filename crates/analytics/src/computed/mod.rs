@@ -45,7 +45,7 @@ impl Computed {
             Self::Columns(generator) => generator
                 .clone()
                 .extend(SharedScan::new(reader.clone(), scan, Vec::new()).part(0, 1).boxed()),
-            Self::View(view) => view.clone().rows(reader.clone(), scan),
+            Self::View(view) => view.clone().rows(reader.clone(), scan, <_>::default()),
         }
     }
 }

@@ -4,7 +4,7 @@ use super::scratch::{self, Copied, Failure};
 use super::{Batches, ViewQuery, name_of};
 use crate::errors::{crashed, from_lake};
 use crate::mixed::MixedBuilder;
-use crate::tables::{Reader, stored};
+use crate::tables::{Namesakes, Reader, stored};
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, StringViewBuilder};
 use datafusion::arrow::datatypes::UInt64Type;
 use datafusion::common::{DataFusionError, Result};
@@ -27,12 +27,13 @@ const STEPS_A_LOOK: i32 = 10_000;
 
 impl ViewQuery {
     /// `scan` names the moment and the databases. Rows come in order of database.
-    pub fn rows(self: Arc<Self>, reader: Reader, scan: Scan) -> Batches {
+    pub fn rows(self: Arc<Self>, reader: Reader, scan: Scan, namesakes: Namesakes) -> Batches {
         let started = async move {
             let (sender, mut batches) = mpsc::channel(2);
             let running = tokio::task::spawn_blocking(move || {
                 let mut subject = format!("the view {}", self.name);
-                self.run(&reader, &scan, sender, &mut subject).map_err(|it| it.of(&subject))
+                self.run(&reader, &scan, &namesakes, sender, &mut subject)
+                    .map_err(|it| it.of(&subject))
             });
             let ended = async { running.await.unwrap_or_else(|_| Err(from_lake(crashed()))) };
             let failure = stream::once(ended).try_filter_map(async |()| Ok(None));
@@ -45,6 +46,7 @@ impl ViewQuery {
         &self,
         reader: &Reader,
         scan: &Scan,
+        namesakes: &Namesakes,
         sender: mpsc::Sender<RecordBatch>,
         subject: &mut String,
     ) -> Result<(), Failure> {
@@ -65,6 +67,7 @@ impl ViewQuery {
         for (db, name) in databases {
             *subject = format!("the view {} of {name}", self.name);
             feeds.iter_mut().try_for_each(|feed| feed.load(&connection, db))?;
+            let name = namesakes.shown(db, &name);
             let mut rows = select.query([])?;
             while let Some(row) = rows.next()? {
                 output.push(&name, row)?;

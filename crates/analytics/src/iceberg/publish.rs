@@ -148,26 +148,37 @@ impl Catalog {
     }
 
     async fn live_files(&self, app: &AppAt, table: &Table) -> Result<Vec<Picked>> {
-        let picks = stream::iter(0..app.view.shards).map(|shard| {
-            let scan = Scan {
-                cut: app.view.cut,
-                shard: ShardId(shard),
-                app: app.app.version.app,
-                table: table.id,
-                rows: Rows::Live,
-                databases: ALL_DATABASES,
-                envelope: Vec::new(),
-                shreds: Vec::new(),
-                defaults: Vec::new(),
-            };
-            let lake = self.engine.reader().lake.clone();
+        let (reader, shards) = (self.engine.reader(), app.view.shards);
+        let scan = |shard, databases| Scan {
+            cut: app.view.cut,
+            shard,
+            app: app.app.version.app,
+            table: table.id,
+            rows: Rows::Live,
+            databases,
+            envelope: Vec::new(),
+            shreds: Vec::new(),
+            defaults: Vec::new(),
+        };
+        let pick = |scan: Scan| {
+            let lake = reader.lake.clone();
             self.engine.on_own_threads(async move { lake.pick(&scan).await })
-        });
+        };
+        let picks = stream::iter(0..shards).map(|shard| pick(scan(ShardId(shard), ALL_DATABASES)));
         let mut files: Vec<Picked> = picks.buffered(SHARDS_AT_ONCE).try_concat().await?;
+        // The files know a database only by its name, so one that waits for its name is left out.
+        let namesakes = reader.namesakes(&scan(ShardId(0), ALL_DATABASES), shards).await?;
+        for db in namesakes.0.iter().copied() {
+            for own in pick(scan(db.shard(shards), db..=db)).await? {
+                let file = files.iter_mut().find(|it| it.path == own.path);
+                let file = file.ok_or_else(being_rewritten)?;
+                file.keep = &file.keep & &!&own.keep;
+            }
+        }
         files.retain(|file| file.keep.count_set_bits() > 0);
         match files.iter().all(|file| file.shredded) {
             true => Ok(files),
-            false => Err(Code::Unavailable.error("compaction is rewriting this table: try again")),
+            false => Err(being_rewritten()),
         }
     }
 
@@ -207,6 +218,10 @@ impl Catalog {
         let put = self.store().put(&folder.path(file), object.encode().into()).await;
         put.map(drop).map_err(unreachable_store)
     }
+}
+
+fn being_rewritten() -> tidewater_model::Error {
+    Code::Unavailable.error("compaction is rewriting this table: try again")
 }
 
 fn rows_of(entries: &[Entry]) -> u64 {

@@ -2,6 +2,7 @@
 
 mod columns;
 mod listed;
+mod namesakes;
 mod provider;
 mod pushdown;
 mod reader;
@@ -13,6 +14,7 @@ mod written;
 
 pub use columns::{Column, Source, columns_of, deleted_databases, every_shred};
 pub use listed::{ColumnTypes, Listed, Room, Typing};
+pub use namesakes::Namesakes;
 pub use provider::{Kind, LakeTable};
 pub use reader::{Reader, SharedScan, compacted_away};
 pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};

@@ -3,7 +3,7 @@
 use super::pushdown::Bounds;
 use super::rekeyed::FeedKey;
 use super::remade::check_names;
-use super::{Column, LakeScan, Reader, ScanSpec, Slice, Source};
+use super::{Column, LakeScan, Namesakes, Reader, ScanSpec, Slice, Source};
 use crate::computed::{ClassesHeld, Computed, Generator, ViewQuery, held_by};
 use crate::dialect::Role;
 use crate::errors::from_lake;
@@ -19,6 +19,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
+use tidewater_lake::layout::Envelope;
 use tidewater_lake::{ALL_DATABASES, AddedDefault, App, Rows, Scan, View};
 use tidewater_model::schema::Table;
 use tidewater_model::{ColumnId, DbId, Error, ShardId, StorageClass};
@@ -184,22 +185,7 @@ impl LakeTable {
         };
         let all = try_join_all(tables.into_iter().map(of_table).collect::<Vec<_>>()).await?;
         let slices = all.into_iter().max_by_key(|slices| Slice::rows_in(slices));
-        self.without_replaced(scan, slices.unwrap_or_default()).await
-    }
-
-    /// A database whose name another has taken is deleted, even if the lake hasn't heard of that.
-    async fn without_replaced(
-        &self,
-        scan: &Scan,
-        mut slices: Vec<Slice>,
-    ) -> Result<Vec<Slice>, Error> {
-        if self.kind != Kind::History {
-            for db in self.reader.replaced(scan, self.view.shards).await?.iter() {
-                let shard = db.shard(self.view.shards);
-                slices = slices.into_iter().flat_map(|it| it.without(shard, *db)).collect();
-            }
-        }
-        Ok(slices)
+        Ok(slices.unwrap_or_default())
     }
 
     async fn slices_named(
@@ -208,6 +194,8 @@ impl LakeTable {
         names: &BTreeSet<String>,
     ) -> Result<Vec<Slice>, Error> {
         let (lake, shards) = (&self.reader.lake, (0..self.view.shards).map(ShardId));
+        let names: BTreeSet<_> = names.iter().map(|it| Namesakes::name_in(it)).collect();
+        let names = &names;
         let searches = shards.flat_map(|shard| names.iter().map(move |name| (shard, name)));
         let found = searches.map(|(shard, name)| lake.databases_named(name, self.view.cut, shard));
         let slice = async |db: DbId| {
@@ -215,11 +203,7 @@ impl LakeTable {
             Ok::<_, Error>(Slice { rows: lake.estimate_rows(&slice.of(scan)).await?, ..slice })
         };
         let found = try_join_all(found.collect::<Vec<_>>()).await?.concat();
-        let slices = try_join_all(found.into_iter().map(slice).collect::<Vec<_>>()).await?;
-        match slices.len() {
-            0 | 1 => Ok(slices),
-            _ => self.without_replaced(scan, slices).await,
-        }
+        try_join_all(found.into_iter().map(slice).collect::<Vec<_>>()).await
     }
 
     fn lake_scan(&self, columns: &[Column], bounds: &Bounds) -> Scan {
@@ -298,6 +282,14 @@ impl TableProvider for LakeTable {
             None => self.all_slices(&scan, computed.as_ref()).await,
         };
         let slices = slices.map_err(from_lake)?;
+        let shows_names = self.kind != Kind::History && scan.envelope.contains(&Envelope::DbName);
+        let namesakes = match shows_names && (names.is_none() || slices.len() > 1) {
+            true => self.reader.namesakes(&scan, self.view.shards).await.map_err(from_lake)?,
+            false => Namesakes::default(),
+        };
+        if !namesakes.0.is_empty() && !scan.envelope.contains(&Envelope::DbId) {
+            scan.envelope.insert(0, Envelope::DbId);
+        }
         let useful = slices.len().max((Slice::rows_in(&slices) / ROWS_A_PARTITION) as usize);
         let partitions = match self.in_stored_order {
             true => 1,
@@ -307,6 +299,7 @@ impl TableProvider for LakeTable {
             columns,
             scan,
             slices,
+            namesakes,
             computed,
             feed_key,
             partitions,

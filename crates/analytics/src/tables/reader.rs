@@ -3,6 +3,7 @@
 //! The lake first picks the rows from the key columns alone, as one bitmap for each file. Those of
 //! live tables are cached, since analysts ask many questions of one snapshot.
 
+use super::Namesakes;
 use crate::computed::{AppView, ClassesHeld};
 use crate::errors::{crashed, from_lake};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
@@ -11,12 +12,11 @@ use datafusion::execution::DiskManager;
 use futures::future::try_join_all;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use moka::future::Cache;
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::layout::Shred;
 use tidewater_lake::{ALL_DATABASES, Cut, Lake, Picked, Rows, Scan};
-use tidewater_model::{AppId, Code, ColumnId, DbId, Error, ShardId, TableId, Timestamp, Version};
+use tidewater_model::{AppId, Code, ColumnId, Error, ShardId, TableId, Timestamp, Version};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -36,7 +36,7 @@ pub struct Reader {
     pub views: moka::sync::Cache<(AppId, Version, Timestamp), Arc<[AppView]>>,
     /// What some computed columns of a table or a view hold.
     pub held: Cache<(Cut, AppId, TableId, Vec<ColumnId>), ClassesHeld>,
-    replaced: Cache<(Cut, AppId), Arc<[DbId]>>,
+    namesakes: Cache<(Cut, AppId), Namesakes>,
     /// By the encoded scan, less its columns.
     picks: Cache<Vec<u8>, Picks>,
 }
@@ -59,14 +59,12 @@ impl Reader {
             disk,
             views: views.time_to_idle(IDLE_TIME).build(),
             held: Cache::new(CACHED_FACTS),
-            replaced: Cache::new(CACHED_FACTS),
+            namesakes: Cache::new(CACHED_FACTS),
             picks: picks.time_to_idle(IDLE_TIME).build(),
         }
     }
 
-    /// A deleted database's name can be taken again, and the lake may hear of the new one first.
-    /// Gives the databases whose deletion only shows in that way. Later ones have higher ids.
-    pub async fn replaced(&self, scan: &Scan, shards: u32) -> Result<Arc<[DbId]>, Error> {
+    pub async fn namesakes(&self, scan: &Scan, shards: u32) -> Result<Namesakes, Error> {
         let checking = async {
             let of_shard = |shard| {
                 let lake = self.lake.clone();
@@ -75,18 +73,9 @@ impl Reader {
             };
             let shards = try_join_all((0..shards).map(of_shard)).await.map_err(|_| crashed())?;
             let shards = shards.into_iter().collect::<Result<Vec<_>, _>>()?;
-            let mut holders = HashMap::with_capacity(shards.iter().map(Vec::len).sum());
-            let mut replaced = Vec::new();
-            for (db, name) in shards.iter().flatten() {
-                let holder = holders.entry(name).or_insert(*db);
-                if holder != db {
-                    replaced.push(DbId::min(*db, *holder));
-                    *holder = DbId::max(*db, *holder);
-                }
-            }
-            Ok(replaced.into())
+            Ok(Namesakes::among(shards.iter().flatten()))
         };
-        let checked = self.replaced.try_get_with((scan.cut, scan.app), checking).await;
+        let checked = self.namesakes.try_get_with((scan.cut, scan.app), checking).await;
         checked.map_err(Arc::unwrap_or_clone)
     }
 

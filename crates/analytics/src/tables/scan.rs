@@ -1,7 +1,7 @@
 //! The operator that reads a table from the lake.
 
 use super::rekeyed::FeedKey;
-use super::{Column, Reader, SharedScan, Slice, Source, leaf_methods, leaf_properties};
+use super::{Column, Namesakes, Reader, SharedScan, Slice, Source, leaf_methods, leaf_properties};
 use crate::computed::Computed;
 use crate::errors::from_lake;
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
@@ -29,6 +29,7 @@ pub struct ScanSpec {
     /// What to read of each slice.
     pub scan: Scan,
     pub slices: Vec<Slice>,
+    pub namesakes: Namesakes,
     pub computed: Option<Computed>,
     pub feed_key: Option<FeedKey>,
     pub partitions: usize,
@@ -71,13 +72,22 @@ impl LakeScan {
     }
 
     fn batches(&self, partition: usize) -> BoxStream<'static, Result<RecordBatch>> {
+        let namesakes = self.spec.namesakes.clone();
+        let stored = |namesakes: Namesakes| {
+            self.stored_batches(partition).map(move |batch| namesakes.rename(batch?)).boxed()
+        };
         match self.spec.computed.clone() {
-            None => self.stored_batches(partition),
-            Some(Computed::Columns(generator)) => generator.extend(self.stored_batches(partition)),
+            None => stored(namesakes),
+            Some(Computed::Columns(generator)) => generator.extend(stored(namesakes)),
             Some(Computed::View(view)) => {
                 let mine = Slice::share(&self.spec.slices, partition, self.spec.partitions).iter();
-                let rows =
-                    mine.map(|it| view.clone().rows(self.reader.clone(), it.of(&self.spec.scan)));
+                let rows = mine.map(|it| {
+                    view.clone().rows(
+                        self.reader.clone(),
+                        it.of(&self.spec.scan),
+                        namesakes.clone(),
+                    )
+                });
                 stream::iter(rows.collect::<Vec<_>>()).flatten().boxed()
             }
         }

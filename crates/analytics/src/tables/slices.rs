@@ -50,18 +50,6 @@ impl Slice {
         Scan { shard: self.shard, databases: self.databases.clone(), ..scan.clone() }
     }
 
-    /// What lies before a database, and what lies after it.
-    pub fn without(self, shard: ShardId, db: DbId) -> Vec<Self> {
-        if self.shard != shard || !self.databases.contains(&db) {
-            return vec![self];
-        }
-        let (first, last) = self.databases.into_inner();
-        let before = (first < db).then(|| first..=DbId(db.0 - 1));
-        let after = (db < last).then(|| DbId(db.0 + 1)..=last);
-        let part = |databases| Self { shard, databases, rows: self.rows.div_ceil(2) };
-        before.into_iter().chain(after).map(part).collect()
-    }
-
     pub fn rows_in(slices: &[Self]) -> u64 {
         slices.iter().map(|slice| slice.rows).sum()
     }

@@ -132,7 +132,7 @@ async fn a_subquery_neither_repeats_nor_loses_the_outer_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_database_whose_name_was_taken_again_has_left_the_live_tables() {
+async fn a_name_means_the_older_database_until_the_lake_has_its_deletion() {
     let (mut lab, sql) = lab_with(tables()).await;
     fill(&mut lab, 1, 1).await;
     for twin in 1..8 {
@@ -142,12 +142,14 @@ async fn a_database_whose_name_was_taken_again_has_left_the_live_tables() {
     lab.write(8, 2, Insert, json!([[8]]));
     lab.write(7, 1, Insert, json!([[8, 5, "x"], [9, 6, "y"]]));
     lab.commit().await;
+    let newest = sql.rows("SELECT 'db0#' || _db_id FROM u WHERE id = 7").await[0][0].clone();
     for (query, expected) in [
-        ("SELECT id, _db FROM u ORDER BY id", json!([[7, "db0"], [8, "db8"]])),
-        ("SELECT count(*) FROM u", json!([[2]])),
-        ("SELECT id FROM u WHERE _db = 'db0'", json!([[7]])),
-        ("SELECT a.id, b.id FROM u a JOIN u b USING (_db)", json!([[7, 7], [8, 8]])),
-        ("SELECT a.id, b.id FROM t a JOIN u b USING (_db)", json!([[8, 7], [9, 7]])),
+        ("SELECT count(*), count(DISTINCT _db) FROM u", json!([[9, 9]])),
+        ("SELECT id FROM u WHERE _db = 'db0'", json!([[0]])),
+        ("SELECT id FROM u WHERE _db = (SELECT _db FROM t WHERE id = 9)", json!([[7]])),
+        (&format!("SELECT id FROM u WHERE _db = {newest}").replace('"', "'"), json!([[7]])),
+        ("SELECT count(*), sum(a.id - b.id) FROM u a JOIN u b USING (_db)", json!([[9, 0]])),
+        ("SELECT a.id, b.id FROM t a JOIN u b USING (_db)", json!([[0, 0], [8, 7], [9, 7]])),
         ("SELECT count(DISTINCT _db_id) FROM history.u", json!([[9]])),
     ] {
         assert_eq!(sql.rows(query).await, expected, "{query}");
@@ -159,7 +161,7 @@ async fn a_database_whose_name_was_taken_again_has_left_the_live_tables() {
         assert_eq!(merging.rows(&query).await, json!([[1]]), "{query}");
     }
     let narrowed = "SELECT DISTINCT a._db, b._db FROM t a JOIN t b ON a._db = b._db AND b.id > a.k";
-    assert_eq!(merging.rows(narrowed).await, json!([["db0", "db0"]]));
+    assert_eq!(merging.rows(narrowed).await, json!([[newest, newest]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

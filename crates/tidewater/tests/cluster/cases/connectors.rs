@@ -29,6 +29,7 @@ cases! {
     wrong_iceberg_table_is_empty_at_any_earlier_time,
     wrong_json_reply_sends_nan_as_null,
     wrong_one_fraction_turns_duckdbs_prices_into_huge_integers,
+    wrong_one_snapshot_gives_a_name_to_two_databases,
     wrong_parameter_that_is_selected_alone_is_rounded,
     wrong_postgres_columns_lose_their_spelling,
     wrong_prepared_star_shows_values_under_old_names,
