@@ -2,7 +2,8 @@
 
 Found by the tester of the manual's caveats. Cases: `analysts/wrong_join_on_db_pairs_two_databases_of_one_name`. The tester
 of the core found what the first fix broke: `wrong_one_snapshot_gives_a_name_to_two_databases`,
-`wrong_deleted_database_comes_back_in_live_tables` and `wrong_iceberg_keeps_a_database_that_live_tables_have_dropped`.
+`wrong_deleted_database_comes_back_in_live_tables` and `wrong_iceberg_keeps_a_database_that_live_tables_have_dropped`. The
+tester of clients found the last too, as `wrong_iceberg_table_has_two_databases_of_one_name`.
 
 **How it showed.** After a delete and a create of one name, some snapshots had both databases.
 
@@ -22,5 +23,5 @@ new database back would not mend the snapshots that exist, and would let one reg
 **Cost.** The first query of a snapshot that uses `_db` reads the list of the app's databases, as only joins on `_db` did.
 
 **Tests.** `a_name_means_the_older_database_until_the_lake_has_its_deletion`, in place of the first case, which rests on
-timing. `wrong_one_snapshot_gives_a_name_to_two_databases` covers the other three. Two of those asked for the failed fix's
+timing. `wrong_one_snapshot_gives_a_name_to_two_databases` covers the others. Two of those asked for the failed fix's
 rule, that the older leaves, and it asks that the table, the feed, `/at/` and Iceberg agree.

@@ -206,6 +206,14 @@ impl Call<'_> {
         let first_of_name = |part: Expr| {
             let name = part.try_as_col().filter(|it| it.relation.is_none()).map(|it| &it.name);
             let all = name.map(|it| self.schema.qualified_fields_with_unqualified_name(it));
+            if let Some([(_, first), others @ ..]) = all.as_deref()
+                && first.data_type().is_integer()
+                && others.iter().any(|it| it.1.data_type().is_floating())
+            {
+                return plan_err!(
+                    "{part} is an integer in one table and a real in another: name its table"
+                );
+            }
             let first = all.and_then(|all| all.into_iter().next().map(Column::from));
             Ok(first.map_or(Transformed::no(part), |it| Transformed::yes(it.into())))
         };

@@ -239,6 +239,7 @@ impl Connection {
             None => {
                 let mut exact = statement.exact.clone()?;
                 names::name_inner_columns(&mut exact.ast);
+                super::sort_keys::sort_by_result_names(&mut exact.ast);
                 let app = match purpose {
                     Purpose::Query => duckdb::adapt_text_scan(engine, app, &exact).await?,
                     Purpose::Parameters(room) => app.typed(Typing::Roomy(room)),

@@ -27,6 +27,7 @@ mod reading;
 mod rows;
 mod settings;
 mod simple;
+mod sort_keys;
 mod startup;
 mod statements;
 mod told;

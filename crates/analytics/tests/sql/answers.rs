@@ -127,6 +127,31 @@ async fn a_boolean_column_goes_wherever_one_of_integers_does() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_name_means_what_it_does_in_postgres() {
+    check(&[
+        ("SELECT -id AS cost FROM jobs ORDER BY (cost) LIMIT 2", json!([[-4], [-3]])),
+        (
+            "SELECT id FROM jobs crew WHERE EXISTS (SELECT 1 FROM jobs WHERE crew = crew.crew AND id > crew.id)",
+            json!([[1]]),
+        ),
+        (
+            "SELECT (SELECT max(id) FROM (SELECT id, 1 AS jobs FROM jobs) j WHERE j.id < jobs.id)
+             FROM history.jobs WHERE id = 3",
+            json!([[2]]),
+        ),
+        (
+            "SELECT n FROM jobs cost, LATERAL (SELECT count(*) n FROM jobs WHERE cost > cost.cost) c WHERE id = 2",
+            json!([[2]]),
+        ),
+    ])
+    .await;
+    let halved =
+        "SELECT a / 2 FROM (SELECT id a FROM jobs) x JOIN (SELECT hours a FROM jobs) y USING (a)";
+    let (_lab, sql) = jobs().await;
+    sql.refuses(halved, "BAD_REQUEST", "name its table").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn guarded_conditions_may_alternate() {
     let level = |inner, n| format!("(id <> 2 AND ({n} / (id - 2) > 9 OR {inner}))");
     let condition = (1..=6).fold("id = 3".to_string(), level);

@@ -6,6 +6,7 @@ mod expressions;
 mod grammar;
 mod meter;
 mod names;
+mod outer;
 mod windows;
 
 pub use clauses::{clauses, derived};
@@ -26,7 +27,9 @@ pub fn lower(
     is_named: &dyn Fn(&str) -> bool,
 ) -> Result<()> {
     let mut lowering = Lowering { uses, is_named, frames: Vec::new(), depth: 0, tables: 0 };
-    VisitMut::visit(statement, &mut lowering).break_value().map_or(Ok(()), Err)
+    VisitMut::visit(statement, &mut lowering).break_value().map_or(Ok(()), Err)?;
+    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut outer::OuterTables::default());
+    Ok(())
 }
 
 struct Lowering<'a> {

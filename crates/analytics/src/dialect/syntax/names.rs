@@ -89,6 +89,14 @@ fn resolve_place(key: &mut Expr, items: &[SelectItem]) {
 
 /// Labels each expression while it still has its text, and tells repeated names apart.
 pub fn label(query: &mut Query) {
+    if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
+        // In brackets, a name is still an alias first, and a number a place.
+        for key in keys {
+            while let Expr::Nested(inner) = &key.expr {
+                key.expr = inner.as_ref().clone();
+            }
+        }
+    }
     for select in selects(&mut query.body) {
         let items = &mut select.projection;
         if let Some(Distinct::On(keys)) = &mut select.distinct {

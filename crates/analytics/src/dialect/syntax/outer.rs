@@ -1,0 +1,64 @@
+//! Keeps `customer.id` in a subquery from being read as a field of its own column `customer`.
+//!
+//! DataFusion tries that before it looks at the outer query's tables. A name of three parts is safe.
+
+use super::names::selects;
+use datafusion::sql::sqlparser::ast::*;
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+/// Any schema will do for a table that was written without one.
+const ANY_SCHEMA: &str = "OUTER QUERY";
+
+/// For each query that is being visited, its tables' names and their schemas.
+#[derive(Default)]
+pub struct OuterTables(Vec<HashMap<String, Ident>>);
+
+fn add_tables(from: &TableWithJoins, names: &mut HashMap<String, Ident>) {
+    let any = || Ident::with_quote('"', ANY_SCHEMA);
+    for table in [&from.relation].into_iter().chain(from.joins.iter().map(|it| &it.relation)) {
+        match table {
+            TableFactor::Table { alias: Some(alias), .. }
+            | TableFactor::Derived { alias: Some(alias), .. } => {
+                names.insert(alias.name.value.clone(), any());
+            }
+            TableFactor::Table { name, .. } => {
+                let mut parts = name.0.iter().rev().filter_map(ObjectNamePart::as_ident).cloned();
+                let (table, schema) = (parts.next(), parts.next().unwrap_or_else(any));
+                names.extend(table.map(|it| (it.value, schema)));
+            }
+            TableFactor::NestedJoin { table_with_joins, .. } => add_tables(table_with_joins, names),
+            _ => {}
+        }
+    }
+}
+
+impl VisitorMut for OuterTables {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        let mut names = HashMap::new();
+        for select in selects(&mut query.body) {
+            select.from.iter().for_each(|from| add_tables(from, &mut names));
+        }
+        self.0.push(names);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.0.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if let Expr::CompoundIdentifier(parts) = expr
+            && let ([table, _], [outer @ .., own]) = (&parts[..], &self.0[..])
+            && !own.contains_key(&table.value)
+            && let Some(schema) = outer.iter().rev().find_map(|it| it.get(&table.value))
+        {
+            parts.insert(0, schema.clone());
+        }
+        ControlFlow::Continue(())
+    }
+}

@@ -1,0 +1,62 @@
+//! Lets `ORDER BY` and `DISTINCT ON` mean a result column by the name that PostgreSQL gives it, as
+//! `cost` in `SELECT cost::int … ORDER BY cost`.
+
+use super::names::name_of;
+use crate::dialect::selects;
+use datafusion::sql::sqlparser::ast::*;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+pub fn sort_by_result_names(statement: &mut Statement) {
+    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut SortKeys);
+}
+
+struct SortKeys;
+
+impl VisitorMut for SortKeys {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        let Some(select) = selects(&mut query.body).into_iter().next() else {
+            return ControlFlow::Continue(());
+        };
+        let mut keys = Vec::new();
+        if let Some(OrderBy { kind: OrderByKind::Expressions(sorts), .. }) = &mut query.order_by {
+            keys.extend(sorts.iter_mut().map(|it| &mut it.expr));
+        }
+        if let Some(Distinct::On(on)) = &mut select.distinct {
+            keys.extend(on);
+        }
+        for key in keys {
+            if let Expr::Identifier(name) = key
+                && let Some(meant) = meant_by(&name.value, &select.projection)
+            {
+                *key = meant;
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// The first item of this name, if that is an expression with no alias.
+fn meant_by(name: &str, items: &[SelectItem]) -> Option<Expr> {
+    let place = items.iter().position(|item| match item {
+        SelectItem::UnnamedExpr(expr) => name_of(expr).is_some_and(|it| it == name),
+        SelectItem::ExprWithAlias { alias, .. } => alias.value == name,
+        _ => false,
+    })?;
+    let is_single = |it: &SelectItem| {
+        matches!(it, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
+    };
+    match &items[place] {
+        SelectItem::UnnamedExpr(Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => None,
+        // After a star, its place isn't known.
+        SelectItem::UnnamedExpr(expr) if !items[..place].iter().all(is_single) => {
+            Some(expr.clone())
+        }
+        SelectItem::UnnamedExpr(_) => {
+            Some(Expr::value(Value::Number((place + 1).to_string(), false)))
+        }
+        _ => None,
+    }
+}
