@@ -19,4 +19,6 @@ with cluster() as c:
     c.rows("acme", "INSERT INTO job VALUES (1, 2)")
     settle(c, "field")
     reply = ask_lake(c, "field", SQL)
-    finish(reply["rows"] == [[2]], f"expected [[2]], and got {reply.get('failure') or reply['rows']}")
+    finish(
+        reply["rows"] == [[2]], f"expected [[2]], and got {reply.get('failure') or reply['rows']}"
+    )

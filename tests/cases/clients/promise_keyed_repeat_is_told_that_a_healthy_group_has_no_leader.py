@@ -27,4 +27,6 @@ with cluster("--lakes", 1) as c:
     headers = {} if "--control" in sys.argv else {"Idempotency-Key": "second-try"}
     link.request("POST", "/db/acme/v2/pipeline", body, headers)
     told = link.getresponse().read().decode()
-    finish("has committed" in told, f"after {time.monotonic() - began:.1f} s it was told {told[:220]}")
+    finish(
+        "has committed" in told, f"after {time.monotonic() - began:.1f} s it was told {told[:220]}"
+    )

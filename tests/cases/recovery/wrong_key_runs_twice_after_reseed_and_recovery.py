@@ -44,4 +44,6 @@ with site({"us-east": 3}) as s:
     s.destroy("edge")
     reseed()
     said = pay()
-    finish(s.ids("acme") == [1], f"expected one payment, got {s.ids('acme')}; the repeat got {said}")
+    finish(
+        s.ids("acme") == [1], f"expected one payment, got {s.ids('acme')}; the repeat got {said}"
+    )
