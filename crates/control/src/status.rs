@@ -229,8 +229,13 @@ impl Findings<'_> {
     }
 
     fn check_vouching(&mut self) {
+        // A leader may have been elected after its node answered, or the node may not have.
+        let led = self.survey.groups.iter().filter(|(_, led)| led.status.awaits_witness);
+        let led = led.filter_map(|(id, _)| Some((id, &self.layout.groups.get(id)?.route.region)));
+        let listed = self.survey.nodes.values().flat_map(|node| &node.unvouched);
+        let groups: BTreeMap<_, _> = led.chain(listed.map(|(id, region)| (id, region))).collect();
         let mut waiting = BTreeMap::<_, usize>::new();
-        for (_, region) in self.survey.nodes.values().flat_map(|node| &node.unvouched) {
+        for region in groups.into_values() {
             *waiting.entry(region.clone()).or_default() += 1;
         }
         for (region, count) in waiting {
@@ -490,6 +495,15 @@ impl Findings<'_> {
 
     fn check_groups(&mut self) {
         let mut found = Vec::new();
+        // Without the catalog, only the edges say what groups there are.
+        let nodes = self.survey.nodes.values().filter(|_| self.layout.groups.is_empty());
+        let held: BTreeSet<_> = nodes.clone().flat_map(|node| &node.groups).collect();
+        for id in held.into_iter().filter(|id| !nodes.clone().any(|it| it.leading.contains(id))) {
+            let what =
+                format!("{} has no leader that can be reached from here", self.group_name(*id));
+            found
+                .push((what, "see that two of its members are up and can reach each other".into()));
+        }
         for (id, group) in &self.layout.groups {
             let name = self.group_name(*id);
             let Some(led) = self.survey.groups.get(id) else {
@@ -592,3 +606,6 @@ impl Findings<'_> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

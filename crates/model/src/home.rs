@@ -220,6 +220,8 @@ pub struct GroupStatus {
     pub rift: Option<Rift>,
     /// Whether the lake has told this leader that they share one history.
     pub is_checked: bool,
+    /// Whether it serves nothing until it is vouched for.
+    pub awaits_witness: bool,
     /// The targets that databases are sealed for, and that have stopped answering.
     pub stalled_on: Vec<GroupId>,
     /// Some of the databases with a damaged page that no member has lent for a while.

@@ -79,6 +79,7 @@ impl Home<'_> {
             oldest_unconfirmed: self.replica.buffer.oldest(),
             rift: self.leader.rifts.rift(self.replica),
             is_checked: self.leader.rifts.is_checked(),
+            awaits_witness: self.leader.awaits_witness(self.env, self.replica),
             unmended: (self.repairs.unmended(self.env.now.steady))
                 .map(|db| self.replica.name_of(db).into())
                 .collect(),
