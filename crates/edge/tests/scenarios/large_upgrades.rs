@@ -242,7 +242,8 @@ fn read_newest(fleet: &mut Fleet) -> Value {
 
 #[test]
 fn p9_a_backfill_that_a_read_needs_waits_for_the_lake_in_the_buffer() {
-    let outages: [fn(&mut Fleet, &mut Vec<Arc<AppVersion>>); 3] = [
+    type Outage = fn(&mut Fleet, &mut Vec<Arc<AppVersion>>);
+    let outages: [Outage; 3] = [
         |fleet, versions| {
             fleet.lake.down = true;
             publish(fleet, versions, BACKFILL, false);
