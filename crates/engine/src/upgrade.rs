@@ -309,6 +309,8 @@ impl Engine {
             if host.draft.borrow().header.has_own_schema {
                 // A rename reaches into the database's own views, triggers and foreign keys.
                 own = own.follow(&handle, "", Some(&*app.past_lens(to, to)?))?;
+            } else if before.has_sequences {
+                own.followed.note_counters(&handle)?;
             }
         }
         let after = Arc::new(Shape::read(&handle, own)?);

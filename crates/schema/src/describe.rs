@@ -52,11 +52,24 @@ impl Default for OwnSchema {
     }
 }
 
+pub const COUNTERS: &str = "sqlite_sequence";
+
+/// The statements that leave just `sqlite_sequence` behind. No table may have the name.
+pub fn making_counters(name: &str) -> [String; 2] {
+    let name = quote(name);
+    [
+        format!("CREATE TABLE {name}(id INTEGER PRIMARY KEY AUTOINCREMENT)"),
+        format!("DROP TABLE {name}"),
+    ]
+}
+
 impl OwnSchema {
     /// For a database that is rebuilt from its rows, which don't say what ids were dropped. New ids
     /// start past the first `used`.
     pub fn rebuilt(mut schema: Schema, used: u32) -> Self {
-        schema.objects.retain(|object| object.kind != ObjectKind::Pragma);
+        schema
+            .objects
+            .retain(|object| object.kind != ObjectKind::Pragma || object.name == COUNTERS);
         let tables = schema.tables.iter().map(|table| table.id);
         let last_table = tables.fold(TableId(TableId::SEQUENCE.0 + used), Ord::max);
         let last_column = |table: &Table| {
@@ -77,7 +90,29 @@ impl OwnSchema {
         let mut ids = self.ids.clone();
         let schema = follow(connection, &self.schema, ddl, &mut ids, Version(0), is_own)?;
         ids.trim(&schema);
-        Ok(Self { schema: Arc::new(schema), ids })
+        let mut own = Self { schema: Arc::new(schema), ids };
+        own.note_counters(connection).map(|()| own)
+    }
+
+    /// SQLite keeps `sqlite_sequence` after the last table with a counter is gone. No definition then
+    /// says that it is there, so this adds one that makes it.
+    pub fn note_counters(&mut self, connection: &Connection) -> rusqlite::Result<()> {
+        if !connection.table_exists(Some("main"), COUNTERS)? {
+            return Ok(());
+        }
+        let select = "SELECT sql FROM main.sqlite_schema
+                      WHERE type = 'table' AND instr(upper(sql), 'AUTOINCREMENT')";
+        for sql in connection.prepare(select)?.query_map([], |row| row.get::<_, String>(0))? {
+            let sql = sql?;
+            let tokens = Tokens::new(&sql);
+            if tokens.all().any(|at| tokens.is(at, "AUTOINCREMENT")) {
+                return Ok(());
+            }
+        }
+        let sql = making_counters(crate::HIDDEN).join("; ");
+        let object = Object { kind: ObjectKind::Pragma, name: COUNTERS.into(), sql };
+        Arc::make_mut(&mut self.schema).objects.push(object);
+        Ok(())
     }
 }
 

@@ -29,7 +29,7 @@ mod without;
 
 pub use app::App;
 pub use counter_names::counter_names;
-pub use describe::{OwnSchema, from_sqlite, sequence_table, to_sqlite};
+pub use describe::{COUNTERS, OwnSchema, from_sqlite, making_counters, sequence_table, to_sqlite};
 pub use lens::{Captured, CapturedColumn, Lens};
 pub use names::HIDDEN;
 pub use publish::{Migration, Mistake, publish, same_text};

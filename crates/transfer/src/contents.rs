@@ -7,7 +7,7 @@ use tidewater_model::{Result, Value};
 use tidewater_schema::sql::{Tokens, quote};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
-pub const SEQUENCES: &str = "sqlite_sequence";
+pub const SEQUENCES: &str = tidewater_schema::COUNTERS;
 pub const STORED_PRAGMAS: [&str; 2] = ["user_version", "application_id"];
 
 #[derive(Clone, Debug, PartialEq)]

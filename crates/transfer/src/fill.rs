@@ -7,6 +7,7 @@ use crate::{Sink, TableSql, bare, copied_columns};
 use rusqlite::Connection;
 use tidewater_model::limits::ROW_BYTES;
 use tidewater_model::{Code, Result, Value};
+use tidewater_schema::making_counters;
 
 /// Where a file comes from.
 #[derive(Clone, Copy)]
@@ -32,6 +33,14 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
         }
     };
     let is_made = |object: &Object| made.iter().any(|it| it.is_named_as(object));
+    // A file keeps its `sqlite_sequence` after the last table that needed one is gone.
+    let mut has_counters =
+        made.iter().any(|it| it.name == SEQUENCES) || objects.iter().any(Object::has_counter);
+    // An import does without it, since a locked app allows no DDL.
+    if !has_counters && trial.is_none() && objects.iter().any(|it| it.name == SEQUENCES) {
+        making_counters("tidewater is loading").into_iter().try_for_each(|sql| sink(bare(sql)))?;
+        has_counters = true;
+    }
     // Indexes come before their rows, as building one at once could pass the limits of a write.
     for object in objects.iter().filter(|object| !is_made(object)) {
         object.create().map_or(Ok(()), |sql| sink(bare(sql)))?;
@@ -42,9 +51,6 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
             value => sink(bare(format!("PRAGMA {name} = {value}")))?,
         }
     }
-    // A file keeps its `sqlite_sequence` after the last table that needed one is gone.
-    let has_counters =
-        made.iter().any(|it| it.name == SEQUENCES) || objects.iter().any(Object::has_counter);
     for object in
         objects.iter().filter(|it| it.has_rows() && (it.name != SEQUENCES || has_counters))
     {

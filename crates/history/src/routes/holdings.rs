@@ -6,6 +6,7 @@ use crate::{Shared, tables};
 use tidewater_lake::Database;
 use tidewater_model::schema::{Column, Object, ObjectKind, Schema, Table};
 use tidewater_model::{Result, TableId};
+use tidewater_schema::COUNTERS;
 
 pub struct Holdings {
     pub state: Database,
@@ -39,7 +40,7 @@ impl Holdings {
             let visible = schema.tables.iter().filter(|table| tables::is_visible(table));
             all.extend(visible.map(|table| Held::new(table.clone(), Kind::Plain)));
             all.extend(schema.objects.iter().filter_map(|object| Held::of_virtual(schema, object)));
-            objects.extend(schema.objects.iter().cloned());
+            objects.extend(schema.objects.iter().filter(|it| it.name != COUNTERS).cloned());
         }
         for stored in tables::as_last_named(app, state.version)?.into_iter().filter(|it| !it.shadow)
         {

@@ -154,3 +154,32 @@ fn an_exports_views_follow_a_retyped_column_wherever_it_is_passed() {
     export.execute("DELETE FROM v0", []).unwrap();
     check("parts", "the trigger");
 }
+
+#[test]
+fn the_table_of_counters_outlives_its_last_counter_in_the_past_and_in_copies() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let make = "CREATE TABLE kept(a); CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT);
+        INSERT INTO t VALUES (5)";
+    client.create("own", REGIONS[0], None).unwrap();
+    client.script("own", &format!("{make}; DROP TABLE t")).unwrap();
+    client.publish("field", 1, "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT)").unwrap();
+    client.create("of-app", REGIONS[0], Some("field")).unwrap();
+    let release =
+        serde_json::json!({"sql": "DROP TABLE t; CREATE TABLE kept(a)", "retire_before": 2});
+    client.put("/v1/apps/field/versions/2", release).unwrap();
+    let read = "SELECT * FROM sqlite_sequence";
+    for db in ["own", "of-app"] {
+        client.sql(db, "INSERT INTO kept VALUES (1)").unwrap();
+        let (home, moment, fork) = (client.sql(db, read).unwrap(), now(), format!("{db}-fork"));
+        assert_eq!(rows_at(&client, db, &moment, read), home);
+        let file = cluster.dir().join(db).to_str().unwrap().to_owned();
+        printed(&cluster, &["db", "export", db, &file]);
+        assert!(Plain::open(&file).texts(read).is_empty());
+        printed(&cluster, &["db", "create", &fork, "--region", REGIONS[0], "--from", db]);
+        assert_eq!(client.sql(&fork, read).unwrap(), home);
+        client.sql(db, "DELETE FROM kept").unwrap();
+        printed(&cluster, &["db", "restore", db, &moment]);
+        assert!(!printed(&cluster, &["db", "timeline", db]).contains("sqlite_sequence"));
+    }
+}

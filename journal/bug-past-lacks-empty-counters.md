@@ -1,0 +1,20 @@
+# The past lacked an emptied `sqlite_sequence`
+
+**Found by:** the tester of the core.
+
+**How it showed:** After the last `AUTOINCREMENT` table was dropped, the home had an empty `sqlite_sequence`. The past,
+an export and a fork had none, so a query of it failed there.
+
+**Cause:** A copy is made from definitions, and SQLite makes that table only along with one that has a counter.
+
+**Fix:** When the table is left alone, the database's own schema gets an entry whose SQL makes it. It is of the kind
+that holds stored pragmas, so no format changes. A fork runs such SQL too.
+
+**Tried and dropped:** Looking for an earlier counter in the history would give another answer once that has expired.
+
+**Data that it has reached:** Such a database gets the entry at its next DDL or upgrade. Earlier moments still lack the
+empty table, as nothing stored says that it was there.
+
+**Cost:** An upgrade of a database that has counters reads `sqlite_schema` once more.
+
+**Test:** `the_table_of_counters_outlives_its_last_counter_in_the_past_and_in_copies`.
