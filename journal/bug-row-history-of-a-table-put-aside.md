@@ -11,7 +11,8 @@ through all later schemas for each earlier one.
 **Fix.** A rebuild needs the old table to have been dropped, and a table that kept its own name is passed over at once.
 
 Once the table that was put aside is dropped too, the two look like a slow rebuild. A row is then joined to the old one
-only if it began with that one's values.
+only if it began with some value of that one's, besides its key. Asking for all of them cut the history of a row that
+a slow rebuild had changed.
 
 **Data.** Nothing stored changes.
 

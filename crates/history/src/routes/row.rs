@@ -311,7 +311,14 @@ fn join<'a>(earlier: &mut Vec<Change<'a>>, later: &mut Vec<Change>, rebuilt: &St
     let (old_key, new_key) = (last.row.values(&last.of.key), copy.row.values(&copy.of.key));
     let differs = changed.iter().any(|place| last.of.ever_had(*place));
     let is_by_rowid = new_key.is_empty() || new_key.contains(&ValueRef::Null);
-    if old_key != new_key || ((is_by_rowid || copy.of.had_namesake) && differs) {
+    let (values, columns) = (copy.row.values(&copy.of.columns), &copy.of.columns);
+    let is_carried = |place: usize| {
+        !changed.contains(&place)
+            && values[place] != ValueRef::Null
+            && !copy.of.key.contains(&columns[place])
+    };
+    let is_unrelated = copy.of.had_namesake && !(0..values.len()).any(is_carried);
+    if old_key != new_key || ((is_by_rowid || is_unrelated) && differs) {
         return false;
     }
     match changed.is_empty() {
