@@ -39,5 +39,13 @@ SQLite says what affinity that has with the types and without them. Aliases and 
 (`an_exports_views_follow_a_retyped_column_wherever_it_is_passed`).
 
 A try with 29 other views then found that one `USING` on the column left every view unconverted, and that many forms
-were missed: parentheses, lists, `IN (SELECT …)`, `coalesce`, `DISTINCT` and compounds. The same test has them all. The
-last two compare values that no expression names, so there the column is converted as it leaves its table.
+were missed: parentheses, lists, `IN (SELECT …)`, `coalesce`, `DISTINCT` and compounds. The same test has them all.
+
+That fix swapped a whole table for a converted one if the view had any `DISTINCT` or compound, and its conversions had
+no affinity, as the tester of fixes found (`wrong_export_view_converts_a_column_that_it_only_passes_on` and
+`wrong_export_view_no_longer_finds_a_quoted_number`). Now each `SELECT` converts only what it compares, a `DISTINCT`
+becomes a `GROUP BY`, and a conversion in a view or trigger is a subquery that has the affinity.
+
+**Still open:** A compound, a `DISTINCT *` and a join on the column's name compare the very values that they give. So
+they have the right rows, but 7 for `'007'` (`wrong_export_compound_gives_a_retyped_value_converted`). Left as written,
+they had the wrong rows.

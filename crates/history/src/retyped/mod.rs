@@ -6,6 +6,7 @@
 
 mod places;
 mod readers;
+mod results;
 mod scopes;
 
 use std::collections::BTreeMap;
@@ -111,7 +112,7 @@ impl Retyped {
         for at in span.filter(|at| is_name(tokens, *at)) {
             let column = table.columns.iter().find(|it| tokens.names(at, &it.name));
             if let Some(affinity) = column.and_then(|column| self.affinity(table, column)) {
-                uses.convert(at, affinity);
+                uses.convert(at, affinity, converted);
             }
         }
         uses.write(edits);
@@ -135,18 +136,20 @@ fn qualified(tokens: &Tokens, at: usize) -> Span {
 struct Uses<'a> {
     tokens: &'a Tokens<'a>,
     edits: BTreeMap<usize, (Span, String)>,
+    /// What goes after some tokens.
+    endings: Vec<(usize, String)>,
 }
 
 impl<'a> Uses<'a> {
     fn new(tokens: &'a Tokens<'a>) -> Self {
-        Self { tokens, edits: BTreeMap::new() }
+        Self { tokens, edits: BTreeMap::new(), endings: Vec::new() }
     }
 
     /// A conversion to a number has no affinity, so a quoted number that it meets loses its quotes.
-    fn convert(&mut self, at: usize, affinity: Affinity) {
+    fn convert(&mut self, at: usize, affinity: Affinity, spell: fn(Affinity, &str) -> String) {
         let (tokens, name) = (self.tokens, qualified(self.tokens, at));
         let start = name.start;
-        self.edits.insert(at, (name.clone(), converted(affinity, tokens.text(name))));
+        self.edits.insert(at, (name.clone(), spell(affinity, tokens.text(name))));
         let next = at + 1 + usize::from(tokens.is(at + 1, "NOT"));
         let mut others =
             Vec::from_iter(start.checked_sub(2).filter(|_| tokens.follows(start, &COMPARISONS)));
@@ -181,7 +184,11 @@ impl<'a> Uses<'a> {
         }
     }
 
-    fn write(self, edits: &mut Edits) {
+    fn write(mut self, edits: &mut Edits) {
+        for (at, ending) in self.endings {
+            let word = || (at..at + 1, self.tokens.word(at).to_owned());
+            self.edits.entry(at).or_insert_with(word).1.push_str(&ending);
+        }
         self.edits.into_values().for_each(|(span, text)| edits.replace(span, text));
     }
 }
@@ -199,4 +206,15 @@ fn converted(affinity: Affinity, name: &str) -> String {
             unless_a_word(format!("WHEN {number} = {whole} THEN {whole} ELSE {number}"))
         }
     }
+}
+
+/// As [`converted`], but it also converts what it is compared with. A subquery has the affinity of its
+/// last `SELECT`, and only views and triggers may have one.
+fn with_affinity(affinity: Affinity, name: &str) -> String {
+    let value = converted(affinity, name);
+    if matches!(affinity, Affinity::None | Affinity::Text) {
+        return value;
+    }
+    let word = format!("SELECT {name} WHERE CAST({name} AS NUMERIC) <> +{name}");
+    format!("({word} UNION ALL SELECT CAST({value} AS NUMERIC) LIMIT 1)")
 }

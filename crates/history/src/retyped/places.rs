@@ -6,6 +6,7 @@ use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::tokens::Span;
 
 const OPERATORS: [&str; 7] = ["+", "-", "*", "/", "%", "BETWEEN", "IN"];
+const ON_TEXT: [&str; 5] = ["||", "->", "->>", "LIKE", "GLOB"];
 /// After any other word, a parenthesis holds a function's arguments or a list of names.
 const BEFORE_VALUES: &str =
     "WHERE AND OR NOT ON IN IS CASE WHEN THEN ELSE BY SELECT HAVING BETWEEN FROM DISTINCT";
@@ -13,6 +14,10 @@ const BEFORE_VALUES: &str =
 /// Whether an expression's value is used in one of those ways, and not only passed on or read as text.
 pub fn is_used(tokens: &Tokens, Span { start, mut end }: Span) -> bool {
     end += 2 * usize::from(tokens.is(end, "COLLATE"));
+    let next = end + usize::from(tokens.is(end, "NOT"));
+    if tokens.follows(start, &ON_TEXT) || tokens.is_any(next, &ON_TEXT) {
+        return false;
+    }
     let is_operator = |at: usize| tokens.is_any(at, &COMPARISONS) || tokens.is_any(at, &OPERATORS);
     let is_assigned = |start: usize| tokens.follows(start, &["SET", ","]);
     let last_of = |words: &[&str], end: usize| {
@@ -40,9 +45,8 @@ pub fn is_used(tokens: &Tokens, Span { start, mut end }: Span) -> bool {
         "WHEN" => last_of(&["CASE"], start).is_some_and(|at| !tokens.is(at + 1, "WHEN")),
         _ => is_operator(start - 1),
     };
-    let is_text = tokens.follows(start, &["||"]) || tokens.is(end, "||");
-    if is_second || is_operator(end + usize::from(tokens.is(end, "NOT"))) {
-        return !is_text;
+    if is_second || is_operator(next) {
+        return true;
     }
     let is_item = tokens.follows(start, &["(", ",", "DISTINCT", "SELECT"])
         && tokens.is_any(end, &[")", ",", "FROM", "AS"])
@@ -69,39 +73,6 @@ pub fn is_sorted_by(tokens: &Tokens, at: usize) -> bool {
     clause_of(tokens, at) == Some("BY")
         && tokens.follows(at, &["BY", ","])
         && tokens.is_any(at + 1, &ends)
-}
-
-/// Whether a column of this name may be compared where no expression can take its place: as a result
-/// of a `DISTINCT` or a compound, under a `*` that is sorted by number, or by a join on names.
-pub fn is_compared_unnamed(tokens: &Tokens, column: &str) -> bool {
-    let any = |test: &dyn Fn(usize) -> bool| tokens.all().any(test);
-    let has_star =
-        any(&|at| tokens.is(at, "*") && tokens.follows(at, &["SELECT", "DISTINCT", ",", "."]));
-    let is_result = |at: usize| tokens.names(at, column) && clause_of(tokens, at) == Some("SELECT");
-    let is_ordered =
-        |at: usize| tokens.level(tokens.until(at, |_| false)).any(|at| tokens.is(at, "ORDER"));
-    let compares_results = |at: usize| {
-        (tokens.is(at, "DISTINCT") && tokens.follows(at, &["SELECT"]))
-            || (tokens.is_any(at, &COMPOUNDS) && (!tokens.is(at + 1, "ALL") || is_ordered(at)))
-    };
-    let joins_on_it = |at: usize| {
-        tokens.is(at, "USING") && tokens.inside(at + 1).any(|at| tokens.names(at, column))
-    };
-    let is_numbered = |at: usize| tokens.is_literal(at) && is_sorted_by(tokens, at);
-    any(&|at| tokens.is(at, "NATURAL") || joins_on_it(at) || (has_star && is_numbered(at)))
-        || (any(&compares_results) && (has_star || any(&is_result)))
-}
-
-/// The tokens that name a table or a view in the `FROM` of a query.
-pub fn sources(tokens: &Tokens) -> impl Iterator<Item = usize> {
-    tokens.all().filter(|at| {
-        let is_listed =
-            tokens.follows(*at, &["FROM", ","]) && clause_of(tokens, *at) == Some("FROM");
-        (is_listed || tokens.follows(*at, &["JOIN"]))
-            && !tokens.follows(at - 1, &["DELETE", "DISTINCT"])
-            && !tokens.is(*at, "(")
-            && !tokens.is_any(at + 1, &["(", "."])
-    })
 }
 
 fn open_before(tokens: &Tokens, at: usize) -> Option<usize> {

@@ -1,10 +1,10 @@
 //! Converts a retyped column where a view or a trigger compares it, computes with it or sorts by it.
-//! What is only passed on stays as written. Where it is compared without being named, it is
-//! converted as it leaves its table.
+//! What is only passed on stays as written.
 
-use super::places::{is_compared_unnamed, is_sorted_by, is_used, sources};
+use super::places::{is_sorted_by, is_used};
+use super::results::{Select, bare_name};
 use super::scopes::{Scope, query_for};
-use super::{Retyped, Uses, converted, is_name, qualified};
+use super::{Retyped, Uses, converted, is_name, qualified, with_affinity};
 use crate::tables;
 use rusqlite::Connection;
 use std::collections::HashMap;
@@ -25,8 +25,8 @@ struct Reader<'a> {
 }
 
 /// The schema with its types, and as it is exported.
-struct Scratch {
-    typed: Connection,
+pub struct Scratch {
+    pub typed: Connection,
     portable: Connection,
 }
 
@@ -71,9 +71,14 @@ fn make(schema: &Schema) -> rusqlite::Result<Connection> {
 }
 
 impl Scratch {
+    pub fn columns_of(&self, tables: &str) -> Option<Vec<String>> {
+        let all = self.typed.prepare(&format!("SELECT * FROM {tables}")).ok()?;
+        Some(all.column_names().map(String::from).collect())
+    }
+
     /// The affinity that a query's column has at the home and lacks in the export, if any. It fails
     /// if SQLite refuses the query.
-    fn lost_affinity(&self, query: &str) -> rusqlite::Result<Option<Affinity>> {
+    pub fn lost_affinity(&self, query: &str) -> rusqlite::Result<Option<Affinity>> {
         let of = |scratch: &Connection| {
             trying(scratch, &format!("CREATE VIEW {MARK} AS {query}"), || {
                 let select = "SELECT type FROM pragma_table_info(?)";
@@ -162,79 +167,37 @@ impl Reader<'_> {
     }
 
     /// The column that a result's number stands for.
-    fn numbered(&self, at: usize) -> Option<Span> {
+    fn numbered(&self, at: usize, scratch: &Scratch) -> Option<String> {
         let tokens = &self.tokens;
-        let number: usize =
-            tokens.word(at).parse().ok().filter(|_| is_sorted_by(&self.tokens, at))?;
-        let results = Scope::around(tokens, at)[0].0.results()?;
-        let (result, before) = results.get(..number)?.split_last()?;
-        let last = std::iter::successors(Some(result.start), |at| {
-            tokens.is(at + 1, ".").then_some(at + 2)
-        })
-        .last()?;
-        let is_bare = result.end == last + 1 || tokens.is(last + 1, "AS") || result.end == last + 2;
-        (is_bare && before.iter().all(|it| !tokens.is(it.end - 1, "*")))
-            .then_some(result.start..last + 1)
-    }
-
-    /// A query to take the place of a table or a view, if some of its columns must leave it converted.
-    fn converted_source(&self, at: usize, scratch: &Scratch) -> Option<String> {
-        let (tokens, source) = (&self.tokens, self.tokens.word(at));
-        let is_common = |with: usize| {
-            let name = tokens.names(with, &tokens.name(at))
-                && tokens.follows(with, &["WITH", "RECURSIVE", ","]);
-            let next = if tokens.is(with + 1, "(") { tokens.after(with + 1) } else { with + 1 };
-            name && tokens.is(next, "AS") && tokens.is_any(next + 1, &["(", "MATERIALIZED", "NOT"])
-        };
-        let all = scratch.typed.prepare(&format!("SELECT * FROM {source}")).ok()?;
-        let names = Vec::from_iter(all.column_names().map(String::from));
-        drop(all);
-        let lost = |name: &String| {
-            let select = format!("SELECT {} FROM {source}", quote(name));
-            is_compared_unnamed(tokens, name).then(|| scratch.lost_affinity(&select).ok())??
-        };
-        let lost = Vec::from_iter(names.iter().map(lost));
-        lost.iter().flatten().next().filter(|_| !tokens.all().any(is_common))?;
-        let values =
-            names.iter().map(|name| quote(name)).zip(lost).map(|(name, lost)| match lost {
-                Some(affinity) => format!("{} AS {name}", converted(affinity, &name)),
-                None => name,
-            });
-        let alias = if tokens.is_alias(at + 1) { String::new() } else { format!(" AS {source}") };
-        Some(format!("(SELECT {} FROM {source}){alias}", commas(values)))
-    }
-
-    /// A query in a table's place has no rowids or indexes, which SQLite wouldn't notice in a trigger
-    /// until that fired.
-    fn may_read_rowids(&self) -> bool {
-        let words = ["rowid", "_rowid_", "oid", "INDEXED"];
-        self.tokens.all().any(|at| words.iter().any(|word| self.tokens.names(at, word)))
+        let number: usize = tokens.word(at).parse().ok().filter(|_| is_sorted_by(tokens, at))?;
+        let (scope, _) = Scope::around(tokens, at).swap_remove(0);
+        let (results, place) = (scope.results()?, number.checked_sub(1)?);
+        if matches!(&results[..], [only] if tokens.text(only.clone()) == "*") {
+            return Some(quote(scratch.columns_of(tokens.text(scope.from()?))?.get(place)?));
+        }
+        let is_counted = results.get(..=place)?.iter().all(|it| !tokens.is(it.end - 1, "*"));
+        Some(tokens.text(bare_name(tokens, &results[place]).filter(|_| is_counted)?).into())
     }
 
     /// `None` if it converts nothing.
-    fn converted(&self, scratch: &Scratch, with_sources: bool) -> Option<String> {
-        let (tokens, mut uses) = (&self.tokens, Uses::new(&self.tokens));
+    fn converted(&self, scratch: &Scratch, with_results: bool) -> Option<String> {
+        let tokens = &self.tokens;
+        let mut uses = Uses::new(tokens);
         let is_word = |at: &usize| tokens.word(*at).contains(char::is_alphanumeric);
-        for at in tokens
-            .all()
-            .skip(1)
-            .filter(is_word)
-            .filter(|at| is_used(tokens, qualified(tokens, *at)))
-        {
-            if let Some(name) = self.numbered(at) {
-                let text = tokens.text(name);
-                if let Ok(Some(affinity)) = scratch.lost_affinity(&query_for(tokens, at, text)) {
-                    uses.edits.insert(at, (at..at + 1, converted(affinity, text)));
+        let words = tokens.all().skip(1).filter(is_word);
+        for at in words.filter(|at| is_used(tokens, qualified(tokens, *at))) {
+            if let Some(name) = self.numbered(at, scratch) {
+                if let Ok(Some(affinity)) = scratch.lost_affinity(&query_for(tokens, at, &name)) {
+                    uses.edits.insert(at, (at..at + 1, converted(affinity, &name)));
                 }
             } else if is_name(tokens, at)
                 && let Some(affinity) = self.affinity_at(at, scratch)
             {
-                uses.convert(at, affinity);
+                let is_sorted = is_sorted_by(tokens, qualified(tokens, at).start);
+                uses.convert(at, affinity, if is_sorted { converted } else { with_affinity });
             }
         }
-        for at in sources(tokens).filter(|_| with_sources && !self.may_read_rowids()) {
-            uses.edits.extend(self.converted_source(at, scratch).map(|it| (at, (at..at + 1, it))));
-        }
+        Select::all(tokens, scratch).filter(|_| with_results).for_each(|it| it.convert(&mut uses));
         let mut edits = Edits::new(tokens);
         uses.write(&mut edits);
         (!edits.is_empty()).then(|| edits.apply(tokens.all()))

@@ -14,7 +14,9 @@ pub struct Scope<'a> {
     /// Its `WITH` clause, or nothing.
     with: Span,
     /// From its first keyword on, or nothing if the token comes before that.
-    body: Span,
+    pub body: Span,
+    /// With the other parts of its compound.
+    pub statement: Span,
 }
 
 impl<'a> Scope<'a> {
@@ -46,12 +48,13 @@ impl<'a> Scope<'a> {
         };
         Self {
             tokens,
+            statement: tokens.until(start, |_| false),
             with: with.map_or(0..0, |with| tokens.until(with, is_verb)),
             body: before(&is_verb, start).map_or(0..0, |verb| tokens.until(verb, ends)),
         }
     }
 
-    fn from(&self) -> Option<Span> {
+    pub fn from(&self) -> Option<Span> {
         let (tokens, end) = (self.tokens, self.body.end);
         let is_from = |at: &usize| tokens.is(*at, "FROM") && !tokens.follows(*at, &["DISTINCT"]);
         let from = tokens.level(self.body.clone()).find(is_from)?;
