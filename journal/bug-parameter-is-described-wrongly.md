@@ -17,3 +17,5 @@
   fit (`stop_asyncpg_cannot_compute_with_a_wide_integer`, from the tester of the fixes). It is now a numeric. And asyncpg sends
   100.0 as it sends 100, so a `DECIMAL` was divided as an integer (`wrong_asyncpg_float_divisor_becomes_an_integer`, from the
   tester of clients). The column's declared type now decides, as in PostgreSQL, for one more planning.
+- **The same beside `sum`:** The tester of clients saw 1.5 cut to 1 in `sum(n) * $1`, where PostgreSQL has a numeric. Such a
+  parameter is now a numeric too. Test: `test_described_statements_take_ordinary_values`.

@@ -45,6 +45,17 @@ def test_text_and_instants_arrive_whole(cluster: Cluster, mark: str) -> None:
     assert ask(cluster, f"SELECT {mark}", at) == (at,)
 
 
+@pytest.mark.parametrize("binary", [False, True])
+def test_numerics_of_any_length_are_sent(cluster: Cluster, binary: bool) -> None:
+    for digits in ["-1234567890123456789012345678.50", "0.00", "0.000012", "10000.0"]:
+        scale = len(digits.split(".")[1])
+        [sent] = ask(cluster, f"SELECT '{digits}'::numeric(38, {scale})", binary=binary)
+        assert str(sent) == digits
+    assert ask(cluster, f"SELECT ARRAY[id / 3.0] {ACME} AND id = 1", binary=binary) == ([1 / 3],)
+    with pytest.raises(psycopg.Error, match="28 digits"):
+        ask(cluster, f"SELECT ARRAY['{10**29}'::numeric(38, 0)]", binary=binary)
+
+
 def test_lists_of_times(cluster: Cluster) -> None:
     days, instants = [date(2026, 1, 2)], [datetime(2026, 1, 2, 3, tzinfo=UTC)]
     sql = "SELECT date '2026-01-02' = ANY(%s), timestamptz '2026-01-02 04:00+01' = ANY(%s)"
@@ -79,6 +90,10 @@ def test_described_statements_take_ordinary_values(cluster: Cluster) -> None:
             ("SELECT max(jobs) - $1 FROM sizes", [300], 0),
             (f"SELECT count(*) {ACME} AND id < $1 AND cost < $1", [2.75], 2),
             (f"SELECT count(*) {ACME} AND (cost < $1 OR id = $1) AND id > $2", [3, 1], 2),
+            (f"SELECT sum(id) * $1 {ACME} AND id < 3", [1.5], 4.5),
+            (f"SELECT sum(id) / $1 {ACME} AND id < $2", [2, 3], 1),
+            (f"SELECT count(*) {ACME} AND id < 3 HAVING sum(id) >= $1", [3.5], None),
+            (f"SELECT id / $1 {ACME} AND cost > $1 AND id = 3", [2], 1),
             ("SELECT $1::timestamptz", [at], at),
             ("SELECT count(*) FROM generate_series($1, $2)", [2, 4], 3),
             (f"SELECT lead(id, $1) OVER (ORDER BY id) {ACME} AND id > $2 ORDER BY id", [2, 5], 8),

@@ -5,8 +5,8 @@ use crate::errors::for_user;
 use crate::mixed;
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
-use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::datatypes::{Field, FieldRef, Schema, SchemaRef};
+use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use datafusion::common::DataFusionError;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
@@ -14,6 +14,7 @@ use parquet::file::properties::WriterProperties;
 use serde::Deserialize;
 use std::collections::HashSet;
 use std::mem::take;
+use std::sync::Arc;
 use tidewater_model::{Result, SnapshotId, ValueRef};
 
 /// A row group is held in memory until it is whole.
@@ -78,7 +79,7 @@ impl Encoder {
 
     fn try_encode(&mut self, batch: &RecordBatch) -> Result<Vec<u8>, DataFusionError> {
         if let Self::Parquet(writer) = self {
-            writer.write(&mixed::split_by_class(batch)?)?;
+            writer.write(&for_parquet(batch)?)?;
             if writer.in_progress_size() > ROW_GROUP_BYTES {
                 writer.flush()?;
             }
@@ -129,8 +130,31 @@ fn with_distinct_names(schema: &Schema) -> SchemaRef {
     Schema::new(schema.fields().iter().map(distinct).collect::<Vec<_>>()).into()
 }
 
+/// Parquet's own interval has no sign and no microseconds, so an interval is text, as in CSV.
+fn for_parquet(batch: &RecordBatch) -> Result<RecordBatch, DataFusionError> {
+    fn has_intervals(of: &DataType) -> bool {
+        match of {
+            DataType::List(item) => has_intervals(item.data_type()),
+            _ => matches!(of, DataType::Interval(_)),
+        }
+    }
+    let (mut fields, mut columns) = (batch.schema().fields().to_vec(), batch.columns().to_vec());
+    for (field, column) in fields.iter_mut().zip(&mut columns) {
+        if has_intervals(field.data_type()) {
+            *column = Arc::new(StringArray::from_iter(Cells::of(column)?.iter().map(text_of)));
+            *field = Field::new(field.name(), DataType::Utf8, true).into();
+        }
+    }
+    let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    mixed::split_by_class(&RecordBatch::try_new_with_options(
+        Schema::new(fields).into(),
+        columns,
+        &rows,
+    )?)
+}
+
 fn parquet_writer(schema: &SchemaRef) -> Result<ArrowWriter<Vec<u8>>, DataFusionError> {
-    let schema = mixed::split_by_class(&RecordBatch::new_empty(schema.clone()))?.schema();
+    let schema = for_parquet(&RecordBatch::new_empty(schema.clone()))?.schema();
     let schema = with_distinct_names(&schema);
     let compression = Compression::ZSTD(Default::default());
     let properties = WriterProperties::builder().set_compression(compression).build();

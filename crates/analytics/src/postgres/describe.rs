@@ -5,6 +5,7 @@ use super::connection::{Connection, Purpose, Ready};
 use super::reading::ClientStatement;
 use super::statements::Prepared;
 use super::told::Query;
+use super::tools::{expression, last_name};
 use super::{failure, jdbc, values};
 use crate::mixed::is_mixed;
 use crate::tables::Room;
@@ -14,6 +15,7 @@ use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
 use pgwire::api::Type;
 use pgwire::error::PgWireResult;
+use std::ops::ControlFlow;
 use tidewater_model::Code;
 
 impl Connection {
@@ -44,13 +46,20 @@ impl Connection {
             shown = self.shown(&statement, Purpose::Query).await?;
             let whole = [DataType::Int64, DataType::new_list(DataType::Int64, true)];
             if shown.iter().flatten().any(|it| whole.contains(it)) {
-                roomy = self.shown(&statement, Purpose::Parameters(Room::Possible)).await?;
+                let purpose = Purpose::Parameters(Room::Possible);
+                if let Some(widened) = with_roomy_sums(&statement) {
+                    roomy = self.shown(&widened, purpose).await?;
+                }
+                if roomy.is_empty() {
+                    roomy = self.shown(&statement, purpose).await?;
+                }
             }
             if !roomy.is_empty() && roomy != shown {
                 declared = self.shown(&statement, Purpose::Parameters(Room::Declared)).await?;
             }
         }
-        let is_fraction = |of: &Option<DataType>| of.as_ref().is_some_and(|it| !it.is_integer());
+        let is_whole = |of: &DataType| of.is_integer() || matches!(of, DataType::Decimal256(_, 0));
+        let is_fraction = |of: &Option<DataType>| of.as_ref().is_some_and(|it| !is_whole(it));
         let fractions = if declared.is_empty() { &shown } else { &declared };
         *prepared.beside_fractions.lock() = fractions.iter().map(is_fraction).collect();
         let type_of = |(place, declared): (usize, &Option<Type>)| {
@@ -129,6 +138,24 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+/// `None` if it has no `sum`. In PostgreSQL that of bigints is a numeric, so clients bind fractions
+/// beside it.
+fn with_roomy_sums(statement: &ClientStatement) -> Option<ClientStatement> {
+    statement.exact.as_ref().ok().filter(|it| it.words.contains("sum"))?;
+    let (mut widened, one) = (statement.clone(), expression("CAST(1 AS DOUBLE PRECISION)")?);
+    let _: ControlFlow<()> =
+        ast::visit_expressions_mut(&mut widened.exact.as_mut().ok()?.ast, |it| {
+            if matches!(it, ast::Expr::Function(call) if last_name(&call.name) == "sum") {
+                let (left, right) = (it.clone().into(), one.clone().into());
+                let product =
+                    ast::Expr::BinaryOp { left, op: ast::BinaryOperator::Multiply, right };
+                *it = ast::Expr::Nested(product.into());
+            }
+            ControlFlow::Continue(())
+        });
+    Some(widened)
 }
 
 impl Prepared {

@@ -1,9 +1,9 @@
-//! Sends integers and doubles as Postgres's `numeric`, which has room for either.
+//! Sends numbers as Postgres's `numeric`, which has room for any. The library's has 28 digits.
 
-use crate::cells::Cells;
+use crate::cells::{Cells, digits_of, text_of};
 use bytes::BufMut;
 use datafusion::arrow::array::{ArrayRef, BinaryArray, StringArray};
-use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::arrow::datatypes::Field;
 use datafusion::common::Result;
 use pgwire::api::results::FieldFormat;
 use std::sync::Arc;
@@ -19,16 +19,11 @@ pub fn is_marked(field: &Field) -> bool {
     field.metadata().contains_key(MARK)
 }
 
-pub fn is_plain(data_type: &DataType) -> bool {
-    data_type.is_integer() || data_type.is_floating()
-}
-
 pub fn encode(array: &ArrayRef, format: FieldFormat) -> Result<ArrayRef> {
-    let cells = Cells::of(array)?;
+    let cells = digits_of(array)?.map_or_else(|| Cells::of(array), Ok)?;
     let texts = cells.iter().map(|value| match value {
-        ValueRef::Integer(n) => Some(n.to_string()),
         ValueRef::Real(x) => Some(x.to_string().replace("inf", "Infinity")),
-        _ => None,
+        _ => text_of(value).map(String::from),
     });
     Ok(match format {
         FieldFormat::Text => Arc::new(StringArray::from_iter(texts)),

@@ -7,12 +7,14 @@ use crate::errors::for_user;
 use crate::mixed::is_mixed;
 use arrow_pg::datatypes::arrow_schema_to_pg_fields;
 use arrow_pg::encoder::encode_value;
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, Decimal128Array, RecordBatch, StringArray,
+};
 use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
     DataType, Field, Float64Type, Int64Type, Schema, Time64MicrosecondType,
 };
-use datafusion::common::Result;
+use datafusion::common::{Result, exec_err};
 use pgwire::api::Type;
 use pgwire::api::portal::Format;
 use pgwire::api::results::{DataRowEncoder, FieldFormat, FieldInfo, Tag};
@@ -48,7 +50,7 @@ pub fn encode(
         let is_flag = *field.datatype() == Type::BOOL && *array.data_type() == DataType::Int64;
         let sent = if is_flag { to_boolean(array) } else { sent_array(array) };
         let mut array = sent.map_err(|error| failure(for_user(error)))?;
-        if *field.datatype() == Type::NUMERIC && numerics::is_plain(array.data_type()) {
+        if *field.datatype() == Type::NUMERIC {
             array = numerics::encode(&array, field.format()).map_err(|it| failure(for_user(it)))?;
         } else if let Some(times) = array.as_primitive_opt::<Time64MicrosecondType>() {
             // The library's times have no 24:00.
@@ -78,11 +80,17 @@ pub fn encode(
     }))
 }
 
+/// Numerics with no fixed scale leave as doubles, in an array too.
+fn has_free_numerics(list: &DataType) -> bool {
+    matches!(list, DataType::List(item) if matches!(item.data_type(), DataType::Decimal256(..)))
+}
+
 fn sent_type(data_type: &DataType) -> DataType {
     match data_type {
         // Ranks and counts, which Postgres gives as bigint.
         DataType::UInt64 => DataType::Int64,
         DataType::Null => DataType::Utf8,
+        list if has_free_numerics(list) => DataType::new_list(DataType::Float64, true),
         other if is_mixed(other) => DataType::Utf8,
         other => other.clone(),
     }
@@ -104,7 +112,17 @@ fn sent_array(array: &ArrayRef) -> Result<ArrayRef> {
         return Ok(Arc::new(StringArray::from_iter(Cells::of(array)?.iter().map(text_of))));
     }
     let strict = CastOptions { safe: false, ..CastOptions::default() };
-    Ok(cast_with_options(array, &sent_type(array.data_type()), &strict)?)
+    let (mut array, sent) = (array.clone(), sent_type(array.data_type()));
+    if has_free_numerics(array.data_type()) {
+        // Arrow's own cast may miss the nearest double.
+        array = cast_with_options(&array, &DataType::new_list(DataType::Utf8, true), &strict)?;
+    }
+    let items = array.as_list_opt::<i32>().and_then(|it| it.values().as_primitive_opt());
+    let is_long = |it: &Decimal128Array| it.iter().flatten().any(|n| n.unsigned_abs() >> 96 > 0);
+    if items.is_some_and(is_long) {
+        return exec_err!("a numeric in an array may have 28 digits: cast it to text");
+    }
+    Ok(cast_with_options(&array, &sent, &strict)?)
 }
 
 fn for_text_format(name: &str, array: ArrayRef) -> PgWireResult<ArrayRef> {

@@ -25,6 +25,8 @@ fn common(types: &[DataType]) -> Option<DataType> {
     if types.iter().all(|it| it == first) {
         return Some(first.clone());
     }
-    // A numeric is cut for no use, and rounded for none.
-    types.iter().all(DataType::is_numeric).then_some(DataType::Decimal256(76, 0))
+    // A numeric is cut for no use, and rounded for none. As in PostgreSQL, the first use says
+    // whether it is meant to be whole.
+    let scale = if first.is_integer() { 0 } else { 1 };
+    types.iter().all(DataType::is_numeric).then_some(DataType::Decimal256(76, scale))
 }
