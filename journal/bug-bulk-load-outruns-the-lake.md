@@ -15,12 +15,15 @@ A lake node whose store works now refuses a late shipment with `NOT_YET`, so an 
 bound is lifted after 2 s of other failures, or for a queue of which nothing was taken for 30 s. A queue's window grows while receipts
 are prompt, by up to 96 MiB for the whole node.
 
+A tester of the fix found that a read which needed a small upgrade waited for the lake, and that requests behind a waiting commit were refused
+before a stall of the store was known. Such upgrades now have an allowance of their own, and those requests wait longer than the commit does.
+
 **Options that lost.** The backlog's age tells too late. A decaying sum of what was confirmed never shrinks a round that is
 already too long, since each round earns the next its own size. A fixed reserve for small writers would stop them all after an
 outage, as their records are the last to be confirmed. The first version did stall them for a round at that moment. Letting all small
 writes through for 5 s then broke P8 on a very slow lake, so they get a fixed 16 MiB instead.
 
 **Cost.** A loader runs at the lake's speed, and needs a few seconds to reach it. Small writes stall for a second or so
-if they leap from nothing to over 20,000 a second in one group. A read that needs an upgrade waits with it. No stored data is affected.
+if they leap from nothing to over 20,000 a second in one group. A read that needs a large upgrade waits with it. No stored data is affected.
 
 **Tests.** The cases rest on timing. `edge/tests/scenarios/backlog.rs` has each of them, against a lake of a set speed on a simulated clock.

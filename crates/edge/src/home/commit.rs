@@ -64,7 +64,8 @@ impl Prepared {
     }
 
     pub fn want(&self) -> Want {
-        Want::Commit { db: self.place.db, cost: self.summary.cost, bytes: self.item.len() }
+        let Place { db, upgrade: is_upgrade, .. } = self.place;
+        Want::Commit { db, cost: self.summary.cost, bytes: self.item.len(), is_upgrade }
     }
 }
 
@@ -121,7 +122,7 @@ impl Home<'_> {
     /// Whether a commit of this weight need not wait for its turn.
     pub(super) fn has_turn(&mut self, db: DbId, commit: &Commit, weight: u64) -> bool {
         !self.is_log_crowded()
-            && self.pass(db, leader::cost(&commit.changes, weight), size(commit)).is_ok()
+            && self.pass(db, leader::cost(&commit.changes, weight), size(commit), false).is_ok()
     }
 
     /// Logs a small commit that was made on the cached view, in this very step.

@@ -188,7 +188,7 @@ impl Home<'_> {
         };
         self.spawn(Some(call.id), work, move |home, item| match item {
             Ok((item, weight, cost)) => {
-                let want = Want::Commit { db: first, cost, bytes: item.len() };
+                let want = Want::Commit { db: first, cost, bytes: item.len(), is_upgrade: false };
                 home.in_turn(want, Some(call.id), move |home, turn| match turn {
                     Ok(_) => home.log_created(call, item, first, (weight, cost)),
                     Err(error) => home.refuse(call.id, error),

@@ -20,7 +20,13 @@ pub type Given = Result<Option<Share>>;
 
 impl Home<'_> {
     /// Whether an item of this size may be logged now, with a record of this cost. If not, it says why.
-    pub(super) fn pass(&mut self, db: DbId, cost: u64, bytes: usize) -> Result<(), &'static str> {
+    pub(super) fn pass(
+        &mut self,
+        db: DbId,
+        cost: u64,
+        bytes: usize,
+        holds_up_reads: bool,
+    ) -> Result<(), &'static str> {
         let id = self.replica.id;
         // A leader that is handing over ships no more.
         if id == GroupId::CATALOG || !self.is_serving() || self.is_winding_down() {
@@ -31,16 +37,24 @@ impl Home<'_> {
         {
             return Err("the home's members are still writing earlier changes to their files");
         }
-        match self.leader.shipper.backlog.has_room(self.replica.buffer.queue_of(db), db, cost) {
+        let (backlog, queue) = (&mut self.leader.shipper.backlog, self.replica.buffer.queue_of(db));
+        match backlog.has_room(queue, db, cost) || holds_up_reads && backlog.take_for_reads(cost) {
             true => Ok(()),
             false => Err("the lake is still taking earlier writes"),
         }
     }
 
-    fn try_turn(&mut self, want: Want) -> Result<Option<Share>, &'static str> {
+    fn try_turn(
+        &mut self,
+        want: Want,
+        call: Option<CallId>,
+    ) -> Result<Option<Share>, &'static str> {
         match want {
-            Want::Commit { db, cost, bytes } => self.pass(db, cost, bytes).map(|()| None),
-            Want::Upgrade(bytes) => (self.env.upgrade_memory.take(bytes).map(Some))
+            Want::Commit { db, cost, bytes, is_upgrade } => {
+                let is_awaited = is_upgrade && (call.is_some() || self.leader.locks.queued(db) > 0);
+                self.pass(db, cost, bytes, is_awaited).map(|()| None)
+            }
+            Want::Upgrade(_, bytes) => (self.env.upgrade_memory.take(bytes).map(Some))
                 .ok_or("the database needs an upgrade, and other upgrades go first"),
         }
     }
@@ -52,7 +66,7 @@ impl Home<'_> {
         call: Option<CallId>,
         then: impl FnOnce(&mut Home<'_>, Given) + Send + 'static,
     ) {
-        match self.try_turn(want) {
+        match self.try_turn(want, call) {
             Ok(share) => then(self, Ok(share)),
             Err(why) if self.leader.turns.is_full() => then(self, too_long(why)),
             Err(_) => {
@@ -71,10 +85,11 @@ impl Home<'_> {
             let given = match turn.call {
                 Some(call) if self.env.callers.has_left(call) => Err(Client::has_gone()),
                 _ if self.stopped().is_some() => too_long("the home has stopped"),
-                _ => match self.try_turn(turn.want) {
+                _ => match self.try_turn(turn.want, turn.call) {
                     Ok(share) => Ok(share),
                     Err(why) if self.env.since(turn.since) >= LONGEST_WAIT => too_long(why),
                     Err(_) => {
+                        self.leader.locks.note_awaiting_turn(turn.want.db(), self.env.now.steady);
                         self.leader.turns.add(turn);
                         continue;
                     }

@@ -201,7 +201,7 @@ impl Home<'_> {
     }
 
     fn try_upgrade(&mut self, upgrade: SlowUpgrade) {
-        let want = Want::Upgrade(upgrade.memory_bytes);
+        let want = Want::Upgrade(upgrade.db, upgrade.memory_bytes);
         self.upgrade_in_turn(upgrade, want, |home, upgrade, share| match home.view(upgrade.db) {
             Ok(view) => home.run_upgrade(upgrade, view, share),
             Err(fault) => {

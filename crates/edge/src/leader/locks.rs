@@ -23,6 +23,8 @@ const QUEUED_CALLS: usize = 4096;
 /// Each pins a connection. The first bound counts a group's databases that have any.
 const DATABASES_WITH_TRANSACTIONS: usize = 2048;
 const SNAPSHOTS_OF_ONE: usize = 64;
+/// Requests wait this long for a holder that has had to wait for its turn, and so outlast that wait.
+const LONGEST_WAIT_BEHIND_A_TURN: Duration = Duration::from_secs(25);
 /// How many reads of one database run on other threads at once, in transactions and outside them.
 const SLOW_READS: u32 = 4;
 
@@ -57,6 +59,8 @@ enum Holder {
 struct Active {
     latest: Latest,
     holder: Option<Holder>,
+    /// When a holder last waited for its turn.
+    awaited_turn: Option<Duration>,
     snapshots: Vec<Snapshot>,
     /// By [`kind_of_read`].
     slow_reads: [u32; 2],
@@ -84,8 +88,19 @@ impl Active {
             written: Ticket::default(),
             ticket: Ticket::default(),
         };
-        let (holder, snapshots, slow_reads, requests, queue, reads) = Default::default();
-        Self { latest, holder, snapshots, slow_reads, large_read: None, requests, queue, reads }
+        let (holder, awaited_turn, snapshots, slow_reads, requests, queue, reads) =
+            Default::default();
+        Self {
+            latest,
+            holder,
+            awaited_turn,
+            snapshots,
+            slow_reads,
+            large_read: None,
+            requests,
+            queue,
+            reads,
+        }
     }
 
     fn needs_watching(&self) -> bool {
@@ -115,7 +130,7 @@ impl Active {
 }
 
 /// Refuses the calls that have waited too long, for this reason, or whose callers have gone.
-fn trim(queue: &mut VecDeque<Call>, env: &mut Env, reason: &str) {
+fn trim(queue: &mut VecDeque<Call>, env: &mut Env, longest: Duration, reason: &str) {
     if env.callers.have_any_left() {
         queue.retain(|call| {
             let is_sql = matches!(call.what, GroupCall::Sql { .. });
@@ -126,7 +141,7 @@ fn trim(queue: &mut VecDeque<Call>, env: &mut Env, reason: &str) {
             !is_dropped
         });
     }
-    while let Some(call) = queue.pop_front_if(|it| env.since(it.arrived) > LONGEST_WAIT) {
+    while let Some(call) = queue.pop_front_if(|it| env.since(it.arrived) > longest) {
         let error = Code::Unavailable.error(format!("{reason}: try again"));
         env.reply(call.id, Err(Refusal::Failed(error)));
     }
@@ -187,6 +202,10 @@ impl Locks {
         }
     }
 
+    pub fn note_awaiting_turn(&mut self, db: DbId, now: Duration) {
+        self.active.get_mut(&db).into_iter().for_each(|active| active.awaited_turn = Some(now));
+    }
+
     pub fn has_freed(&self) -> bool {
         !self.freed.is_empty()
     }
@@ -234,8 +253,15 @@ impl Locks {
             self.freed.extend(active.take_writer(|open| open.has_expired(env)).map(|_| *db));
             let held = "the database was held for too long by a transaction, a slow statement, an \
                         upgrade or a move";
-            trim(&mut active.queue, env, held);
-            trim(&mut active.reads, env, "the database's other slow reads took too long");
+            let is_slowed = active.awaited_turn.is_some_and(|at| env.since(at) < LONGEST_WAIT);
+            let longest = if is_slowed { LONGEST_WAIT_BEHIND_A_TURN } else { LONGEST_WAIT };
+            trim(&mut active.queue, env, longest, held);
+            trim(
+                &mut active.reads,
+                env,
+                LONGEST_WAIT,
+                "the database's other slow reads took too long",
+            );
             active.needs_watching()
         });
     }

@@ -12,12 +12,17 @@ const LEAST_BYTES: usize = 2 << 10;
 #[derive(Clone, Copy)]
 pub enum Want {
     /// To log a record of this cost, in an item of this size.
-    Commit { db: DbId, cost: u64, bytes: usize },
+    Commit { db: DbId, cost: u64, bytes: usize, is_upgrade: bool },
     /// To run an upgrade that may change this much.
-    Upgrade(usize),
+    Upgrade(DbId, usize),
 }
 
 impl Want {
+    pub fn db(self) -> DbId {
+        let (Self::Commit { db, .. } | Self::Upgrade(db, _)) = self;
+        db
+    }
+
     fn uncounted_bytes(self) -> usize {
         match self {
             Self::Commit { bytes, .. } if bytes < crate::staged::LARGE_WRITE_BYTES => {

@@ -217,6 +217,38 @@ fn a_commit_that_waits_too_long_is_refused_whole_while_reads_go_on() {
 }
 
 #[test]
+fn p9_a_read_that_needs_a_small_upgrade_does_not_wait_for_the_lake() {
+    for sweep_comes_first in [false, true] {
+        let (mut fleet, db) = (fleet(Speed { bytes_a_second: 10e3, ..SLOW }, 1), DbId(100));
+        let mut versions = with_app(&mut fleet, db);
+        fleet.sql(A, db, "INSERT INTO t VALUES (1, 1)");
+        fleet.wait(5.0);
+        fleet.sql(A, DB, "INSERT INTO t VALUES (1, randomblob(250000))");
+        publish(&mut fleet, &mut versions, "UPDATE t SET n = randomblob(30000)", false);
+        fleet.wait(if sweep_comes_first { 1.0 } else { 0.0 });
+        let read = fleet.send_sql(A, db, request("SELECT length(n) FROM t"));
+        fleet.wait(0.5);
+        assert!(fleet.is_answered(read));
+        assert_eq!(rows(&sql_reply(fleet.reply(read))).unwrap(), [[30000.into()]]);
+    }
+}
+
+#[test]
+fn p9_the_writes_behind_a_commit_that_waits_outlast_the_start_of_a_stall() {
+    let mut fleet = fleet(Speed { least: Duration::from_secs(600), ..SLOW }, 1);
+    fleet.wait(1.0);
+    fleet.fill(A, DB, 500);
+    let writes = [60, 1, 60, 1].map(|rows| fleet.send_sql(A, DB, request(&insert(rows))));
+    fleet.wait(11.0);
+    assert!(!writes.iter().any(|write| fleet.is_answered(*write)));
+    fleet.lake.down = true;
+    fleet.lake.round_ends = Duration::ZERO;
+    for write in writes {
+        rows(&sql_reply(fleet.reply(write))).unwrap();
+    }
+}
+
+#[test]
 fn a_write_that_waits_is_applied_once_when_the_leader_changes() {
     for crashes in [false, true] {
         let mut fleet = fleet(Speed { bytes_a_second: 25e3, ..SLOW }, 1);

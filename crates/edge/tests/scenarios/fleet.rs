@@ -79,7 +79,7 @@ pub struct Lake {
     pub speed: Option<Speed>,
     waiting: VecDeque<Sent>,
     round: Vec<Sent>,
-    round_ends: Duration,
+    pub round_ends: Duration,
 }
 
 /// How long a round takes.

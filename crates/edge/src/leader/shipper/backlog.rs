@@ -50,6 +50,8 @@ pub struct Backlog {
     failing_since: Option<Duration>,
     is_away: bool,
     grace: u64,
+    /// As much again, for the upgrades that requests wait for. It also gets a part of what the lake takes.
+    for_reads: u64,
 }
 
 /// One queue. All amounts are costs.
@@ -164,7 +166,7 @@ impl Backlog {
     ) {
         self.floor = floor;
         if self.is_away || self.excess() == 0 {
-            self.grace = GRACE_FLOORS * floor;
+            (self.grace, self.for_reads) = (GRACE_FLOORS * floor, GRACE_FLOORS * floor);
         }
         let least_spare = floor / 8;
         self.flows.resize_with(queues.len(), || Flow {
@@ -178,6 +180,7 @@ impl Backlog {
             }
             flow.count_new(queue);
             let taken = flow.take(taken(index).max(queue.confirmed));
+            self.for_reads = (self.for_reads + taken / 4).min(GRACE_FLOORS * floor);
             let is_empty = flow.runs.is_empty();
             flow.work_out_credit(taken, !is_empty && !self.is_away, now);
             if taken > 0 || is_empty {
@@ -215,6 +218,10 @@ impl Backlog {
             return true;
         }
         fits
+    }
+
+    pub fn take_for_reads(&mut self, cost: u64) -> bool {
+        self.for_reads.checked_sub(cost).map(|left| self.for_reads = left).is_some()
     }
 
     fn excess(&self) -> u64 {
