@@ -11,9 +11,12 @@
 - **Not taken:** Refusing writes that wait behind an idle transaction of the same token hits other connections, and does
   nothing once the leader has died. Building the URL from any `Host` header would strand a client whose proxy changes
   the scheme, host or path, and could send its token in the clear.
+- **Failed attempt:** The first request after the minute was run. But the refusals had told the driver that it was in a
+  transaction, so it had left `BEGIN` out of an atomic batch, and part of that committed. The tester of fixes found it.
+  That request is now refused too, and its reply says that the transaction is over.
 - **Still open:** So a client whose URL is no node's `url` is not protected. `base_url` can't be relative, and nothing
   else in the driver outlasts the error.
 - **Data that it reached:** Parts that were committed stay.
-- **Cost:** The driver believes that it is in no transaction, so an app may never end it. Its statements then fail for a
+- **Cost:** An app may never end a transaction that its driver forgot. Its statements then fail for a
   minute, which is as long as the transaction could have lasted, or until its next `BEGIN`.
 - **Test:** `tests/clients/js/faults.test.js`, with the real driver. Its last test is expected to fail.

@@ -87,6 +87,11 @@ pub fn parse(
         exchange.arrive_at(mark, &commands);
     }
     let (request, sent) = exchange.stream.standing.request(commands, exchange.close);
+    // This request is still refused. Its client takes it for part of a transaction, and so has left
+    // `BEGIN` out of a batch.
+    if exchange.mark.is_some_and(Mark::is_over) {
+        exchange.stream.standing.leave();
+    }
     exchange.in_vain = exchange.close.then(|| InVain::of(&request)).flatten();
     exchange.sent = sent;
     Ok((request, exchange))

@@ -22,16 +22,19 @@ pub struct Mark {
 impl Mark {
     pub const SEGMENT: &str = "in";
 
-    /// Whether a client that forgot the transaction has left it by now. It believes that there is
-    /// none, so it may never send `ROLLBACK`.
+    /// Whether the transaction can't have lasted until now. Its client may never send `ROLLBACK`.
+    pub(crate) fn is_over(self) -> bool {
+        self.forgotten_at.is_some_and(|at| Timestamp::now().since(at) > limits::TRANSACTION_TIME)
+    }
+
+    /// Whether a client that forgot the transaction begins another.
     pub(crate) fn is_left(self, commands: &[Command]) -> bool {
-        let is_over = |at| Timestamp::now().since(at) > limits::TRANSACTION_TIME;
         let begins = |sql: &str| {
             let mut words = sql.trim_end().trim_end_matches(';').split_ascii_whitespace();
             words.next().is_some_and(|it| it.eq_ignore_ascii_case("BEGIN"))
                 && words.all(|it| it.bytes().all(|byte| byte.is_ascii_alphabetic()))
         };
-        self.forgotten_at.is_some_and(|at| is_over(at) || drivers_sql(commands).is_some_and(begins))
+        self.forgotten_at.is_some() && drivers_sql(commands).is_some_and(begins)
     }
 }
 

@@ -22,6 +22,7 @@ async function throughProxy(t, added = {}) {
   await direct.execute("CREATE TABLE entries (what)");
   /** @type {string[]} */
   const faults = [];
+  const clock = { isMinuteLater: false };
   const proxy = createServer((asked, answer) => {
     const fault = faults.shift();
     if (fault === "a request is cut") return asked.socket.destroy();
@@ -30,7 +31,9 @@ async function throughProxy(t, added = {}) {
       method: asked.method,
       headers: { ...asked.headers, ...added },
     };
-    const passed = request(new URL(asked.url ?? "", db.url), options, (reply) => {
+    // The URL says when the driver forgot its transaction.
+    const path = clock.isMinuteLater ? asked.url?.replace(/(?<=\/in\/\w+-)\d+/, "1") : asked.url;
+    const passed = request(new URL(path ?? "", db.url), options, (reply) => {
       if (fault) return reply.resume().on("end", () => asked.socket.destroy());
       reply.pipe(answer.writeHead(reply.statusCode ?? 502, reply.headers));
     });
@@ -43,7 +46,7 @@ async function throughProxy(t, added = {}) {
   const connection = connect({ ...db, url: url.href });
   const entries = async () =>
     (await direct.execute("SELECT what FROM entries")).rows.map((row) => row.what);
-  return { connection, faults, entries };
+  return { connection, faults, clock, entries };
 }
 
 describe("no part of a transaction commits", { concurrency: 3 }, () => {
@@ -83,6 +86,20 @@ test("statements that were sent together fail together", async (t) => {
   });
   await assert.rejects(all());
   assert.deepEqual(await entries(), []);
+});
+
+test("a batch is whole once a transaction that nobody ended has run out", async (t) => {
+  const { connection, faults, clock, entries } = await throughProxy(t);
+  await connection.exec("BEGIN");
+  faults.push(FAULTS[2]);
+  await assert.rejects(connection.exec("ROLLBACK"));
+  const failing = () => connection.batch([{ sql: INSERT, args: ["half"] }, "SELECT x"], "write");
+  await assert.rejects(failing(), { code: "CONFLICT" });
+  clock.isMinuteLater = true;
+  await assert.rejects(failing(), { code: "CONFLICT" });
+  await assert.rejects(failing(), { code: "SQL_INPUT_ERROR" });
+  await connection.run(INSERT, ["next"]);
+  assert.deepEqual(await entries(), ["next"]);
 });
 
 test("a COMMIT whose reply is cut is not said to be rolled back", async (t) => {

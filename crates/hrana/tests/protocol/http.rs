@@ -27,15 +27,23 @@ fn execute(stmt: Json) -> Json {
 }
 
 #[test]
-fn a_forgotten_transaction_is_refused_only_for_as_long_as_it_could_have_lasted() {
-    let body = json!({"requests": [execute(json!({"sql": "x"}))]}).to_string();
-    let runs = |mark: &str| {
-        let (mark, batons) = (mark.parse().ok(), Batons::new([7; 32]));
-        let parsed = parse(Endpoint::Pipeline, body.as_bytes(), mark, &batons, String::new);
-        !parsed.unwrap().0.commands.is_empty()
-    };
+fn a_forgotten_transaction_ends_with_a_refusal_once_it_cannot_have_lasted() {
+    let requests = json!([execute(json!({"sql": "x"})), {"type": "get_autocommit"}]);
+    let (body, batons) = (json!({"requests": requests}).to_string(), Batons::new([7; 32]));
     let ago = |seconds: i64| format!("1f-{}", Timestamp::now().0 - seconds * 1_000_000);
-    assert_eq!([runs("1f"), runs(&ago(1)), runs(&ago(61))], [false, false, true]);
+    for (mark, is_over) in [("1f".into(), false), (ago(1), false), (ago(61), true)] {
+        let parsed =
+            parse(Endpoint::Pipeline, body.as_bytes(), mark.parse().ok(), &batons, String::new);
+        let (request, mut exchange) = parsed.unwrap();
+        assert!(request.commands.is_empty());
+        let results = exchange.answered(None, Vec::new(), request.session);
+        exchange.steer(|| Some("root".into()));
+        let reply: Json =
+            text(exchange.reply(results, &batons, String::new).unwrap()).parse().unwrap();
+        assert_eq!(reply["results"][0]["error"]["code"], "CONFLICT");
+        assert_eq!(reply["results"][1]["response"]["is_autocommit"], is_over);
+        assert_eq!(reply["base_url"] == "root/", is_over);
+    }
 }
 
 #[test]

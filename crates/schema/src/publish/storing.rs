@@ -199,11 +199,11 @@ impl<'a> Storing<'a> {
                     // Outside a STRICT table, that type makes numbers of what it can.
                     column.declared_type.clear();
                 }
-                if strict && !before.strict {
+                if strict && !before.strict && !old.retyped {
                     // Its type may be none of a STRICT table's, and its values need not fit it.
-                    match !old.retyped && before.affinity(old, None) == Affinity::None {
+                    match before.affinity(old, None) == Affinity::None {
                         true => column.declared_type = "ANY".into(),
-                        false => column.retyped = column.generated.is_none(),
+                        false => keep_converting(&mut column, before.affinity(old, None)),
                     }
                 }
                 column
@@ -212,6 +212,17 @@ impl<'a> Storing<'a> {
                 columns.insert(next, column);
                 next += 1;
             }
+        }
+    }
+}
+
+/// Has a column that is stored as `ANY` behave as its declared type.
+fn keep_converting(column: &mut StoredColumn, affinity: Affinity) {
+    column.retyped = true;
+    for clause in column.clauses.iter_mut().filter(|it| it.kind == ClauseKind::Generated) {
+        if let Some((start, end)) = clause.template.find('(').zip(clause.template.rfind(')')) {
+            let converted = affinity.convert(&clause.template[start..=end]);
+            clause.template.replace_range(start..=end, &format!("({converted})"));
         }
     }
 }

@@ -356,7 +356,20 @@ fn a_value_for_a_retyped_column_is_computed_for_each_row() {
 
 #[test]
 fn a_dropped_column_keeps_its_values_and_its_type_when_its_table_becomes_strict() {
-    let types = ["", "BLOB", "ANY", "INT", "REAL", "VARCHAR(9)", "DATETIME", "AS (id || '')"];
+    let types = [
+        "",
+        "BLOB",
+        "ANY",
+        "INT",
+        "REAL",
+        "VARCHAR(9)",
+        "DATETIME",
+        "AS (id || '')",
+        "BIGINT AS (id + 6 || '')",
+        "INT AS ('n/a') STORED",
+        "VARCHAR(9) AS (id + 6) STORED",
+        "DOUBLE GENERATED ALWAYS AS (id + 6)",
+    ];
     for declared in types {
         let first = format!("CREATE TABLE t(id INTEGER PRIMARY KEY, c {declared})");
         let (mut fleet, stock) = (Fleet::new(&first), Stock::new(&first));
