@@ -16,3 +16,6 @@ unbuilt: each comparison of a text column with a date is one.
 **Cost.** A subquery that can't fail is asked about the rows that a risky condition would have removed first. Not timed.
 
 **Tests.** The case, and `what_can_fail_stays_above_a_subquery_a_total_or_a_window_that_guards_it`.
+
+**A fix that failed.** All that can fail kept its written order, so a subquery ran before a plain guard that followed it.
+The tester of the fix found that (`stop_subquery_runs_before_its_plain_guard`). Plain conditions now go first.

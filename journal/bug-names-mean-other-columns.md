@@ -11,3 +11,8 @@ Found by the tester of clients. Cases: `wrong_order_by_a_cast_columns_name_sorts
 | After `USING (a)` of an integer and a real, `a / 2` divided integers | DataFusion takes the left column, and doesn't merge the two | It is refused, with advice |
 
 **Tests.** The cases, and `a_name_means_what_it_does_in_postgres`.
+
+**A fix that failed.** Brackets came off every sort key, which then no longer matched a `DISTINCT` list. The tester of the
+fix found that (`stop_distinct_cannot_be_sorted_by_a_bracketed_expression`). Only a name or a number loses them now. The
+refusal for `USING` at first took every function, and now takes only division.
+The arms of a `UNION` at first shared one list of tables (`stop_subquery_loses_its_outer_table_in_a_union_with_history`).

@@ -14,3 +14,7 @@ Found by the review of 0.3.0. Cases: `star-with-using`.
 **Cost.** Programs that read such columns by place must change.
 
 **Tests.** The case, and `a_star_begins_with_the_columns_that_are_joined_by_name`.
+
+**Three tables.** The tester of the fixes found that `*` gave a column twice over two joins, depending on the tables' names
+(`wrong_star_over_three_using_joins_repeats_the_column`). DataFusion keeps the least name of each join. The second such copy
+is now dropped, so beside a `*` it can't be named by its table.

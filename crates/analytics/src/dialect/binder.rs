@@ -155,6 +155,9 @@ impl Call<'_> {
     /// Binds a call of a function or an operator.
     pub fn to(&self, name: &str, arguments: impl IntoIterator<Item = Expr>) -> Result<Expr> {
         let arguments = self.values(arguments)?;
+        if name == "/" && arguments.iter().all(|it| it.of == Type::Bigint) {
+            arguments.iter().try_for_each(|it| self.refuse_shared_real(&it.expr))?;
+        }
         let fitting =
             overloads::named(name).iter().filter_map(|it| Some((it.cost(&arguments)?, it)));
         // Between equal costs, PostgreSQL takes the one that converts the fewest typed arguments.
@@ -201,19 +204,27 @@ impl Call<'_> {
         Ok(Value { expr, of, data_type: field.data_type().clone() })
     }
 
+    /// PostgreSQL makes one real of an integer and a real that `USING` joins. We give the left one.
+    fn refuse_shared_real(&self, integer: &Expr) -> Result<()> {
+        let may_be_real = |column: &&Column| {
+            let all = self.schema.fields_with_unqualified_name(&column.name);
+            column.relation.is_none()
+                && all.len() > 1
+                && all.iter().any(|it| it.data_type().is_floating())
+        };
+        match integer.column_refs().into_iter().find(may_be_real) {
+            Some(it) => {
+                plan_err!("{it} is an integer in one table and a real in another: name its table")
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The two columns of a `USING` have one name, and DataFusion picks between them only later.
     fn field(&self, expr: &Expr) -> Result<FieldRef> {
         let first_of_name = |part: Expr| {
             let name = part.try_as_col().filter(|it| it.relation.is_none()).map(|it| &it.name);
             let all = name.map(|it| self.schema.qualified_fields_with_unqualified_name(it));
-            if let Some([(_, first), others @ ..]) = all.as_deref()
-                && first.data_type().is_integer()
-                && others.iter().any(|it| it.1.data_type().is_floating())
-            {
-                return plan_err!(
-                    "{part} is an integer in one table and a real in another: name its table"
-                );
-            }
             let first = all.and_then(|all| all.into_iter().next().map(Column::from));
             Ok(first.map_or(Transformed::no(part), |it| Transformed::yes(it.into())))
         };

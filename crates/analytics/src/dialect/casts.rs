@@ -157,7 +157,7 @@ impl Call<'_> {
     /// Gives an argument its parameter's type. A numeric keeps its scale, and an integer gets none.
     pub fn passed_as(&self, value: Value, wanted: Type) -> Result<Value> {
         match (value.of, wanted) {
-            (_, Type::Any) | (Type::Array | Type::Numeric, _)
+            (_, Type::Any) | (Type::Array | Type::Numeric | Type::Unknown, _)
                 if value.of.cost_as(wanted) == Some(0) =>
             {
                 Ok(value)

@@ -30,7 +30,7 @@ pub use functions::numerics::literal as number_literal;
 pub use functions::patterns::like_pattern;
 pub use sets::check_recursion;
 pub(crate) use syntax::supports;
-pub use syntax::{Grammar, Meter, each_own_expr, label_at, label_shown, lower, selects};
+pub use syntax::{Grammar, Meter, each_own_expr, label_at, label_shown, lower, selects, unbracket};
 pub use time::clock_text;
 pub use time::interval::{interval_keys, interval_text};
 pub use types::{Role, is_json};

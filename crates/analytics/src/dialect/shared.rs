@@ -41,9 +41,19 @@ pub fn plan(
         let mut others = shared.iter().filter(|set| set.contains(it)).flatten();
         others.any(|other| other.name == it.name && other < it)
     };
-    let shown = in_order(&joined, is_natural).into_iter().filter(|it| !is_left_out(it));
+    let mut shown = in_order(&joined, is_natural);
+    shown.retain(|it| !is_left_out(it));
+    // It finds that least for each join by itself, so a second one must go altogether.
+    let linked = |a: &Column, b: &Column| {
+        let reached = |from: &Column| -> Vec<&Column> {
+            let sets = shared.iter().filter(|set| set.contains(from));
+            sets.flatten().filter(|it| it.name == from.name).collect()
+        };
+        reached(a).into_iter().flat_map(reached).any(|it| reached(b).contains(&it))
+    };
+    shown.dedup_by(|b, a| a.name == b.name && linked(a, b));
     let left_out = joined.schema().columns().into_iter().filter(is_left_out);
-    let columns = shown.chain(left_out).map(Expr::Column).collect();
+    let columns = shown.into_iter().chain(left_out).map(Expr::Column).collect();
     Projection::try_new(columns, joined.into()).map(LogicalPlan::Projection)
 }
 

@@ -14,6 +14,7 @@ mod lists;
 mod loops;
 mod offsets;
 mod pause;
+mod projecting;
 mod reordering;
 mod repeats;
 mod uniqueness;
@@ -100,6 +101,9 @@ pub fn physical_rules(
     // Run twice, it takes one column of a filter for another.
     let last = rules.iter().rposition(|rule| rule.name() == ProjectionPushdown::new().name());
     rules.remove(last.expect("it is among the default rules"));
+    for rule in rules.iter_mut().filter(|rule| rule.name() == ProjectionPushdown::new().name()) {
+        *rule = Arc::new(projecting::Projecting::default());
+    }
     let selection = rules.iter().position(|rule| rule.name() == JoinSelection::new().name());
     let after = selection.expect("it is among the default rules") + 1;
     rules.insert(after, joins);

@@ -2,7 +2,7 @@
 //! `cost` in `SELECT cost::int … ORDER BY cost`.
 
 use super::names::name_of;
-use crate::dialect::selects;
+use crate::dialect::unbracket;
 use datafusion::sql::sqlparser::ast::*;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
@@ -17,7 +17,7 @@ impl VisitorMut for SortKeys {
     type Break = Infallible;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
-        let Some(select) = selects(&mut query.body).into_iter().next() else {
+        let Some(select) = first_select(&mut query.body) else {
             return ControlFlow::Continue(());
         };
         let mut keys = Vec::new();
@@ -28,6 +28,7 @@ impl VisitorMut for SortKeys {
             keys.extend(on);
         }
         for key in keys {
+            unbracket(key);
             if let Expr::Identifier(name) = key
                 && let Some(meant) = meant_by(&name.value, &select.projection)
             {
@@ -35,6 +36,15 @@ impl VisitorMut for SortKeys {
             }
         }
         ControlFlow::Continue(())
+    }
+}
+
+fn first_select(body: &mut SetExpr) -> Option<&mut Select> {
+    match body {
+        SetExpr::Select(select) => Some(select),
+        SetExpr::Query(query) => first_select(&mut query.body),
+        SetExpr::SetOperation { left, .. } => first_select(left),
+        _ => None,
     }
 }
 

@@ -28,12 +28,12 @@ impl<'a> Outer<'a> {
         Ok(Self { joined: rows.clone(), rows, names })
     }
 
-    /// What can't fail goes first, and of that the plain conditions, so that the subqueries are
-    /// asked about fewer rows. The rest go in their order, as each may guard the next.
+    /// What can't fail goes first. Within each kind the plain conditions do, so that the subqueries
+    /// are asked about fewer rows.
     pub fn filter(rows: LogicalPlan, condition: Expr, names: &'a Names) -> Result<LogicalPlan> {
         let columns = rows.schema().columns();
         let mut conditions = split_conjunction_owned(condition);
-        conditions.sort_by_cached_key(|it| if may_fail(it) { 2 } else { has_subquery(it).into() });
+        conditions.sort_by_cached_key(|it| (may_fail(it), has_subquery(it)));
         let first_nested = conditions.iter().position(has_subquery).unwrap_or(conditions.len());
         let rest = conditions.split_off(first_nested);
         let mut outer = Self::new(filter(rows, conditions)?, names)?;
@@ -213,10 +213,11 @@ impl<'a> Outer<'a> {
     }
 }
 
-/// Whether a condition can fail, also in its subqueries.
+/// Whether a condition can fail for some rows, also in a subquery that depends on them.
 fn may_fail(condition: &Expr) -> bool {
     let in_query = |query: &Subquery| {
-        query.subquery.exists(|node| Ok(node.expressions().iter().any(may_fail)))
+        let is_correlated = super::domain::references(&query.subquery).next().is_some();
+        query.subquery.exists(|node| Ok(is_correlated && node.expressions().iter().any(may_fail)))
     };
     let in_part = |part: &Expr| match part {
         Expr::ScalarSubquery(query)

@@ -67,6 +67,7 @@ async fn what_can_fail_stays_above_a_subquery_a_total_or_a_window_that_guards_it
         "SELECT id FROM jobs j WHERE id IN (SELECT id FROM jobs) AND code ~ '^[0-9]+$'
          AND 30 = (SELECT j.code::int FROM jobs WHERE id <= j.id ORDER BY id LIMIT 1)",
         "SELECT id FROM jobs WHERE code ~ '^[0-9]+$' AND code::int IN (SELECT id * 10 FROM jobs)",
+        "SELECT id FROM jobs WHERE code::int IN (SELECT id * 10 FROM jobs) AND code ~ '^[0-9]+$'",
         "SELECT min(id) FROM jobs GROUP BY code HAVING min(id) <> 2 AND code::int > 20",
         "SELECT id FROM (SELECT code, min(id) id FROM jobs GROUP BY 1) WHERE code::int > 20 AND id <> 2",
         "SELECT id FROM (SELECT code, id, max(id) OVER (PARTITION BY code) m FROM jobs) WHERE m <> 2 AND code::int > 20",
@@ -171,7 +172,12 @@ async fn text_at_a_time_zone_is_shifted_alike_wherever_it_comes_from() {
              FROM (SELECT '2026-01-01 12:00' AS t FROM jobs WHERE id = 1)"
         )
     };
-    check(&[(&hour("t"), json!([[3]])), (&hour("'2026-01-01 12:00'::text"), json!([[3]]))]).await;
+    check(&[
+        (&hour("t"), json!([[3]])),
+        (&hour("'2026-01-01 12:00'::text"), json!([[3]])),
+        (&hour("'2026-01-01 12:00'"), json!([[21]])),
+    ])
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -273,6 +279,10 @@ async fn a_star_begins_with_the_columns_that_are_joined_by_name() {
         (&join("* FROM b LEFT JOIN a USING (q, r) JOIN c USING (s)"), json!([[4, 2, 3, 1, 5]])),
         (&join("* FROM c, a JOIN b USING (q, r) WHERE a.p = 1"), json!([[5, 4, 2, 3, 1, 4]])),
         (&join("*, d.* FROM a JOIN (SELECT r, q FROM b) d USING (q, r)"), json!([[2, 3, 1, 3, 2]])),
+        (
+            &join("* FROM b z JOIN a y USING (q, r) LEFT JOIN (SELECT q, 6 u FROM a) x USING (q)"),
+            json!([[2, 3, 4, 1, 6]]),
+        ),
         (&join("a.* FROM a JOIN b USING (r, q)"), json!([[1, 2, 3]])),
     ])
     .await;

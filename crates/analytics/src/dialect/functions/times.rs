@@ -11,7 +11,7 @@ use crate::dialect::time::zone::Zone;
 use crate::dialect::time::{self, DAY, SECOND, formats};
 use crate::dialect::types::{Type, numeric};
 use bigdecimal::BigDecimal;
-use datafusion::common::{Result, ScalarValue, exec_err, plan_err};
+use datafusion::common::{Result, exec_err, plan_err};
 use datafusion::functions::datetime::expr_fn::now;
 use datafusion::logical_expr::{Expr, cast, lit};
 
@@ -100,6 +100,7 @@ pub fn all() -> Vec<Overload> {
         };
         "EXTRACT"(Any, Any) = extract;
         "timezone"(Text, Text) = text_in_zone;
+        "timezone"(Text, Unknown) = literal_in_zone;
     };
     let both = with_or_without_zone.into_iter().flat_map(Overload::and_with_zone);
     both.chain(computed).chain(built).collect()
@@ -109,16 +110,16 @@ fn now_as(call: &Call, of: Type) -> Result<Expr> {
     Ok(call.cast(call.value(call.to("now", [])?)?, &of.data_type(), Mode::Implicit)?.expr)
 }
 
-/// A bare literal is an instant, as in PostgreSQL. Other text is a time on that zone's clocks.
-fn text_in_zone(call: &Call, mut values: Vec<Value>) -> Result<Expr> {
-    let text = values.remove(1);
-    let at = match text.expr.as_literal() {
-        Some(ScalarValue::Utf8(_) | ScalarValue::Null) => {
-            call.passed_as(text, Type::Timestamptz)?.expr
-        }
-        _ => call.to("WITH NO ZONE", [text.expr])?,
-    };
-    call.to("timezone", [values.remove(0).expr, at])
+/// Text is a time on that zone's clocks.
+fn text_in_zone(call: &Call, values: Vec<Value>) -> Result<Expr> {
+    let [zone, text] = parts(values);
+    call.to("timezone", [zone, call.to("WITH NO ZONE", [text])?])
+}
+
+/// A bare literal is an instant, as in PostgreSQL.
+fn literal_in_zone(call: &Call, mut values: Vec<Value>) -> Result<Expr> {
+    let at = call.passed_as(values.remove(1), Type::Timestamptz)?;
+    call.to("timezone", [values.remove(0).expr, at.expr])
 }
 
 fn extract(call: &Call, values: Vec<Value>) -> Result<Expr> {

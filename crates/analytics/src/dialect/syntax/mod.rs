@@ -13,7 +13,7 @@ pub use clauses::{clauses, derived};
 pub use grammar::Grammar;
 pub(crate) use grammar::supports;
 pub use meter::Meter;
-pub use names::{each_own_expr, label_at, label_shown, selects};
+pub use names::{each_own_expr, label_at, label_shown, selects, unbracket};
 
 use super::{Uses, advice};
 use datafusion::sql::sqlparser::ast::*;

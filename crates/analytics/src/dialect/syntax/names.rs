@@ -87,15 +87,21 @@ fn resolve_place(key: &mut Expr, items: &[SelectItem]) {
     }
 }
 
+/// In brackets, a sort key's name is still an alias first, and its number a place.
+pub fn unbracket(key: &mut Expr) {
+    let mut inner = &*key;
+    while let Expr::Nested(next) = inner {
+        inner = next;
+    }
+    if matches!(inner, Expr::Identifier(_) | Expr::Value(_)) {
+        *key = inner.clone();
+    }
+}
+
 /// Labels each expression while it still has its text, and tells repeated names apart.
 pub fn label(query: &mut Query) {
     if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
-        // In brackets, a name is still an alias first, and a number a place.
-        for key in keys {
-            while let Expr::Nested(inner) = &key.expr {
-                key.expr = inner.as_ref().clone();
-            }
-        }
+        keys.iter_mut().for_each(|key| unbracket(&mut key.expr));
     }
     for select in selects(&mut query.body) {
         let items = &mut select.projection;

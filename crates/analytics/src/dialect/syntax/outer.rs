@@ -2,7 +2,6 @@
 //!
 //! DataFusion tries that before it looks at the outer query's tables. A name of three parts is safe.
 
-use super::names::selects;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -11,9 +10,15 @@ use std::ops::ControlFlow;
 /// Any schema will do for a table that was written without one.
 const ANY_SCHEMA: &str = "OUTER QUERY";
 
-/// For each query that is being visited, its tables' names and their schemas.
+/// For each query and select that is being visited, its tables' names and their schemas.
 #[derive(Default)]
 pub struct OuterTables(Vec<HashMap<String, Ident>>);
+
+fn tables_of(select: &Select) -> HashMap<String, Ident> {
+    let mut names = HashMap::new();
+    select.from.iter().for_each(|from| add_tables(from, &mut names));
+    names
+}
 
 fn add_tables(from: &TableWithJoins, names: &mut HashMap<String, Ident>) {
     let any = || Ident::with_quote('"', ANY_SCHEMA);
@@ -37,12 +42,19 @@ fn add_tables(from: &TableWithJoins, names: &mut HashMap<String, Ident>) {
 impl VisitorMut for OuterTables {
     type Break = Infallible;
 
+    /// Its `ORDER BY` lies outside its select.
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
-        let mut names = HashMap::new();
-        for select in selects(&mut query.body) {
-            select.from.iter().for_each(|from| add_tables(from, &mut names));
-        }
-        self.0.push(names);
+        self.0.push(query.body.as_select().map(tables_of).unwrap_or_default());
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        self.0.push(tables_of(select));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Infallible> {
+        self.0.pop();
         ControlFlow::Continue(())
     }
 
