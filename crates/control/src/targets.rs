@@ -1,12 +1,14 @@
 //! Chooses the groups that databases move to: reachable, with room, and the emptiest first.
 
 use crate::Control;
+use crate::evacuation::emptying::batches;
 use crate::layout::Layout;
+use crate::moves::Mover;
 use bytesize::ByteSize;
 use rand::seq::SliceRandom;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use tidewater_model::home::GroupRoute;
-use tidewater_model::{Code, Result};
+use tidewater_model::{Code, Error, Result};
 
 /// What a move must leave free on each of its target's disks.
 const HEADROOM: ByteSize = ByteSize::mib(256);
@@ -30,6 +32,25 @@ struct Target {
 impl Targets {
     pub fn count(&self) -> usize {
         self.groups.len()
+    }
+
+    /// Gives each batch of movers a group. Those that fit none are left out, with the first reason.
+    pub(crate) fn deal(
+        &mut self,
+        movers: &[Mover],
+    ) -> (Vec<(GroupRoute, Vec<Mover>)>, Option<Error>) {
+        let (mut dealt, mut refusal) = (Vec::new(), None);
+        let mut waiting = VecDeque::from(batches(movers, self.count()));
+        while let Some(mut batch) = waiting.pop_front() {
+            match self.take(batch.len(), batch.iter().map(|it| it.bytes).sum()) {
+                Ok(target) => dealt.push((target, batch)),
+                Err(_) if batch.len() > 1 => {
+                    waiting.extend([batch.split_off(batch.len() / 2), batch])
+                }
+                Err(error) => refusal = refusal.or(Some(error)),
+            }
+        }
+        (dealt, refusal)
     }
 
     /// Picks a group for so many databases of so many bytes in all, and counts them against it.
@@ -79,7 +100,20 @@ impl Control {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewater_model::GroupId;
+    use tidewater_model::{DbId, GroupId};
+
+    #[test]
+    fn a_database_that_fits_no_group_holds_up_no_other() {
+        let route = GroupRoute { group: GroupId(2), region: "oslo".into(), members: vec![] };
+        let groups = vec![Target { route, weight: 0, room: 1000 }];
+        let mut targets = Targets { regions: "region oslo".into(), groups };
+        let mover = |(db, bytes)| Mover { db: DbId(db), epoch: <_>::default(), bytes };
+        let (dealt, refusal) =
+            targets.deal(&[(1, 2 << 30), (2, 10), (3, 5000), (4, 10)].map(mover));
+        let moved: BTreeSet<_> = dealt.iter().flat_map(|it| &it.1).map(|it| it.db.0).collect();
+        assert_eq!(moved, [2, 4].into());
+        assert_eq!(refusal.unwrap().code, Code::BufferFull);
+    }
 
     #[test]
     fn batches_go_to_the_emptiest_group_with_room_until_all_are_full() {

@@ -66,12 +66,12 @@ impl Control {
                 false => &layout.regions[region].targets,
             };
             let mut targets = self.targets(&layout, regions).await;
-            let mut moves = Vec::new();
-            for batch in batches(&page.iter().map(Mover::from).collect::<Vec<_>>(), targets.count())
-            {
-                let target = targets.take(batch.len(), batch.iter().map(|m| m.bytes).sum())?;
-                moves.push(async move { self.move_batch(source, &target, &batch).await });
-            }
+            let (dealt, no_room) = targets.deal(&page.iter().map(Mover::from).collect::<Vec<_>>());
+            refusal = refusal.or(no_room);
+            let moves: Vec<_> = dealt
+                .iter()
+                .map(|(target, batch)| self.move_batch(source, target, batch))
+                .collect();
             let errors = stream::iter(moves).buffer_unordered(BATCHES_AT_ONCE).try_concat().await?;
             let stayed = |code| !matches!(code, Code::NotHome | Code::NotFound);
             refusal = refusal.or(errors.into_iter().find(|error| stayed(error.code)));
