@@ -284,7 +284,14 @@ impl Control {
     pub(crate) async fn finish_creates(&self, entries: Vec<&Entry>) -> Result<()> {
         let (copies, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|it| it.hidden);
         for copy in copies {
-            if self.advance(&[copy.db], State::Creating, State::Deleting).await? > 0 {
+            // A catalog that was put back may have missed the whole load.
+            let is_whole = match self.ask_home(copy).await {
+                Err(error) if error.code == Code::NotFound => false,
+                found => !found?.1.is_hidden,
+            };
+            if is_whole {
+                self.advance(&[copy.db], State::Creating, State::Live).await?;
+            } else if self.advance(&[copy.db], State::Creating, State::Deleting).await? > 0 {
                 self.finish_delete(copy).await?;
             }
         }

@@ -427,7 +427,8 @@ impl Control {
                  ON CONFLICT DO UPDATE SET home = ?1, epoch = excluded.epoch WHERE epoch <= excluded.epoch",
             );
             let whole = Sql::new(
-                "UPDATE databases SET state = 'live', hidden = 0 WHERE state IN ('loading', 'revealing')
+                "UPDATE databases SET state = 'live', hidden = 0
+                 WHERE state IN ('creating', 'loading', 'revealing')
                  AND id IN (SELECT value->>0 FROM json_each(?))",
             );
             let sql = sql.bind(group).bind(Timestamp::now()).bind(json(&rows));

@@ -46,8 +46,10 @@ impl History {
             _ if found.last.time >= earliest => true,
             _ => match self.0.lake.database(found.db, Some(Moment::Time(earliest))).await {
                 Ok(then) => then.is_none_or(|then| then.position().lsn <= found.position().lsn),
-                // All that is retained is then later.
-                Err(error) if error.code == Code::PastRetention => true,
+                // That time has expired, or a reseed has lost it. Earlier states may be kept still.
+                Err(error) if error.code == Code::PastRetention => {
+                    self.0.lake.has_outlasted(found, earliest).await?
+                }
                 Err(error) => return Err(error),
             },
         };

@@ -3,7 +3,7 @@
 use crate::files::log;
 use crate::manifest::{Head, Lane, Lineage};
 use crate::objects::{CONCURRENCY, Objects, Outcome};
-use crate::protocol::{Commit, Condition, Draft, State};
+use crate::protocol::{Commit, Condition, Draft, State, Trouble};
 use crate::read::database::{STORED_ROW, stored_rows};
 use crate::read::scan::read;
 use crate::read::view::{first_snapshot, stamp_of};
@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{ops::Range, sync::Arc};
 use tidewater_model::changes::Changes;
-use tidewater_model::lineage::Heard;
+use tidewater_model::lineage::{Heard, Sender};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::{GroupNews, Part, Shipment};
@@ -53,18 +53,26 @@ impl Lake {
 
     /// Whether the store lacks what the cluster has heard of.
     pub async fn is_behind(&self) -> Result<bool> {
+        Ok(self.stored_if_behind().await?.is_some())
+    }
+
+    async fn stored_if_behind(&self) -> Result<Option<Self>> {
         let (seen, edges) = (self.objects.latest().heard(), self.heard_by_edges().await);
-        let (_, head) = self.as_stored().await?;
-        Ok(head.lacks(seen) || head.lacks(edges) || self.objects.trouble().is_some())
+        let (stored, head) = self.as_stored().await?;
+        // A node that has stalled may not have heard that another has resumed the lake.
+        let lasts = |it: Trouble| it.witness == Sender::default() || head.is_behind(&it.witness);
+        let is_troubled = self.objects.trouble().is_some_and(lasts);
+        Ok((head.lacks(seen) || head.lacks(edges) || is_troubled).then_some(stored))
     }
 
     /// Starts a lake that is behind again, at a snapshot past any that can have been given out.
     /// It takes nothing from a group until that has been reseeded.
     pub async fn resume(&self, groups: &[GroupId]) -> Result<()> {
-        self.resume_from(self.as_stored().await?.0, groups).await
+        self.resume_from(self.stored_if_behind().await?.ok_or_else(raced)?, groups).await
     }
 
     async fn resume_from(&self, stored: Self, groups: &[GroupId]) -> Result<()> {
+        let reseeded_at = stored.reseeded_at();
         let trouble = self.objects.trouble().map(|trouble| trouble.witness.heard);
         let mut heard = vec![self.objects.latest().heard(), self.heard_by_edges().await];
         heard.extend(trouble);
@@ -72,6 +80,9 @@ impl Lake {
             Some((state, tag)) => (state, Condition::Matches(tag)),
             None => (State::default(), Condition::Absent),
         };
+        if base.head.reseeded_at() != reseeded_at {
+            return Err(raced());
+        }
         let (mut reused, mut sound_to) = (Vec::new(), Lineage::NEVER);
         for it @ Heard { snapshot, time } in
             heard.iter().copied().filter(|_| base.head.snapshot.0 > 0)
@@ -94,7 +105,6 @@ impl Lake {
         draft.open_losses(groups, sound_to);
         let (state, objects) = draft.finish(&mut rand::rng());
         tracing::warn!(snapshot = %state.head.snapshot, "the lake is reseeded, and resumes here");
-        let raced = || Code::Unavailable.error("another node committed meanwhile: try again");
         self.objects.commit(Commit { state, objects, condition }).await?.ok_or_else(raced)?;
         let mut verdict = self.objects.verdict.subscribe();
         let cleared = verdict.wait_for(|verdict| matches!(verdict, Some(Ok(()))));
@@ -198,6 +208,33 @@ impl Lake {
         if is_lost { Err(lost(time).into()) } else { Ok(()) }
     }
 
+    /// Whether a state is known to have lasted beyond a time, which may have expired or been lost.
+    /// Anything may have happened in a loss, so the state must then have lasted beyond its end.
+    pub async fn has_outlasted(&self, state: &Database, time: Timestamp) -> Result<bool> {
+        let (head, mut end) = (self.objects.newest().await?, time);
+        while let Some(later) = head.lost_until(end) {
+            end = later;
+        }
+        if end == Lineage::NEVER {
+            return Err(lost(time));
+        }
+        self.check_complete(&head, state.db, end).await?;
+        let Some(newest) = self.database_at(state.db, Cut::at(head.snapshot)).await? else {
+            return Ok(false);
+        };
+        let mut batches = self.records(Some(state), &newest);
+        while let Some(records) = batches.try_next().await? {
+            match records.first().map(|next| (&next.event, next.time)) {
+                Some((Event::Reseed(reseed), _)) => return Ok(reseed.lost_after >= time),
+                // A reseed's own delete doesn't say what came before it.
+                Some((Event::Delete, _)) if end > time => return Ok(false),
+                Some((_, next)) => return Ok(next > end),
+                None => {}
+            }
+        }
+        Ok(true)
+    }
+
     /// The database's first record after the start of `times`, and at or before their end.
     async fn first_record_in(
         &self,
@@ -250,6 +287,10 @@ impl Lake {
             && !head.has_lost(snapshot)
             && stamp_of(&self.objects, head, snapshot).await?.time < end)
     }
+}
+
+fn raced() -> Error {
+    Code::Unavailable.error("another node committed meanwhile: try again")
 }
 
 pub(crate) fn lost(moment: impl std::fmt::Display) -> Error {

@@ -216,6 +216,8 @@ pub struct GroupStatus {
     /// The commit time of the oldest record that the lake has not confirmed.
     pub oldest_unconfirmed: Option<Timestamp>,
     pub apps: Vec<AppStatus>,
+    /// When the leader's process started. Its disk may have been put back before that.
+    pub started_at: Timestamp,
     /// Why it has stopped, or can't ship.
     pub rift: Option<Rift>,
     /// Whether the lake has told this leader that they share one history.

@@ -77,6 +77,7 @@ impl Home<'_> {
             size_bytes: self.replica.census.size_bytes,
             requests_per_second: self.leader.locks.group_requests_per_second(self.env.now.steady),
             oldest_unconfirmed: self.replica.buffer.oldest(),
+            started_at: self.env.started_at,
             rift: self.leader.rifts.rift(self.replica),
             is_checked: self.leader.rifts.is_checked(),
             awaits_witness: self.leader.awaits_witness(self.env, self.replica),

@@ -2,6 +2,7 @@
 
 use super::home::{HomeCopy, app_in};
 use super::rows::{Counts, Sides};
+use super::skip::skip_lost_records;
 use super::{ASKED_TOGETHER, Action, Reseeding, Step, WAITING};
 use crate::recover::Recovery;
 use crate::{Shared, wait};
@@ -15,7 +16,7 @@ use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
 use tidewater_model::lineage::{Link, Rift};
 use tidewater_model::mend::{Fix, Mend, Mended, Rejoin};
 use tidewater_model::planted::planted;
-use tidewater_model::record::Record;
+use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::GroupNews;
 use tidewater_model::{Code, DbId, GroupId, Moment, Result, Timestamp};
 
@@ -76,6 +77,8 @@ impl Reseeding {
         status: &GroupStatus,
     ) -> Result<()> {
         self.halt(route.group).await?;
+        // Another reseed may have mended it since, and its rows would then be the newer.
+        let rift = self.control().status_of(route.group).await?.rift;
         self.in_lake = self.lake.databases(|it| it.db == DbId::CATALOG).await?;
         let (held, last) = (
             self.control().holdings(route).await?.pop(),
@@ -83,7 +86,7 @@ impl Reseeding {
         );
         let is_behind = |last: &Database| {
             // One that has lost only what never reached the lake may still be ahead of it.
-            matches!(status.rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
+            matches!(rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
                 || held.as_ref().is_none_or(|held| {
                     held.written_at < last.last.time && held.position < last.position()
                 })
@@ -151,8 +154,17 @@ impl Reseeding {
         }
         self.check_consent()?;
         let dropped: BTreeSet<_> = fixes.iter().map(Fix::db).collect();
-        held.retain(|it| !dropped.contains(&it.db) && !it.ends_with(self.last_of(it.db)));
-        let asked = held.iter().map(|it| it.db).chain(self.homeless().map(|it| it.db));
+        // If both sides may have lost the same records, even a database that agrees must skip them.
+        let is_doubted = self.may_share_a_loss(group, status).await?;
+        let must_skip = |it: &DatabaseInfo| {
+            let is_leaving = |last: &Database| matches!(last.last.event, Event::Seal { .. });
+            is_doubted && !it.is_hidden && !self.in_lake.get(&it.db).is_some_and(is_leaving)
+        };
+        held.retain(|it| {
+            !dropped.contains(&it.db) && (must_skip(it) || !it.ends_with(self.last_of(it.db)))
+        });
+        let asked = held.iter().filter(|it| !must_skip(it)).map(|it| it.db);
+        let asked = asked.chain(self.homeless().map(|it| it.db));
         let mut kept =
             self.continuing(group, asked.map(|db| (db, self.last_of(db))).collect()).await?;
         if !kept.is_empty() {
@@ -179,11 +191,21 @@ impl Reseeding {
                     && !self.seen_to.contains(&it.db)
             };
             let lost: Vec<_> = self.homeless().filter(is_its_own).cloned().collect();
-            let lasts = lost.iter().map(|it| (it.db, it.last.link())).collect();
+            let ids: Vec<_> = lost.iter().map(|it| it.db).collect();
             self.recover(lost).await?;
+            let lasts = ids.into_iter().map(|db| (db, self.last_of(db))).collect();
             kept.extend(self.continuing(group, lasts).await?);
         }
         self.rejoin(group, kept).await
+    }
+
+    /// Whether the store has lost a time in which the group's disks may have been put back too.
+    /// Neither side could tell, but a leader that has run since before then rules it out.
+    async fn may_share_a_loss(&self, group: GroupId, status: &GroupStatus) -> Result<bool> {
+        let head = self.lake.head().await?;
+        let since = head.completeness().find(|it| it.0 == group).unwrap_or_default().1;
+        let has_lost = self.was_behind || since < head.reseeded_at();
+        Ok(group != GroupId::CATALOG && has_lost && since < status.started_at)
     }
 
     /// Until it stopped, the group went on shipping, and letting go of what the lake had taken.
@@ -380,10 +402,12 @@ impl Reseeding {
                 listing.map(|it| it.tokens_revoked_before).unwrap_or_default();
             Recovery { database, target, epoch, tokens_revoked_before }
         };
-        let recoveries: Vec<_> = databases.into_iter().map(recovery).collect();
+        let mut recoveries: Vec<_> = databases.into_iter().map(recovery).collect();
         if self.is_preview || recoveries.is_empty() {
             return Ok(());
         }
+        skip_lost_records(&self.lake, &mut recoveries, |it| it.group).await?;
+        self.in_lake.extend(recoveries.iter().map(|it| (it.database.db, it.database.clone())));
         let mut homes: Vec<_> =
             recoveries.iter().map(|it| (it.database.db, it.target, it.epoch)).collect();
         self.unrecovered.append(self.history.recover(recoveries).await?);

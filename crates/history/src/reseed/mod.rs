@@ -10,6 +10,7 @@ mod deletes;
 mod group;
 pub mod home;
 mod rows;
+pub mod skip;
 
 use crate::History;
 use crate::recover::Unrecovered;
@@ -239,7 +240,11 @@ impl Reseeding {
     async fn is_troubled(&self, group: GroupId, status: &GroupStatus) -> Result<bool> {
         let is_stuck =
             status.oldest_unconfirmed.is_some_and(|it| Timestamp::now().since(it) > STUCK_AFTER);
-        Ok(self.was_behind || status.rift.is_some() || is_stuck && self.has_a_gap(group).await?)
+        Ok(self.was_behind
+            || status.rift.is_some()
+            // A reseed that another overtook may have opened a loss, which only a reseed ends.
+            || self.lake.head().await?.is_reseeding(group)
+            || is_stuck && self.has_a_gap(group).await?)
     }
 
     /// A group of homes keeps for good the queues that it made when it registered, one for each shard.

@@ -4,6 +4,7 @@
 //! is a delete and an insert.
 
 use super::home::{HomeCopy, stored_columns};
+use super::skip::lsn_past;
 use crate::{Shared, items, tables, wait};
 use std::collections::{BTreeMap, HashSet};
 use std::iter::Peekable;
@@ -12,15 +13,13 @@ use tidewater_lake::{Database, Lake, StoredRow};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
 use tidewater_model::record::{Event, Record, Reseed};
 use tidewater_model::schema::Table;
-use tidewater_model::{Lsn, Result, TableId, Timestamp, ValueRef};
+use tidewater_model::{Result, TableId, Timestamp, ValueRef};
 
 /// Changes up to this size travel in the record, and others ahead of it.
 const RECORD_BYTES: usize = 256 << 10;
 const PART_BYTES: usize = 16 << 20;
 /// They travel in the record, at 24 bytes each.
 const MOST_KEYS: usize = 250_000;
-/// Far more than one database can commit.
-const MOST_RECORDS_A_SECOND: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
@@ -113,8 +112,7 @@ impl Sides<'_> {
             (&self.home.database, self.in_lake.map(|it| it.last.link()).unwrap_or_default());
         let time = now.max(home.last.time).max(Timestamp(last.time.0 + 1));
         let known = [home.last.time, last.time].into_iter().filter(|time| *time > Timestamp(0));
-        let seconds = time.since(known.min().unwrap_or(time)).as_secs() + 1;
-        let reach = home.position().lsn.max(last.position.lsn).0 + seconds * MOST_RECORDS_A_SECOND;
+        let highest = home.position().lsn.max(last.position.lsn);
         let reseed = Reseed {
             name: home.name.clone(),
             group: home.group,
@@ -126,7 +124,7 @@ impl Sides<'_> {
         let mut record = Record {
             db: home.db,
             epoch: home.position().epoch.max(last.position.epoch).outranking(),
-            lsn: Lsn(reach.next_multiple_of(MOST_RECORDS_A_SECOND)),
+            lsn: lsn_past(highest, known.min().unwrap_or(time), time),
             time,
             follows: last.time,
             app: home.app,

@@ -8,6 +8,7 @@
 
 use crate::History;
 use crate::recover::{Recovery, Unrecovered};
+use crate::reseed::skip::skip_lost_records;
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
@@ -189,6 +190,10 @@ impl WriteOff<'_> {
             homes.push((listing.db, target, epoch));
             recoveries.push(Recovery { database, target, epoch, tokens_revoked_before });
         }
+        // A repeat must find each in a lost group, even if the lake never saw it arrive there.
+        let home =
+            |it: &Database| *self.lost.iter().find(|id| **id == it.group).unwrap_or(&self.lost[0]);
+        skip_lost_records(&self.history.0.lake, &mut recoveries, home).await?;
         let unrecovered = self.history.recover(recoveries).await?;
         homes.retain(|home| !unrecovered.has(home.0));
         control.forget_lost(self.lost, &[], &homes).await.map(|()| unrecovered)

@@ -83,7 +83,12 @@ impl Lake {
     }
 
     /// Fails with `NOT_YET` unless `head` has every record of the database up to `time`.
-    async fn check_complete(&self, head: &Head, db: DbId, time: Timestamp) -> Outcome<()> {
+    pub(crate) async fn check_complete(
+        &self,
+        head: &Head,
+        db: DbId,
+        time: Timestamp,
+    ) -> Outcome<()> {
         if time <= head.stamp().complete_to || planted("guess-completeness") {
             return Ok(());
         }

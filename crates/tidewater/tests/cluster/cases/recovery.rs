@@ -1,7 +1,9 @@
 //! The cases in `tests/cases/recovery`.
 
 cases! {
+    leak_token_made_in_a_lost_time_reads_all_the_past,
     loss_name_used_again_during_a_reseed_leads_to_two_databases,
+    loss_old_catalog_deletes_database_whose_import_had_just_begun,
     loss_power_cut_after_init_empties_configuration,
     loss_power_cut_takes_folders_of_new_edges,
     loss_put_back_former_home_takes_writes,
@@ -27,6 +29,7 @@ cases! {
     stop_reseed_never_ends_if_catalog_lacks_a_version,
     stop_reseed_with_other_shards_never_ships_again,
     stop_restore_from_backup_waits_for_dead_edge,
+    stop_stalled_reseed_resumes_a_sound_lake_again,
     stop_write_off_after_store_put_back_skips_database,
     wrong_feed_drops_live_row_after_reseed,
     wrong_key_runs_twice_after_recovery,
@@ -35,8 +38,10 @@ cases! {
     wrong_lock_taken_by_a_stopped_old_copy_is_not_in_force,
     wrong_lost_moment_denies_that_a_database_existed,
     wrong_only_deleted_doubles_rows_after_a_reseed,
+    wrong_put_back_database_gives_out_lost_records_again,
     wrong_put_back_group_serves_without_lake,
     wrong_put_back_group_unnoticed_after_outage,
+    wrong_recovered_database_gives_out_lost_records_again,
     wrong_repeated_commit_is_told_no_after_recovery,
     wrong_reseed_gives_one_name_to_two_databases,
     wrong_reseed_revives_values_of_dropped_column,

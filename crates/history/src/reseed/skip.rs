@@ -1,0 +1,86 @@
+//! Keeps a recovered database from giving out again the numbers of records that are lost.
+//!
+//! Before it is rebuilt, its log in the lake gets a reseed that changes no rows and only skips LSNs.
+
+use crate::recover::Recovery;
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewater_lake::{Database, Lake, manifest::Head};
+use tidewater_model::record::{Event, Record, Reseed};
+use tidewater_model::{Epoch, GroupId, Lsn, Result, Timestamp};
+
+/// Far more than one database can commit.
+const MOST_RECORDS_A_SECOND: u64 = 1_000_000;
+const BATCH: usize = 1024;
+const BATCHES_AT_ONCE: usize = 8;
+
+/// An LSN that no history can have reached by `now`, if it was at `lsn` at the time `then`.
+pub(super) fn lsn_past(lsn: Lsn, then: Timestamp, now: Timestamp) -> Lsn {
+    let reach = lsn.0 + (now.since(then).as_secs() + 1) * MOST_RECORDS_A_SECOND;
+    Lsn(reach.next_multiple_of(MOST_RECORDS_A_SECOND))
+}
+
+/// Brings each recovery's state up to the record that skips. Until it is adopted, the lake has
+/// the database in the group that `home` gives.
+pub(crate) async fn skip_lost_records(
+    lake: &Lake,
+    recoveries: &mut [Recovery],
+    home: impl Fn(&Database) -> GroupId,
+) -> Result<()> {
+    let head = lake.head().await?;
+    let due = recoveries.iter().map(|it| &it.database).filter(|it| may_have_gone_on(&head, it));
+    let records: Vec<_> = due.map(|it| skip(&head, it, home(it))).collect();
+    let adding: Vec<_> = records.chunks(BATCH).map(|batch| lake.add_records(batch)).collect();
+    stream::iter(adding).buffer_unordered(BATCHES_AT_ONCE).try_collect::<()>().await?;
+    let mut skipped = lake.newest_of(&records.iter().map(|it| it.db).collect::<Vec<_>>()).await?;
+    for Recovery { database, .. } in recoveries {
+        // Any later record is another recovery's, which this one must not follow.
+        if let Some(newest) = skipped.remove(&database.db).filter(is_a_skip) {
+            *database = newest;
+        }
+    }
+    Ok(())
+}
+
+/// Any other reseed outranks.
+fn is_a_skip(database: &Database) -> bool {
+    matches!(database.last.event, Event::Reseed(_)) && !database.position().epoch.is_outranking()
+}
+
+/// Whether records after the lake's last may have been read, and lost since.
+fn may_have_gone_on(head: &Head, database: &Database) -> bool {
+    let Some(lineage) = &head.lineage else { return false };
+    let last = &database.last;
+    if is_a_skip(database) {
+        // It is an interrupted recovery's, and holds unless the store may have been put back since.
+        return lineage.skipped.iter().any(|ids| ids.start > last.snapshot);
+    }
+    lineage.lost.iter().any(|(group, times)| times.end > last.time && database.is_in(&[*group]))
+}
+
+fn skip(head: &Head, database: &Database, group: GroupId) -> Record {
+    let Database { db, app, version, ref last, .. } = *database;
+    // As early as it can be, so that no clock can date the adoption before it.
+    let vouched = head.completeness().filter(|it| database.is_in(&[it.0])).map(|it| it.1);
+    let time = Timestamp(vouched.fold(last.time, Ord::max).0 + 1);
+    let reseed = Reseed {
+        name: database.name.clone(),
+        group,
+        region: database.region.clone(),
+        lost_after: head.lost_after(database.group, group).max(last.time),
+        is_first: false,
+        parts: Vec::new(),
+    };
+    Record {
+        db,
+        epoch: Epoch(last.position.epoch.0 + 1),
+        lsn: lsn_past(last.position.lsn, last.time, Timestamp::now().max(time)),
+        time,
+        follows: last.time,
+        app,
+        version,
+        writer: version,
+        event: Event::Reseed(reseed.into()),
+        own_schema: None,
+        changes: Default::default(),
+    }
+}

@@ -1,0 +1,12 @@
+# A reseed that stalled resumed the lake again after another had finished
+
+- **Found by:** the tester of the operator's tools, as a suspicion. Pausing a reseed's node at several points reproduced it.
+- **How it showed:** The mended lake took nothing from any group until a third reseed, and refused the times in between.
+- **Cases:** `stop_stalled_reseed_resumes_a_sound_lake_again`.
+- **Cause:** The reseed acted on what it had seen before it stalled.
+- **Fix:** The lake resumes only from a `head` that is still behind. Two more steps of that kind were found by reading, and have
+  no test. Whether the catalog is an old copy is now asked after it has stopped. A group whose loss was left open counts as out
+  of step, so that the next reseed ends it.
+- **Data that it reached:** No rows. The times that it marked as lost stay so.
+- **Cost:** None.
+- **Tests:** The case.
