@@ -14,5 +14,8 @@
   differed after a move, or an upgrade that got part of the way.
 - **Data that it reached:** Versions that 0.3.0 or earlier published keep their clock, so that past answers stay.
 - **Cost:** A database's identity has a new format, 9 bytes longer. A replay is refused if that write is past retention
-  and a move came between it and the moment. A database that is recovered from the lake goes by its last record there.
+  and a move came between it and the moment.
+- **Still open:** A database that is recovered from the lake goes by its last record there, even if that is a move. The
+  log's item for a recovery would need a new format to carry the other time. The tester of fixes found it, and
+  `wrong_late_upgrade_reads_the_time_of_a_move_after_a_recovery` is expected to fail.
 - **Test:** The cases, and `wrong_late_upgrade_reads_the_time_of_a_move`.

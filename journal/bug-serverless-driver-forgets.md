@@ -13,7 +13,9 @@
   the scheme, host or path, and could send its token in the clear.
 - **Failed attempt:** The first request after the minute was run. But the refusals had told the driver that it was in a
   transaction, so it had left `BEGIN` out of an atomic batch, and part of that committed. The tester of fixes found it.
-  That request is now refused too, and its reply says that the transaction is over.
+  That request is now refused too, and its reply says that the transaction is over. The same tester found that after
+  a `COMMIT` whose reply was cut, an unrelated batch was told that it had committed. Only `COMMIT` and `ROLLBACK` now hear
+  the old transaction's outcome.
 - **Still open:** So a client whose URL is no node's `url` is not protected. `base_url` can't be relative, and nothing
   else in the driver outlasts the error.
 - **Data that it reached:** Parts that were committed stay.

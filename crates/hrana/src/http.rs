@@ -230,6 +230,17 @@ impl Exchange {
     /// The results for a request that was refused whole, or the error if the HTTP status is to tell
     /// it. A request with an `Idempotency-Key` is its transaction's last, and is sent again by status.
     pub fn refused(&mut self, error: Error, has_key: bool) -> Result<Results> {
+        // It may be no part of the forgotten transaction, so it isn't told that one's outcome.
+        if self.mark.is_some_and(|mark| mark.forgotten_at.is_some())
+            && self.sent.is_withheld
+            && !self.sent.is_ending
+        {
+            let error = Code::Conflict.error(
+                "this was not run, as an earlier error cut off this connection's transaction: send \
+                 ROLLBACK to learn how that ended, and then send this again",
+            );
+            return Ok(self.stream.standing.refuse(take(&mut self.sent).outlines, &error.into()));
+        }
         let is_of_transaction = self.stream.standing.names_transaction()
             && matches!(self.endpoint, Endpoint::Pipeline | Endpoint::Cursor)
             && !self.sent.outlines.is_empty()

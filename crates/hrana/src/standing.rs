@@ -44,6 +44,8 @@ pub(crate) struct Sent {
     pub outlines: Vec<Outline>,
     /// The home was only asked to roll the transaction back.
     pub is_withheld: bool,
+    /// It starts with `COMMIT` or `ROLLBACK`.
+    pub is_ending: bool,
 }
 
 impl Standing {
@@ -73,10 +75,11 @@ impl Standing {
         if self.is_left() && first.is_some_and(|first| Ending::of(first).is_none()) {
             (self.lost, self.session.transaction) = (None, None);
         }
-        let rolls_back = commands.first().and_then(Ending::of) == Some(Ending::Rollback);
+        let ending = commands.first().and_then(Ending::of);
         let sent = Sent {
             outlines: commands.iter().map(|command| self.outline(command)).collect(),
-            is_withheld: self.lost.is_some() && !rolls_back,
+            is_withheld: self.lost.is_some() && ending != Some(Ending::Rollback),
+            is_ending: ending.is_some(),
         };
         let (commands, close) = if sent.is_withheld { (vec![], true) } else { (commands, close) };
         (SqlRequest { commands, session: self.session.clone(), close, ..Default::default() }, sent)
@@ -115,7 +118,7 @@ impl Standing {
         self.refuse(sent.outlines, &error.into())
     }
 
-    fn refuse(&mut self, outlines: Vec<Outline>, error: &SqlError) -> Results {
+    pub fn refuse(&mut self, outlines: Vec<Outline>, error: &SqlError) -> Results {
         let results = outlines.into_iter().map(|outline| match outline {
             Outline::Statement(ending) => Err(self.refuse_statement(ending, error)),
             Outline::GetAutocommit => Ok(Output::Autocommit(self.is_autocommit())),

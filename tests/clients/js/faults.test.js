@@ -108,6 +108,8 @@ test("a COMMIT whose reply is cut is not said to be rolled back", async (t) => {
   await connection.run(INSERT, ["kept"]);
   faults.push(FAULTS[1]);
   await assert.rejects(connection.exec("COMMIT"));
+  const unrelated = connection.batch([{ sql: INSERT, args: ["unrelated"] }], "write");
+  await assert.rejects(unrelated, { code: "CONFLICT", message: /was not run/ });
   await assert.rejects(connection.exec("ROLLBACK"), { code: "OUTCOME_UNKNOWN" });
   await connection.run(INSERT, ["next"]);
   assert.deepEqual(await entries(), ["kept", "next"]);
