@@ -62,6 +62,8 @@ def test_duckdb_attaches_the_lake_as_postgres(cluster: Cluster, db: Connection) 
         "FROM postgres_query('lake', 'SELECT _db, count(*) FROM tags GROUP BY 1') ORDER BY 1"
     )
     assert duck.execute(passed_on).fetchall() == [("acme", 2), ("bolt", 2), ("idle", 2)]
+    cast = "FROM postgres_query('lake', 'SELECT jobs::text FROM sizes') ORDER BY 1"
+    assert duck.execute(cast).fetchall() == [("290",), ("300",), ("300",)]
 
 
 def test_array_types_are_found_by_their_function(db: Connection) -> None:

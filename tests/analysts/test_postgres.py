@@ -145,3 +145,21 @@ def test_jdbc(cluster: Cluster) -> None:
     environment = os.environ | {"PGPASSWORD": cluster.token}
     done = subprocess.run(arguments, env=environment, capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT c FROM (SELECT c::int FROM t) s ORDER BY 1", [9, 9, 100]),
+        ("SELECT s.c FROM (SELECT c::int FROM t GROUP BY c) s ORDER BY 1", [9, 9, 100]),
+        ("SELECT * FROM (SELECT c::int FROM t WHERE c <> '9' ORDER BY c LIMIT 1) s", [9]),
+        ("SELECT c FROM (SELECT c::int, c FROM t) s ORDER BY 1", ["09", "100", "9"]),
+        (", n AS (SELECT count(*) FROM t) SELECT count FROM n", [3]),
+        (", n AS (SELECT DISTINCT c::int FROM t) SELECT c + 1 FROM n ORDER BY 1", [10, 101]),
+    ],
+)
+def test_inner_columns_have_the_names_that_postgres_gives(
+    db: Connection, sql: str, expected: list[object]
+) -> None:
+    rows = db.execute(f"WITH t(c) AS (VALUES ('9'), ('100'), ('09')) {sql}")
+    assert [it for [it] in rows] == expected

@@ -66,7 +66,8 @@ fn quoted_name_in(expr: &Expr) -> Option<&Ident> {
     name.quote_style.map(|_| name)
 }
 
-/// Lets a query refer to `count` in `FROM (SELECT count(*) …)`, as tools that wrap a query do.
+/// Lets a query refer to `count` in `FROM (SELECT count(*) …)` or in such a `WITH` query, as tools
+/// that wrap a query do.
 pub fn name_inner_columns(statement: &mut Statement) {
     let mut inner = InnerColumns::default();
     let ControlFlow::<Infallible>::Continue(()) = visit_expressions(statement, |expr| {
@@ -85,19 +86,42 @@ struct InnerColumns {
 impl VisitorMut for InnerColumns {
     type Break = Infallible;
 
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        let named = query.with.iter_mut().flat_map(|it| &mut it.cte_tables);
+        named.for_each(|it| self.name(&mut it.query));
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
-        let TableFactor::Derived { subquery, .. } = table else { return ControlFlow::Continue(()) };
-        let items =
-            selects(&mut subquery.body).into_iter().take(1).flat_map(|it| &mut it.projection);
-        for item in items {
-            if let SelectItem::UnnamedExpr(expr @ Expr::Function(_)) = item
-                && let Some(name) = name_of(expr).filter(|it| self.referred_to.contains(it))
-            {
+        if let TableFactor::Derived { subquery, .. } = table {
+            self.name(subquery);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+impl InnerColumns {
+    /// A name that another column has, or that a star may have, stays that column's.
+    fn name(&self, query: &mut Query) {
+        let Some(select) = selects(&mut query.body).into_iter().next() else { return };
+        let name = |item: &SelectItem| match item {
+            SelectItem::UnnamedExpr(expr) => Some(name_of(expr)),
+            SelectItem::ExprWithAlias { alias, .. } => Some(Some(alias.value.clone())),
+            _ => None,
+        };
+        let names = Vec::from_iter(select.projection.iter().map(name));
+        for (item, own) in select.projection.iter_mut().zip(&names) {
+            let (SelectItem::UnnamedExpr(expr), Some(Some(name))) = (&*item, own) else { continue };
+            let is_free = match expr {
+                Expr::Identifier(_) | Expr::CompoundIdentifier(_) => false,
+                Expr::Function(_) => true,
+                _ => !names.contains(&None) && names.iter().filter(|it| *it == own).count() == 1,
+            };
+            if is_free && self.referred_to.contains(name) {
                 let (expr, alias) = (expr.clone(), Ident::with_quote('"', name));
                 *item = SelectItem::ExprWithAlias { expr, alias };
             }
         }
-        ControlFlow::Continue(())
     }
 }
 
