@@ -8,7 +8,9 @@
 
 **Fix:** In a reseed's record those stand for an update. Across a rebuild they have the restore refused, as an update does.
 
-**What can't be known:** The writes in between are lost, so a newer row that really took the rowid there passes for the old one.
+**What can't be known:** The writes in between are lost, so a newer row that really took the rowid there passes for the old one
+(`wrong_only_deleted_gives_children_to_a_stranger_across_a_reseed`, which is expected to fail). Refusing every such
+restore would also refuse the usual one, in which the row was only updated.
 
 **Data that it has reached:** Each restore is in the history, and can be undone.
 

@@ -12,7 +12,8 @@ through all later schemas for each earlier one.
 
 Once the table that was put aside is dropped too, the two look like a slow rebuild. A row is then joined to the old one
 only if it began with some value of that one's, besides its key. Asking for all of them cut the history of a row that
-a slow rebuild had changed.
+a slow rebuild had changed. The log has no SQL, so two rows that share a value by chance are still joined
+(`wrong_row_history_joins_a_dropped_archive`, which is expected to fail).
 
 **Data.** Nothing stored changes.
 
