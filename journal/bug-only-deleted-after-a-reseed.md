@@ -6,14 +6,17 @@
 
 **Cause:** A reseed logs each row that differs as a delete and an insert, which read as a newer row taking its rowid.
 
-**Fix:** In a reseed's record those stand for an update. Across a rebuild they have the restore refused, as an update does.
+**Fix:** Such a row with no key is left out and counted. Across a rebuild it has the restore refused, as an update does.
 
-**What can't be known:** The writes in between are lost, so a newer row that really took the rowid there passes for the old one
-(`wrong_only_deleted_gives_children_to_a_stranger_across_a_reseed`, which is expected to fail). Refusing every such
-restore would also refuse the usual one, in which the row was only updated.
+**Tried and dropped:** Taking every such pair for an update gave a deleted row's children to a newer row that had really
+taken its id (`wrong_only_deleted_gives_children_to_a_stranger_across_a_reseed`).
+
+**What the case asked too much of:** It wanted back the child of an updated last row. The lake holds the same for that
+as for a stranger, so the child is left out and counted. The case now checks the counts, and that the child of a parent
+below a live row does come back.
 
 **Data that it has reached:** Each restore is in the history, and can be undone.
 
 **Cost:** A narrow restore that meets a rowid that was taken again also reads the records since its moment.
 
-**Test:** `wrong_only_deleted_doubles_rows_after_a_reseed`.
+**Tests:** That case, and `wrong_only_deleted_doubles_rows_after_a_reseed`.

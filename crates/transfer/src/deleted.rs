@@ -1,7 +1,7 @@
 //! Brings back deleted rows, and changes no row that is there now.
 //!
 //! A row is left out, and counted, if a newer one has taken its id or one of its unique values, or if
-//! the row that it refers to will not be there. So is one with no key, if it may have come back already.
+//! the row that it refers to will not be there. So is one with no key, if it may be there already.
 
 use crate::batches::Inserts;
 use crate::references::Reference;
@@ -112,7 +112,10 @@ impl Restore<'_> {
             };
             if is_missing {
                 rows.note_key(&mut deleted.missing, &row);
-                let is_taken = rows.identity == Identity::Id && in_place.is_some();
+                let may_be_there = rows.primary_key_of(&row).is_none()
+                    && rows.is_among(&self.since.in_doubt, &row);
+                let is_taken =
+                    (rows.identity == Identity::Id || may_be_there) && in_place.is_some();
                 if is_taken || has_twin {
                     rows.note_key(&mut deleted.left_out, &row);
                 }

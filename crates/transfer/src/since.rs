@@ -9,6 +9,8 @@ use tidewater_model::Value;
 pub struct Since {
     /// The rowids whose rows were deleted, and that have been given to other rows.
     pub reused: Keys,
+    /// Those of them whose rows may only have been updated, in the time that a reseed stands for.
+    pub in_doubt: Keys,
     /// The tables that were made again or numbered anew, so that any rowid may be another row's.
     pub renumbered: BTreeSet<String>,
     /// The highest that each `AUTOINCREMENT` counter has been, by the name that its table had then.

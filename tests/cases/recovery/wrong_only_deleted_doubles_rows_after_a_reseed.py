@@ -1,4 +1,4 @@
-"""After a reseed, --only-deleted doubles a row that was updated, and leaves out one that was deleted."""
+"""After a reseed, --only-deleted doubles a row that was updated."""
 
 # C5, and support.md: it brings back "the rows that have been deleted since". A reseed logs each
 # row that differs as a delete and an insert, which a restore took for
@@ -17,15 +17,15 @@ with site({"us-east": 3}) as s:
     s.settle()
     s.publish(1, JOBS + MORE)
     s.create("acme")
-    s.rows("acme", "INSERT INTO jobs VALUES (1, 'open')")
+    s.rows("acme", "INSERT INTO jobs VALUES (1, 'open'), (2, 'open'), (3, 'open')")
     s.rows("acme", "INSERT INTO notes VALUES (1, 'draft')")
-    s.rows("acme", "INSERT INTO parts VALUES (1, 1, 'valve')")
+    s.rows("acme", "INSERT INTO parts VALUES (1, 1, 'valve'), (2, 3, 'hose')")
     moment = now()
     s.lake("SELECT 1")
     time.sleep(2)
     backup = s.back_up()
     s.rows("acme", "UPDATE notes SET body = 'final'")
-    s.rows("acme", "UPDATE jobs SET note = 'done'")
+    s.rows("acme", "UPDATE jobs SET note = 'done' WHERE id <> 2")
     s.lake("SELECT 1")
     if not CONTROL:
         s.kill("lake")
@@ -36,9 +36,12 @@ with site({"us-east": 3}) as s:
         s.settle()
 
     s.rows("acme", "DELETE FROM parts")
-    s.must("db", "restore", "acme", moment, "--only-deleted")
+    reply = s.manage("POST", "history/acme/restore", {"at": moment, "only_deleted": True})
+    left_out = {table["table"]: table.get("left_out") for table in reply["tables"]}
     got = [s.rows("acme", sql) for sql in ("SELECT body FROM notes", "SELECT name FROM parts")]
+    # Job 3 is the last, so a newer one may have taken its id. None can have taken job 1's.
+    expected = [[["final"]], [["valve"], ["hose"]] if CONTROL else [["valve"]]]
+    is_counted = CONTROL or (left_out.get("notes"), left_out.get("parts")) == (1, 1)
     finish(
-        got == [[["final"]], [["valve"]]],
-        f"expected the one note 'final' and the part 'valve', got notes {got[0]} and parts {got[1]}",
+        got == expected and is_counted, f"expected {expected}, got {got} and {left_out} left out"
     )

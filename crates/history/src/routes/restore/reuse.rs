@@ -5,7 +5,7 @@
 //!
 //! The log doesn't say which statement made a change. But SQLite gives out only ids above all that
 //! are in use, so an insert below a live row named its id. Any other may be a stranger's. A reseed
-//! logs each row that differs as a delete and an insert, and those stand for an update.
+//! logs each row that differs as a delete and an insert, which may stand for an update too.
 
 use crate::load::RowStream;
 use crate::routes::json;
@@ -20,7 +20,7 @@ use tidewater_model::record::Event;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Lsn, Result, ValueRef};
 use tidewater_schema::sql::mentions;
-use tidewater_transfer::Keys;
+use tidewater_transfer::Since;
 
 /// One change, without its values.
 struct Step {
@@ -61,7 +61,7 @@ pub fn note_reused(
     (shared, [past, current]): (&Shared, [&Database; 2]),
     [was, table]: [&Table; 2],
     changes: RowStream,
-    reused: &mut Keys,
+    since: &mut Since,
 ) -> Result<()> {
     let is_replaced = was.id != table.id;
     let in_both = |column: &Column| {
@@ -95,26 +95,35 @@ pub fn note_reused(
         let rowid = steps[0].rowid;
         let mut images = BTreeSet::from_iter(then.get(&rowid).copied());
         let (mut is_same, mut deleted_at) = (true, (Lsn(0), 0));
+        let mut is_in_doubt = false;
         for step in of_rowid(&earlier, rowid).iter().chain(steps) {
             match step.op {
                 Op::Delete => deleted_at = step.at,
                 Op::Insert => {
                     let is_next = step.at == (deleted_at.0, deleted_at.1 + 1);
                     let is_named = match is_by_id {
+                        // A reseed's changes are in order of key, and not of time.
+                        true if reseeds.contains(&step.at.0) => {
+                            has_counter || unchanged > Some(rowid)
+                        }
                         true => (has_counter && is_next) || named.contains(&step.at),
                         // A change of a key that is not the rowid is logged like this.
                         false => is_next && !table.primary_key.is_empty(),
                     };
-                    let is_named = is_named || reseeds.contains(&step.at.0);
+                    let was_same = is_same;
                     is_same = images.contains(&step.image)
                         || (is_same && deleted_at.0 == step.at.0 && is_named);
+                    is_in_doubt = (was_same || is_in_doubt) && reseeds.contains(&step.at.0);
                 }
                 Op::Update => {}
             }
             images.extend((is_same && step.op != Op::Delete).then_some(step.image));
         }
         if !is_same {
-            reused.add(&table.name, &[ValueRef::Integer(rowid)]);
+            since.reused.add(&table.name, &[ValueRef::Integer(rowid)]);
+            if is_in_doubt {
+                since.in_doubt.add(&table.name, &[ValueRef::Integer(rowid)]);
+            }
         }
     }
     Ok(())

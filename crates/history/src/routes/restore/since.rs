@@ -36,7 +36,7 @@ pub fn since(source: Source<'_>, current: &Database, scope: &Scope) -> Result<Si
             return Ok(());
         }
         let was = replaced.get(&table.id).copied().unwrap_or(table);
-        note_reused((shared, [past, current]), [was, table], changes, &mut since.reused)
+        note_reused((shared, [past, current]), [was, table], changes, &mut since)
     })?;
     Ok(since)
 }

@@ -38,7 +38,7 @@ cases! {
     wrong_lock_taken_by_a_stopped_old_copy_is_not_in_force,
     wrong_lost_moment_denies_that_a_database_existed,
     wrong_only_deleted_doubles_rows_after_a_reseed,
-    wrong_only_deleted_gives_children_to_a_stranger_across_a_reseed fails with "to be left out, got [['valve']]",
+    wrong_only_deleted_gives_children_to_a_stranger_across_a_reseed,
     wrong_put_back_database_gives_out_lost_records_again,
     wrong_put_back_group_serves_without_lake,
     wrong_put_back_group_unnoticed_after_outage,
