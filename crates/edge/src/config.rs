@@ -52,7 +52,7 @@ impl Config {
             idempotency_key_life: limits::IDEMPOTENCY_KEY_LIFE,
             disk_reserve_bytes: 512 << 20,
             checkpoint_bytes: 256 << 20,
-            most_unwritten_bytes: 512 << 20,
+            most_unwritten_bytes: 448 << 20,
             checkpoint_every: Duration::from_secs(120),
             chunk_bytes: 256 << 10,
             upgrade_bytes: limits::TRANSACTION_BYTES,

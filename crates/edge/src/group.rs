@@ -209,6 +209,10 @@ impl Group {
         self.repairs.ask(env, &self.replica);
         if let Some(mut home) = self.home(env) {
             home.upkeep();
+        } else if env.are_checkpoints_behind()
+            && let Some(leader) = env.raft.leader(self.replica.id).filter(|it| *it != env.me())
+        {
+            env.send(leader, PeerMessage::new(self.replica.id, Body::Behind));
         }
     }
 
@@ -224,9 +228,6 @@ impl Group {
         }
         if let Some(leader) = leader.filter(|_| is_short_of_memory) {
             env.send(leader, PeerMessage::new(id, Body::ShortOfMemory));
-        }
-        if let Some(leader) = leader.filter(|_| env.are_checkpoints_behind()) {
-            env.send(leader, PeerMessage::new(id, Body::Behind));
         }
     }
 

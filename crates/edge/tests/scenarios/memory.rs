@@ -13,7 +13,6 @@ fn a_load_waits_while_any_members_checkpoints_are_behind() {
         fleet.create(A, quiet);
         fleet.sql(A, quiet, "INSERT INTO t VALUES (1, 1)");
         (fleet.stall_jobs, fleet.stall_files) = (true, [node].into());
-        // A follower tells its leader within a second, in which ten more are taken.
         let waiting = (0..40).find_map(|_| {
             let write = fleet.send_sql(A, DB, request(&insert(20)));
             fleet.wait(0.1);
