@@ -21,8 +21,12 @@
   - On paper, remembering only what a connection or a token was told. DuckDB drops a connection after an idle minute, and two
     DuckDBs can share a token, so a column that had ever changed would be refused after each pause.
   - A generation of one task and a page. In a join, DuckDB doesn't split so small a table, and the scan named no generation.
-- **Left:** A client that takes its types from a result on one connection and copies on another gets the new type if the
-  column changes in between. Nothing in its `COPY` says what it expects.
+- **Still open:**
+  - A client that takes its types from a result on one connection and copies on another gets the new type if the column
+    changes in between (`wrong_binary_copy_by_types_from_another_connections_result`). Nothing in its `COPY` says what it
+    expects. Noting every result's types in the store would make each query depend on a write, and wasn't built.
+  - A view that takes over 10 s has its expressions listed as text, except to DuckDB, which asks again by name
+    (`wrong_catalogs_list_a_slow_views_numbers_as_text`). With no limit, one endless view kept every tool from the catalogs.
 - **Data that it reached:** None is stored. Ask again.
 - **Cost:** A query of the catalogs' types computes every view, for up to 10 s each, and reads a small object in the store, as each binary `COPY`
   of a table does. For DuckDB it also reads each column that has held text against its declaration. A scan sends one more
