@@ -74,11 +74,12 @@ impl Lineage {
         self.void.is_some()
     }
 
-    /// Whether this record of this queue must never be shipped.
+    /// Whether this record of this queue must never be shipped. A kept upgrade's parts are older than it.
     pub fn is_void(&self, queue: usize, number: u64, record: &Record) -> bool {
+        let is_replaced = |from: &Timestamp| record.time < *from && !record.event.is_part();
         self.void.as_ref().is_some_and(|void| {
             void.ends.get(queue).is_some_and(|end| number < *end)
-                && void.kept.get(&record.db).is_none_or(|from| record.time < *from)
+                && void.kept.get(&record.db).is_none_or(is_replaced)
         })
     }
 

@@ -15,7 +15,7 @@ use tidewater_engine::{PAGE_BYTES, PageFault, Pages};
 use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::lineage::{Link, Rift};
 use tidewater_model::mend::{Buffered, Mend, Mended, PAGES_AT_ONCE, Piece};
-use tidewater_model::record::Record;
+use tidewater_model::record::{Event, PartKey, Record};
 use tidewater_model::{AppId, Code, DbId, Version};
 use tidewater_replication::Disk;
 
@@ -120,7 +120,8 @@ impl Home<'_> {
     fn find_continuing(&mut self, call: Call, lasts: BTreeMap<DbId, Link>) {
         let asked: BTreeSet<_> = lasts.keys().copied().collect();
         let note = move |found: &mut BTreeMap<_, _>, record: &Record| {
-            if lasts.get(&record.db).is_some_and(|last| record.continues(*last)) {
+            let continues = lasts.get(&record.db).is_some_and(|last| record.continues(*last));
+            if continues && !record.event.is_part() {
                 found.insert(record.db, record.time);
             }
         };
@@ -129,17 +130,28 @@ impl Home<'_> {
     }
 
     fn describe_buffer(&mut self, call: Call) {
-        let note = |found: &mut Buffered, record: &Record| {
+        let note = |(found, waiting): &mut (Buffered, BTreeSet<_>), record: &Record| {
+            if let Event::Part { key, .. } = record.event {
+                waiting.insert(key);
+                return;
+            }
             let first = found.firsts.entry(record.db).or_insert(record.lsn);
             *first = record.lsn.min(*first);
             if !record.event.parts().is_empty() {
-                found.with_parts.push(Record { changes: Default::default(), ..record.clone() });
+                let mut record = Record { changes: Default::default(), ..record.clone() };
+                // The store need not have the parts that are still ahead of it in the buffer.
+                if let Event::LargeUpgrade { parts } = &mut record.event {
+                    parts.retain(|it| {
+                        PartKey::of_stand_in(it).is_none_or(|k| !waiting.contains(&k))
+                    });
+                }
+                found.with_parts.push(record);
             }
         };
-        self.search_buffer(call, |_| true, note, Mended::Buffered);
+        self.search_buffer(call, |_| true, note, |(found, _)| Mended::Buffered(found));
     }
 
-    /// Shows `note` the unconfirmed records, at least those of the databases that are `wanted`.
+    /// Shows `note` the unconfirmed records and parts, at least those of the databases that are `wanted`.
     fn search_buffer<Found: Default + 'static>(
         &mut self,
         call: Call,
@@ -151,11 +163,6 @@ impl Home<'_> {
             (self.replica.buffer.queues.clone(), self.replica.pages.folder.clone());
         let search = move |disk: &dyn Disk| -> io::Result<_> {
             let mut found = Found::default();
-            let note = |found: &mut Found, record: &Record| {
-                if !record.event.is_part() {
-                    note(found, record);
-                }
-            };
             for queue in &queues {
                 for segment in &queue.segments {
                     if segment.weights().any(|(db, _)| is_wanted(db)) {

@@ -280,6 +280,26 @@ fn p9_a_backfill_that_a_read_needs_waits_for_the_lake_in_the_buffer() {
 }
 
 #[test]
+fn a_reseed_neither_misses_nor_drops_the_parts_that_wait_in_the_buffer() {
+    use tidewater_model::mend::{Mend, Mended, Rejoin};
+    let (mut fleet, mut versions) = large();
+    fleet.check_lake(A, LARGE);
+    fleet.lake.down = true;
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    assert_eq!(read_newest(&mut fleet), ROWS.into());
+    let mut mend = |what| fleet.call(A, GroupCall::Mend(what)).unwrap();
+    let GroupReply::Mended(Mended::Buffered(buffered)) = mend(Mend::Buffered) else { panic!() };
+    let [upgrade] = &buffered.with_parts[..] else { panic!("{buffered:?}") };
+    assert!(!upgrade.event.has_stand_ins());
+
+    mend(Mend::Halt);
+    let (time, kept) = (upgrade.time, vec![(LARGE, upgrade.time)]);
+    mend(Mend::Rejoin(Rejoin { heard: <_>::default(), time, kept }));
+    fleet.lake.down = false;
+    check_backfilled(&mut fleet, A, LARGE);
+}
+
+#[test]
 fn p4_a_crash_while_a_backfill_is_buffered_leaves_all_of_it_or_none() {
     for tenths in (1..120).step_by(13) {
         let (mut fleet, mut versions) = large();
