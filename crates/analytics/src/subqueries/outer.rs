@@ -10,6 +10,7 @@ use crate::rewrite::{columns_of, is_single_row};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::expr_rewriter::replace_col;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::*;
 use std::collections::BTreeSet;
@@ -131,13 +132,10 @@ impl<'a> Outer<'a> {
             }
             Some(plan) => {
                 let kept = columns_of(&self.joined);
-                self.join(JoinType::LeftMark, filter(plan, own)?, linking)?;
+                let (rows, linking) = self.of_no_table(filter(plan, own)?, linking)?;
+                self.join(JoinType::LeftMark, rows, linking)?;
                 let schema = self.joined.schema();
-                let mut mark = Column::from(schema.qualified_field(kept.len()));
-                // It is named after the subquery's columns, which the optimizer may drop.
-                if schema.fields_with_unqualified_name(&mark.name).len() == 1 {
-                    mark.relation = None;
-                }
+                let mark = Column::from(schema.qualified_field(kept.len()));
                 let mark = Expr::Column(mark).alias(&name);
                 self.joined = project(self.joined.clone(), kept.into_iter().chain([mark]))?;
                 outside.push(ident(name));
@@ -145,6 +143,22 @@ impl<'a> Outer<'a> {
             None => {}
         }
         Ok(conjunction(outside).map_or(lit(true), Expr::is_true))
+    }
+
+    /// A join's mark belongs to the table of the subquery's columns, which the optimizer may drop. So
+    /// those get names of no table, unless the mark needs one to differ from a column of ours.
+    fn of_no_table(&self, rows: LogicalPlan, on: Vec<Expr>) -> Result<(LogicalPlan, Vec<Expr>)> {
+        if self.joined.schema().has_column_with_unqualified_name("mark") {
+            return Ok((rows, on));
+        }
+        let used = on.iter().flat_map(Expr::column_refs).filter(|it| rows.schema().has_column(it));
+        let used: BTreeSet<_> = used.cloned().collect();
+        let names: Vec<_> =
+            used.into_iter().map(|it| (it, Column::from_name(self.names.next()))).collect();
+        let renamed = names.iter().map(|(old, new)| Expr::Column(old.clone()).alias(&new.name));
+        let replacements = names.iter().map(|(old, new)| (old, new)).collect();
+        let on = on.into_iter().map(|it| replace_col(it, &replacements)).collect::<Result<_>>()?;
+        Ok((project(rows, renamed)?, on))
     }
 
     /// A subquery that stands for a value gives its first row, as in SQLite.

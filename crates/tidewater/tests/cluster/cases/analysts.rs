@@ -25,6 +25,7 @@ cases! {
     stop_failed_rebuild_breaks_a_view_for_all,
     stop_join_cannot_select_a_boolean_column,
     stop_join_with_no_equality_casts_outside_its_case,
+    stop_nested_not_in_loses_its_mark,
     stop_one_failed_upgrade_breaks_views_for_all,
     stop_subquery_loses_its_outer_table_in_a_union_with_history,
     stop_subquery_runs_before_its_plain_guard,
