@@ -26,4 +26,8 @@ writes through for 5 s then broke P8 on a very slow lake, so they get a fixed 16
 **Cost.** A loader runs at the lake's speed, and needs a few seconds to reach it. Small writes stall for a second or so
 if they leap from nothing to over 20,000 a second in one group. A read that needs a large upgrade waits with it. No stored data is affected.
 
+**Still open.** The floor doesn't shrink. On about a seventh of a core, shared with queries, the lake took 6 to 10 s for a commit and the promise check saw
+48 s. A queue of which nothing is taken for 30 s is then let go, even if the lake says that it is busy, which makes it worse. Not tried: a floor that
+follows the lake's pace, and keeping the bound while other queues move. `p8_holds_on_a_lake_too_slow_for_the_floor` is expected to fail.
+
 **Tests.** The cases rest on timing. `edge/tests/scenarios/backlog.rs` has each of them, against a lake of a set speed on a simulated clock.
