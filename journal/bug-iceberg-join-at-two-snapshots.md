@@ -20,3 +20,8 @@
   minutes further behind.
 - **Tests:** `analysts::iceberg_tables_that_are_loaded_together_have_one_snapshot`, and for what is open
   `iceberg_statements_that_one_client_runs_at_once_have_one_snapshot_each`. The case takes 150 s, and rests on timing.
+
+**Checked independently:** the argument stands in part. Loads don't show where a statement begins, so a client that never pauses
+can't be moved on both safely and without an error. But moving a client on at once when it repeats its only table is a choice,
+and that is what the expected failure shows. Without it the split goes, and a client that polls one table is up to a minute
+behind. Refusing the load at the forced move would turn the other wrong answer into one error a minute. Neither has been tried.

@@ -1,6 +1,6 @@
 # A join with no equality lost rows when memory was short
 
-Found by the developer of queries, while looking into why such a join could fail with `TOO_LARGE`.
+Found by reading DataFusion's source, to learn why such a join could fail with `TOO_LARGE`.
 
 **How it showed.** With `lake.query_memory` at 64 MiB, a `RIGHT JOIN` and a `FULL JOIN` on `a.id < b.id` lacked the right
 side's rows that had no partner: 168 rows for 170. There was no error.

@@ -5,3 +5,4 @@
 - **Fix:** None is possible. With the homes' disks gone, nothing that is left tells such a key from a new one. The manual said
   that every repeat is refused, and now says which are.
 - **Data that it reached:** A request that is repeated across the restore, within the key's day, is applied twice.
+- **Test:** `wrong_key_of_an_earlier_release_runs_twice_after_recovery`, which is expected to fail.

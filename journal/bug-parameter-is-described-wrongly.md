@@ -19,3 +19,5 @@
   tester of clients). The column's declared type now decides, as in PostgreSQL, for one more planning.
 - **The same beside `sum`:** The tester of clients saw 1.5 cut to 1 in `sum(n) * $1`, where PostgreSQL has a numeric. Such a
   parameter is now a numeric too. Test: `test_described_statements_take_ordinary_values`.
+
+`promise_bound_values_and_formats_agree` compares bound values with literals, in each format.

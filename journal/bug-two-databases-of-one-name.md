@@ -24,4 +24,8 @@ new database back would not mend the snapshots that exist, and would let one reg
 
 **Tests.** `a_name_means_the_older_database_until_the_lake_has_its_deletion`, in place of the first case, which rests on
 timing. `wrong_one_snapshot_gives_a_name_to_two_databases` covers the others. Two of those asked for the failed fix's
-rule, that the older leaves, and it asks that the table, the feed, `/at/` and Iceberg agree.
+rule, that the older leaves, and it asks that the table, the feed and `/at/` agree, and that the name means the same in Iceberg.
+
+**Still open.** Iceberg lacks rows that the query API has at its snapshot, which the independent review pointed out:
+`wrong_iceberg_lacks_a_database_that_waits_for_its_name` is expected to fail. Two fixes are left to try: showing the last
+snapshot with no such database, or serving its `_db` as `NAME#ID`.

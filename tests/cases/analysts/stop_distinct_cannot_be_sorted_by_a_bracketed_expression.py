@@ -1,7 +1,6 @@
 """`SELECT DISTINCT (n + 1) FROM jobs ORDER BY (n + 1)` is refused."""
 
-# H5. Since 19784db the brackets come off a sort key and stay on the selected item, so the two no
-# longer match. The control has none.
+# H5. The control has no brackets.
 
 from connectors_kit import CONTROL
 from harness import Failure, cluster, finish

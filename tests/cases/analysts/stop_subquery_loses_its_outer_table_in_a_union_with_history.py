@@ -1,7 +1,6 @@
 """A subquery can't find `jobs.id` of `history.jobs`, if a later arm of the UNION reads `jobs`."""
 
-# H5. Since 19784db an outer table's name gets a schema, from one map for all arms of the query, in
-# which the last arm wins. The control gives the second arm's table an alias.
+# H5. The control gives the second arm's table an alias.
 
 from connectors_kit import CONTROL
 from harness import Failure, cluster, finish

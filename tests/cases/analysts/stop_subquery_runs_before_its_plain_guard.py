@@ -1,7 +1,6 @@
 """A subquery that divides by the outer row fails on rows that a plain condition after it excludes."""
 
-# H5. PostgreSQL tries plain conditions before subqueries, and so did the lake until e7b6537. Now one
-# that can fail, as any with a cast does, keeps its written place. The control writes the guard first.
+# H5. PostgreSQL tries plain conditions before subqueries. The control writes the guard first.
 
 from connectors_kit import CONTROL
 from harness import Failure, cluster, finish

@@ -1,7 +1,6 @@
 """`'2026-01-01 10:00' AT TIME ZONE 'Europe/Berlin'` gives 09:00 UTC, where PostgreSQL has 11:00."""
 
-# H5. Since e7b6537 a bare literal is taken for a column's text, so it is shifted the other way, and
-# one that names its zone is refused. The control casts the literal to timestamptz.
+# H5. A bare literal is an instant, unlike a column's text. The control casts it to timestamptz.
 
 from connectors_kit import CONTROL
 from harness import Failure, cluster, finish

@@ -1,7 +1,7 @@
 """Beside a DECIMAL column of whole numbers, asyncpg's 100.0 is bound as 100, so a quotient is cut."""
 
 # H4, H5. The parameter is described as numeric. asyncpg sends the float 100.0 with no digits after
-# the point, and since 10f3c12 such a value becomes an integer. PostgreSQL, a home, the literal 100.0
+# the point, and such a value became an integer. PostgreSQL, a home, the literal 100.0
 # and psycopg all give 19.99. The control declares the column REAL.
 
 import asyncio

@@ -1,6 +1,6 @@
 """With asyncpg, `SELECT id / $1 FROM jobs WHERE cents > $1` gives 1.5 for 3 / 2."""
 
-# H4, H5. Since 10ff4ec a whole value becomes a fraction in every use of its parameter, if one use
+# H4, H5. A whole value became a fraction in every use of its parameter, if one use
 # is beside a DECIMAL or REAL column. `left(kind, $1)` is then refused. PostgreSQL and the literal 2
 # give 1. The control binds two parameters.
 

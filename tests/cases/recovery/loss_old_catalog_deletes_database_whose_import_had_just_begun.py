@@ -20,6 +20,7 @@ with site(dict.fromkeys(REGIONS, 3)) as s, ThreadPoolExecutor() as pool:
     (region,) = set(REGIONS) - {s.nodes[name]["region"] for name in catalog}
     s.create("warm", region)
     s.lake("SELECT 1")
+    time.sleep(40)  # until the loader's claim has run out
 
     s.send(signal.SIGSTOP, region)
     body = {"region": region, "app": "field"}
@@ -40,6 +41,7 @@ with site(dict.fromkeys(REGIONS, 3)) as s, ThreadPoolExecutor() as pool:
     s.start()
     time.sleep(6)
     assert until(lambda: s.cli("lake", "reseed", "--yes")[0] == 0, 90)
+    time.sleep(10)
     listed = [database["name"] for database in s.manage("GET", "databases")["databases"]]
     got = listed, s.ids("acme", 30, f"{region}-1")
     finish(got == (["acme", "warm"], [1]), f"expected acme to be listed, and keep [1], got {got!r}")

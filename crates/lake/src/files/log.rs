@@ -9,6 +9,7 @@ use crate::objects::{Fault, Outcome};
 use crate::{LoggedRecord, StoredRow};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewater_model::changes::{Op, Row, UsedKey};
+use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record, Reseed};
 use tidewater_model::{
     Code, ColumnId, Epoch, GroupId, Lsn, Position, TableId, Timestamp, ValueRef,
@@ -35,7 +36,9 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
     Row::push_field(fields, EPOCH, ValueRef::Integer(record.epoch.0.into()));
     match &record.event {
         Event::Write | Event::LargeWrite { .. } => {
-            if let Some(UsedKey { hash, expires }) = record.changes.used_keys().next() {
+            if let Some(UsedKey { hash, expires }) = record.changes.used_keys().next()
+                && !planted("keep-no-keys")
+            {
                 Row::push_field(fields, KEY[0], ValueRef::Blob(&hash));
                 Row::push_field(fields, KEY[1], ValueRef::Integer(expires.0));
             }

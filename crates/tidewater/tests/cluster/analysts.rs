@@ -479,7 +479,7 @@ fn iceberg_tables_that_are_loaded_together_have_one_snapshot() {
                 assert_eq!(snapshot, held, "table {n}");
                 last = asked;
             }
-            if has_moved {
+            if has_moved && began.elapsed().as_secs() >= 4 {
                 return Some((reader, held));
             }
             app.move_on()?;

@@ -194,8 +194,10 @@ fn transactions_count_against_the_budget_while_open_and_then_on_every_member() {
         client.create(db, REGIONS[0], None).unwrap();
         client.sql(db, "CREATE TABLE t(id INTEGER PRIMARY KEY, v)").unwrap();
     }
-    // A node has no such gauge in its first second.
-    let held = || edges.iter().map(|edge| held_by(&edge.url).unwrap_or(0.0) / 1e6);
+    for edge in edges {
+        eventually("the node has set its gauge", || held_by(&edge.url));
+    }
+    let held = || edges.iter().map(|edge| held_by(&edge.url).unwrap() / 1e6);
     let fill =
         |rows| format!("{COUNT} REPLACE INTO t SELECT i, randomblob(100000) FROM n LIMIT {rows}");
 

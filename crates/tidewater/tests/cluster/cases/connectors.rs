@@ -30,6 +30,7 @@ cases! {
     wrong_feed_keeps_rows_of_a_table_made_again,
     wrong_feed_keeps_values_of_a_column_added_again,
     wrong_iceberg_files_lack_columns,
+    wrong_iceberg_lacks_a_database_that_waits_for_its_name fails with "Iceberg gives [['acme', 'old']] and",
     wrong_iceberg_table_is_empty_at_any_earlier_time,
     wrong_json_reply_sends_nan_as_null,
     wrong_one_fraction_turns_duckdbs_prices_into_huge_integers,
