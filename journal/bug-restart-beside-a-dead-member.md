@@ -19,4 +19,10 @@ give B its old word back, and the two would overwrite those writes. One disk was
 loses nothing today. A word that expires would rest P1 on clocks, and would hold up each declaration for as long. So the
 plan trades a stop that an operator can end for a loss, and was dropped.
 
+**Checked independently.** The argument stands, for a crash and for a clean stop. In the third history A and B hold
+the same bytes and hear the same messages as in a plain restart, so a word that A gives back would overwrite acknowledged writes. Asking
+the catalog whether A was declared dead doesn't help: `declare_dead` tells the edges first and needs no catalog, whose own group may be the one
+that waits, as it is in the case. Dropping C from the voters while A and B run meets the same history once A is declared dead. The clean
+stop is unsafe only because a node that was declared dead may still be running, which the manual allows for.
+
 **Test.** The case, marked as expected to fail.

@@ -5,3 +5,4 @@
   60 s, as the manual says. The group served all along.
 - **Fix:** Everything else must still be settled in that time. Only if each member that is passed over is on probation does the
   test wait 30 s more, and the first must then lead.
+- **Test:** `a_first_member_on_its_longest_probation_leads_again_afterwards` runs both seeds.

@@ -5,7 +5,6 @@
 # deletes and creates it just before the reseed.
 
 import time
-from contextlib import suppress
 
 from harness import Failure, Json, finish, until
 from operator_kit import CONTROL, JOBS, site
@@ -28,10 +27,13 @@ with site({"us-east": 3, "eu-west": 3}) as s:
 
     def succeeds(method: str, body: Json | None = None) -> bool:
         """The outcome is unknown if the reseed has stopped the group just then."""
-        with suppress(Failure):
+        try:
             s.manage(method, "databases/acme", body)
-            return True
-        return False
+        except Failure as failure:
+            if failure.code != "OUTCOME_UNKNOWN":
+                raise
+            return False
+        return True
 
     def make_again() -> None:
         assert until(lambda: succeeds("DELETE"), 60)

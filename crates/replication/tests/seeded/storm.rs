@@ -159,6 +159,11 @@ fn committed_entries_survive_and_reads_are_fresh() {
 }
 
 #[test]
+fn a_first_member_on_its_longest_probation_leads_again_afterwards() {
+    [519, 2856].into_iter().for_each(run);
+}
+
+#[test]
 #[cfg(debug_assertions)]
 fn planted_bugs_are_caught() {
     for bug in [
