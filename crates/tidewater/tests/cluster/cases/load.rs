@@ -3,6 +3,7 @@
 cases! {
     promise_batch_of_creates_overfills_the_buffer,
     promise_large_upgrade_stops_reads_in_outage,
+    promise_release_that_fires_delete_triggers_outgrows_the_budget fails with "expected the release to add at most",
     stop_bound_portals_fill_lake_memory,
     stop_cursors_of_errors_fill_edge_memory,
     stop_diffs_at_once_fill_lake_memory,
