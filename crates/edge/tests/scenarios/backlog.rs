@@ -109,10 +109,11 @@ fn p8_a_bulk_load_waits_for_a_slow_lake_and_quiet_databases_do_not() {
 
 /// An open bug: a group always may have its floor on its way, however slow the lake is.
 #[test]
-#[should_panic(expected = "is not in the lake after 30 s")]
 fn p8_holds_on_a_lake_too_slow_for_the_floor() {
-    let mut fleet = fleet(Speed { bytes_a_second: 1500.0, ..SLOW }, 1);
-    Lag::default().run(&mut fleet, &mut [writer(0, BLOBS, 0)], 70);
+    crate::open_bug::fails_with("is not in the lake after 30 s", || {
+        let mut fleet = fleet(Speed { bytes_a_second: 1500.0, ..SLOW }, 1);
+        Lag::default().run(&mut fleet, &mut [writer(0, BLOBS, 0)], 70);
+    });
 }
 
 #[test]

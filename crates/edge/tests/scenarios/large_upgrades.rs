@@ -347,29 +347,29 @@ fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writ
     assert!(fleet.lake.buffered_parts.is_empty());
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "reads of the new version have stopped")]
 fn p9_the_parts_of_a_try_that_a_failover_cut_short_leave_room_for_the_next() {
-    let mut fleet =
-        Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 2 << 20));
-    let mut versions = with_app(&mut fleet, LARGE);
-    publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
-    for _ in 0..4 {
-        fleet.fill(A, LARGE, ROWS as u32 / 4);
-        fleet.sql(A, LARGE, "UPDATE t SET n = id WHERE n IS NULL");
-        fleet.wait(5.0);
-    }
-    fleet.lake.down = true;
-    publish(&mut fleet, &mut versions, BACKFILL, false);
-    fleet.send_sql(A, LARGE, SqlRequest { version: Some(Version(3)), ..request(SUM) });
-    let leader = fleet.leader(A);
-    fleet.until("most of its parts are buffered", |fleet| {
-        let status = fleet.core(leader).node_call(tidewater_model::home::NodeCall::Status);
-        status.buffer_bytes > 900_000
+    crate::open_bug::fails_with("reads of the new version have stopped", || {
+        let mut fleet =
+            Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 2 << 20));
+        let mut versions = with_app(&mut fleet, LARGE);
+        publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
+        for _ in 0..4 {
+            fleet.fill(A, LARGE, ROWS as u32 / 4);
+            fleet.sql(A, LARGE, "UPDATE t SET n = id WHERE n IS NULL");
+            fleet.wait(5.0);
+        }
+        fleet.lake.down = true;
+        publish(&mut fleet, &mut versions, BACKFILL, false);
+        fleet.send_sql(A, LARGE, SqlRequest { version: Some(Version(3)), ..request(SUM) });
+        let leader = fleet.leader(A);
+        fleet.until("most of its parts are buffered", |fleet| {
+            let status = fleet.core(leader).node_call(tidewater_model::home::NodeCall::Status);
+            status.buffer_bytes > 900_000
+        });
+        crash(&mut fleet, false);
+        assert_eq!(read_newest(&mut fleet), ROWS.into());
     });
-    crash(&mut fleet, false);
-    assert_eq!(read_newest(&mut fleet), ROWS.into());
 }
 
 #[test]

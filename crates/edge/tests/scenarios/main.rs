@@ -8,6 +8,8 @@ mod large_upgrades;
 mod large_writes;
 mod memory;
 mod moves;
+#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
+mod open_bug;
 mod packs;
 mod planted;
 mod serving;

@@ -328,19 +328,19 @@ fn a_large_record_is_offered_once_however_long_the_target_takes_to_log_it() {
     fleet.check_lake(B, DB);
 }
 
-/// An open bug.
 #[test]
-#[should_panic(expected = "the moves have multiplied the backlog")]
 fn p9_moves_back_and_forth_in_an_outage_keep_one_copy_of_each_record() {
-    let mut fleet = Fleet::new();
-    fleet.lake.down = true;
-    fleet.fill(A, DB, 40);
-    for (source, target) in [(A, B), (B, A)].repeat(4) {
-        result(fleet.call(source, move_to(target, DB))).unwrap();
-    }
-    let leader = fleet.leader(A);
-    let bytes = fleet.core(leader).node_call(NodeCall::Status).buffer_bytes;
-    assert!(bytes < 40_000, "the moves have multiplied the backlog of 20 KB to {bytes}");
+    crate::open_bug::fails_with("the moves have multiplied the backlog", || {
+        let mut fleet = Fleet::new();
+        fleet.lake.down = true;
+        fleet.fill(A, DB, 40);
+        for (source, target) in [(A, B), (B, A)].repeat(4) {
+            result(fleet.call(source, move_to(target, DB))).unwrap();
+        }
+        let leader = fleet.leader(A);
+        let bytes = fleet.core(leader).node_call(NodeCall::Status).buffer_bytes;
+        assert!(bytes < 40_000, "the moves have multiplied the backlog of 20 KB to {bytes}");
+    });
 }
 
 #[test]

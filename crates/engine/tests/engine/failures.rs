@@ -194,11 +194,11 @@ fn an_upgrade_whose_time_runs_out_in_a_pause_starts_again() {
 }
 
 /// 0.3.0 published a version that inserts a value of 9 MB.
-/// Expected to fail. If it passes, the bug is gone: remove this mark.
 #[test]
-#[should_panic(expected = "too big")]
 fn an_app_whose_earlier_version_passes_a_limit_gets_a_new_database() {
-    let versions = include_bytes!("../../../schema/tests/earlier/seeded.bin");
-    let app: App = postcard::from_bytes::<Vec<_>>(versions).unwrap().into_iter().collect();
-    Home::new(&Engine::new(), Some(app));
+    crate::open_bug::fails_with("too big", || {
+        let versions = include_bytes!("../../../schema/tests/earlier/seeded.bin");
+        let app: App = postcard::from_bytes::<Vec<_>>(versions).unwrap().into_iter().collect();
+        Home::new(&Engine::new(), Some(app));
+    });
 }

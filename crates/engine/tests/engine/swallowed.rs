@@ -77,12 +77,12 @@ fn an_index_that_has_lost_a_root_fails_its_searches_and_merges_until_it_is_rebui
     assert_eq!(home.value(SEARCH), 2.into());
 }
 
-/// Expected to fail. If it passes, the bug is gone: remove this mark.
 #[test]
-#[should_panic(expected = "the search misses a row")]
 fn an_index_whose_lost_root_was_merged_away_misses_no_row() {
-    let mut home = damaged("DELETE FROM notes_segdir WHERE idx = 0");
-    assert_ne!(home.sql(SEARCH), Ok(vec![vec![1.into()]]), "the search misses a row");
+    crate::open_bug::fails_with("the search misses a row", || {
+        let mut home = damaged("DELETE FROM notes_segdir WHERE idx = 0");
+        assert_ne!(home.sql(SEARCH), Ok(vec![vec![1.into()]]), "the search misses a row");
+    });
 }
 
 #[test]

@@ -54,14 +54,14 @@ fn an_older_client_has_its_own_order_of_columns_in_every_spelling() {
     }
 }
 
-/// Expected to fail. If it passes, the bug is gone: remove this mark.
 #[test]
-#[should_panic(expected = "no such column: t.rowid")]
 fn an_older_client_reads_a_rowid_beside_the_star_of_a_natural_join() {
-    let mut fleet = Fleet::new("CREATE TABLE t(a, b); CREATE TABLE k(a)");
-    fleet.publish(
-        "CREATE TABLE new(b, a); INSERT INTO new(a, b) SELECT a, b FROM t; DROP TABLE t;
+    crate::open_bug::fails_with("no such column: t.rowid", || {
+        let mut fleet = Fleet::new("CREATE TABLE t(a, b); CREATE TABLE k(a)");
+        fleet.publish(
+            "CREATE TABLE new(b, a); INSERT INTO new(a, b) SELECT a, b FROM t; DROP TABLE t;
          ALTER TABLE new RENAME TO t",
-    );
-    fleet.sql(1, "SELECT *, t.rowid FROM k NATURAL JOIN t");
+        );
+        fleet.sql(1, "SELECT *, t.rowid FROM k NATURAL JOIN t");
+    });
 }
