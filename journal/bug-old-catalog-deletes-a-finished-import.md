@@ -8,4 +8,4 @@
 - **Fix:** The home is asked first, and a copy that is whole becomes live. A reseed lists it at once.
 - **Data that it reached:** What reached the lake between the reseed and the delete can be forked from its past.
 - **Cost:** One more call for each copy that is given up so early.
-- **Tests:** The case. It first waited 40 s for the loader's claim to end, and passed so too. Now it checks that the name is listed.
+- **Tests:** The case, which also checks that the name is listed.

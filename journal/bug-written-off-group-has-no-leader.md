@@ -13,3 +13,8 @@
 - **Cost:** None. The export still needs two of the group's three members.
 - **Tests:** `a_written_off_copy_is_exported_though_its_members_know_of_deaths_or_one_is_gone`, and
   `a_majority_of_a_written_off_group_elects_a_leader_whoever_was_declared_dead` in the seeded Raft tests.
+
+**What the fix broke.** The tester of the fix found that a lagging member and an emptied one elected a leader without the third,
+which then followed it and lost an acknowledged write (`loss_written_off_group_elects_without_its_only_full_member`). A silent
+member is now passed over only once a majority with logs has answered. With one disk left and another emptied, the export waits
+for the third.

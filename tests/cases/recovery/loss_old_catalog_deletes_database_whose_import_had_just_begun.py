@@ -20,7 +20,6 @@ with site(dict.fromkeys(REGIONS, 3)) as s, ThreadPoolExecutor() as pool:
     (region,) = set(REGIONS) - {s.nodes[name]["region"] for name in catalog}
     s.create("warm", region)
     s.lake("SELECT 1")
-    time.sleep(40)  # until the loader's claim has run out
 
     s.send(signal.SIGSTOP, region)
     body = {"region": region, "app": "field"}
@@ -35,6 +34,7 @@ with site(dict.fromkeys(REGIONS, 3)) as s, ThreadPoolExecutor() as pool:
     s.manage("PUT", path)
     s.rows("acme", "INSERT INTO jobs(id) VALUES (1)")
     s.lake("SELECT 1")
+    time.sleep(40)  # until the loader's claim has run out
 
     s.destroy("lake", *catalog)
     s.put_in_store(backup)

@@ -94,8 +94,11 @@ impl RaftGroup {
             return Vec::new();
         };
         let mut members = self.newest_members(cx);
+        let logs = back.answers.values().map(|answer| answer.last).chain([self.log.last()]);
+        let has_majority =
+            2 * logs.filter(|last| *last != LogId::default()).count() > members.len();
         members.retain(|node| *node != cx.config.me && !back.answers.contains_key(node));
-        members.retain(|node| self.write_off.waits_for(*node, cx));
+        members.retain(|node| self.write_off.waits_for(*node, has_majority, cx));
         members
     }
 

@@ -33,10 +33,12 @@ impl WriteOff {
         node != cx.config.me && self.ignores(node, cx) && !planted("count-the-dead")
     }
 
-    /// Whether a node that is coming back needs the floor of `node`.
-    pub fn waits_for(&self, node: NodeId, cx: &Context) -> bool {
+    /// Whether a node that is coming back needs the floor of `node`. Unless a majority with logs
+    /// has answered, a silent member may have the only copy of a write.
+    pub fn waits_for(&self, node: NodeId, has_majority: bool, cx: &Context) -> bool {
         let Some(since) = self.since else { return !self.ignores(node, cx) };
-        cx.now < *self.heard.get(&node).unwrap_or(&since) + timing::WRITTEN_OFF_SILENCE
+        !has_majority
+            || cx.now < *self.heard.get(&node).unwrap_or(&since) + timing::WRITTEN_OFF_SILENCE
     }
 }
 
