@@ -18,3 +18,7 @@
 which then followed it and lost an acknowledged write (`loss_written_off_group_elects_without_its_only_full_member`). A silent
 member is now passed over only once a majority with logs has answered. With one disk left and another emptied, the export waits
 for the third.
+
+**What a leader then did.** A run of CI found that a replacement which was planned before the write-off was carried out once the
+group had a leader again. That took the group off one of its old disks, and the export then failed, in about one run of twelve of the
+test above. Neither the driver nor the leader now changes a written-off group's members.

@@ -191,7 +191,8 @@ impl Driver {
 
     /// Jobs for what the catalog calls settled, but the survey finds otherwise.
     fn repairs(&mut self, layout: &Layout, survey: &Survey) -> BTreeSet<Job> {
-        let wrongly_led = survey.groups.iter().filter_map(|(id, led)| {
+        let led = survey.groups.iter().filter(|(id, _)| !layout.written_off.contains(id));
+        let wrongly_led = led.filter_map(|(id, led)| {
             let wanted = &layout.groups[id].route.members;
             let set = |members: &[NodeId]| members.iter().copied().collect::<BTreeSet<_>>();
             let usurped = led.leader != wanted[0] && led.status.healthy.contains(&wanted[0]);
@@ -276,7 +277,7 @@ fn jobs_in(layout: &Layout) -> BTreeSet<Job> {
             GroupState::Closed => jobs.insert(Job::Empty(*id)),
             GroupState::Open | GroupState::Retired => false,
         };
-        if !group.settled {
+        if !group.settled && !layout.written_off.contains(id) {
             jobs.insert(Job::SetMembers(*id, group.route.members.clone()));
         }
     }

@@ -106,7 +106,8 @@ impl Control {
     /// before the catalog is asked again.
     pub(crate) async fn set_members(&self, group: GroupId, members: Vec<NodeId>) -> Result<()> {
         let turn = self.group_status(group, Timeouts::COMMIT).await?.status.turn;
-        let wanted = Sql::new("SELECT 1 FROM groups WHERE id = ? AND members = ?");
+        let wanted =
+            Sql::new("SELECT 1 FROM groups WHERE id = ? AND members = ? AND written_off ISNULL");
         if self.catalog().read(wanted.bind(group).bind(json(&members)), |_| ()).await?.is_empty() {
             return Ok(());
         }

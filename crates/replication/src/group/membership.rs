@@ -41,6 +41,7 @@ impl RaftGroup {
     pub(super) fn change_members(&mut self, cx: &Context) {
         let has_leavers = self.log.leavers_at(self.log.last().index).next().is_some();
         if (self.log.members().is_as_wanted() && !has_leavers)
+            || self.is_written_off()
             || self.serving(cx).is_none()
             || self.log.members_changed_at() > self.commit
         {
