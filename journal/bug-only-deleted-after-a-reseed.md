@@ -20,3 +20,7 @@ below a live row does come back.
 **Cost:** A narrow restore that meets a rowid that was taken again also reads the records since its moment.
 
 **Tests:** That case, and `wrong_only_deleted_doubles_rows_after_a_reseed`.
+
+**Still open.** The tester of this fix found that it doubts too much: it asks for a higher row that is unchanged until now, and not
+only across the reseed. `stop_only_deleted_leaves_out_children_of_a_row_that_is_not_in_doubt` is expected to fail. No fix has been
+tried. This one stays, as it counts what it leaves out, and the earlier code doubled rows.

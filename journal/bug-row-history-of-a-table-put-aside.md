@@ -21,3 +21,6 @@ a slow rebuild had changed. The log has no SQL, so two rows that share a value b
 
 **Tests.** `a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes`, and the case, which takes a
 twentieth of its time limit.
+
+**Also open.** The tester of this fix found its other side: a row whose only value such a rebuild changes is taken for another's.
+`wrong_row_history_ends_at_a_rebuild_that_changes_its_only_value` is expected to fail. No fix has been tried.

@@ -16,5 +16,8 @@ Found by the review of 0.3.0. Cases: `star-with-using`.
 **Tests.** The case, and `a_star_begins_with_the_columns_that_are_joined_by_name`.
 
 **Three tables.** The tester of the fixes found that `*` gave a column twice over two joins, depending on the tables' names
-(`wrong_star_over_three_using_joins_repeats_the_column`). DataFusion keeps the least name of each join. The second such copy
-is now dropped, so beside a `*` it can't be named by its table.
+(`wrong_star_over_three_using_joins_repeats_the_column`). DataFusion keeps the least name of each join. A first fix dropped
+the second such copy, and a later tester found that it then couldn't be named by its table
+(`stop_star_over_three_using_joins_loses_a_tables_column`). Inner joins now all go by the least name, so there is no second.
+After an outer join it is still dropped, as a refusal is better than a wrong list of columns:
+`stop_star_over_an_outer_using_join_loses_a_tables_column` is expected to fail.

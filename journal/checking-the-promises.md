@@ -7,9 +7,15 @@ each record against the promises, with the checker unchanged. All runs used unop
 | --- | --- | --- | --- | --- |
 | 0.3.0 | 3801 | 110,003 | 202 | C6: a copy of the present lacked an acknowledged write. Since fixed |
 | After most of the fixes, every phase | 90613 | 776,862 | 184 | P8, only under a bulk load, with a lag of 74 s. Since fixed |
-| After that fix, by its author: `buffers` and `bulk-load` | 41 | 161,416 | 5 | None. The longest lag was 15 s |
+| Still before the fix of P8, nearly every phase | 60611 | 436,160 | Not noted | P4, where a name was used again. P8 and L1 under a bulk load. P1 and R1 by a fault of the check: see below |
+| The same code, with spare edges and a short retention | 60612 | 207,057 | Not noted | P4, where a name was used again. Since fixed |
+| The same code, the other phases | 60615 | 265,207 | Not noted | None |
+| After the fix of P8, by its author: `buffers` and `bulk-load` | 41 | 161,416 | 5 | None. The longest lag was 15 s |
 | The same phases later, while another test's two lake nodes and three busy loops shared the lake's one core | 42 | 168,224 | 5 | P8, with a lag of 48 s. See [the bug](bug-bulk-load-outruns-the-lake.md) |
 | The same, without that test | 42 | 142,057 | 5 | None. The longest lag was 15 s |
 
-A further run after the fixes, with spare edges and a short retention (seed 90614), broke nothing. The fixes to vouching for a
-restarted group, and to the lease of a large write, came after these runs.
+A run with spare edges and a short retention (seed 90614), on the code of seed 90613, broke nothing.
+
+In seed 60611 the lake committed nothing between the check's copy of the store and its putting that back. So the "old" copy was
+the newest, and the lake rightly went on in it, until the check deleted it. The phase `stalled-lake` should wait for a commit after
+its copy.

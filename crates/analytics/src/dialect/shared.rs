@@ -2,9 +2,9 @@
 //!
 //! [`super::syntax`] has put each such join in brackets, for a planner to be asked about it.
 
-use datafusion::common::{Column, Result};
+use datafusion::common::{Column, ExprSchema, Result};
 use datafusion::logical_expr::planner::RelationPlannerContext;
-use datafusion::logical_expr::{Expr, JoinConstraint, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr, JoinConstraint, JoinType, LogicalPlan, Projection};
 use datafusion::sql::sqlparser::ast::{self, JoinOperator, TableFactor, TableWithJoins};
 
 /// The alias of those brackets.
@@ -35,6 +35,7 @@ pub fn plan(
 ) -> Result<LogicalPlan> {
     let is_natural = constraints(&from).contains(&&ast::JoinConstraint::Natural);
     let joined = context.plan(TableFactor::NestedJoin { table_with_joins: from, alias: None })?;
+    let joined = by_least_names(joined)?;
     // `*` leaves out all but the least of a shared name. Those keep their table's order, for `t.*`.
     let shared = joined.using_columns()?;
     let is_left_out = |it: &Column| {
@@ -43,7 +44,7 @@ pub fn plan(
     };
     let mut shown = in_order(&joined, is_natural);
     shown.retain(|it| !is_left_out(it));
-    // It finds that least for each join by itself, so a second one must go altogether.
+    // It finds that least for each join by itself, so an outer join's second one must go altogether.
     let linked = |a: &Column, b: &Column| {
         let reached = |from: &Column| -> Vec<&Column> {
             let sets = shared.iter().filter(|set| set.contains(from));
@@ -55,6 +56,30 @@ pub fn plan(
     let left_out = joined.schema().columns().into_iter().filter(is_left_out);
     let columns = shown.into_iter().chain(left_out).map(Expr::Column).collect();
     Projection::try_new(columns, joined.into()).map(LogicalPlan::Projection)
+}
+
+/// Where all joins are inner ones, each takes the least of the equal columns on its left.
+fn by_least_names(plan: LogicalPlan) -> Result<LogicalPlan> {
+    fn is_inner(plan: &LogicalPlan) -> bool {
+        let LogicalPlan::Join(join) = plan else { return true };
+        join.join_type == JoinType::Inner && is_inner(&join.left)
+    }
+    let LogicalPlan::Join(mut join) = plan else { return Ok(plan) };
+    join.left = by_least_names(join.left.as_ref().clone())?.into();
+    if join.join_constraint == JoinConstraint::Using && is_inner(&join.left) {
+        let (shared, schema) = (join.left.using_columns()?, join.left.schema());
+        let type_of = |it: &Column| schema.field_from_column(it).ok().map(|it| it.data_type());
+        for (key, _) in &mut join.on {
+            let Expr::Column(key) = key else { continue };
+            while let Some(less) = (shared.iter().filter(|set| set.contains(key)).flatten())
+                .filter(|it| it.name == key.name && *it < key && type_of(it) == type_of(key))
+                .min()
+            {
+                *key = less.clone();
+            }
+        }
+    }
+    Ok(LogicalPlan::Join(join))
 }
 
 /// `USING` has them in the order of its list, and `NATURAL` in that of the left side.

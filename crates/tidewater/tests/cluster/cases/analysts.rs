@@ -27,6 +27,8 @@ cases! {
     stop_join_with_no_equality_casts_outside_its_case,
     stop_nested_not_in_loses_its_mark,
     stop_one_failed_upgrade_breaks_views_for_all,
+    stop_star_over_an_outer_using_join_loses_a_tables_column fails with "No field named jobs._db",
+    stop_star_over_three_using_joins_loses_a_tables_column,
     stop_subquery_loses_its_outer_table_in_a_union_with_history,
     stop_subquery_runs_before_its_plain_guard,
     stop_subquery_takes_an_outer_table_for_a_column,

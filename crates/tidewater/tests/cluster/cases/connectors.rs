@@ -12,6 +12,7 @@ cases! {
     stop_idle_asyncpg_client_holds_up_a_stopping_lake_node,
     stop_jdbc_null_decimal_fails_a_prepared_statement,
     stop_one_odd_value_makes_a_table_unreadable_for_duckdb,
+    stop_parameter_beside_a_decimal_is_no_whole_argument fails with "left doesn't take (text, double)",
     stop_parquet_reply_cannot_hold_an_interval,
     stop_slow_view_blocks_the_catalogs,
     wrong_asyncpg_float_divisor_becomes_an_integer,

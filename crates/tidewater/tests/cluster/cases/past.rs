@@ -54,6 +54,7 @@ cases! {
     wrong_export_changes_generated_values,
     wrong_export_compares_as_written_through_a_subquery,
     wrong_export_compound_gives_a_retyped_value_converted fails with "got [[7], [50]] in the export",
+    wrong_export_distinct_view_gives_its_rows_in_another_order fails with "[['7,50,90']] in the export",
     wrong_export_fails_a_check_with_quoted_numbers,
     wrong_export_misreads_a_retyped_column_through_a_view,
     wrong_export_of_retyped_column_breaks_checks_and_views,
