@@ -10,3 +10,6 @@
 - **Data that it reached:** No rows. The times that it marked as lost stay so.
 - **Cost:** None.
 - **Tests:** The case.
+
+The case at first took `OUTCOME_UNKNOWN` from the second reseed for a failure, though that answer asks for it to be run again, and
+failed in CI. It now runs it until it succeeds, and asks `status` beforehand whether the lake is still behind.

@@ -21,3 +21,6 @@ the second such copy, and a later tester found that it then couldn't be named by
 (`stop_star_over_three_using_joins_loses_a_tables_column`). Inner joins now all go by the least name, so there is no second.
 After an outer join it is still dropped, as a refusal is better than a wrong list of columns:
 `stop_star_over_an_outer_using_join_loses_a_tables_column` is expected to fail.
+
+**Also open.** That tester found that a column which three tables share is ambiguous by its bare name, for the same cause.
+`stop_column_of_three_using_joins_is_ambiguous` is expected to fail. No fix has been tried.

@@ -13,9 +13,10 @@ each record against the promises, with the checker unchanged. All runs used unop
 | After the fix of P8, by its author: `buffers` and `bulk-load` | 41 | 161,416 | 5 | None. The longest lag was 15 s |
 | The same phases later, while another test's two lake nodes and three busy loops shared the lake's one core | 42 | 168,224 | 5 | P8, with a lag of 48 s. See [the bug](bug-bulk-load-outruns-the-lake.md) |
 | The same, without that test | 42 | 142,057 | 5 | None. The longest lag was 15 s |
+| After the fixes of reseeds and reused names, by their authors: all phases but the last | 20106 | 989,240 | 177 | P1 and R1, by the same fault of the check. The longest lag was 17 s |
 
 A run with spare edges and a short retention (seed 90614), on the code of seed 90613, broke nothing.
 
-In seed 60611 the lake committed nothing between the check's copy of the store and its putting that back. So the "old" copy was
+In seeds 60611 and 20106 the lake committed nothing between the check's copy of the store and its putting that back. So the "old" copy was
 the newest, and the lake rightly went on in it, until the check deleted it. The phase `stalled-lake` should wait for a commit after
 its copy.

@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 from http.client import HTTPException
 
-from harness import finish, now, patiently, until
+from harness import finish, now, until
 from operator_kit import JOBS, site
 
 with site({"us-east": 4}, lakes=2) as s:
@@ -34,7 +34,10 @@ with site({"us-east": 4}, lakes=2) as s:
     s.send(signal.SIGSTOP, "lake-1")
     s.send(signal.SIGCONT, "us-east-4")
     s.door = "lake-2"
-    replies = [patiently(lambda: s.call("POST", "/v1/lake/reseed", {}), 90)]
+    was_behind = bool(s.wait_for_problem("put back"))
+    # While lake-1 still has its shards, a reseed may end part of the way, and ask to be run again.
+    assert until(lambda: s.cli("lake", "reseed")[0] == 0, 90)
+    replies = [{"lake_was_behind": was_behind}]
     s.send(signal.SIGCONT, "lake-1")
     with suppress(OSError, HTTPException):
         replies.append(json.loads(late.getresponse().read()))

@@ -114,8 +114,9 @@ impl InnerColumns {
             let (SelectItem::UnnamedExpr(expr), Some(Some(name))) = (&*item, own) else { continue };
             let is_free = match expr {
                 Expr::Identifier(_) | Expr::CompoundIdentifier(_) => false,
+                _ if names.iter().filter(|it| *it == own).count() > 1 => false,
                 Expr::Function(_) => true,
-                _ => !names.contains(&None) && names.iter().filter(|it| *it == own).count() == 1,
+                _ => !names.contains(&None),
             };
             if is_free && self.referred_to.contains(name) {
                 let (expr, alias) = (expr.clone(), Ident::with_quote('"', name));

@@ -193,8 +193,11 @@ impl Reader<'_> {
             } else if is_name(tokens, at)
                 && let Some(affinity) = self.affinity_at(at, scratch)
             {
-                let is_sorted = is_sorted_by(tokens, qualified(tokens, at).start);
-                uses.convert(at, affinity, if is_sorted { converted } else { with_affinity });
+                let start = qualified(tokens, at).start;
+                // A trigger's row has no affinity.
+                let is_bare = is_sorted_by(tokens, start)
+                    || (start < at && tokens.is_any(start, &["NEW", "OLD"]));
+                uses.convert(at, affinity, if is_bare { converted } else { with_affinity });
             }
         }
         Select::all(tokens, scratch).filter(|_| with_results).for_each(|it| it.convert(&mut uses));

@@ -21,6 +21,7 @@ cases! {
     recursive_union_of_nocase,
     star_with_using,
     stop_column_named_time_2_makes_a_table_unreadable,
+    stop_column_of_three_using_joins_is_ambiguous fails with "Ambiguous reference to unqualified field _db",
     stop_distinct_cannot_be_sorted_by_a_bracketed_expression,
     stop_failed_rebuild_breaks_a_view_for_all,
     stop_join_cannot_select_a_boolean_column,

@@ -15,6 +15,7 @@ cases! {
     stop_parameter_beside_a_decimal_is_no_whole_argument fails with "left doesn't take (text, double)",
     stop_parquet_reply_cannot_hold_an_interval,
     stop_slow_view_blocks_the_catalogs,
+    stop_with_query_of_two_sums_cannot_be_selected_beside_a_sum,
     wrong_asyncpg_float_divisor_becomes_an_integer,
     wrong_asyncpg_integer_parameter_makes_division_fractional,
     wrong_asyncpg_is_told_to_cut_a_price_to_an_integer,
