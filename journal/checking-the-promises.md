@@ -19,4 +19,4 @@ A run with spare edges and a short retention (seed 90614), on the code of seed 9
 
 In seeds 60611 and 20106 the lake committed nothing between the check's copy of the store and its putting that back. So the "old" copy was
 the newest, and the lake rightly went on in it, until the check deleted it. The phase `stalled-lake` should wait for a commit after
-its copy.
+its copy. An independent review agreed, and found a copy of the check that does so as strict.

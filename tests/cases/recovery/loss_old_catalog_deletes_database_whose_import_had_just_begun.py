@@ -43,5 +43,5 @@ with site(dict.fromkeys(REGIONS, 3)) as s, ThreadPoolExecutor() as pool:
     assert until(lambda: s.cli("lake", "reseed", "--yes")[0] == 0, 90)
     time.sleep(10)
     listed = [database["name"] for database in s.manage("GET", "databases")["databases"]]
-    got = listed, s.ids("acme", 30, f"{region}-1")
+    got = listed, s.ids("acme", door=f"{region}-1")
     finish(got == (["acme", "warm"], [1]), f"expected acme to be listed, and keep [1], got {got!r}")

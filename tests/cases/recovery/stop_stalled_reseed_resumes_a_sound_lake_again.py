@@ -34,10 +34,10 @@ with site({"us-east": 4}, lakes=2) as s:
     s.send(signal.SIGSTOP, "lake-1")
     s.send(signal.SIGCONT, "us-east-4")
     s.door = "lake-2"
-    was_behind = bool(s.wait_for_problem("put back"))
+    assert s.wait_for_problem("put back"), "the first reseed has resumed the lake already"
     # While lake-1 still has its shards, a reseed may end part of the way, and ask to be run again.
     assert until(lambda: s.cli("lake", "reseed")[0] == 0, 90)
-    replies = [{"lake_was_behind": was_behind}]
+    replies = [{"lake_was_behind": True}]
     s.send(signal.SIGCONT, "lake-1")
     with suppress(OSError, HTTPException):
         replies.append(json.loads(late.getresponse().read()))
