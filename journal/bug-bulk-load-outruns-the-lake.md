@@ -26,8 +26,16 @@ writes through for 5 s then broke P8 on a very slow lake, so they get a fixed 16
 **Cost.** A loader runs at the lake's speed, and needs a few seconds to reach it. Small writes stall for a second or so
 if they leap from nothing to over 20,000 a second in one group. A read that needs a large upgrade waits with it. No stored data is affected.
 
-**Still open.** The floor doesn't shrink. On about a seventh of a core, shared with queries, the lake took 6 to 10 s for a commit and the promise check saw
-48 s. A queue of which nothing is taken for 30 s is then let go, even if the lake says that it is busy, which makes it worse. Not tried: a floor that
-follows the lake's pace, and keeping the bound while other queues move. `p8_holds_on_a_lake_too_slow_for_the_floor` is expected to fail.
+**A starved lake.** On about a seventh of a core, shared with queries, the lake took 6 to 10 s for a commit and the promise check saw
+48 s. The floor was fixed, so each round was as large as the last. And a queue of which nothing was taken for 30 s was let go, which let a loader fill the buffer. Now a round of
+over 8 s, with the floor in use, cuts the floor to half of the group's credit, and each prompt round doubles it. While the lake says that it is
+busy, large writes stay held for two minutes. Small ones are let go as before. `p8_holds_once_a_lake_has_proved_too_slow_for_the_floor` shows both.
+
+**Still open: the writes before the lake has proved slow.** `p8_holds_on_a_lake_too_slow_for_the_floor` is expected to fail. Until its first
+answer, a starved lake looks like one that is about to answer, and like one whose store has just hung. An edge that acknowledges a second transaction
+in that time breaks P8 on a lake that takes 20 s for each. One that doesn't makes every burst of writes wait for a round of the lake, and stops
+its writers at the start of every outage, with an empty buffer, against P9. Even that would hold for one group only: with two groups it takes a
+turn that is shared between regions. Starting from a small floor would pass the test at that price after each election, and would fail again for a lake that
+is starved later, so it was not built.
 
 **Tests.** The cases rest on timing. `edge/tests/scenarios/backlog.rs` has each of them, against a lake of a set speed on a simulated clock.

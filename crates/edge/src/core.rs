@@ -255,7 +255,7 @@ impl Core {
     pub fn lake_is_busy(&mut self, id: ShipmentId) {
         self.receipt(id, None);
         if let Some(home) = self.groups.get_mut(&id.group).and_then(|g| g.home(&mut self.env)) {
-            home.leader.shipper.backlog.note_lake_works();
+            home.leader.shipper.backlog.note_lake_is_busy(home.env.now.steady);
         }
     }
 

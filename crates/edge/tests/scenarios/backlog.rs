@@ -107,13 +107,45 @@ fn p8_a_bulk_load_waits_for_a_slow_lake_and_quiet_databases_do_not() {
     }
 }
 
-/// An open bug: a group always may have its floor on its way, however slow the lake is.
+/// An open bug: a group may have its whole floor on its way before it knows how slow the lake is.
 #[test]
 fn p8_holds_on_a_lake_too_slow_for_the_floor() {
     crate::open_bug::fails_with("is not in the lake after 30 s", || {
         let mut fleet = fleet(Speed { bytes_a_second: 1500.0, ..SLOW }, 1);
         Lag::default().run(&mut fleet, &mut [writer(0, BLOBS, 0)], 70);
     });
+}
+
+#[test]
+fn p8_holds_once_a_lake_has_proved_too_slow_for_the_floor() {
+    let mut fleet = fleet(Speed { bytes_a_second: 1500.0, ..SLOW }, 1);
+    let mut writers = [writer(0, BLOBS, 0)];
+    // The first writes are acknowledged before anything is known.
+    for _ in 0..65 {
+        Lag::default().run(&mut fleet, &mut writers, 1);
+    }
+    let (mut lag, before) = (Lag::default(), writers[0].taken);
+    lag.run(&mut fleet, &mut writers, 150);
+    assert!(writers[0].taken >= before + 4, "the loader was starved");
+    lag.finish(&mut fleet);
+
+    fleet.lake.speed = Some(IDLE);
+    Lag::default().run(&mut fleet, &mut writers, 40);
+    assert!(writers[0].taken > 300, "only {} writes were taken", writers[0].taken);
+}
+
+#[test]
+fn p9_a_lake_that_is_busy_for_ever_holds_up_large_writes_for_two_minutes_and_small_ones_never() {
+    let mut fleet = fleet(Speed { least: Duration::from_secs(6000), ..SLOW }, 2);
+    fleet.wait(1.0);
+    let mut writers = [writer(0, BLOBS, 1000), writer(1, SMALL, 1000)];
+    let mut run = |seconds| {
+        (0..seconds).for_each(|_| Lag::default().run(&mut fleet, &mut writers, 1));
+        assert!(writers[1].longest_wait.as_millis() < 200);
+        writers[0].taken
+    };
+    assert!(run(115) < 5);
+    assert!(run(30) > 15);
 }
 
 #[test]

@@ -4,7 +4,8 @@
 //! The backlog's age would tell too late, as an edge may take writes many times faster than the lake.
 //! So a queue has credit for as much as the lake has lately taken of it, and a group's queues share a
 //! floor beyond that. Past both, a part of whatever the lake takes is spare for the databases that
-//! write least, and the others wait. While the lake is away nobody waits, as P9 asks.
+//! write least, and the others wait. The floor shrinks for a lake that has proved too slow for it. While
+//! the lake is away nobody waits, as P9 asks.
 
 use crate::buffer::{self, Queue};
 use crate::leader::log::{Log, Ticket};
@@ -17,10 +18,15 @@ use tidewater_model::changes::Changes;
 /// A queue may hold what the lake takes of it in this time. The rest of P8's 30 s is slack, for a
 /// lake that slows down and for one large write.
 const CREDIT_TIME: Duration = Duration::from_secs(8);
+const PROMPT_ROUND: Duration = Duration::from_secs(4);
 /// The lake is away once every shipment has failed for this long.
 const AWAY_AFTER: Duration = Duration::from_secs(2);
-/// A queue of which the lake has taken nothing for this long is stuck, whatever the lake says.
+/// A queue of which the lake has taken nothing for this long is stuck, and is let go.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
+/// Its large writes wait until then, if the lake has said within `STUCK_AFTER` that it is only busy.
+const BUSY_FOR_AT_MOST: Duration = Duration::from_secs(120);
+/// The floor shrinks to this part at most.
+const FLOOR_PARTS: u64 = 64;
 /// Credit takes a round or two to earn: for a new leader, after an outage, or when traffic leaps. Small
 /// writes may meanwhile take this many floors more.
 const GRACE_FLOORS: u64 = 4;
@@ -49,6 +55,7 @@ pub struct Backlog {
     /// When the shipments began to fail, unless one has got through since.
     failing_since: Option<Duration>,
     is_away: bool,
+    busy_at: Option<Duration>,
     grace: u64,
     /// As much again, for the upgrades that requests wait for. It also gets a part of what the lake takes.
     for_reads: u64,
@@ -73,6 +80,7 @@ struct Flow {
     spent: FxHashMap<DbId, u64>,
     last_progress: Duration,
     is_stuck: bool,
+    is_worth_waiting_for: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -138,13 +146,29 @@ impl Flow {
         before - self.held.cost
     }
 
-    /// The lake takes records in rounds. One that lasts longer than `CREDIT_TIME` counts for all of
-    /// its time, so that the next is smaller.
-    fn work_out_credit(&mut self, taken: u64, is_waiting: bool, now: Duration) {
-        let total = taken + self.history.back().map_or(0, |(_, total)| *total);
-        if taken > 0 || !is_waiting || self.history.is_empty() {
-            self.history.push_back((now, total));
+    /// The lake takes records in rounds. If one has ended, this says how long it took.
+    fn note_taken(&mut self, taken: u64, is_waiting: bool, now: Duration) -> Option<Duration> {
+        let mut newest = self.history.iter_mut().rev();
+        let Some((last, total)) = newest.next() else {
+            self.history.push_back((now, taken));
+            return None;
+        };
+        let (round, total_now) = (now - *last, *total + taken);
+        // A slow round outlasts its shipments, so some of what it took is confirmed only by the next.
+        let was_slow = newest.next().is_some_and(|(before, _)| *last - *before > CREDIT_TIME);
+        if taken > 0 && was_slow && round < PROMPT_ROUND {
+            *total = total_now;
+            return None;
         }
+        if taken > 0 || !is_waiting {
+            self.history.push_back((now, total_now));
+        }
+        (taken > 0).then_some(round)
+    }
+
+    /// A round that lasts longer than `CREDIT_TIME` counts for all of its time, so that the next is smaller.
+    fn work_out_credit(&mut self, now: Duration) {
+        let total = self.history.back().map_or(0, |(_, total)| *total);
         while self.history.get(1).is_some_and(|(time, _)| *time + CREDIT_TIME <= now) {
             self.history.pop_front();
         }
@@ -164,7 +188,8 @@ impl Backlog {
         floor: u64,
         now: Duration,
     ) {
-        self.floor = floor;
+        let (was_in_use, mut slowest_round) = (self.is_floor_in_use(), None);
+        let is_busy = self.busy_at.is_some_and(|time| now < time + STUCK_AFTER);
         if self.is_away || self.excess() == 0 {
             (self.grace, self.for_reads) = (GRACE_FLOORS * floor, GRACE_FLOORS * floor);
         }
@@ -182,7 +207,9 @@ impl Backlog {
             let taken = flow.take(taken(index).max(queue.confirmed));
             self.for_reads = (self.for_reads + taken / 4).min(GRACE_FLOORS * floor);
             let is_empty = flow.runs.is_empty();
-            flow.work_out_credit(taken, !is_empty && !self.is_away, now);
+            let round = flow.note_taken(taken, !is_empty && !self.is_away, now);
+            slowest_round = slowest_round.max(round);
+            flow.work_out_credit(now);
             if taken > 0 || is_empty {
                 let least = if is_empty { least_spare } else { 0 };
                 flow.spare = (flow.spare + taken / 2).clamp(least, least_spare + flow.credit / 4);
@@ -190,7 +217,23 @@ impl Backlog {
                 flow.last_progress = now;
             }
             flow.is_stuck = now >= flow.last_progress + STUCK_AFTER;
+            flow.is_worth_waiting_for = is_busy && now < flow.last_progress + BUSY_FOR_AT_MOST;
         }
+        self.floor = match slowest_round {
+            _ if self.floor == 0 => floor,
+            Some(round) if round > CREDIT_TIME && was_in_use => {
+                self.floor.min(self.flows.iter().map(|flow| flow.credit).sum::<u64>() / 2)
+            }
+            Some(round) if round < PROMPT_ROUND => 2 * self.floor,
+            _ => self.floor,
+        }
+        .clamp(floor.div_ceil(FLOOR_PARTS), floor);
+    }
+
+    /// A slow round that had little to take says nothing of how much the lake can.
+    fn is_floor_in_use(&self) -> bool {
+        let beyond_credit = |flow: &Flow| flow.held.cost.saturating_sub(flow.credit);
+        self.flows.iter().map(beyond_credit).sum::<u64>() >= self.floor / 2
     }
 
     /// What the lake has yet to take of a queue.
@@ -201,8 +244,10 @@ impl Backlog {
     /// Whether a record may be logged now. A database gets at most half of the spare.
     pub fn has_room(&mut self, queue: usize, db: DbId, cost: u64) -> bool {
         let Some(flow) = self.flows.get(queue) else { return true };
+        if flow.is_stuck && !self.is_away {
+            return cost <= SMALL_COST || !flow.is_worth_waiting_for;
+        }
         if self.is_away
-            || flow.is_stuck
             || flow.held.cost + flow.coming + cost <= flow.credit
             || self.excess() < self.floor
         {
@@ -254,7 +299,11 @@ impl Backlog {
         self.is_away
     }
 
-    /// For a shipment that the lake committed, or put off only because it was busy.
+    pub fn note_lake_is_busy(&mut self, now: Duration) {
+        self.busy_at = Some(now);
+        self.note_lake_works();
+    }
+
     pub fn note_lake_works(&mut self) {
         (self.failing_since, self.is_away) = (None, false);
     }
