@@ -29,6 +29,8 @@ pub struct Group {
     orphans: Orphans,
     /// What the router was last told.
     shown: Option<LocalView>,
+    /// Whether the leader was last told that this node's checkpoints are behind.
+    was_behind: bool,
 }
 
 impl Group {
@@ -44,6 +46,7 @@ impl Group {
             leader: None,
             orphans,
             shown: None,
+            was_behind: false,
         }
     }
 
@@ -159,7 +162,7 @@ impl Group {
             Body::Shortage(left) => env.room.report(id, from, left, env.now.steady),
             Body::Headroom(left) => env.room.report_headroom(id, from, left, env.now.steady),
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
-            Body::Behind => env.room.report_behind(id, env.now.steady),
+            Body::Behind(is_behind) => env.room.report_behind(id, from, is_behind, env.now.steady),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
             Body::Installing(copy) => self.copies.note_installing(env, from, copy),
@@ -209,10 +212,11 @@ impl Group {
         self.repairs.ask(env, &self.replica);
         if let Some(mut home) = self.home(env) {
             home.upkeep();
-        } else if env.are_checkpoints_behind()
+        } else if (self.was_behind || env.are_checkpoints_behind())
             && let Some(leader) = env.raft.leader(self.replica.id).filter(|it| *it != env.me())
         {
-            env.send(leader, PeerMessage::new(self.replica.id, Body::Behind));
+            self.was_behind = env.are_checkpoints_behind();
+            env.send(leader, PeerMessage::new(self.replica.id, Body::Behind(self.was_behind)));
         }
     }
 

@@ -34,8 +34,8 @@ pub(crate) enum Body {
     ShortOfMemory,
     /// A follower's disk has only this many bytes left for upgrades.
     Headroom(u64),
-    /// A follower's checkpoints are behind, so only small writes should go on.
-    Behind,
+    /// Whether a follower's checkpoints are behind, so that only small writes should go on.
+    Behind(bool),
 }
 
 impl PeerMessage {
@@ -47,7 +47,9 @@ impl PeerMessage {
     pub fn is_bulk(&self) -> bool {
         match &self.body {
             Body::Shortage(_) | Body::ShortOfMemory | Body::Answer { .. } | Body::Audit(_) => false,
-            Body::Copied { .. } | Body::Installing(_) | Body::Headroom(_) | Body::Behind => false,
+            Body::Copied { .. } | Body::Installing(_) | Body::Headroom(_) | Body::Behind(_) => {
+                false
+            }
             Body::Offer(offer) => !offer.is_urgent(),
             Body::Copy(_) | Body::Repair(_) => true,
         }
@@ -56,7 +58,7 @@ impl PeerMessage {
     /// A name for what it is, for a simulation to count.
     pub fn kind(&self) -> &'static str {
         match &self.body {
-            Body::Shortage(_) | Body::ShortOfMemory | Body::Headroom(_) | Body::Behind => {
+            Body::Shortage(_) | Body::ShortOfMemory | Body::Headroom(_) | Body::Behind(_) => {
                 "shortage"
             }
             Body::Offer(_) => "move offer",

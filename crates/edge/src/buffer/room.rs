@@ -42,7 +42,7 @@ pub struct Room {
     /// The groups that have a follower who is short of memory, and when it said so.
     memory_reports: FxHashMap<GroupId, Duration>,
     /// The same for followers whose checkpoints are behind.
-    behind_reports: FxHashMap<GroupId, Duration>,
+    behind_reports: FxHashMap<(GroupId, NodeId), Duration>,
 }
 
 impl Room {
@@ -89,12 +89,21 @@ impl Room {
         self.memory_reports.contains_key(&group)
     }
 
-    pub fn report_behind(&mut self, group: GroupId, now: Duration) {
-        self.behind_reports.insert(group, now);
+    pub fn report_behind(
+        &mut self,
+        group: GroupId,
+        member: NodeId,
+        is_behind: bool,
+        now: Duration,
+    ) {
+        match is_behind {
+            true => self.behind_reports.insert((group, member), now),
+            false => self.behind_reports.remove(&(group, member)),
+        };
     }
 
     pub fn is_follower_behind(&self, group: GroupId) -> bool {
-        self.behind_reports.contains_key(&group)
+        self.behind_reports.keys().any(|(of, _)| *of == group)
     }
 
     pub fn forget_old_reports(&mut self, now: Duration) {

@@ -122,6 +122,7 @@ impl Core {
         };
         let jitter = self.checkpointer.jitter;
         let is_due = env.wants_checkpoint
+            || env.are_checkpoints_behind()
             || env.needs_memory_back()
             || env.applied_bytes.max(growth / 4) as f64
                 >= jitter * env.config.checkpoint_bytes as f64
@@ -144,6 +145,8 @@ impl Core {
                 applied_bytes: env.applied_bytes - pass.covered,
                 urgent: pass.urgent
                     || env.wants_checkpoint
+                    // Writers wait for it, so what is applied no longer sets its pace.
+                    || env.are_checkpoints_behind()
                     || env.needs_memory_back()
                     || env.room.left_on_disk() == 0,
             };

@@ -28,6 +28,20 @@ fn a_load_waits_while_any_members_checkpoints_are_behind() {
 }
 
 #[test]
+fn a_load_does_not_wait_for_a_checkpoint_that_takes_its_pace_from_the_load() {
+    let mut fleet = Fleet::with(|config| {
+        (config.checkpoint_bytes, config.most_unwritten_bytes) = (256 << 10, 400 << 10);
+        config.checkpoint_every = std::time::Duration::from_secs(120);
+    });
+    for _ in 0..100 {
+        let began = fleet.now().steady;
+        fleet.fill(A, DB, 20);
+        let waited = fleet.now().steady - began;
+        assert!(waited.as_millis() < 1000, "a write waited {waited:?} beside idle disks");
+    }
+}
+
+#[test]
 fn the_upgrades_that_requests_need_take_turns() {
     let mut fleet = Fleet::with(|config| config.upgrade_bytes = 256 << 10);
     let mut versions = with_app(&mut fleet, DbId(100));
