@@ -16,7 +16,7 @@ records quickly, and the largest users must be refused first.
 
 Records are numbered within a lane, the same on every member. Shipping is go-back-N: any failure
 sends the lane back to its first record that wasn't taken, and the lake's rule drops the duplicates.
-Records that arrive with a move are simply appended, duplicates and all.
+Records that arrive with a move are appended, unless the queue has them already.
 
 ## Spooling is checkpointing
 

@@ -18,7 +18,7 @@ edge keeps would have to follow a move, and the target of a move that fails woul
 
 **Formats.** The log has a new last item, and records a new last event. Stored data reads as before.
 
-**Cost.** A try that a change of leader cuts short leaves its parts in the buffer until the lake returns. A reseed that
+**Cost.** A reseed that
 finds such a record before the lake has its parts replaces it, so that database's history then has a gap.
 
 **Tests.** The case, which now also reads the lake afterwards. In the edge's scenarios: `p9_a_backfill_that_a_read_needs_waits_for_the_lake_in_the_buffer`,

@@ -15,7 +15,9 @@
 - **Data that it reached:** Versions that 0.3.0 or earlier published keep their clock, so that past answers stay.
 - **Cost:** A database's identity has a new format, 9 bytes longer. A replay is refused if that write is past retention
   and a move came between it and the moment.
-- **Still open:** A database that is recovered from the lake goes by its last record there, even if that is a move. The
-  log's item for a recovery would need a new format to carry the other time. The tester of fixes found it, and
-  `wrong_late_upgrade_reads_the_time_of_a_move_after_a_recovery` is expected to fail.
-- **Test:** The cases, and `wrong_late_upgrade_reads_the_time_of_a_move`.
+- **After a recovery:** The tester of fixes found that a database that was recovered from the lake went by its last record
+  there, even if that was a move. A recovery now looks for the last write as a replay does, and a new item of the log
+  gives it to the home. If that write is past retention, it takes the earliest record since. A database that an earlier
+  release recovered keeps the time that it has, until its next write.
+- **Test:** The cases, `wrong_late_upgrade_reads_the_time_of_a_move` and
+  `wrong_late_upgrade_reads_the_time_of_a_move_after_a_recovery`.

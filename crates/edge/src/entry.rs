@@ -148,6 +148,14 @@ pub enum Item<'a> {
     Recover(Vec<Piece<WholePages>>),
     /// Rows of a large upgrade, to wait in the buffer for the lake.
     Part(Box<Record>),
+    /// No record will name the parts since the last swap. A new term says the same.
+    DropParts,
+    /// When a database that has just been recovered, and so is at this position, was last written.
+    LastWrite {
+        db: DbId,
+        at: Position,
+        time: Timestamp,
+    },
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

@@ -7,7 +7,7 @@ use crate::state::{Arriving, Database, Fate, Gone, Hidden, Identity};
 use tidewater_model::home::NewDatabase;
 use tidewater_model::mend::{Fix, Piece, Rebuilt, Recovered};
 use tidewater_model::record::Event;
-use tidewater_model::{DbId, Epoch, GroupId, Position};
+use tidewater_model::{DbId, Epoch, GroupId, Position, Timestamp};
 
 impl Replica {
     pub fn fix(&mut self, fix: Fix) {
@@ -70,6 +70,12 @@ impl Replica {
         self.state.arriving.remove(&db);
         self.insert(db, Database { identity, position, stored, sealed_for: None });
         self.log_event(db, Event::Adopt { group: self.id, region: self.region() });
+    }
+
+    pub fn note_last_write(&mut self, db: DbId, at: Position, time: Timestamp) {
+        if let Some(database) = self.state.databases.get_mut(&db).filter(|it| it.position == at) {
+            database.identity.changed_at = time;
+        }
     }
 
     pub fn recovered(&self, db: DbId, epoch: Epoch) -> Recovered {

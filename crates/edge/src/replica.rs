@@ -122,6 +122,7 @@ impl Replica {
             self.term_ends.drain(..self.term_ends.len().saturating_sub(REMEMBERED_TERMS));
             self.state.term = id.term;
             self.state.staged.clear();
+            self.drop_parts();
         }
         if !data.is_empty() {
             let unknown = "the log has an entry that only a newer release can read";
@@ -223,7 +224,9 @@ impl Replica {
             Item::Swap { db, position, count, parts, effect } => {
                 self.swap_rewritten((db, position), count, parts, &effect);
             }
-            Item::Part(part) => self.buffer.push(Record { time: self.state.time, ..*part }),
+            Item::Part(part) => self.take_pending_part(*part),
+            Item::DropParts => self.drop_parts(),
+            Item::LastWrite { db, at, time } => self.note_last_write(db, at, time),
             Item::Begin => self.state.lineage.begin_term(self.state.region.is_some()),
             Item::Heard { heard, standing } => {
                 self.state.lineage.hear(heard, standing, self.state.time);

@@ -10,13 +10,24 @@ use crate::pages::{PageChange, WholePages};
 use crate::replica::Replica;
 use crate::state::Arriving;
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use tidewater_model::changes::Changes;
 use tidewater_model::planted::planted;
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::{Event, PartKey, Record};
 use tidewater_model::{DbId, Position};
 
 impl Replica {
+    pub fn take_pending_part(&mut self, part: Record) {
+        let pending = self.buffer.push_part(Record { time: self.state.time, ..part });
+        self.state.pending_parts.push(pending);
+    }
+
+    /// A group runs one large upgrade at a time, and none outlasts its term.
+    pub fn drop_parts(&mut self) {
+        self.buffer.drop_parts(&std::mem::take(&mut self.state.pending_parts));
+    }
+
     /// Takes pages that begin a new file, or that follow on from those that it has.
     pub fn take_rewritten(&mut self, db: DbId, numbers: Range<u32>, pages: WholePages) {
         let Some(epoch) = self.state.databases.get(&db).map(|it| it.position.epoch) else { return };
@@ -59,6 +70,8 @@ impl Replica {
         self.state.arriving.remove(&db);
         self.state.trash.push(old);
         self.pages.forget(old);
+        let named: BTreeSet<_> = parts.iter().filter_map(|it| PartKey::of_stand_in(it)).collect();
+        self.state.pending_parts.retain(|part| !named.contains(&part.key));
         if planted("upgrade-without-its-last-part") {
             parts.pop();
         }
@@ -73,5 +86,6 @@ impl Replica {
             changes: Changes(Bytes::copy_from_slice(effect.changes)),
             ..database.append(db, self.state.time, event)
         });
+        self.drop_parts();
     }
 }

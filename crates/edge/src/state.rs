@@ -1,5 +1,6 @@
 //! What a group's log has decided, apart from pages and buffered records. Every member has the same.
 
+use crate::buffer::PendingPart;
 use crate::lineage::Lineage;
 use crate::moves::Stamp;
 use crate::pages::{FileId, Stored};
@@ -39,6 +40,9 @@ pub struct State {
     /// A checkpoint has it after the rest, unless 0.2.0 or earlier wrote it.
     #[serde(skip)]
     pub lineage: Lineage,
+    /// A checkpoint has them after that, unless 0.3.0 or earlier wrote it.
+    #[serde(skip)]
+    pub pending_parts: Vec<PendingPart>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

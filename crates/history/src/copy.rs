@@ -271,7 +271,11 @@ impl Copy {
     pub fn migrate(&mut self, shared: &Shared, app: Option<&App>, to: Version) -> Result<Migrated> {
         self.load(shared, |_, _| true)?;
         self.tables.clear();
-        let last_write = last_write(shared, &self.database, app)?;
+        let (version, next) = (self.database.version, self.database.version.next());
+        let later = app.filter(|app| app.changes_data(version)).map(|it| it.unpacked_from(next));
+        let published_at = later.and_then(|app| Some(app.version(next)?.published_at));
+        let mut last_write = Timestamp(0);
+        find_last_write(shared, &self.database, published_at, &mut last_write)?;
         let mut pages = Reader::new(&self.store);
         let context = Context { db: self.database.db, ..Context::new(&mut pages, app) };
         let scratch = Arc::new(Folder(shared.folder.to_path_buf()));
@@ -318,21 +322,26 @@ impl Copy {
     }
 }
 
-/// When a database was last written, or any time that is before its next version was published.
-fn last_write(shared: &Shared, database: &Database, app: Option<&App>) -> Result<Timestamp> {
-    let (db, next, mut last) = (database.db, database.version.next(), database.last.clone());
-    let app = app.filter(|app| app.changes_data(database.version)).map(|it| it.unpacked_from(next));
-    let published_at = app.and_then(|app| Some(app.version(next)?.published_at));
+/// Takes `found` back to when a database was last written, or to any time that is before its next
+/// version was published. After an error it is as early as the lake could tell.
+pub(crate) fn find_last_write(
+    shared: &Shared,
+    database: &Database,
+    published_at: Option<Timestamp>,
+    found: &mut Timestamp,
+) -> Result<()> {
+    let (db, mut last) = (database.db, database.last.clone());
+    *found = last.time;
     while !is_write(&last.event) && published_at.is_some_and(|time| time < last.time) {
         let before = Moment::Record { lsn: Lsn(last.position.lsn.0 - 1), db: None };
         match wait(shared.lake.database(db, Some(before))) {
-            Ok(Some(state)) => last = state.last,
+            Ok(Some(state)) => (*found, last) = (state.last.time, state.last),
             Err(error) if error.code != Code::NotFound => return Err(error),
             // A recovery has skipped records.
             _ => break,
         }
     }
-    Ok(last.time)
+    Ok(())
 }
 
 fn rejoin(first: Option<<RowStream as futures::Stream>::Item>, rest: RowStream) -> RowStream {

@@ -3,13 +3,13 @@
 //! The new home's first record is an adoption that changes no rows, so history and the change feed
 //! carry on. Rowids, hidden columns and the ids of own tables are as the lake has them.
 
-use crate::copy::Copy;
+use crate::copy::{Copy, find_last_write};
 use crate::pages::Reader;
 use crate::{History, Shared, failed, wait};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tidewater_engine::{Context, PAGE_BYTES};
+use tidewater_engine::{Context, PAGE_BYTES, is_write};
 use tidewater_lake::Database;
 use tidewater_model::home::{GroupReply, NewDatabase};
 use tidewater_model::mend::{Mend, Mended, PAGES_AT_ONCE, Piece, Rebuilt, Recovered};
@@ -80,15 +80,24 @@ impl History {
     }
 }
 
+/// What the next call will carry.
+#[derive(Default)]
+struct Waiting {
+    pieces: Vec<Piece>,
+    last_writes: BTreeMap<DbId, Timestamp>,
+}
+
 fn recover_batch(shared: &Shared, batch: &[Recovery]) -> Unrecovered {
     let (mut unrecovered, mut sent) = (Unrecovered::default(), Vec::new());
-    let mut waiting = Vec::new();
+    let mut waiting = Waiting::default();
     let mut rest = batch.iter();
     let outcome = rest.try_for_each(|recovery| {
-        match rebuild(shared, &recovery.database, recovery.epoch) {
-            Ok(copy) => {
+        let Recovery { database, epoch, .. } = recovery;
+        let rebuilt = rebuild(shared, database, *epoch);
+        match rebuilt.and_then(|copy| Ok((copy, last_write(shared, database)?))) {
+            Ok((copy, last_write)) => {
                 sent.push(recovery);
-                hand_over(shared, recovery, &copy, &mut waiting)?;
+                hand_over(shared, recovery, &copy, last_write, &mut waiting)?;
             }
             Err(error) => unrecovered.add(&[recovery], &error),
         }
@@ -106,7 +115,8 @@ fn hand_over(
     shared: &Shared,
     Recovery { database, target, epoch, tokens_revoked_before }: &Recovery,
     copy: &Copy,
-    waiting: &mut Vec<Piece>,
+    last_write: Timestamp,
+    waiting: &mut Waiting,
 ) -> Result<()> {
     let Database { db, app, version, .. } = *database;
     let rebuilt = Rebuilt {
@@ -122,8 +132,9 @@ fn hand_over(
         copy.store.read(first, &mut pages).map_err(failed)?;
         let (pages, last) =
             (pages.into_flattened().into(), (end == count).then(|| rebuilt.clone()));
-        waiting.push(Piece { db, epoch: *epoch, after, pages, last });
-        let bytes: usize = waiting.iter().map(|piece| piece.pages.len()).sum();
+        waiting.pieces.push(Piece { db, epoch: *epoch, after, pages, last });
+        waiting.last_writes.insert(db, last_write);
+        let bytes: usize = waiting.pieces.iter().map(|piece| piece.pages.len()).sum();
         if bytes >= PAGES_AT_ONCE as usize * PAGE_BYTES {
             match send(shared, *target, std::mem::take(waiting))? {
                 Some(Recovered::Staged(file)) => after = Some((file, end)),
@@ -133,6 +144,20 @@ fn hand_over(
     }
     metrics::counter!("tidewater_recovered_databases_total").increment(1);
     Ok(())
+}
+
+/// What the clock of an upgrade that is still to run goes by. Retention doesn't stop a recovery.
+fn last_write(shared: &Shared, database: &Database) -> Result<Timestamp> {
+    let mut found = database.last.time;
+    let Some(app) = database.app.filter(|_| !is_write(&database.last.event)) else {
+        return Ok(found);
+    };
+    let searched = wait(shared.lake.version(app, database.version.next()))
+        .and_then(|next| find_last_write(shared, database, Some(next.published_at), &mut found));
+    match searched {
+        Err(error) if ![Code::NotFound, Code::PastRetention].contains(&error.code) => Err(error),
+        _ => Ok(found),
+    }
 }
 
 fn rebuild(shared: &Shared, database: &Database, epoch: Epoch) -> Result<Copy> {
@@ -159,13 +184,14 @@ fn rebuild(shared: &Shared, database: &Database, epoch: Epoch) -> Result<Copy> {
 }
 
 /// Returns what became of the last piece.
-fn send(shared: &Shared, target: GroupId, pieces: Vec<Piece>) -> Result<Option<Recovered>> {
+fn send(shared: &Shared, target: GroupId, waiting: Waiting) -> Result<Option<Recovered>> {
+    let Waiting { pieces, last_writes } = waiting;
     if pieces.is_empty() {
         return Ok(None);
     }
     let are_last: Vec<_> = pieces.iter().map(|piece| piece.last.is_some()).collect();
     let GroupReply::Mended(Mended::Recovered(outcomes)) =
-        wait(shared.control.mend(target, Mend::Recover(pieces)))?
+        wait(shared.control.mend(target, Mend::Recover(pieces, last_writes)))?
     else {
         unreachable!("Recover is answered with outcomes")
     };

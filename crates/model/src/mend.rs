@@ -37,8 +37,8 @@ pub enum Mend {
     Fix(Vec<Fix>),
     /// Replies `Done`. The group serves again from its next term.
     Rejoin(Rejoin),
-    /// Replies `Recovered`, with one for each.
-    Recover(Vec<Piece>),
+    /// Replies `Recovered`, with one for each piece. The times are when those databases were last written.
+    Recover(Vec<Piece>, BTreeMap<DbId, Timestamp>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

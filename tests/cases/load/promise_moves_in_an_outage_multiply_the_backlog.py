@@ -1,8 +1,8 @@
 """In an outage, each move of a database back and forth multiplies its backlog, until a few writes fill the buffer."""
 
-# P9, E2. A target keeps every record that it is sent (edge/src/moves/apply.rs:95), even those that it has from
-# an earlier stay, and the next move sends all the copies (packing.rs:109). So the backlog grows as Fibonacci's
-# numbers do, and the database's 1 MB of writes uses up its share of 64 MiB. In the control, it moves once.
+# P9, E2. If a target keeps the records that it has from an earlier stay, the next move sends all the
+# copies. The backlog then grows as Fibonacci's numbers do, and the database's 1 MB of writes uses up
+# its share of 64 MiB. In the control, it moves once.
 
 import sys
 

@@ -1,6 +1,6 @@
 """After a move and a recovery, a held-back upgrade reads the move's time, unlike its replay."""
 
-# A recovery gives the home the time of the last record of any kind.
+# A recovery once gave the home the time of the last record of any kind.
 
 from harness import finish, until
 from known_kit import regions

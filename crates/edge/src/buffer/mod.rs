@@ -4,9 +4,11 @@
 //! own. Records are numbered within their queue, the same on every member, and leave only when the
 //! group logs that the lake has them. Each checkpoint spools those in memory to files.
 
+mod parts;
 mod room;
 mod segment;
 
+pub use parts::{PendingPart, is_blank};
 pub use room::Room;
 pub use segment::Segment;
 
@@ -88,7 +90,7 @@ impl Queue {
 
     /// Swaps a segment for one that has all of its unconfirmed records, and returns the old one.
     pub fn replace_segment(&mut self, new: Arc<Segment>) -> Option<Arc<Segment>> {
-        let old = self.segments.iter_mut().find(|old| old.end == new.end)?;
+        let old = self.segments.iter_mut().find(|old| old.end == new.end && old.has_file())?;
         Some(std::mem::replace(old, new))
     }
 
@@ -108,15 +110,18 @@ impl Queue {
     ) -> Result<Self, E> {
         while !self.fresh.is_empty() {
             let (first, mut bytes) = (self.first_fresh(), 0);
+            let sort = parts::sort_of(&self.fresh[0].record);
             let fits = |fresh: &&Fresh| {
-                let fits = bytes < segment_bytes;
+                let fits = bytes < segment_bytes && parts::sort_of(&fresh.record) == sort;
                 bytes += weight(&fresh.record);
                 fits
             };
             let count = self.fresh.iter().take_while(fits).count();
             let records: Vec<_> = self.fresh.drain(..count).map(|it| it.record).collect();
             let (segment, file) = Segment::encode(queue, first, &records);
-            write(&segment, &file)?;
+            if segment.has_file() {
+                write(&segment, &file)?;
+            }
             self.segments.push_back(Arc::new(segment));
         }
         Ok(self)
@@ -189,15 +194,21 @@ impl Buffer {
         self.usage.by_database.get(&db).map_or(0, |used| used.bytes)
     }
 
-    /// One database's records in memory from `number` on, with their numbers. It visits no others.
-    pub fn fresh_of(&self, db: DbId, number: u64) -> Vec<(u64, &Record)> {
-        let (queue, mut found) = (&self.queues[self.queue_of(db)], Vec::new());
+    /// One database's records in memory, the newest first, with their numbers. It visits no others.
+    pub fn newest_fresh_of(&self, db: DbId) -> impl Iterator<Item = (u64, &Record)> {
+        let queue = &self.queues[self.queue_of(db)];
         let mut next = self.usage.by_database.get(&db).and_then(|used| used.last);
-        while let Some(at) = next.filter(|at| *at >= number.max(queue.first_fresh())) {
-            let fresh = &queue.fresh[(at - queue.first_fresh()) as usize];
-            found.push((at, &fresh.record));
+        std::iter::from_fn(move || {
+            let at = next?;
+            let fresh = &queue.fresh[at.checked_sub(queue.first_fresh())? as usize];
             next = fresh.previous;
-        }
+            Some((at, &fresh.record))
+        })
+    }
+
+    /// The same in order, from `number` on.
+    pub fn fresh_of(&self, db: DbId, number: u64) -> Vec<(u64, &Record)> {
+        let mut found = Vec::from_iter(self.newest_fresh_of(db).take_while(|it| it.0 >= number));
         found.reverse();
         found
     }
@@ -250,10 +261,15 @@ impl Buffer {
     /// Takes the files that a checkpoint made in place of the records in memory.
     pub fn spooled(&mut self, spooled: Vec<Queue>) {
         for (queue, spooled) in self.queues.iter_mut().zip(spooled) {
-            for segment in spooled.segments {
+            for mut segment in spooled.segments {
                 let count = segment.end.saturating_sub(queue.first_fresh()) as usize;
                 self.has_dropped_files |= segment.end <= queue.confirmed;
                 if count > 0 {
+                    // Its parts may have been dropped meanwhile.
+                    if queue.fresh.range(..count).all(|it| is_blank(&it.record)) {
+                        self.has_dropped_files |= segment.has_file();
+                        segment = Arc::new(segment.blanked());
+                    }
                     segment.weights().for_each(|(db, bytes)| _ = self.usage.add(db, bytes));
                     for Fresh { record, .. } in queue.fresh.drain(..count) {
                         self.usage.remove(record.db, weight(&record));

@@ -2,7 +2,8 @@
 //!
 //! Inside the file records are grouped by database, so that a move reads only its own.
 
-use super::weight;
+use super::parts::blank;
+use super::{is_blank, weight};
 use crate::sealed::{self, Magic};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -20,7 +21,8 @@ pub struct Segment {
     pub first: u64,
     pub end: u64,
     pub first_time: Timestamp,
-    /// In order of database, which is also their order in the file.
+    /// In order of database, which is also their order in the file. With none there is no file, and
+    /// every record is a blank.
     blocks: Vec<Block>,
 }
 
@@ -36,7 +38,8 @@ impl Segment {
     /// Describes a run of records that isn't empty, and gives the bytes of its file.
     pub fn encode(queue: u32, first: u64, records: &[Record]) -> (Self, Vec<u8>) {
         let mut by_database = BTreeMap::<DbId, Vec<(u64, &Record)>>::new();
-        for (number, record) in (first..).zip(records) {
+        let is_all_blank = records.iter().all(is_blank);
+        for (number, record) in (first..).zip(records).filter(|_| !is_all_blank) {
             by_database.entry(record.db).or_default().push((number, record));
         }
         let mut file = Vec::new();
@@ -47,6 +50,19 @@ impl Segment {
         });
         let (end, first_time) = (first + records.len() as u64, records[0].time);
         (Self { queue, first, end, first_time, blocks: blocks.collect() }, file)
+    }
+
+    pub fn blanked(&self) -> Self {
+        Self { blocks: Vec::new(), ..*self }
+    }
+
+    pub fn has_file(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    fn blanks(&self) -> impl Iterator<Item = (u64, Record)> {
+        let numbers = (self.first..self.end).filter(|_| !self.has_file());
+        numbers.map(|number| (number, blank(DbId(0), self.first_time)))
     }
 
     pub fn name(&self) -> String {
@@ -99,7 +115,7 @@ impl Segment {
         folder: &str,
     ) -> impl Iterator<Item = (u64, Record)> {
         let read = move |index| self.read_blocks(disk, folder, index..index + 1).ok();
-        (0..self.blocks.len()).filter_map(read).flatten()
+        (0..self.blocks.len()).filter_map(read).flatten().chain(self.blanks())
     }
 
     /// Checks the blocks that lie in some bytes of the file.
@@ -115,6 +131,9 @@ impl Segment {
         folder: &str,
         blocks: Range<usize>,
     ) -> io::Result<Vec<(u64, Record)>> {
+        if !self.has_file() {
+            return Ok(self.blanks().collect());
+        }
         let offset = |index: usize| self.blocks[..index].last().map_or(0, |b| b.end as usize);
         let start = offset(blocks.start);
         let mut bytes = vec![0; offset(blocks.end) - start];

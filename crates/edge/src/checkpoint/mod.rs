@@ -34,8 +34,8 @@ const MAGIC: Magic = *b"TWCKPT\x00\x02";
 pub struct Checkpoint {
     pub generation: u64,
     pub base: Base,
-    /// An encoded [`State`], then the ends of the latest terms and its lineage. In the `checkpoint`
-    /// file the state lacks what the ledger holds.
+    /// An encoded [`State`], then the ends of the latest terms, its lineage and its pending parts. In
+    /// the `checkpoint` file the state lacks what the ledger holds.
     state: Bytes,
     queues: Vec<buffer::Queue>,
     /// What `state` will be made of as it is stored. The chunks of a large write may be in it, and
@@ -49,7 +49,8 @@ pub fn path(group: GroupId) -> String {
 }
 
 fn encode_state(state: &State, term_ends: &[LogId]) -> Bytes {
-    postcard::to_stdvec(&(state, term_ends, &state.lineage)).expect("the state encodes").into()
+    let all = (state, term_ends, &state.lineage, &state.pending_parts);
+    postcard::to_stdvec(&all).expect("the state encodes").into()
 }
 
 impl Checkpoint {
@@ -77,8 +78,9 @@ impl Checkpoint {
         }
     }
 
+    /// Those that have files.
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.queues.iter().flat_map(|queue| &queue.segments)
+        self.queues.iter().flat_map(|queue| &queue.segments).filter(|it| it.has_file())
     }
 
     pub fn queue_mut(&mut self, queue: u32) -> &mut buffer::Queue {
@@ -97,7 +99,10 @@ impl Checkpoint {
             (term_ends, rest) = postcard::take_from_bytes(rest)?;
         }
         if !rest.is_empty() {
-            state.lineage = postcard::from_bytes(rest)?;
+            (state.lineage, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if !rest.is_empty() {
+            state.pending_parts = postcard::from_bytes(rest)?;
         }
         let (packs, buffer) = (complete(&mut state)?, Buffer::new(self.queues));
         let mut replica =

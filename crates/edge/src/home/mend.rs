@@ -16,7 +16,7 @@ use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::lineage::{Link, Rift};
 use tidewater_model::mend::{Buffered, Mend, Mended, PAGES_AT_ONCE, Piece};
 use tidewater_model::record::{Event, PartKey, Record};
-use tidewater_model::{AppId, Code, DbId, Version};
+use tidewater_model::{AppId, Code, DbId, Position, Timestamp, Version};
 use tidewater_replication::Disk;
 
 const VERSIONS_AT_ONCE: usize = 16;
@@ -45,7 +45,7 @@ impl Home<'_> {
             Mend::Shards => {
                 self.report_mended(&call, Mended::Shards(self.replica.buffer.queues.len() as u32));
             }
-            Mend::Recover(pieces) => self.take_pieces(call, pieces),
+            Mend::Recover(pieces, last_writes) => self.take_pieces(call, pieces, &last_writes),
             Mend::Halt if self.stopped().is_none() => {
                 self.stop(Rift::Reseeding);
                 self.park(call, "the group has not stopped yet");
@@ -180,7 +180,12 @@ impl Home<'_> {
         });
     }
 
-    fn take_pieces(&mut self, call: Call, pieces: Vec<Piece>) {
+    fn take_pieces(
+        &mut self,
+        call: Call,
+        pieces: Vec<Piece>,
+        last_writes: &BTreeMap<DbId, Timestamp>,
+    ) {
         let lasts = || pieces.iter().filter_map(|piece| piece.last.as_ref());
         let lacks = |app, version| self.leader.apps.newest(app) < version;
         let bytes: usize = pieces.iter().map(|piece| piece.pages.len()).sum();
@@ -193,8 +198,16 @@ impl Home<'_> {
         let heads: Vec<_> = pieces.iter().map(|piece| (piece.db, piece.epoch)).collect();
         let latest = lasts().map(|it| it.follows.time).max();
         self.leader.log.advance_clock(latest.unwrap_or_default());
-        let pack =
-            move |_: &dyn Disk| Item::Recover(pieces.into_iter().map(pack).collect()).to_vec();
+        let mut times = Vec::new();
+        for Piece { db, epoch, last, .. } in &pieces {
+            if let Some((last, &time)) = last.as_ref().zip(last_writes.get(db)) {
+                let at = Position { epoch: *epoch, lsn: last.follows.position.lsn.next() };
+                Item::LastWrite { db: *db, at, time }.encode(&mut times);
+            }
+        }
+        let pack = move |_: &dyn Disk| {
+            [Item::Recover(pieces.into_iter().map(pack).collect()).to_vec(), times].concat()
+        };
         let id = call.id;
         self.spawn(Some(id), pack, move |home, item| {
             home.stage(item, Some(id), move |home, ready| {

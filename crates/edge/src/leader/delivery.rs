@@ -24,6 +24,7 @@ pub struct Delivery {
     left_bytes: u64,
     /// Whether the rest go into the buffer.
     buffers: bool,
+    buffered_bytes: u64,
     /// How many pages the database will have, and how many have been read.
     count: u32,
     read: u32,
@@ -62,6 +63,7 @@ impl Delivery {
             changes: 0,
             left_bytes: 0,
             buffers: false,
+            buffered_bytes: 0,
             count,
             read: 0,
             queued: 0,
@@ -107,7 +109,13 @@ impl Delivery {
         self.buffers = true;
     }
 
-    pub fn note_part_buffered(&mut self, key: PartKey) {
+    pub fn buffered_bytes(&self) -> u64 {
+        self.buffered_bytes
+    }
+
+    pub fn note_part_buffered(&mut self, key: PartKey, bytes: u64) {
+        self.buffered_bytes += bytes;
+        self.left_bytes = self.left_bytes.saturating_sub(bytes);
         self.parts.push(key.stand_in());
         self.progress = Progress::Rows;
     }

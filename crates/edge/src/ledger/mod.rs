@@ -76,6 +76,7 @@ impl State {
             staged: self.staged.iter().map(|(id, staged)| (*id, staged.snapshot())).collect(),
             trash: self.trash.clone(),
             lineage: self.lineage.clone(),
+            pending_parts: self.pending_parts.clone(),
             ..*self
         }
     }

@@ -13,6 +13,7 @@
 mod apply;
 mod flights;
 mod link;
+mod overlap;
 mod packing;
 mod sealing;
 mod source;

@@ -2,7 +2,7 @@
 
 use super::source::{Phase, Records};
 use super::{Head, Part};
-use crate::buffer::{Segment, weight};
+use crate::buffer::{Segment, is_blank, weight};
 use crate::home::Home;
 use crate::pages::{Fault, View, WholePages};
 use crate::state::Identity;
@@ -47,6 +47,7 @@ impl Plan {
             records.append(&mut read.map_err(|error| Unreadable::Spool(segment.clone(), error))?);
         }
         records.append(&mut self.fresh);
+        records.retain(|record| !is_blank(record));
         if planted("move-without-records") {
             records.clear();
         }
@@ -111,6 +112,12 @@ impl Home<'_> {
         let queue = &buffer.queues[buffer.queue_of(db)];
         let leaving = self.leader.moves.leaving.get_mut(&db).expect("the database is leaving");
         let from = leaving.records_from.max(queue.confirmed);
+        plan.records_from = Some(from);
+        // Only this group would hear if those parts came to nothing. A later round takes the records.
+        if !plan.head.sealed && self.replica.state.pending_parts.iter().any(|it| it.db == db) {
+            leaving.records = Records::InFlight { last: true };
+            return;
+        }
         let mut next = if buffer.bytes_of(db) == 0 { queue.end } else { from };
         let full = plan.bytes + self.env.config.parcel_bytes;
         for segment in &queue.segments {
@@ -128,7 +135,6 @@ impl Home<'_> {
             }
             next = fresh.next().map_or(queue.end, |(number, _)| number);
         }
-        plan.records_from = Some(from);
         (leaving.records_from, leaving.records) =
             (next, Records::InFlight { last: next == queue.end });
     }

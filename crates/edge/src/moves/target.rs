@@ -1,5 +1,6 @@
 //! The target's leader: logs each parcel that it is offered, and answers once that is applied.
 
+use super::overlap::Overlap;
 use super::{Answer, Offer};
 use crate::entry::{Item, Packed};
 use crate::env::Env;
@@ -8,6 +9,7 @@ use crate::peer::{Body, PeerMessage};
 use std::time::Duration;
 use tidewater_model::home::Refusal;
 use tidewater_model::{GroupId, NodeId};
+use tidewater_replication::Disk;
 
 /// How many parcels may wait to be logged.
 const WAITING_PARCELS: usize = 64;
@@ -30,10 +32,10 @@ pub fn redirect(env: &mut Env, group: GroupId, from: NodeId, body: Body) {
 
 impl Home<'_> {
     pub fn take_offer(&mut self, from: NodeId, offer: Offer) {
-        let Offer { number, needs, versions, time, urgent, parcel } = offer;
+        let Offer { number, ref needs, ref versions, urgent, ref parcel, .. } = offer;
         let source = parcel.source.group;
         // A gap shows up below, as a need.
-        let _ = self.publish(&versions);
+        let _ = self.publish(versions);
         let have = needs.iter().map(|(app, need)| (*app, self.leader.apps.newest(*app), need));
         let lags: Vec<_> =
             have.filter(|(_, have, need)| have < need).map(|(a, v, _)| (a, v)).collect();
@@ -45,6 +47,22 @@ impl Home<'_> {
         if self.stopped().is_some() || !urgent && (waiting >= WAITING_PARCELS || behind) {
             return answer(self.env, from, source, number, Answer::Busy);
         }
+        let (overlap, folder) = (Overlap::find(self.replica, parcel), &self.replica.pages.folder);
+        if !overlap.needs_reading() {
+            return self.log_offer(from, offer, &overlap);
+        }
+        let folder = folder.clone();
+        let read = move |disk: &dyn Disk| overlap.read(disk, &folder);
+        self.spawn(None, read, move |home, overlap| match home.stopped() {
+            Some(_) => answer(home.env, from, source, number, Answer::Busy),
+            None => home.log_offer(from, offer, &overlap),
+        });
+    }
+
+    fn log_offer(&mut self, from: NodeId, offer: Offer, overlap: &Overlap) {
+        let Offer { number, time, urgent, mut parcel, .. } = offer;
+        let source = parcel.source.group;
+        overlap.leave_out_of(&mut parcel);
         let pages: u64 = parcel.parts.iter().map(|part| u64::from(part.count)).sum();
         let fits = pages * (tidewater_engine::PAGE_BYTES as u64) < self.env.room.left_on_disk();
         let records = parcel.parts.iter().flat_map(|part| &part.records);

@@ -64,7 +64,9 @@ impl Group {
         let folder = self.replica.pages.folder.clone();
         let write = move |disk: &dyn Disk| {
             let (segment, bytes) = Segment::encode(queue, first, &records);
-            disk.replace(&segment.path(&folder), &bytes)?;
+            if segment.has_file() {
+                disk.replace(&segment.path(&folder), &bytes)?;
+            }
             Ok(segment)
         };
         self.write_repair(env, write, |group, written| match written {

@@ -262,6 +262,10 @@ impl Fleet {
         route(group).members.iter().for_each(|node| self.start(*node));
     }
 
+    pub fn buffered(&mut self, node: NodeId) -> u64 {
+        self.core(node).node_call(NodeCall::Status).buffer_bytes
+    }
+
     pub fn stalled_jobs(&self) -> usize {
         self.stalled.len()
     }

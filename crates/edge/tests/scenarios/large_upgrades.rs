@@ -347,29 +347,93 @@ fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writ
     assert!(fleet.lake.buffered_parts.is_empty());
 }
 
+/// Most of a backfill that takes half of the buffer is in there, as the lake is away.
+fn half_buffered() -> Fleet {
+    let mut fleet =
+        Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 2 << 20));
+    let mut versions = with_app(&mut fleet, LARGE);
+    publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
+    for _ in 0..4 {
+        fleet.fill(A, LARGE, ROWS as u32 / 4);
+        fleet.sql(A, LARGE, "UPDATE t SET n = id WHERE n IS NULL");
+        fleet.wait(5.0);
+    }
+    fleet.lake.down = true;
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    until_mostly_buffered(&mut fleet);
+    fleet
+}
+
+fn until_mostly_buffered(fleet: &mut Fleet) {
+    fleet.send_sql(A, LARGE, SqlRequest { version: Some(Version(3)), ..request(SUM) });
+    let leader = fleet.leader(A);
+    fleet.until("most of its parts are buffered", |fleet| fleet.buffered(leader) > 900_000);
+}
+
+/// Each member has one try's parts, and the lake gets no others.
+fn check_buffered_once(fleet: &mut Fleet, home: GroupId) {
+    fleet.wait(8.0);
+    for node in route(home).members {
+        assert!((1_000_000..1_200_000).contains(&fleet.buffered(node)), "{}", fleet.buffered(node));
+    }
+    fleet.lake.down = false;
+    check_backfilled(fleet, home, LARGE);
+    let named = fleet.lake.records[&LARGE].iter().map(|it| it.event.parts().len()).sum::<usize>();
+    assert_eq!(fleet.lake.buffered_parts.len(), named);
+    for node in [A, B].into_iter().flat_map(|group| route(group).members) {
+        fleet.until("the buffer is empty", |fleet| fleet.buffered(node) == 0);
+    }
+}
+
 #[test]
 fn p9_the_parts_of_a_try_that_a_failover_cut_short_leave_room_for_the_next() {
-    crate::open_bug::fails_with("reads of the new version have stopped", || {
-        let mut fleet =
-            Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 2 << 20));
-        let mut versions = with_app(&mut fleet, LARGE);
-        publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
-        for _ in 0..4 {
-            fleet.fill(A, LARGE, ROWS as u32 / 4);
-            fleet.sql(A, LARGE, "UPDATE t SET n = id WHERE n IS NULL");
-            fleet.wait(5.0);
-        }
-        fleet.lake.down = true;
-        publish(&mut fleet, &mut versions, BACKFILL, false);
-        fleet.send_sql(A, LARGE, SqlRequest { version: Some(Version(3)), ..request(SUM) });
-        let leader = fleet.leader(A);
-        fleet.until("most of its parts are buffered", |fleet| {
-            let status = fleet.core(leader).node_call(tidewater_model::home::NodeCall::Status);
-            status.buffer_bytes > 900_000
-        });
-        crash(&mut fleet, false);
+    for is_whole_group in [false, true] {
+        let mut fleet = half_buffered();
+        crash(&mut fleet, is_whole_group);
         assert_eq!(read_newest(&mut fleet), ROWS.into());
-    });
+        check_buffered_once(&mut fleet, A);
+    }
+}
+
+#[test]
+fn p9_tries_that_are_cut_short_again_and_again_leave_nothing_in_the_buffer_or_the_spool() {
+    let mut fleet = half_buffered();
+    for round in 0..4 {
+        crash(&mut fleet, round == 2);
+        fleet.fill(A, DB, 1);
+        fleet.wait(20.0);
+        // What was dropped stays so when it is read from a checkpoint.
+        if round % 2 == 1 {
+            fleet.restart_group(A);
+            fleet.wait(4.0);
+        }
+        for node in route(A).members {
+            assert!(fleet.buffered(node) < 50_000, "node {node} holds {}", fleet.buffered(node));
+            assert!(crate::packs::bytes_in(&fleet, node, "spool") < 50_000);
+        }
+        until_mostly_buffered(&mut fleet);
+    }
+    assert_eq!(read_newest(&mut fleet), ROWS.into());
+    check_buffered_once(&mut fleet, A);
+    fleet.check_lake(A, DB);
+}
+
+#[test]
+fn p9_a_move_takes_no_parts_of_a_try_that_comes_to_nothing() {
+    let mut fleet = half_buffered();
+    let move_to = |target| GroupCall::Move {
+        databases: vec![(LARGE, Epoch(u32::MAX))],
+        target: route(target),
+    };
+    fleet.send(A, move_to(B));
+    fleet.wait(0.1);
+    crash(&mut fleet, false);
+    assert_eq!(read_newest(&mut fleet), ROWS.into());
+    for (source, target) in [(A, B), (B, A), (A, B)] {
+        let moved = fleet.call(source, move_to(target));
+        assert!(matches!(&moved, Ok(GroupReply::Moved(it)) if it[0].1.is_ok()), "{moved:?}");
+    }
+    check_buffered_once(&mut fleet, B);
 }
 
 #[test]

@@ -330,17 +330,57 @@ fn a_large_record_is_offered_once_however_long_the_target_takes_to_log_it() {
 
 #[test]
 fn p9_moves_back_and_forth_in_an_outage_keep_one_copy_of_each_record() {
-    crate::open_bug::fails_with("the moves have multiplied the backlog", || {
+    let mut fleet = Fleet::new();
+    fleet.lake.down = true;
+    fleet.fill(A, DB, 40);
+    for (source, target) in [(A, B), (B, A)].repeat(4) {
+        result(fleet.call(source, move_to(target, DB))).unwrap();
+    }
+    let leader = fleet.leader(A);
+    let bytes = fleet.core(leader).node_call(NodeCall::Status).buffer_bytes;
+    assert!(bytes < 40_000, "the moves have multiplied the backlog of 20 KB to {bytes}");
+}
+
+#[test]
+fn p2_either_group_has_each_record_once_after_moves_between_writes_and_restarts() {
+    for (survivor, lost, moves) in [(A, B, 8), (B, A, 7)] {
         let mut fleet = Fleet::new();
         fleet.lake.down = true;
-        fleet.fill(A, DB, 40);
-        for (source, target) in [(A, B), (B, A)].repeat(4) {
+        for (round, (source, target)) in (0..moves).zip([(A, B), (B, A)].repeat(4)) {
+            (0..5).for_each(|_| fleet.fill(source, DB, 8));
+            // The target's records are then in its spool.
+            if round % 3 == 2 {
+                fleet.wait(5.0);
+                fleet.restart_group(target);
+            }
             result(fleet.call(source, move_to(target, DB))).unwrap();
         }
-        let leader = fleet.leader(A);
-        let bytes = fleet.core(leader).node_call(NodeCall::Status).buffer_bytes;
-        assert!(bytes < 40_000, "the moves have multiplied the backlog of 20 KB to {bytes}");
-    });
+        let leader = fleet.leader(survivor);
+        assert!(fleet.buffered(leader) < moves * 22_000, "{}", fleet.buffered(leader));
+        route(lost).members.into_iter().for_each(|node| fleet.crash(node));
+        fleet.lake.down = false;
+        fleet.check_lake(survivor, DB);
+    }
+}
+
+#[test]
+fn p9_moves_that_are_cut_short_leave_one_copy_of_each_record_at_the_target() {
+    let mut fleet = Fleet::new();
+    fleet.lake.down = true;
+    (0..10).for_each(|_| fleet.fill(A, DB, 20));
+    for _ in 0..4 {
+        // The seal waits for it.
+        begin(&mut fleet, DB, &insert(1));
+        fleet.send(A, move_to(B, DB));
+        fleet.wait(1.0);
+        crate::large_upgrades::crash(&mut fleet, false);
+    }
+    result(fleet.call(A, move_to(B, DB))).unwrap();
+    let leader = fleet.leader(B);
+    assert!(fleet.buffered(leader) < 110_000, "{}", fleet.buffered(leader));
+    route(A).members.into_iter().for_each(|node| fleet.crash(node));
+    fleet.lake.down = false;
+    fleet.check_lake(B, DB);
 }
 
 #[test]

@@ -74,7 +74,7 @@ impl Home<'_> {
                 home.log_ready(ready);
                 home.leader.log.add_weight(weight);
                 home.env.room.buffered += weight;
-                home.delivery().note_part_buffered(key);
+                home.delivery().note_part_buffered(key, weight);
                 home.deliver();
             });
         });
@@ -249,6 +249,16 @@ impl Home<'_> {
         tracing::info!(db = %upgrade.db, %version, "upgraded a large database");
         metrics::counter!("tidewater_large_upgrades_total", "outcome" => "done").increment(1);
         self.finish_rewrite(failure);
+    }
+
+    /// Gives back the room that the upgrade's parts took. Its next try will need that again.
+    pub(super) fn drop_buffered_parts(&mut self) {
+        let db = self.running().db;
+        let delivery = self.leader.rewrites.delivery().filter(|it| it.buffered_bytes() > 0);
+        if let Some(all) = delivery.map(|it| it.buffered_bytes() + it.left_bytes()) {
+            self.leader.rewrites.room_needed(db).into_iter().for_each(|needed| *needed = all);
+            self.log(&Item::DropParts);
+        }
     }
 
     pub(super) fn discard_rewritten(&mut self, db: DbId) {

@@ -224,6 +224,7 @@ impl Home<'_> {
         }
         let db = self.running().db;
         tracing::warn!(%db, why, "a large upgrade is put off");
+        self.drop_buffered_parts();
         let (until, _) = self.leader.rewrites.end(self.env);
         self.discard_rewritten(db);
         self.put_off(db, until, why);

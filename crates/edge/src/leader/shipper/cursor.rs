@@ -1,7 +1,7 @@
 //! How far one queue of the buffer has been shipped, and how much more may be sent.
 
 use super::catch_up::CatchUp;
-use crate::buffer::{Queue, Segment, Source, weight};
+use crate::buffer::{Queue, Segment, Source, is_blank, weight};
 use crate::env::Env;
 use crate::lineage::Lineage;
 use rustc_hash::FxHashMap;
@@ -20,7 +20,7 @@ const PROMPT: Duration = Duration::from_secs(4);
 const REST_AFTER_FAILURE: Duration = Duration::from_millis(250);
 /// Each fruitless attempt, up to this many, cuts a queue's window to an eighth.
 const NARROWINGS: u32 = 3;
-/// Stands in a span for a record that a reseed has replaced.
+/// Stands in a span for a record that a reseed has replaced, or a blank.
 const VOID: Lsn = Lsn(0);
 
 #[derive(Default)]
@@ -139,7 +139,8 @@ impl Cursor {
         let taken = span.records.iter().take_while(is_taken).count();
         if taken > 0 {
             self.note_taken(span.first, span.first + taken as u64);
-            self.narrowings = self.narrowings.saturating_sub(1);
+            // Void records pass without the lake.
+            self.narrowings = self.narrowings.saturating_sub((!watermarks.is_empty()).into());
         }
         if span.attempt == self.attempt {
             self.bytes_in_flight -= span.bytes;
@@ -246,7 +247,7 @@ impl Load {
     }
 
     pub fn leave_out_void(&mut self, lineage: &Lineage) {
-        if !lineage.has_void() {
+        if !lineage.has_void() && !self.records.iter().any(is_blank) {
             return;
         }
         let mut places =
@@ -255,7 +256,7 @@ impl Load {
             });
         self.records.retain(|record| {
             let (queue, number, lsn) = places.next().expect("each record is in a span");
-            if lineage.is_void(queue, number, record) {
+            if is_blank(record) || lineage.is_void(queue, number, record) {
                 *lsn = VOID;
             }
             *lsn != VOID

@@ -338,7 +338,7 @@ impl Shipper {
             return self.backlog.note_failure(env.now.steady);
         };
         // A lake node answers anything else without the store.
-        if took_records || flight.news.is_some() {
+        if took_records && !watermarks.is_empty() || flight.news.is_some() {
             self.backlog.note_lake_works();
         }
         if !flight.spans.is_empty() {

@@ -3,11 +3,13 @@
 cases! {
     promise_batch_of_creates_overfills_the_buffer,
     promise_large_upgrade_stops_reads_in_outage,
+    promise_moves_in_an_outage_multiply_the_backlog,
     promise_release_that_fires_delete_triggers_outgrows_the_budget fails with "expected the release to add at most",
     stop_bound_portals_fill_lake_memory,
     stop_cursors_of_errors_fill_edge_memory,
     stop_diffs_at_once_fill_lake_memory,
     stop_exports_at_once_fill_lake_memory,
+    stop_failover_during_a_buffered_upgrade_stops_reads,
     stop_idle_websockets_keep_their_largest_message,
     stop_large_commit_never_crosses_a_slow_link,
     stop_long_queries_fill_lake_memory_before_refusal,

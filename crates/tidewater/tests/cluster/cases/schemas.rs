@@ -41,7 +41,7 @@ cases! {
     wrong_feed_keeps_deleted_rows_after_a_change_of_key,
     wrong_lake_keeps_stale_stored_column,
     wrong_late_upgrade_reads_the_time_of_a_move,
-    wrong_late_upgrade_reads_the_time_of_a_move_after_a_recovery fails with "expected the replay to give the home's",
+    wrong_late_upgrade_reads_the_time_of_a_move_after_a_recovery,
     wrong_late_upgrade_reads_the_wall_clock_after_a_restart,
     wrong_new_trigger_reads_a_new_views_column_name_as_text,
     wrong_old_clients_copy_has_columns_out_of_order,
