@@ -1,12 +1,14 @@
-# A large upgrade's `DELETE` with triggers holds memory for each row (open)
+# An upgrade's `DELETE` with triggers held memory for each row
 
-Found by the review of 0.3.0, with no case. A release that deleted 4 million rows under an `AFTER DELETE` trigger raised its leader's
-peak by 240 MiB, and one of 25 million by 1,185 MiB. Both upgrades succeeded, and the followers were unaffected.
-
-**Likely cause.** With triggers, SQLite first gathers every rowid in memory, and a large upgrade claims nothing of the budget. That has not been traced.
-
-**State.** No fix has been tried.
-
-**Test.** `promise_release_that_fires_delete_triggers_outgrows_the_budget`, an expected failure. Its trigger spares each of 9 million
-rows, which adds about 230 MiB to the leader's peak where 80 are allowed. A trigger that lets the rows go shows it less clearly at that
-size, since the changes take more memory than the rowids.
+- **Found by:** the review of 0.3.0
+- **Cases:** `promise_release_that_fires_delete_triggers_outgrows_the_budget`
+- **How it showed:** A release that deleted 25 million rows under a trigger raised its leader's peak by 1,185 MiB.
+- **Cause:** With triggers or foreign keys, SQLite first gathers every rowid in a `RowSet`, at 24 bytes each, which never
+  spills. An `OR` over several indexes does the same.
+- **Fix:** In an upgrade, all but the first 65,536 go to a temporary table (`sqlite/c/rowids.c`). That counts against the
+  upgrade's share, and goes to the disk in a large one. Rows are met in the same order, so replays don't change.
+- **Not taken:** A temporary table from the first row on would be opened for each parent of a cascade. A row for each rowid
+  would still take 75 MB of the share in the case, so a row has the bits of 32.
+- **Data that it reached:** None.
+- **Cost:** A lookup and a write in that table for each row that spills.
+- **Test:** The case, and `versions/rowids.rs`, which compares the order with SQLite's.

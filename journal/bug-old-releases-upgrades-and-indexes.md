@@ -17,8 +17,17 @@ Found by the tester of operations and the tester of the manual's caveats. Both c
 - **Cause:** Those releases stored NULL for a large segment's root, and SQLite reads that as an empty segment.
 - **Fix:** It is now `SQLITE_CORRUPT` (`sqlite/c/damage.patch`), to searches and to merges, which would wipe the trace.
 - **Cost:** Writes that merge such a segment fail too, until `db reindex`.
-- **Still open:** If 0.3.0 or earlier has merged that segment, the index is well formed and just lacks words. Only
-  tokenizing all of its text again shows that, as `db reindex` does, and no search can wait for it. With a `content`
-  table, even that can't tell damage from rows that the app left out.
-- **Tests:** `swallowed::an_index_that_has_lost_a_root_…`, and `an_index_whose_lost_root_was_merged_away_misses_no_row`,
-  which is expected to fail.
+- **If 0.3.0 or earlier merged that segment,** the index is well formed and just lacks words. A home now checks each index
+  once before it serves the database, as an upgrade to the version that it has. Only the leader runs that, and its result
+  is a record, so members and the lake agree. A flag in the first page remembers it, and a load clears the flag, since its
+  rows may be from the past. An index with its own text is rebuilt if it fails SQLite's check. Any other may rightly differ
+  from its content, but never has fewer words than `_docsize` adds up to. If it does, it gets a segment with no root, so
+  its searches fail. A sound index isn't written.
+- **Failed attempt:** Counting words by language counted prefixes too, as `fts4aux` takes each tree for a language.
+- **Cost:** One reading of each such index and its text, for which the database's requests wait, and one record. A repair that
+  fails is logged as an error, and not tried again. The past keeps the index that the home had.
+- **Still open:** With both `content` and `matchinfo=fts3`, nothing says what the index was given. It then has the very rows
+  of a sound one from which the app left those words out, so no fix is possible.
+- **Tests:** `swallowed::an_index_that_has_lost_a_root_…`, `swallowed::one_that_has_lost_words_in_a_merge_…`,
+  `earlier::an_index_whose_lost_root_was_merged_away_misses_no_row`, two tests there of sound indexes, and the edge's
+  `examinations`. `an_index_with_neither_its_text_nor_its_sizes_misses_no_row_after_a_merge` is expected to fail.

@@ -10,5 +10,6 @@
 - **Data that it reached:** Swapped values stay.
 - **Cost:** None.
 - **Test:** The cases, and `versions/views.rs`.
-- **Still open:** Where only SQLite can expand a `*`, the table becomes a subquery, which has no rowid. The test
-  `views::an_older_client_reads_a_rowid_beside_the_star_of_a_natural_join` is expected to fail.
+- **Where only SQLite can expand a `*`,** as in a `NATURAL JOIN`, the table first became a subquery. That had no rowid, no
+  schema name and no `INDEXED BY`. The table's name now carries the order to SQLite (`sqlite/c/stars.c`). The test is
+  `views::an_older_client_reads_a_rowid_beside_the_star_of_a_natural_join`.

@@ -9,9 +9,10 @@
   Publishing tried only the step from the version before, and without a home's limits.
 - **Fix:** Such a table is made with one more virtual column. Publishing makes a database from nothing, with the engine,
   and refuses if that fails.
-- **Data that it reached:** Apps with the dropped table work again. An app whose published seed data is too large still
-  can't get a new database.
-- **Cost:** Publishing takes as long as a creation more.
-- **Test:** The cases.
-- **Still open:** The above, for versions of 0.3.0 or earlier. Its test is expected to fail:
-  `failures::an_app_whose_earlier_version_passes_a_limit_gets_a_new_database`.
+- **Data that it reached:** Apps with the dropped table work again. If a version of 0.3.0 or earlier passes a limit, a new
+  database is made at the last version that doesn't, and upgrades from there: through the disk if the seed data is only
+  large, or else to be listed as failed like the app's others. The past, forks and imports replace every row, so they make
+  the schema alone. A first version that no database can take is still refused. Such an app never had a database, and one
+  with no tables would serve nobody.
+- **Cost:** Publishing takes as long as a creation more. Each creation in such an app first tries the newest version.
+- **Test:** The cases, and `earlier::an_app_whose_earlier_version_passes_a_limit_gets_a_new_database`.

@@ -5,10 +5,7 @@
 - **How it showed:** The past and exports failed with a type error.
 - **Cause:** An added column with a constant default only edited the schema's text, where SQLite tests the rows.
 - **Fix:** Such a column makes the table be copied, so the upgrade fails if it has rows.
-- **Data that it reached:** A database that has upgraded can be mended with an UPDATE of the column. Its moments between
-  the two still can't be read.
+- **Data that it reached:** A connection that is loading takes a column's own default whatever its type, so those moments can
+  be read, exported and forked. Any other value of a wrong type is still refused. An UPDATE of the column mends a home.
 - **Cost:** None.
-- **Test:** The case.
-- **Still open:** The above, for versions of 0.3.0 or earlier. Its test is expected to fail:
-  `earlier::a_copy_of_the_past_takes_a_default_that_does_not_fit`.
-  Loading could skip the test of types, but imports rest on it.
+- **Test:** The case, and `earlier::a_copy_of_the_past_takes_a_default_that_does_not_fit`.

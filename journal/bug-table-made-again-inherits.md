@@ -11,7 +11,14 @@
 - **Not taken:** Running the cascade would delete rows under an older version that still sees their parents.
 - **Data that it reached:** A home fails the upgrade through a version of 0.3.0 or earlier in the same way, and a
   replay keeps its result.
-- **Still open:** A database that had already upgraded keeps those children. They can't be told from rows that a client
-  wrote with foreign keys off or deferred, so neither deleting them nor refusing their parents is safe.
-- **Cost:** Clients' inserts into such a table still go on from the higher counter.
-- **Test:** The cases, `versions/refusals.rs` and `versions/earlier.rs`.
+- **A database that had already upgraded** keeps those children, since deleting them would lose data. Its home looks for
+  them once (`engine/src/examination.rs`). If it finds any, foreign keys refuse a parent that would adopt one
+  (`sqlite/c/adoption.c`). SQLite counts the keys that a transaction breaks, so a child that turns up while that count is
+  zero was stored before. `REPLACE` and deferred keys therefore work as ever. Children that had a new parent by then
+  can't be told from its own.
+- **Not taken:** A trigger on the parent can't see that count, and would refuse `REPLACE`. A guard in every database of
+  the app would make the healthy ones scan their children for each new parent.
+- **Cost:** Clients' inserts into such a table still go on from the higher counter. In a database that had such children,
+  each new parent looks its children up, as a delete does.
+- **Test:** The cases, `versions/refusals.rs`, `versions/earlier.rs`, and the engine's
+  `earlier::a_table_that_an_earlier_release_made_again_inherits_no_children`.

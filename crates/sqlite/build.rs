@@ -5,12 +5,14 @@ use std::{env, fs};
 
 include!("options.rs");
 
+const PATCHES: &str = "hooks limits guards loading versions journals damage earlier rowids stars";
+
 fn main() {
     let folder = env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys names its source");
     let out = PathBuf::from(env::var("OUT_DIR").expect("Cargo names a folder"));
     let mut patched =
         fs::read_to_string(format!("{folder}/sqlite3.c")).expect("SQLite's source is there");
-    for name in ["hooks", "limits", "guards", "loading", "versions", "journals", "damage"] {
+    for name in PATCHES.split(' ') {
         let name = format!("c/{name}.patch");
         let text = fs::read_to_string(&name).expect("the patch is there");
         let patch = diffy::Patch::from_str(&text).expect("it is a patch");

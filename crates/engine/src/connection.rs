@@ -26,6 +26,8 @@ pub struct Key {
     pub fingerprint: Fingerprint,
     pub lens: Option<u64>,
     pub settings: Settings,
+    /// Whether it keeps tables that were made again from inheriting children.
+    pub guards_parents: bool,
 }
 
 pub struct Connection {

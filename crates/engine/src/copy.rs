@@ -51,6 +51,7 @@ impl Engine {
             }
             let fingerprint = Shape::read(&handle, own)?.fingerprint(&handle)?;
             let mut draft = host.draft.borrow_mut();
+            draft.header.is_examined = false;
             draft.header.fingerprint = fingerprint;
             draft.commit();
             Ok(draft.delta()?)

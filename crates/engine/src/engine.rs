@@ -39,6 +39,8 @@ pub enum Outcome {
     MustWait,
     /// Log an [`Engine::upgrade`] to this version, then run it again.
     NeedsUpgrade(Version),
+    /// The same, with an upgrade to any version that [examines](crate::Allowance::examines) it.
+    NeedsExamination,
     Refused(Error),
 }
 
@@ -165,6 +167,7 @@ impl From<Stop> for Outcome {
             Stop::OverBudget => Self::OverBudget,
             Stop::MustWait => Self::MustWait,
             Stop::NeedsUpgrade(version) => Self::NeedsUpgrade(version),
+            Stop::NeedsExamination => Self::NeedsExamination,
             Stop::Refused(error) => Self::Refused(error),
         }
     }

@@ -28,6 +28,11 @@ pub struct Header {
     side_pages: u32,
     /// For each extent, how many pages of the main file come before it.
     extents: Vec<u32>,
+    /// These three are for the [examination](crate::examination). Earlier releases left zeros here.
+    pub is_examined: bool,
+    pub has_logged_defaults: bool,
+    /// It was found to have children of a table that was dropped and made again.
+    pub has_heirs: bool,
 }
 
 impl Header {

@@ -42,6 +42,7 @@ pub enum Stop {
     OverBudget,
     MustWait,
     NeedsUpgrade(Version),
+    NeedsExamination,
     Refused(Error),
 }
 

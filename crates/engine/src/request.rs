@@ -12,7 +12,10 @@ use crate::pragmas::Settings;
 use crate::runner::{Progress, Rules, Runner};
 use crate::shape::Shape;
 use crate::side::Results;
-use crate::{App, Commit, Context, Done, Rewrite, Transaction, Writes, commands, only_reads, side};
+use crate::{
+    App, Commit, Context, Done, Rewrite, Transaction, Writes, commands, examination, only_reads,
+    side,
+};
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::sql::{Access, SqlRequest, TransactionId};
@@ -22,6 +25,7 @@ use tidewater_schema::Lens;
 pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Result<Done, Stop> {
     let (app, newest) = (context.app, version_to_reach(&context));
     let mut rules = rules(request, &context);
+    let may_examine = !context.failed_upgrade && !matches!(context.writes, Writes::Refused(_));
     Host::serve(context, |host| {
         commands::admit(&host.meter, request)?;
         if let Some(first) = shared.side.recall(host, request)? {
@@ -37,12 +41,14 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         if keeps_reply(request) && !matches!(rules.writes, Writes::Refused(_)) {
             claim_write_lock(&rules)?;
         }
-        let settings = Settings::from_session(
-            &request.session.pragmas,
-            matches!(request.access, Access::Load | Access::Fork | Access::LargeLoad),
-        );
+        let settings = Settings::from_session(&request.session.pragmas, is_load(request));
         let connection = Work::LoadingSchema(host.db)
-            .run(|| borrow_connection(shared, host, lens, settings))??;
+            .run(|| borrow_connection(shared, host, (app, lens), settings))??;
+        let is_due = || examination::is_due(&host.draft.borrow().header, app, &connection.shape);
+        if may_examine && !settings.loading && is_due() {
+            give_back(shared, host, connection);
+            return Err(Stop::NeedsExamination);
+        }
         serve(shared, host, request, rules, connection, Progress::default())
     })
 }
@@ -104,6 +110,10 @@ fn keeps_reply(request: &SqlRequest) -> bool {
         && (request.session.transaction.is_some() || !only_reads(request))
 }
 
+fn is_load(request: &SqlRequest) -> bool {
+    matches!(request.access, Access::Load | Access::Fork | Access::LargeLoad)
+}
+
 fn version_to_reach(context: &Context<'_>) -> Option<Version> {
     context.app.map(App::newest).filter(|_| !context.failed_upgrade)
 }
@@ -121,6 +131,8 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
     let mends = context.failed_upgrade
         && is_operator
         && (request.access, request.version) == (Access::ReadWrite, None);
+    let may_have_heirs =
+        is_load(request) && context.app.is_some_and(|app| app.may_have_heirs(app.newest()));
     let sees_remnants = request.token_earliest.is_none();
     Rules {
         writes,
@@ -130,6 +142,7 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
         later_upgrade: None,
         locked,
         mends,
+        may_have_heirs,
     }
 }
 
@@ -175,17 +188,25 @@ fn claim_write_lock(rules: &Rules) -> Result<(), Stop> {
 fn borrow_connection(
     shared: &Shared,
     host: &Host<'_>,
-    lens: Option<Arc<Lens>>,
+    (app, lens): (Option<&App>, Option<Arc<Lens>>),
     settings: Settings,
 ) -> Result<Box<Connection>, Stop> {
-    let Header { fingerprint, is_unchecked, .. } = host.draft.borrow().header;
-    let key = Key { fingerprint, lens: lens.as_ref().map(|lens| lens.id()), settings };
-    host.capture.borrow_mut().lens = lens;
+    let Header { fingerprint, is_unchecked, has_heirs, .. } = host.draft.borrow().header;
+    let key = Key {
+        fingerprint,
+        lens: lens.as_ref().map(|lens| lens.id()),
+        settings,
+        guards_parents: has_heirs,
+    };
+    host.capture.borrow_mut().lens.clone_from(&lens);
     let fits = |connection: &Connection| !is_unchecked || connection.matches_database();
     let connection = match shared.pool.take(&key).filter(|connection| fits(connection)) {
         Some(connection) => connection,
         None => {
             let mut connection = Box::new(Connection::open(key, shared.side.own(host)?, host)?);
+            if let Some((app, lens)) = app.zip(lens).filter(|_| has_heirs) {
+                tidewater_sqlite::guard_parents(&connection.handle, &app.made_again(&lens))?;
+            }
             connection.missed_ddl = !fits(&connection);
             connection.tainted = connection.missed_ddl;
             connection

@@ -62,6 +62,7 @@ impl Engine {
             || header.is_unchecked
             || header.version >= to
             || app.changes_data(header.version)
+            || app.misses_defaults(header.version, to)
         {
             return Err(Stop::OverBudget);
         }
@@ -107,7 +108,12 @@ impl Engine {
         host: &Host<'_>,
         fingerprint: Fingerprint,
     ) -> Result<Box<Connection>, Stop> {
-        let key = Key { fingerprint, lens: Some(WRITES_SCHEMA), settings: Default::default() };
+        let key = Key {
+            fingerprint,
+            lens: Some(WRITES_SCHEMA),
+            settings: Default::default(),
+            guards_parents: false,
+        };
         if let Some(connection) = self.0.pool.take(&key) {
             return Ok(connection);
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_model::schema::{Object, ObjectKind, Schema};
 use tidewater_schema::sql::quote;
-use tidewater_schema::{Captured, Lens, OwnSchema, from_sqlite};
+use tidewater_schema::{Captured, Lens, OwnSchema, from_sqlite, may_have_lost_words};
 
 /// Numbers in SQLite's file header that clients may set. They reach the lake as schema objects.
 pub const STORED_PRAGMAS: [&str; 2] = ["user_version", "application_id"];
@@ -64,6 +64,8 @@ pub struct Shape {
     pub own: Own,
     pub has_sequences: bool,
     pub has_virtual_tables: bool,
+    /// Whether it has a full-text index that an examination would check.
+    pub may_have_lost_words: bool,
     pub remnants: Remnants,
     own_tables: FxHashMap<String, Captured>,
     /// The FTS5 tables.
@@ -92,7 +94,10 @@ impl Shape {
             let objects = select.query_map([], |row| {
                 row.try_into().map(|(kind, name, sql)| remnants::Object { kind, name, sql })
             })?;
-            shape.remnants = Remnants::of(&objects.collect::<Result<Vec<_>, _>>()?);
+            let objects = objects.collect::<Result<Vec<_>, _>>()?;
+            shape.remnants = Remnants::of(&objects);
+            shape.may_have_lost_words =
+                objects.iter().any(|it| it.kind == "table" && may_have_lost_words(&it.sql));
         }
         shape.full_text.retain(|name| {
             connection.table_exists(Some("main"), format!("{name}{CONFIG}").as_str()) == Ok(true)

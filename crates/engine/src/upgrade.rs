@@ -9,7 +9,7 @@ use crate::rewrite::Overflow;
 use crate::shape::Shape;
 use crate::sqlite::{File, Host as _};
 use crate::unreported::Sequences;
-use crate::{App, Budget, Commit, Context, Engine, Rewrite, Scratch, request};
+use crate::{App, Commit, Context, Engine, Rewrite, Scratch, examination, request};
 use rustix::time::{ClockId, clock_gettime};
 use std::{sync::Arc, time::Duration};
 use tidewater_model::changes::Changes;
@@ -60,6 +60,8 @@ pub struct Allowance {
     pub last_write: Timestamp,
     /// Whether the pages are the database itself, and not a copy of its past.
     pub is_home: bool,
+    /// If the database stays at its version, it gets any [examination](crate::Outcome::NeedsExamination) that is due.
+    pub examines: bool,
 }
 
 impl Default for Allowance {
@@ -73,12 +75,13 @@ impl Default for Allowance {
             is_large: false,
             last_write,
             is_home: false,
+            examines: false,
         }
     }
 }
 
 impl Allowance {
-    fn inputs(&self, context: &Context<'_>) -> Inputs {
+    pub(crate) fn inputs(&self, context: &Context<'_>) -> Inputs {
         let Self { last_write, is_home, .. } = *self;
         Inputs { db: context.db.0, entropy: context.seed, last_write, is_home, ..Inputs::default() }
     }
@@ -93,14 +96,16 @@ pub fn is_write(event: &Event) -> bool {
     )
 }
 
-/// A new database.
-pub struct Created {
-    pub commit: Commit,
-    /// Whether its migrations drew random numbers, so that no other may start as a copy of it.
-    pub is_unique: bool,
+#[derive(Clone, Copy, PartialEq)]
+pub enum Job {
+    Reach(Version),
+    /// Without `repairs` it only notes that it has been tried.
+    Examine {
+        repairs: bool,
+    },
 }
 
-enum Attempt {
+pub enum Attempt {
     Done(Option<Commit>),
     Rewritten(Box<Rewrite>),
     Failed(Failure),
@@ -110,7 +115,7 @@ enum Attempt {
     Overdue(Duration),
 }
 
-fn overdue(time: Duration) -> String {
+pub fn overdue(time: Duration) -> String {
     format!(
         "the upgrade ran for over {time:?}: a statement may need an index that the migration \
          doesn't make first"
@@ -123,34 +128,6 @@ fn processor_time() -> Duration {
 }
 
 impl Engine {
-    /// Makes a database from no pages, at the newest version of its app if it has one.
-    pub fn create(&self, context: Context<'_>) -> Result<Commit> {
-        let version = context.app.map_or(Version(0), App::newest);
-        self.create_at(context, version)
-    }
-
-    pub fn create_at(&self, context: Context<'_>, version: Version) -> Result<Commit> {
-        self.create_one(context, version).map(|created| created.commit)
-    }
-
-    /// As [`Engine::create_at`], for a caller that would make many databases of the result.
-    pub fn create_one(&self, context: Context<'_>, version: Version) -> Result<Created> {
-        let (context, allowance) =
-            (Context { budget: Budget::Full, ..context }, Allowance::default());
-        let inputs = allowance.inputs(&context);
-        match self.attempt(context, version, (&allowance, &inputs), None) {
-            Ok(Attempt::Done(Some(commit))) => {
-                Ok(Created { commit, is_unique: inputs.has_drawn.get() })
-            }
-            Ok(Attempt::Overdue(time)) => Err(Code::Conflict.error(overdue(time))),
-            Ok(Attempt::Failed(failure)) => Err(Code::Conflict
-                .error(format!("version {} fails on a new database: {failure}", failure.version))),
-            Ok(Attempt::Exceeded(error)) => Err(error),
-            Ok(_) => unreachable!("a new database has pages, and they are in memory"),
-            Err(stop) => Err(stop.into_error()),
-        }
-    }
-
     /// Goes as far towards a version as the database's rows allow, in memory.
     pub fn upgrade(&self, context: Context<'_>, to: Version) -> Upgraded {
         self.upgrade_within(context, to, &Allowance::default())
@@ -169,30 +146,32 @@ impl Engine {
         loop {
             let (pages, writes) = (&mut *context.pages, context.writes.clone());
             let (context, spills) = (Context { pages, writes, ..context }, scratch.is_some());
-            let failed = match self.attempt(context, to, (allowance, &inputs), scratch.take()) {
-                Ok(Attempt::Overdue(time))
-                    if stalls < TRIES_AFTER_STALLS && processor_time() - began < time / 2 =>
-                {
-                    (scratch, stalls) = (allowance.scratch.clone().filter(|_| spills), stalls + 1);
-                    continue;
-                }
-                Ok(Attempt::Overdue(time)) => Some((to, overdue(time))),
-                Err(Stop::OverBudget) => return Upgraded::OverBudget,
-                Err(stop) => return Upgraded::Refused(stop.into_error()),
-                Ok(Attempt::Exceeded(_)) if allowance.scratch.is_none() => {
-                    return Upgraded::TooLarge;
-                }
-                Ok(Attempt::Exceeded(_)) if !spills => {
-                    scratch.clone_from(&allowance.scratch);
-                    continue;
-                }
-                Ok(Attempt::Exceeded(error)) => Some((to, error.message)),
-                Ok(Attempt::Failed(failed)) => Some((failed.version, failed.to_string())),
-                Ok(done) => {
-                    (reached, best) = (to, done);
-                    None
-                }
-            };
+            let failed =
+                match self.attempt(context, Job::Reach(to), (allowance, &inputs), scratch.take()) {
+                    Ok(Attempt::Overdue(time))
+                        if stalls < TRIES_AFTER_STALLS && processor_time() - began < time / 2 =>
+                    {
+                        (scratch, stalls) =
+                            (allowance.scratch.clone().filter(|_| spills), stalls + 1);
+                        continue;
+                    }
+                    Ok(Attempt::Overdue(time)) => Some((to, overdue(time))),
+                    Err(Stop::OverBudget) => return Upgraded::OverBudget,
+                    Err(stop) => return Upgraded::Refused(stop.into_error()),
+                    Ok(Attempt::Exceeded(_)) if allowance.scratch.is_none() => {
+                        return Upgraded::TooLarge;
+                    }
+                    Ok(Attempt::Exceeded(_)) if !spills => {
+                        scratch.clone_from(&allowance.scratch);
+                        continue;
+                    }
+                    Ok(Attempt::Exceeded(error)) => Some((to, error.message)),
+                    Ok(Attempt::Failed(failed)) => Some((failed.version, failed.to_string())),
+                    Ok(done) => {
+                        (reached, best) = (to, done);
+                        None
+                    }
+                };
             // The version that a failure names is nearly always the first that fails. Only if the
             // one before it fails too is that searched for.
             let is_first = failure.is_none();
@@ -204,16 +183,17 @@ impl Engine {
             }
         }
         match best {
+            Attempt::Done(None) if allowance.examines => self.examine(context, allowance, failure),
             Attempt::Done(commit) => Upgraded::Done { commit, failure },
             Attempt::Rewritten(rewrite) => Upgraded::Rewritten { rewrite, failure },
             _ => unreachable!("only a success is kept"),
         }
     }
 
-    fn attempt(
+    pub(crate) fn attempt(
         &self,
         context: Context<'_>,
-        to: Version,
+        job: Job,
         (allowance, inputs): (&Allowance, &Inputs),
         scratch: Option<Arc<dyn Scratch>>,
     ) -> Result<Attempt, Stop> {
@@ -221,9 +201,11 @@ impl Engine {
         Host::serve(context, |host| {
             let from = host.draft.borrow().header.version;
             let is_new = host.page_count(File::Main) == 0;
-            if to <= from && !is_new {
-                return Ok(Attempt::Done(None));
-            }
+            let to = match job {
+                Job::Reach(to) if to <= from && !is_new => return Ok(Attempt::Done(None)),
+                Job::Reach(to) => to,
+                Job::Examine { .. } => from,
+            };
             let (memory_bytes, pages) = (allowance.memory_bytes, host.page_count(File::Main));
             let time = allowance.least_time + Duration::from_secs((pages / PAGES_A_SECOND).into());
             host.meter.start_upgrade(time);
@@ -233,8 +215,7 @@ impl Engine {
             if let Some(scratch) = scratch {
                 Overflow::begin(host, scratch, memory_bytes)?;
             }
-            let migrate =
-                || containing(|| self.migrate(host, app.filter(|_| to > from), inputs, to));
+            let migrate = || containing(|| self.migrate(host, app, inputs, (job, to)));
             let migrated = Work::Upgrade(host.db, to).run(migrate).unwrap_or_else(|refusal| {
                 let (version, line, transient) = (to, None, false);
                 Ok(Attempt::Failed(Failure { version, line, cause: refusal.message, transient }))
@@ -258,15 +239,29 @@ impl Engine {
         host: &Host<'_>,
         app: Option<&App>,
         inputs: &Inputs,
-        to: Version,
+        (job, to): (Job, Version),
     ) -> Result<Attempt, Stop> {
+        let (mut header, is_new) =
+            (host.draft.borrow().header.clone(), host.page_count(File::Main) == 0);
         let handle = open_handle(host)?;
         let before = Arc::new(Shape::read(&handle, self.0.side.own(host)?)?);
+        let (from, examines) = (header.version, matches!(job, Job::Examine { .. }));
+        if examines && !examination::is_due(&header, app, &before) {
+            return Ok(Attempt::Done(None));
+        }
+        let repairs = job != Job::Examine { repairs: false };
+        let given = inputs;
+        let inputs = &Inputs {
+            owes_defaults: repairs && !header.has_logged_defaults,
+            checks_indexes: repairs && examines && !header.is_examined,
+            ..given.clone()
+        };
+        let (no_app, has_app) = (App::default(), app.is_some());
         host.capture.borrow_mut().start_from(before.clone());
         let sequences = Sequences::read(&handle, &before)?;
         let (mut own, mut rows) = (before.own.clone(), None);
-        if let Some(app) = app {
-            let from = host.draft.borrow().header.version;
+        if let Some(app) = Some(app.unwrap_or(&no_app)).filter(|_| examines || has_app && to > from)
+        {
             let overflow = host.overflow.get();
             overflow.map_or(Ok(()), |overflow| overflow.prepare_upgrade(&handle))?;
             handle.execute_batch("BEGIN")?;
@@ -287,6 +282,7 @@ impl Engine {
                     ran.map(|it| rows = Some(it)).map(|()| Changes::default())
                 }
             };
+            given.has_drawn.set(inputs.has_drawn.get());
             let changes = match changes {
                 Ok(changes) => changes,
                 Err(failure) => return Ok(Attempt::Failed(failure)),
@@ -306,7 +302,12 @@ impl Engine {
                 // The meter keeps the verdict.
                 _ = host.check_size();
             }
-            if host.draft.borrow().header.has_own_schema {
+            if examines {
+                header.has_heirs = match repairs {
+                    true => tidewater_schema::has_heirs(&handle, app, to)?,
+                    false => app.may_have_heirs(to),
+                };
+            } else if header.has_own_schema {
                 // A rename reaches into the database's own views, triggers and foreign keys.
                 own = own.follow(&handle, "", Some(&*app.past_lens(to, to)?))?;
             } else if before.has_sequences {
@@ -314,12 +315,17 @@ impl Engine {
             }
         }
         let after = Arc::new(Shape::read(&handle, own)?);
-        let (fingerprint, now) = (after.fingerprint(&handle)?, Sequences::read(&handle, &after)?);
+        // One that is out of date must stay so until a write catches up with the schema.
+        let fingerprint = if examines { header.fingerprint } else { after.fingerprint(&handle)? };
+        let now = Sequences::read(&handle, &after)?;
         {
             let (mut draft, mut capture) = (host.draft.borrow_mut(), host.capture.borrow_mut());
             now.capture_since(&sequences, &mut capture);
             (capture.now.shape, capture.lens) = (after, None);
             (draft.header.fingerprint, draft.header.version) = (fingerprint, to);
+            draft.header.is_examined |= is_new || examines;
+            draft.header.has_logged_defaults |= is_new || inputs.is_home;
+            draft.header.has_heirs = header.has_heirs;
             capture.commit();
             draft.commit();
         }

@@ -78,8 +78,9 @@ impl Shared {
     pub fn release(&self, app: Option<AppId>, version: Version) -> Result<Arc<Release>> {
         let release = self.apps.0.get_or_insert_with(&(app, version), || -> Result<_> {
             let app = app.map(|app| self.fetch_app(app, version)).transpose()?;
+            let pages = &mut MemoryPages::default();
             let created =
-                self.engine.create(Context::new(&mut MemoryPages::default(), app.as_ref()))?;
+                self.engine.create_to_fill(Context::new(pages, app.as_ref()), version)?.commit;
             Ok(Arc::new(Release { app, created: created.delta, was_used: true.into() }))
         })?;
         release.was_used.store(true, Relaxed);

@@ -1,5 +1,6 @@
 //! All the versions of one app, and which of them a client may speak.
 
+use crate::flaws::Flaws;
 use crate::lens::{Lens, strays};
 use crate::pack::{PACKED_VERSIONS, VersionPack};
 use crate::plan::Plan;
@@ -8,7 +9,7 @@ use crate::upgrade::wording::may_fail;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{AppId, Code, Result, Version};
 
@@ -34,14 +35,17 @@ struct Versions {
     /// The answers of [`App::reads_rows`].
     #[serde(skip)]
     tested: Mutex<BTreeMap<Version, bool>>,
+    /// No version that is published today adds to them.
+    #[serde(skip)]
+    flaws: Arc<OnceLock<Flaws>>,
 }
 
 impl Versions {
     fn copy(&self) -> Self {
         let (packs, whole) = (self.packs.clone(), self.whole.clone());
         let lenses = Mutex::new(self.lenses.lock().clone());
-        let tested = Mutex::default();
-        Self { packs, whole, last_change_of_data: self.last_change_of_data, lenses, tested }
+        let (tested, flaws) = (Mutex::default(), self.flaws.clone());
+        Self { packs, whole, last_change_of_data: self.last_change_of_data, lenses, tested, flaws }
     }
 
     fn packed(&self) -> usize {
@@ -53,6 +57,9 @@ impl Versions {
         assert_eq!(version.version.0 as usize, count + 1, "versions come in order");
         if Plan::has_stages(&version) {
             self.last_change_of_data = version.version;
+        }
+        if !Plan::is_current(&version) {
+            self.flaws = Arc::default();
         }
         self.lenses.get_mut().retain(|(_, client), _| *client >= version.oldest_live);
         self.whole.push(version);
@@ -170,6 +177,36 @@ impl App {
             let storage = |version| Some(Plan::of(app.version(version)?).ok()?.storage);
             storage(from).zip(storage(app.newest())).is_some_and(|(old, new)| may_fail(&old, &new))
         })
+    }
+
+    pub(crate) fn flaws(&self) -> &Flaws {
+        self.0.flaws.get_or_init(|| Flaws::of(self))
+    }
+
+    /// Whether a version after `from`, up to `to`, keeps the default of a column that it adds from history.
+    pub fn misses_defaults(&self, from: Version, to: Version) -> bool {
+        self.flaws().missed_defaults.iter().any(|it| from < it.version && it.version <= to)
+    }
+
+    /// Whether a database at this version may have the children of a table that was made again.
+    pub fn may_have_heirs(&self, stored: Version) -> bool {
+        self.flaws().heirs.iter().any(|it| it.0 <= stored)
+    }
+
+    /// The names that a lens has for those tables.
+    pub fn made_again(&self, lens: &Lens) -> Vec<String> {
+        let tables =
+            lens.tables().filter(|table| self.flaws().heirs.iter().any(|it| it.1 == table.id));
+        tables.map(|table| table.name.clone()).collect()
+    }
+
+    /// The versions up to `last` that use rows, and that were published with no trial under a home's limits.
+    pub fn untried(&self, last: Version) -> Vec<Version> {
+        let app = self.unpacked_from(Version(1));
+        let all = app.versions().iter().take(last.0 as usize);
+        all.filter(|it| !Plan::is_current(it) && Plan::has_stages(it))
+            .map(|it| it.version)
+            .collect()
     }
 
     /// Whether a replay of this version draws the random numbers that a home does.

@@ -216,7 +216,7 @@ fn describe(
 
 /// What rows from before a column show. SQLite works that out by other rules than an insert's, so
 /// it is asked. It refuses a default that it can't work out, unless there are no such rows.
-fn implied_value(default: &str, affinity: Affinity) -> rusqlite::Result<Value> {
+pub(crate) fn implied_value(default: &str, affinity: Affinity) -> rusqlite::Result<Value> {
     let scratch = Connection::open_in_memory()?;
     scratch.execute_batch("CREATE TABLE t(a); INSERT INTO t VALUES (0)")?;
     let declared = affinity.declared();

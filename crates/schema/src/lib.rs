@@ -9,6 +9,7 @@ mod copies;
 mod counter_names;
 mod describe;
 mod earlier;
+mod flaws;
 mod lens;
 mod names;
 mod own;
@@ -37,6 +38,6 @@ pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, retyped_columns};
 pub use upgrade::wording::Rewording;
 pub use upgrade::{
-    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Recorder, Repeatable, net_changes, upgrade,
-    upgrade_large,
+    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Recorder, Repeatable, has_heirs,
+    may_have_lost_words, net_changes, upgrade, upgrade_large,
 };

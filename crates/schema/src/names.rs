@@ -11,6 +11,8 @@ use tidewater_model::{ColumnId, TableId};
 pub const HIDDEN: &str = "__hidden__";
 /// Put before a name at the end of an insert's list, it has a `REPLACE` keep that column's value.
 pub const KEEP: &str = "__hidden__keep_";
+/// Begins a table's name in a `FROM`, and goes on with the order in which `*` gives its columns.
+pub const ORDERED: &str = "__hidden__order_";
 /// Begins the marks in templates, and other names that Tidewater makes up.
 pub const INTERNAL: &str = "__tw_";
 const MARK: &str = "\"__tw_t";

@@ -104,6 +104,18 @@ static int twStaysReal(Mem *pValue){
       && pValue->db && pValue->db->twIsLoading;
 }
 
+/* Up to 0.3.0, a STRICT table's rows could be given a new column's default of another type. */
+static int twLoadsDefault(sqlite3 *db, Table *pTab, Column *pCol, Mem *pValue){
+  sqlite3_value *pDefault = 0;
+  int isDefault;
+  if( !db->twIsLoading || !(db->flags & SQLITE_IgnoreChecks) ) return 0;
+  if( pCol->colFlags & COLFLAG_GENERATED ) return 0;
+  sqlite3ValueFromExpr(db, sqlite3ColumnExpr(pTab, pCol), ENC(db), pCol->affinity, &pDefault);
+  isDefault = pDefault && sqlite3MemCompare(pDefault, pValue, 0)==0;
+  sqlite3ValueFree(pDefault);
+  return isDefault;
+}
+
 /* Every other connection would compute other values and index entries for the same rows. */
 static void twRefuseOtherLike(Parse *pParse, Table *pTab, Index *pFilled){
   sqlite3 *db = pParse->db;

@@ -1,7 +1,8 @@
-/* What loading.patch calls, from loading.c. */
+/* What loading.patch and earlier.patch call, from loading.c. */
 
 static int twIsGiven(Parse*, Table*, int);
 static void twSkipGenerated(Parse*, Table*, int);
 static int twSkipsConstructor(sqlite3*, Table*);
 static void twRefuseOtherLike(Parse*, Table*, Index*);
 static int twStaysReal(Mem*);
+static int twLoadsDefault(sqlite3*, Table*, Column*, Mem*);

@@ -13,3 +13,6 @@
 #include "sharing.c"
 #include "text.c"
 #include "loading.c"
+#include "adoption.c"
+#include "rowids.c"
+#include "stars.c"

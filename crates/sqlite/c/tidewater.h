@@ -1,6 +1,6 @@
 /*
-** What hooks.patch and versions.patch call. Nothing here acts on a schema or a statement that lacks one of these
-** marks, which only schema versions write.
+** What the patches for schema versions call. Nothing here acts on a schema or a statement that lacks one of these
+** marks, which only schema versions write, unless its connection has asked for that.
 */
 
 /* Begins a retyped column's type, as in `cost __hidden__tn TEXT`. The two letters say how this
@@ -14,6 +14,9 @@
 
 /* Begins the name of a subquery that only hands a write its values, which must stay as they are. */
 #define TW_SOURCE "__tw_"
+
+/* Begins a table's name in a FROM, and goes on with the order in which `*` gives its columns. */
+#define TW_ORDERED "__hidden__order_"
 
 /* More bits for KeyInfo.aSortFlags. The first two together make numbers, and then text of the
 ** infinite ones. The last is set in the first field if any field has another. */
@@ -76,3 +79,20 @@ static Table *twAsDeclared(Parse*, Table*);
 static int twCountKept(IdList*);
 static void twReplaceNulls(Parse*, Table*, int, int);
 static void twKeep(Parse*, Table*, IdList*, int, int, int, int, int, int);
+
+/* stars.c */
+static int twIsOrdered(const SrcItem*);
+static const char *twTakeOrder(Parse*, SrcItem*);
+static void twSetOrder(Parse*, SrcItem*, const char*);
+static int twColumnAt(const SrcItem*, int);
+
+/* adoption.c */
+static int twGuardsParent(sqlite3*, const FKey*);
+static void twRefuseAdoption(Parse*, const FKey*);
+
+/* rowids.c. The first register and the cursor are zero on a connection that doesn't spill. */
+typedef struct TwRowids { int regSet, reg, iCur; } TwRowids;
+static TwRowids twOpenRowids(Parse*, int);
+static void twAddRowid(Vdbe*, TwRowids, int);
+static int twReadRowid(Vdbe*, TwRowids, int);
+static int twTestRowid(Parse*, TwRowids, int, int);

@@ -26,6 +26,7 @@ pub fn set_last_insert_rowid(connection: &Connection, rowid: i64) {
 /// - An `INSERT` may give the value of a stored generated column.
 /// - `CREATE VIRTUAL TABLE` runs no constructor that would make shadow tables.
 /// - Triggers, foreign keys and `CHECK` constraints are off.
+/// - A `STRICT` table's column takes its default, whatever type that has.
 pub fn start_loading(connection: &Connection) -> rusqlite::Result<()> {
     unsafe extern "C" {
         fn tidewater_start_loading(db: *mut ffi::sqlite3);
@@ -49,6 +50,31 @@ pub fn journaling<T>(connection: &Connection, work: impl FnOnce() -> T) -> T {
     let done = work();
     set(0);
     done
+}
+
+/// From now on, the rowids that a statement gathers go to a temporary file once they are many.
+pub fn spill_rowids(connection: &Connection) {
+    unsafe extern "C" {
+        fn tidewater_spill_rowids(db: *mut ffi::sqlite3);
+    }
+    // SAFETY: the connection is open, and only a flag of its own is set.
+    unsafe { tidewater_spill_rowids(connection.handle()) }
+}
+
+/// In statements that are prepared from now on, foreign keys refuse a row of one of these tables whose
+/// key has children that were orphans before its transaction.
+pub fn guard_parents(connection: &Connection, tables: &[String]) -> rusqlite::Result<()> {
+    use std::ffi::c_int;
+    unsafe extern "C" {
+        fn tidewater_guard_parents(db: *mut ffi::sqlite3, names: *const u8, bytes: c_int) -> c_int;
+    }
+    let names = tables.join("\0") + "\0\0";
+    // SAFETY: the connection is open, and it copies the names.
+    match unsafe { tidewater_guard_parents(connection.handle(), names.as_ptr(), names.len() as _) }
+    {
+        ffi::SQLITE_OK => Ok(()),
+        code => Err(rusqlite::Error::SqliteFailure(ffi::Error::new(code), None)),
+    }
 }
 
 /// Whether a commit would fail on a deferred foreign key.

@@ -167,8 +167,10 @@ impl Home<'_> {
         let work = move |_: &dyn Disk| {
             let mut pages = MemoryPages::default();
             let context = Context { now, seed, ..Context::new(&mut pages, versions.as_ref()) };
-            let version = reserved_at.or(versions.as_ref().map(|app| app.newest()));
-            let created = engine.create_one(context, version.unwrap_or_default())?;
+            let created = match reserved_at {
+                Some(version) => engine.create_to_fill(context, version)?,
+                None => engine.create_home(context)?,
+            };
             let commit = created.commit;
             pages.apply(&commit.delta);
             let checks =

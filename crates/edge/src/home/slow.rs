@@ -132,6 +132,7 @@ impl Home<'_> {
             Ran::NotDone(Outcome::NeedsUpgrade(version)) => {
                 self.upgrade(db, Some(version), Some(call));
             }
+            Ran::NotDone(Outcome::NeedsExamination) => self.examine(db, call),
             // A file that an upgrade has replaced looks damaged, so only a second try can tell.
             Ran::Faulted(fault) if !call.pins_pages || matches!(fault, Fault::Overtaken) => {
                 self.read_slowly(Call { pins_pages: true, ..call });

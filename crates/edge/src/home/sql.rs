@@ -198,6 +198,7 @@ impl Home<'_> {
                 }
                 self.upgrade(db, Some(version), Some(call));
             }
+            Outcome::NeedsExamination => self.examine(db, call),
             Outcome::Refused(error) => self.fail(&call, error),
             Outcome::Done(_) | Outcome::OverBudget => unreachable!("the caller deals with these"),
         }

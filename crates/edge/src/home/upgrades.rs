@@ -108,6 +108,18 @@ impl Home<'_> {
         }
     }
 
+    /// Gives a database the examination that `call` waits for.
+    pub(super) fn examine(&mut self, db: DbId, call: Call) {
+        if self.lock(db).is_held() {
+            return self.enqueue(db, call);
+        }
+        let version = self.latest(db).version;
+        match self.claim_for_upgrade(0) {
+            Ok(()) => self.upgrade_slowly(db, version, Some(call), None),
+            Err(error) => self.refuse(call.id, error),
+        }
+    }
+
     pub(super) fn claim_for_upgrade(&mut self, bytes: u64) -> Result<()> {
         self.env.room.claim_for_upgrade(self.replica.id, bytes, self.env.now.steady)
     }
@@ -142,7 +154,7 @@ impl Home<'_> {
         let written = self.latest(db).written;
         let proposed = self.leader.log.settle_time(self.env, written);
         let last_write = proposed.unwrap_or(self.replica.state.databases[&db].identity.changed_at);
-        Allowance { last_write, ..self.allowance() }
+        Allowance { last_write, examines: true, ..self.allowance() }
     }
 
     /// Refuses a request for a version that its database will reach once a large upgrade has its turn.
@@ -325,11 +337,15 @@ impl Home<'_> {
             let app = database.identity.app.and_then(|app| self.leader.apps.get(app));
             let failed = database.identity.failed_upgrade.is_some();
             let is_due = failed || app.is_some_and(|app| app.reads_rows(database.identity.version));
-            if !is_due || self.leader.rewrites.has(db) || self.is_being_filled(db) {
+            // Only its pages say whether history has those.
+            let may_owe = app.is_some_and(|app| app.misses_defaults(Version(0), app.newest()));
+            if !(is_due || may_owe) || self.leader.rewrites.has(db) || self.is_being_filled(db) {
                 continue;
             }
             if self.lock(db).is_held() {
-                self.leader.sweep.restart();
+                if is_due {
+                    self.leader.sweep.restart();
+                }
             } else if !failed || self.should_retry_upgrade(db) {
                 self.leader.sweep.spend_quota();
                 self.upgrade(db, None, None);

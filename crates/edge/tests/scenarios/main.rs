@@ -2,6 +2,7 @@
 
 mod backlog;
 mod buffer;
+mod examinations;
 mod fleet;
 mod founding;
 mod large_upgrades;

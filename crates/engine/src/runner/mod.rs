@@ -66,6 +66,8 @@ pub struct Rules {
     pub mends: bool,
     /// Whether it may read what indexes [keep of deleted rows](crate::remnants).
     pub sees_remnants: bool,
+    /// Whether rows that are loaded may be the children of a table that its app has made again.
+    pub may_have_heirs: bool,
 }
 
 /// What lasts as long as one transaction.

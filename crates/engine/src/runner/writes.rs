@@ -217,6 +217,11 @@ impl Runner<'_, '_> {
         if is_reshaped && std::mem::take(&mut self.connection.missed_ddl) {
             draft.touch_first_page()?;
         }
+        // They may be from the past, where nothing is repaired.
+        if self.connection.key.settings.loading && draft.is_written() {
+            draft.header.is_examined &=
+                !self.shape().may_have_lost_words && !self.rules.may_have_heirs;
+        }
         draft.header.is_unchecked &= self.connection.missed_ddl || !draft.is_written();
         self.host.capture.borrow_mut().commit();
         Ok(())

@@ -192,13 +192,3 @@ fn an_upgrade_whose_time_runs_out_in_a_pause_starts_again() {
     }
     assert!(pages.1.is_zero());
 }
-
-/// 0.3.0 published a version that inserts a value of 9 MB.
-#[test]
-fn an_app_whose_earlier_version_passes_a_limit_gets_a_new_database() {
-    crate::open_bug::fails_with("too big", || {
-        let versions = include_bytes!("../../../schema/tests/earlier/seeded.bin");
-        let app: App = postcard::from_bytes::<Vec<_>>(versions).unwrap().into_iter().collect();
-        Home::new(&Engine::new(), Some(app));
-    });
-}

@@ -69,7 +69,7 @@ impl Home {
     }
 }
 
-fn release(home: &mut Home, sql: &str, retire: bool) {
+pub fn release(home: &mut Home, sql: &str, retire: bool) {
     let app = home.app.as_mut().unwrap();
     let retire_before = retire.then(|| app.newest().next());
     let migration = Migration { sql: sql.into(), retire_before, ..Migration::default() };

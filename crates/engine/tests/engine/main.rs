@@ -3,6 +3,7 @@
 mod apps;
 mod cases;
 mod depth;
+mod earlier;
 mod failures;
 mod functions;
 mod guard;

@@ -72,6 +72,7 @@ impl Home {
                 Outcome::Done(done) => break done,
                 Outcome::OverBudget if budget == Budget::Inline => budget = Budget::Full,
                 Outcome::NeedsUpgrade(to) => self.upgrade(to),
+                Outcome::NeedsExamination => self.examine(),
                 Outcome::Refused(error) => return Err(error),
                 _ => panic!("the request could not run"),
             }
@@ -80,6 +81,15 @@ impl Home {
         done.rewrite.into_iter().for_each(|rewrite| self.apply_rewrite(*rewrite));
         (self.session, self.transaction) = (done.session, done.transaction);
         Ok(done.results)
+    }
+
+    fn examine(&mut self) {
+        let allowance = Allowance { is_home: true, examines: true, ..Allowance::default() };
+        let (engine, to) = (self.engine.clone(), Default::default());
+        match engine.upgrade_within(self.context(Budget::Full), to, &allowance) {
+            Upgraded::Done { commit: commit @ Some(_), failure: None } => self.apply(commit),
+            _ => panic!("the examination failed"),
+        }
     }
 
     fn upgrade(&mut self, to: tidewater_model::Version) {

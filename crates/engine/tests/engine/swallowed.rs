@@ -51,15 +51,20 @@ fn an_index_that_has_lost_a_block_is_found_and_can_be_rebuilt() {
     home.sql("INSERT INTO notes(notes) VALUES ('optimize')").unwrap();
     let damage = single("UPDATE notes_segments SET block = NULL");
     home.request(SqlRequest { access: Access::Load, ..damage }).unwrap().remove(0).unwrap();
+    // A load has no examination.
+    home.access = Access::Load;
     assert_ne!(home.sql("PRAGMA integrity_check(notes)"), Ok(vec![vec!["ok".into()]]));
     home.sql("INSERT INTO notes(notes) VALUES ('rebuild')").unwrap();
     assert_eq!(home.value("SELECT count(*) FROM notes WHERE notes MATCH 'a'"), 1.into());
 }
 
-/// An index of two rows, to which 0.2.0 did `damage`.
-fn damaged(damage: &str) -> Home {
-    let mut home = Home::with("CREATE VIRTUAL TABLE notes USING fts4(body)");
-    (0..2).for_each(|_| drop(home.sql(&insert(1)).unwrap()));
+/// An index of two rows, to which 0.2.0 did `damage`. Its text is in another table, so no home rebuilds it.
+fn damaged(options: &str, damage: &str) -> Home {
+    let mut home = Home::with(&format!(
+        "CREATE TABLE texts(body); INSERT INTO texts VALUES ('a'), ('a');
+         CREATE VIRTUAL TABLE notes USING fts4(body, content=texts{options});
+         INSERT INTO notes(docid, body) VALUES (1, 'a'); INSERT INTO notes(docid, body) VALUES (2, 'a')",
+    ));
     let damage = SqlRequest { access: Access::Load, ..single(damage) };
     home.request(damage).unwrap().remove(0).unwrap();
     home
@@ -69,7 +74,7 @@ const SEARCH: &str = "SELECT count(*) FROM notes WHERE notes MATCH 'a'";
 
 #[test]
 fn an_index_that_has_lost_a_root_fails_its_searches_and_merges_until_it_is_rebuilt() {
-    let mut home = damaged("UPDATE notes_segdir SET root = NULL WHERE idx = 0");
+    let mut home = damaged("", "UPDATE notes_segdir SET root = NULL WHERE idx = 0");
     assert_eq!(home.code(SEARCH), "SQLITE_CORRUPT");
     assert_eq!(home.code("INSERT INTO notes(notes) VALUES ('optimize')"), "SQLITE_CORRUPT");
     assert_eq!(home.value("SELECT count(*) FROM notes"), 2.into());
@@ -78,9 +83,23 @@ fn an_index_that_has_lost_a_root_fails_its_searches_and_merges_until_it_is_rebui
 }
 
 #[test]
-fn an_index_whose_lost_root_was_merged_away_misses_no_row() {
+fn one_that_has_lost_words_in_a_merge_fails_only_its_searches() {
+    for options in ["", ", prefix='1,2'"] {
+        let mut home = damaged(options, "DELETE FROM notes_segdir WHERE idx = 0");
+        assert_eq!(home.code(SEARCH), "SQLITE_CORRUPT");
+        for id in 3..40 {
+            home.sql(&format!("INSERT INTO notes(docid, body) VALUES ({id}, 'b')")).unwrap();
+        }
+        assert_eq!(home.code(SEARCH), "SQLITE_CORRUPT");
+        home.sql("INSERT INTO notes(notes) VALUES ('rebuild')").unwrap();
+        assert_eq!(home.value(SEARCH), 2.into());
+    }
+}
+
+#[test]
+fn an_index_with_neither_its_text_nor_its_sizes_misses_no_row_after_a_merge() {
     crate::open_bug::fails_with("the search misses a row", || {
-        let mut home = damaged("DELETE FROM notes_segdir WHERE idx = 0");
+        let mut home = damaged(", matchinfo=fts3", "DELETE FROM notes_segdir WHERE idx = 0");
         assert_ne!(home.sql(SEARCH), Ok(vec![vec![1.into()]]), "the search misses a row");
     });
 }

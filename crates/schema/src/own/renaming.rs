@@ -5,7 +5,7 @@
 
 use super::{OwnRows, as_names, is_virtual, text};
 use crate::names::{HIDDEN, INTERNAL, Names};
-use crate::sql::{Edits, Tokens, commas, mentioned, mentions, quote};
+use crate::sql::{Edits, Tokens, cause, commas, mentioned, mentions, quote};
 use crate::text::{Entry, Rename, renames};
 use crate::virtual_table::VirtualTable;
 use rusqlite::Connection;
@@ -75,7 +75,19 @@ impl OwnRows<'_> {
             (sql.ok(), if row.kind == "view" { columns(&scratch, &row.name) } else { Vec::new() })
         };
         let before = Vec::from_iter(places.iter().map(read));
-        scene.rename(&scratch)?;
+        match (scene.rename(&scratch), places) {
+            (Err(error), _) if !cause(&error).starts_with("cannot rename") => return Err(error),
+            (Err(_), &[at]) => {
+                let row = &mut self.own[at];
+                row.sql = Some(failing(text(row), &row.name));
+                return Ok(vec![row.name.clone()]);
+            }
+            (Err(_), _) => {
+                let each = places.iter().map(|at| self.pass(scene, &[*at]));
+                return Ok(each.collect::<Result<Vec<_>, _>>()?.concat());
+            }
+            (Ok(()), _) => {}
+        }
         let after = Vec::from_iter(places.iter().map(read));
         let mut lost = Vec::new();
         for (at, ((old, had), (new, has))) in places.iter().zip(before.into_iter().zip(after)) {
@@ -221,6 +233,19 @@ fn is_spoiled(before: &str, after: &str) -> bool {
         tokens.all().filter(|at| is_string(*at) || tokens.name(*at).starts_with(INTERNAL)).count()
     };
     count(after) > count(before)
+}
+
+/// A view or trigger that joins on a renamed column's name would join on others. This one fails instead.
+fn failing(sql: &str, name: &str) -> String {
+    let tokens = Tokens::new(sql);
+    let mut edits = Edits::new(&tokens);
+    let table = quote(&format!("{name} joins on a column that has another name in this version"));
+    for at in tokens.all().filter(|at| tokens.is(*at, "FROM")) {
+        if !tokens.follows(at, &["DELETE", "DISTINCT"]) {
+            edits.replace(at..at + 1, format!(" FROM {table}, "));
+        }
+    }
+    edits.apply(tokens.all())
 }
 
 /// A trigger that runs at the time `to`, if it ran at `from`.

@@ -3,6 +3,7 @@
 use super::tokens::Span;
 use super::writes::{TableMapping, TableMappings};
 use super::{Edits, Tokens, commas, quote};
+use crate::names::ORDERED;
 
 /// Bounds the stack.
 const NESTED_JOINS: u32 = 32;
@@ -37,8 +38,8 @@ struct Source<'a> {
     alias: String,
     /// Set if its columns are in another order.
     table: Option<&'a TableMapping>,
-    /// Where the table is named, and whether an alias follows.
-    name: (Span, bool),
+    /// Where the table is named.
+    name: Span,
     /// The columns that a bare `*` leaves out, or `None` if only SQLite can tell.
     joined_on: Option<Vec<String>>,
 }
@@ -109,12 +110,13 @@ pub fn expand_select(tokens: &Tokens, at: usize, tables: &TableMappings, edits: 
             None => is_unclear |= item.len() == 1,
         }
     }
-    // SQLite can expand the rest, if each table becomes a subquery that has the right order.
-    for Source { table, name: (name, has_alias), .. } in sources.iter().filter(|_| is_unclear) {
+    // SQLite can expand the rest, once each table's name tells it the order.
+    for Source { table, name, .. } in sources.iter().filter(|_| is_unclear) {
         let Some(table) = table else { continue };
-        let columns = commas(table.columns.iter().map(|column| quote(column)));
-        let alias = if *has_alias { "" } else { tokens.word(name.end - 1) };
-        edits.surround(name.clone(), format!("(SELECT {columns} FROM "), format!(") {alias} "));
+        let own = tokens.name(name.end - 1);
+        let names = [&own].into_iter().chain(&table.columns).map(|it| format!("{}:{it}", it.len()));
+        let marked = quote(&format!("{ORDERED}{}", names.collect::<String>()));
+        edits.replace(name.end - 1..name.end, format!(" {marked} "));
     }
 }
 
@@ -150,13 +152,13 @@ fn sources<'a>(
 fn source<'a>(tokens: &Tokens, rest: Span, tables: &'a TableMappings) -> Source<'a> {
     let mut at = rest.start;
     let mut alias = if tokens.is(at, "(") { String::new() } else { tokens.eat_name(&mut at) };
-    let mut name = (rest.start..at, false);
-    let is_table = || !tokens.is(at, "(") && !is_common_table(tokens, name.0.clone());
+    let name = rest.start..at;
+    let is_table = || !tokens.is(at, "(") && !is_common_table(tokens, name.clone());
     let table = tables.get(&alias).filter(|table| table.reordered && is_table());
     at = if tokens.is(at, "(") { tokens.after(at) } else { at };
     tokens.eat(&mut at, &["AS"]);
     if at < rest.end && !tokens.is(at, ",") && !tokens.is_any(at, JOIN_WORDS) {
-        (alias, name.1) = (tokens.name(at), true);
+        alias = tokens.name(at);
     }
     let mut own = tokens.level(at..rest.end).take_while(|at| !tokens.is_any(*at, &[",", "JOIN"]));
     let using = own.find(|at| tokens.is(*at, "USING")).map(|at| tokens.names_in(at + 1));

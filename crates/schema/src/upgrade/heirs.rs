@@ -3,8 +3,7 @@
 
 use super::{Upgrader, misfit, orphans, steps};
 use crate::App;
-use crate::plan::Plan;
-use crate::publish::{adopting, made_again};
+use rusqlite::Connection;
 use tidewater_model::Version;
 
 impl Upgrader<'_> {
@@ -15,23 +14,25 @@ impl Upgrader<'_> {
         [from, to]: [Version; 2],
     ) -> rusqlite::Result<()> {
         let Some(last) = app.version(to) else { return Ok(()) };
-        let passed = app.versions().windows(2).filter(|it| (from..to).contains(&it[0].version));
-        for [previous, version] in passed.map(|pair| [&pair[0], &pair[1]]) {
-            if Plan::is_current(version)
-                || adopting(&previous.schema, &version.schema).next().is_none()
-            {
-                continue;
-            }
-            let all = app.unpacked_from(Version(1));
-            let earlier = &all.versions()[..previous.version.0 as usize];
-            for (parent, ..) in made_again(earlier, &version.schema) {
-                let Some(parent) = last.schema.table(parent.id) else { continue };
-                if orphans::count(self.connection, Some(&parent.name))?.total() > 0 {
-                    self.version = version.version;
-                    return Err(misfit(steps::inherits(&parent.name)));
-                }
+        for &(version, table) in app.flaws().heirs.iter().filter(|it| from < it.0 && it.0 <= to) {
+            let Some(parent) = last.schema.table(table) else { continue };
+            if orphans::count(self.connection, Some(&parent.name))?.total() > 0 {
+                self.version = version;
+                return Err(misfit(steps::inherits(&parent.name)));
             }
         }
         Ok(())
     }
+}
+
+/// Whether a database that is past such a version has rows that a new one of that table could inherit.
+pub fn has_heirs(connection: &Connection, app: &App, stored: Version) -> rusqlite::Result<bool> {
+    let app = app.unpacked_from(stored);
+    let Some(version) = app.version(stored) else { return Ok(false) };
+    for parent in app.flaws().heirs.iter().filter_map(|it| version.schema.table(it.1)) {
+        if orphans::count(connection, Some(&parent.name))?.total() > 0 {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

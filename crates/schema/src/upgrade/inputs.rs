@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use tidewater_model::Timestamp;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Inputs {
     /// The database's id. With a version's secret, it decides what that migration draws.
     pub db: u64,
@@ -15,6 +15,13 @@ pub struct Inputs {
     /// Whether the result is the database itself, and not a copy of its past. A copy must get what
     /// an earlier release gave it, where a home refuses to do the same harm.
     pub is_home: bool,
+    /// Whether history may lack the defaults that [versions missed](crate::App::misses_defaults)
+    /// which the database is already past.
+    pub owes_defaults: bool,
+    /// Whether to check each index that [may have lost words](super::may_have_lost_words), and repair it if so.
+    pub checks_indexes: bool,
+    /// Makes a new database's schema, and runs no migration.
+    pub is_bare: bool,
     /// Is set if a migration draws a random number, so that the result is this database's alone.
     pub has_drawn: Cell<bool>,
 }

@@ -9,6 +9,8 @@ mod counters;
 mod heirs;
 mod inputs;
 mod keys;
+mod lost_words;
+mod missed_defaults;
 mod orphans;
 mod own_names;
 mod own_triggers;
@@ -30,8 +32,10 @@ use crate::storage::{Storage, StoredTable};
 use crate::text::Entry;
 use crate::virtual_table::VirtualTable;
 use change_counters::ChangeCounters;
+pub use heirs::has_heirs;
 pub use inputs::Inputs;
 use keys::TouchedKeys;
+pub use lost_words::may_have_lost_words;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
 use reshape::ReshapeOptions;
@@ -261,26 +265,31 @@ impl<'a> Upgrader<'a> {
         let plan =
             |version| Plan::of(published(version)?).map_err(|error| unavailable(error.message));
         let shape_of = |version| -> rusqlite::Result<NamedStorage> {
-            Ok(NamedStorage::new(plan(version)?.storage, &published(version)?.schema, version))
+            Ok(match version {
+                Version(0) => NamedStorage::new(Storage::default(), &Schema::default(), version),
+                _ => {
+                    NamedStorage::new(plan(version)?.storage, &published(version)?.schema, version)
+                }
+            })
         };
+        tidewater_sqlite::spill_rowids(self.connection);
         self.connection.execute_batch("SAVEPOINT __tw_upgrade")?;
         self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
-        let mut shape = match from {
-            Version(0) => NamedStorage::new(Storage::default(), &Schema::default(), from),
-            _ => shape_of(from)?,
-        };
+        let mut shape = shape_of(from)?;
         self.connection.execute_batch(steps::STOP_DEFERRING)?;
         let (last, mut functions) = (shape_of(to)?, None);
         // No version has read a new database's values, so it has none to lose.
         let nothing = Storage::default();
         let spares = inputs.is_home || Plan::is_current(published(to)?);
         let goal = if from == Version(0) { &nothing } else { &last.storage };
-        let way = ReshapeOptions { merge: None, checks_keys: true, goal, spares, read: None };
-        if spares && from > Version(0) {
+        let missed = &app.flaws().missed_defaults;
+        let way =
+            ReshapeOptions { merge: None, checks_keys: true, goal, spares, read: None, missed };
+        if spares && from > Version(0) && from < to {
             own_names::check(self.connection, &app, &shape.lens, [from, to])?;
         }
         for version in (from.0 + 1..=to.0).map(Version) {
-            if Plan::has_stages(published(version)?) {
+            if Plan::has_stages(published(version)?) && !inputs.is_bare {
                 self.version = version;
                 let connection = self.connection;
                 let (repeatable, change_counters) = match &mut functions {
@@ -327,6 +336,16 @@ impl<'a> Upgrader<'a> {
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
         if inputs.is_home && from > Version(0) {
             self.refuse_heirs(&app, [from, to])?;
+            let logged = if inputs.owes_defaults { Version(0) } else { from };
+            self.write_missed_defaults(&app, &last, logged)?;
+        }
+        if inputs.checks_indexes {
+            self.repair_indexes(&last)?;
+        }
+        if inputs.is_bare {
+            for table in VirtualTable::all(&published(to)?.schema) {
+                self.recorded(&last, |it| it.execute_batch(table.tokens.text(table.tokens.all())))?;
+            }
         }
         self.touched.changes(
             self.connection,

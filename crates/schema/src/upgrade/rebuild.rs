@@ -59,7 +59,10 @@ impl Rebuild<'_> {
         }
         for column in self.new.columns.iter().filter(|column| column.generated.is_none()) {
             columns.push(self.new_name(column.id));
-            values.push(self.value(column, &mut parameters));
+            let missed =
+                self.way.missed.iter().find(|it| (it.table, it.column) == (self.new.id, column.id));
+            let added = missed.map_or_else(|| Ok(column.added_default.clone()), |it| it.value())?;
+            values.push(self.value(column, added, &mut parameters));
         }
         let (columns, values) = (commas(columns), commas(values));
         // OR ABORT, as a new ON CONFLICT clause must not drop rows unseen.
@@ -229,7 +232,8 @@ impl Rebuild<'_> {
         ))
     }
 
-    fn value<'a>(&self, column: &'a StoredColumn, parameters: &mut Vec<&'a Value>) -> String {
+    /// `added` is what rows from before the column show.
+    fn value(&self, column: &StoredColumn, added: Value, parameters: &mut Vec<Value>) -> String {
         let old = self.old.column(column.id).map(|_| format!("old.{}", self.old_name(column.id)));
         let default = || self.default(column);
         let converted = written_for(column.id).and_then(|id| self.new.column(id));
@@ -253,7 +257,7 @@ impl Rebuild<'_> {
             (None, Some(old)) => old,
             (None, None) if has_computed_default(column) => default(),
             (None, None) => {
-                parameters.push(&column.added_default);
+                parameters.push(added);
                 "?".to_owned()
             }
         }

@@ -4,6 +4,7 @@ use super::counters::Counters;
 use super::rebuild::{NEW, Rebuild};
 use super::touched::Touched;
 use super::{NamedStorage, misfit, own_names};
+use crate::flaws::MissedDefault;
 use crate::names::HIDDEN;
 use crate::own::OwnRows;
 use crate::plan::Merge;
@@ -28,6 +29,7 @@ pub struct ReshapeOptions<'a> {
     pub spares: bool,
     /// What older live versions read, if a merge of an earlier format must not overwrite that.
     pub read: Option<&'a Schema>,
+    pub missed: &'a [MissedDefault],
 }
 
 pub fn reshape(
@@ -114,7 +116,7 @@ fn follow_in_own(
     match own.follow(&old, &new)?.first().filter(|_| spares) {
         Some(name) => Err(misfit(format!(
             "the database's own {name} can't follow a column that is renamed or dropped: give the \
-             columns of its subqueries names with AS, or drop it"
+             columns of its subqueries names with AS, join with ON, or drop it"
         ))),
         None => Ok(()),
     }

@@ -168,17 +168,6 @@ fn a_table_that_is_made_again_inherits_no_children_at_a_home() {
     assert_eq!(with_part(false).sql(3, "SELECT * FROM parts"), "1");
 }
 
-#[test]
-fn nor_does_it_in_a_database_that_an_earlier_release_upgraded() {
-    crate::open_bug::fails_with("the new job has the dropped one's part", || {
-        let mut fleet = Fleet { is_home: false, ..published("again") };
-        fleet.connection.execute("INSERT INTO parts VALUES (1)", []).unwrap();
-        _ = fleet.try_sql(3, "INSERT INTO jobs(tag) VALUES ('new')");
-        let inherited = fleet.sql(3, "SELECT count(*) FROM jobs JOIN parts ON job = id");
-        assert_eq!(inherited, "0", "the new job has the dropped one's part");
-    });
-}
-
 /// Version 2 gives each row a random tag.
 #[test]
 fn a_home_draws_values_that_do_not_follow_from_the_databases_id() {
@@ -190,25 +179,15 @@ fn a_home_draws_values_that_do_not_follow_from_the_databases_id() {
     assert_eq!(drawn(false, 1), drawn(false, 2));
 }
 
-/// Version 2 adds a column with `ON DELETE SET DEFAULT DEFAULT 1`.
-#[test]
-fn history_has_the_default_that_follows_set_default() {
-    crate::open_bug::fails_with("history shows another value", || {
-        let mut fleet = published("default");
-        assert_eq!(fleet.sql(2, "SELECT DISTINCT after FROM jobs"), "1");
-        let column = fleet.app.versions()[1].schema.tables[0].columns.last().unwrap();
-        assert_eq!(column.added_default, 1.into(), "history shows another value in older rows");
-    });
-}
-
 /// Version 2 adds `INTEGER DEFAULT ''` to a `STRICT` table. A database that 0.3.0 upgraded has such rows.
 #[test]
 fn a_copy_of_the_past_takes_a_default_that_does_not_fit() {
-    crate::open_bug::fails_with("cannot store TEXT value in INTEGER column", || {
-        let mut fleet = published("misfit");
-        fleet.connection.execute("DELETE FROM jobs", []).unwrap();
-        fleet.upgrade().unwrap();
-        tidewater_sqlite::start_loading(&fleet.connection).unwrap();
-        fleet.connection.execute("INSERT INTO jobs VALUES (1, 'boiler', '')", []).unwrap();
-    });
+    let mut fleet = published("misfit");
+    fleet.connection.execute("DELETE FROM jobs", []).unwrap();
+    fleet.upgrade().unwrap();
+    let insert = |value| fleet.connection.execute("INSERT INTO jobs(rating) VALUES (?)", [value]);
+    insert("").unwrap_err();
+    tidewater_sqlite::start_loading(&fleet.connection).unwrap();
+    insert("").unwrap();
+    insert("another").unwrap_err();
 }

@@ -5,12 +5,11 @@ mod differential;
 mod earlier;
 mod fleet;
 mod forms;
-#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
-mod open_bug;
 mod own;
 mod rebuilds;
 mod refusals;
 mod retypes;
+mod rowids;
 mod search;
 mod stock;
 mod tools;

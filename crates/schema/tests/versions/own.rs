@@ -132,3 +132,28 @@ fn what_is_dropped_constrains_nothing_and_is_never_read_as_text() {
         }
     }
 }
+
+#[test]
+fn an_own_join_on_a_renamed_column_fails_alone_for_older_clients() {
+    for join in ["t NATURAL JOIN mine", "t JOIN mine USING (b)"] {
+        let mut fleet = Fleet::new("CREATE TABLE t(a)");
+        fleet.publish("ALTER TABLE t RENAME a TO b");
+        for sql in [
+            "INSERT INTO t VALUES (1), (2)",
+            "CREATE TABLE mine(b)",
+            "CREATE VIEW plain AS SELECT b + 1 FROM t",
+            &format!("CREATE VIEW joined AS SELECT count(*) FROM {join}"),
+            &format!(
+                "CREATE TRIGGER tidy AFTER INSERT ON mine BEGIN
+                DELETE FROM mine WHERE 0 IS NOT DISTINCT FROM (SELECT count(*) FROM {join}); END"
+            ),
+            "INSERT INTO mine VALUES (1)",
+        ] {
+            fleet.sql(2, sql);
+        }
+        assert_eq!(fleet.sql(1, "SELECT a, plain.* FROM t, plain"), "1|2 1|3 2|2 2|3");
+        fleet.try_sql(1, "SELECT * FROM joined").unwrap_err();
+        fleet.try_sql(1, "INSERT INTO mine VALUES (2)").unwrap_err();
+        assert_eq!(fleet.sql(2, "SELECT * FROM joined"), "1");
+    }
+}

@@ -56,12 +56,37 @@ fn an_older_client_has_its_own_order_of_columns_in_every_spelling() {
 
 #[test]
 fn an_older_client_reads_a_rowid_beside_the_star_of_a_natural_join() {
-    crate::open_bug::fails_with("no such column: t.rowid", || {
-        let mut fleet = Fleet::new("CREATE TABLE t(a, b); CREATE TABLE k(a)");
-        fleet.publish(
-            "CREATE TABLE new(b, a); INSERT INTO new(a, b) SELECT a, b FROM t; DROP TABLE t;
-         ALTER TABLE new RENAME TO t",
-        );
-        fleet.sql(1, "SELECT *, t.rowid FROM k NATURAL JOIN t");
-    });
+    let first =
+        "CREATE TABLE t(a, gone, \"b\"\"2:\", c); CREATE INDEX i ON t(a); CREATE TABLE k(c, a, z);
+        CREATE TABLE copy(w, x, y, z); CREATE VIEW v AS SELECT *, t.rowid FROM k NATURAL JOIN t";
+    let (mut fleet, stock) = (Fleet::new(first), Stock::new(first));
+    fleet.publish(
+        "DROP VIEW v; CREATE TABLE new(c, z, \"b\"\"2:\", a); INSERT INTO new(a, \"b\"\"2:\", c)
+         SELECT a, \"b\"\"2:\", c FROM t; DROP TABLE t; ALTER TABLE new RENAME TO t; CREATE INDEX i ON t(a)",
+    );
+    let mut statements = Vec::from(
+        [
+            "INSERT INTO t VALUES (1, 'g', 'b', 2), (3, 'h', 'd', 4)",
+            "INSERT INTO k VALUES (4, 3, 'z'), (5, 6, 'y')",
+            "INSERT INTO copy SELECT * FROM (t)",
+            "SELECT * FROM copy",
+            "SELECT * FROM v",
+            "CREATE VIEW own AS SELECT *, t.oid FROM t NATURAL FULL JOIN (SELECT c FROM k)",
+            "SELECT * FROM own ORDER BY 1",
+            "SELECT *, main.t.a FROM k NATURAL JOIN main.t INDEXED BY i",
+            "SELECT *, t.rowid FROM t, (SELECT 1) ORDER BY 1",
+        ]
+        .map(String::from),
+    );
+    for join in ["NATURAL JOIN", "NATURAL LEFT JOIN", "NATURAL RIGHT JOIN", "NATURAL FULL JOIN"] {
+        for from in ["k # t", "t # k", "k # T AS t", "copy, (k # t)", "(t # k) # t u", "k # (t)"] {
+            for results in ["*, t.rowid", "t._rowid_, *, t.*"] {
+                let from = from.replace('#', join);
+                statements.push(format!("SELECT {results} FROM {from} ORDER BY 1, 2, 3, 4, 5, 6"));
+            }
+        }
+    }
+    for sql in statements {
+        assert_eq!(fleet.try_sql(1, &sql), Ok(rows(&stock, &sql).expect(&sql)), "{sql}");
+    }
 }

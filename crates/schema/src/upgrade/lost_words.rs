@@ -1,0 +1,119 @@
+//! 0.1.0 and 0.2.0 could lose part of an FTS3 or FTS4 index, and a merge then left it well formed.
+//!
+//! One that keeps its own text is rebuilt. Of any other, only the app knows what belongs in it. So
+//! that is made to fail its searches, if it has fewer words than it was given.
+
+use super::{NamedStorage, Upgrader, steps};
+use crate::sql::{Tokens, cause, quote};
+use rusqlite::{Connection, ErrorCode};
+
+/// Each language has a tree for its words, and one for each length of prefix. A tree has this many levels.
+const LEVELS: i64 = 1024;
+
+impl Upgrader<'_> {
+    pub(super) fn repair_indexes(&mut self, shape: &NamedStorage) -> rusqlite::Result<()> {
+        let connection = self.connection;
+        let select =
+            "SELECT name, sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0";
+        let tables: Vec<(String, String)> = (connection.prepare(select)?)
+            .query_map([], |row| row.try_into())?
+            .collect::<Result<_, _>>()?;
+        for (name, sql) in tables.iter().filter(|(_, sql)| may_have_lost_words(sql)) {
+            let repair = match keeps_its_text(sql) {
+                true => rebuilding(connection, &quote(name)),
+                false => refusing(connection, name, sql),
+            };
+            match repair {
+                Ok(sql) => self.recorded(shape, |connection| connection.execute_batch(&sql))?,
+                // Its searches fail as it is.
+                Err(error)
+                    if is_corrupt(&error) || cause(&error).starts_with("unknown tokenizer") => {}
+                Err(error) => return Err(error),
+            }
+        }
+        steps::drop_temporary_tables(connection)
+    }
+}
+
+/// Whether this makes an FTS3 or FTS4 table.
+pub fn may_have_lost_words(create: &str) -> bool {
+    has_module(&Tokens::new(create), "fts3") || has_module(&Tokens::new(create), "fts4")
+}
+
+fn has_module(tokens: &Tokens, module: &str) -> bool {
+    let at = tokens.all().find(|at| tokens.follows(*at, &["USING"]));
+    at.is_some_and(|at| tokens.names(at, module))
+}
+
+fn keeps_its_text(create: &str) -> bool {
+    let tokens = Tokens::new(create);
+    has_module(&tokens, "fts3")
+        || !tokens.all().any(|at| tokens.is(at, "content") && tokens.is(at + 1, "="))
+}
+
+fn is_corrupt(error: &rusqlite::Error) -> bool {
+    error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
+}
+
+/// The SQL that an index needs, which is none if it matches its text.
+fn rebuilding(connection: &Connection, table: &str) -> rusqlite::Result<String> {
+    let check = format!("PRAGMA main.integrity_check({table})");
+    let is_damaged = match connection.query_row(&check, [], |row| row.get::<_, String>(0)) {
+        Err(error) if is_corrupt(&error) => true,
+        verdict => verdict?.starts_with("malformed inverted index"),
+    };
+    Ok(match is_damaged {
+        true => format!("INSERT INTO {table}({table}) VALUES ('rebuild'); {}", steps::FLUSH),
+        false => String::new(),
+    })
+}
+
+/// The same for one whose text is elsewhere. An app can leave stale words in that, but never fewer than
+/// the sizes of its rows add up to. A segment with no root fails each search, and no write merges one
+/// on the last level.
+fn refusing(connection: &Connection, name: &str, create: &str) -> rusqlite::Result<String> {
+    let (sizes, segments) = (format!("{name}_docsize"), quote(&format!("{name}_segdir")));
+    let tokens = Tokens::new(create);
+    if tokens.all().any(|at| tokens.is(at, "matchinfo") && tokens.is(at + 1, "=")) {
+        return Ok(String::new());
+    }
+    let mut given = 0;
+    let mut select = connection.prepare(&format!("SELECT size FROM main.{}", quote(&sizes)))?;
+    for size in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
+        given += size?.split_inclusive(|byte| *byte < 0x80).map(varint).sum::<i64>();
+    }
+    let select = format!("SELECT level / {LEVELS} FROM main.{segments} UNION SELECT 0");
+    let trees: Vec<i64> =
+        connection.prepare(&select)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+    let words = quote(&format!("__tw_words_of_{name}"));
+    connection.execute(
+        &format!("CREATE VIRTUAL TABLE temp.{words} USING fts4aux(main, {})", quote(name)),
+        [],
+    )?;
+    let count = format!(
+        "SELECT coalesce(sum(occurrences), 0) FROM temp.{words} WHERE col = '*' AND languageid = ?"
+    );
+    let (mut held, trees_each) = (0, 1 + prefixes(&tokens));
+    // It knows of no prefixes, so what it takes for a language is a tree.
+    for tree in trees.iter().filter(|tree| *tree % trees_each == 0) {
+        held += connection.query_row(&count, [tree], |row| row.get::<_, i64>(0))?;
+    }
+    let rootless = |tree: &i64| {
+        let level = (tree + 1) * LEVELS - 1;
+        format!("REPLACE INTO main.{segments} VALUES ({level}, 0, 0, 0, 0, NULL);")
+    };
+    Ok(trees.iter().filter(|_| held < given).map(rootless).collect())
+}
+
+/// How many lengths of prefix a table indexes. SQLite leaves out those that are out of range.
+fn prefixes(tokens: &Tokens) -> i64 {
+    let option = tokens.all().rfind(|at| tokens.is(*at, "prefix") && tokens.is(at + 1, "="));
+    let lengths = option.map(|at| tokens.name(at + 2)).unwrap_or_default();
+    let is_kept = |it: &&str| it.parse().is_ok_and(|it: u32| (1..=10_000_000).contains(&it));
+    lengths.split(|it: char| !it.is_ascii_digit()).filter(is_kept).count() as i64
+}
+
+/// Seven bits to a byte, with the lowest first. No size has more than 32.
+fn varint(bytes: &[u8]) -> i64 {
+    bytes.iter().take(5).rev().fold(0, |number, byte| number << 7 | i64::from(byte & 0x7f))
+}

@@ -1,0 +1,36 @@
+//! Gives history the defaults that a version of 0.3.0 or earlier kept from it.
+
+use super::{NamedStorage, Upgrader, steps};
+use crate::App;
+use crate::describe::to_sqlite;
+use crate::sql::quote;
+use tidewater_model::Version;
+
+impl Upgrader<'_> {
+    /// Writes out those of the versions after `logged`. No row's values change.
+    pub(super) fn write_missed_defaults(
+        &mut self,
+        app: &App,
+        shape: &NamedStorage,
+        logged: Version,
+    ) -> rusqlite::Result<()> {
+        for missed in app.flaws().missed_defaults.iter().filter(|it| it.version > logged) {
+            if shape.storage.table(missed.table).and_then(|it| it.column(missed.column)).is_none() {
+                continue;
+            }
+            let table = quote(&shape.names.table(missed.table));
+            let column = quote(&shape.names.column(missed.table, missed.column));
+            let update =
+                format!("UPDATE OR ABORT {table} SET {column} = {column} WHERE {column} = ?");
+            let value = missed.value()?;
+            shape.lens.fit(self.connection)?;
+            self.recorded(shape, |connection| {
+                connection.pragma_update(None, "ignore_check_constraints", true)?;
+                let run = || connection.execute(&update, [to_sqlite(value.as_ref())]);
+                let ran = steps::without_triggers(connection, run);
+                connection.pragma_update(None, "ignore_check_constraints", false).and(ran.map(drop))
+            })?;
+        }
+        Ok(())
+    }
+}
