@@ -3,12 +3,8 @@
 cases! {
     promise_batch_of_creates_overfills_the_buffer,
     promise_large_upgrade_stops_reads_in_outage,
-<<<<<<< Updated upstream
     promise_moves_in_an_outage_multiply_the_backlog,
-    promise_release_that_fires_delete_triggers_outgrows_the_budget fails with "expected the release to add at most",
-=======
     promise_release_that_fires_delete_triggers_outgrows_the_budget,
->>>>>>> Stashed changes
     stop_bound_portals_fill_lake_memory,
     stop_cursors_of_errors_fill_edge_memory,
     stop_diffs_at_once_fill_lake_memory,
