@@ -8,11 +8,10 @@ Found by the tester of clients. Cases: `wrong_order_by_a_cast_columns_name_sorts
 | Over the Postgres protocol, `SELECT cost::int … ORDER BY cost` sorted the text, and `ORDER BY count` was refused | PostgreSQL's names were given only after planning | Such a key becomes its column's place first (`postgres/sort_keys.rs`). Over HTTP that column is named by its text, so `cost` is still the table's |
 | `ORDER BY (a)` took the column, not the alias | Only a bare name was looked up | Brackets around a key are dropped |
 | `job.customer = customer.id` failed in a subquery | DataFusion reads it as a field of the inner column first | An outer table's column gets a name of three parts (`dialect/syntax/outer.rs`) |
-| After `USING (a)` of an integer and a real, `a / 2` divided integers | DataFusion takes the left column, and doesn't merge the two | It is refused, with advice |
+| After `USING (a)` of an integer and a real, `a / 2` divided integers | DataFusion takes the left column, and doesn't merge the two | At first it was refused. It is [now one real](bug-star-with-using.md) |
 
 **Tests.** The cases, and `a_name_means_what_it_does_in_postgres`.
 
 **A fix that failed.** Brackets came off every sort key, which then no longer matched a `DISTINCT` list. The tester of the
-fix found that (`stop_distinct_cannot_be_sorted_by_a_bracketed_expression`). Only a name or a number loses them now. The
-refusal for `USING` at first took every function, and now takes only division.
+fix found that (`stop_distinct_cannot_be_sorted_by_a_bracketed_expression`). Only a name or a number loses them now.
 The arms of a `UNION` at first shared one list of tables (`stop_subquery_loses_its_outer_table_in_a_union_with_history`).

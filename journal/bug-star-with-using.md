@@ -1,26 +1,24 @@
-# SELECT * didn't begin with the columns of USING
+# The column that USING shares was not one column
 
-Found by the review of 0.3.0. Cases: `star-with-using`.
+Found by the review of 0.3.0 (`star-with-using`), the tester of clients, and the testers of the fixes
+(`wrong_star_over_three_using_joins_repeats_the_column`, `stop_star_over_three_using_joins_loses_a_tables_column`,
+`stop_star_over_an_outer_using_join_loses_a_tables_column`, `stop_column_of_three_using_joins_is_ambiguous`).
 
-**How it showed.** `ORDER BY 1` sorted by another column than in PostgreSQL.
+**How it showed.** `*` had its columns in another order than PostgreSQL's, or one too many or too few. The bare name was
+refused once three tables had it, and in a subquery it could mean the outer query's column. Of an integer and a real, it
+divided as an integer.
 
-**Cause.** DataFusion leaves shared columns where the tables have them.
+**Cause.** DataFusion never merges the two columns. It notes each join's pair, and guesses from those later.
 
-**Fix.** The join's columns are put in PostgreSQL's order before `*` is expanded (`dialect/shared.rs`). The copies that
-`*` leaves out keep their table's order, for a `t.*` beside it. A first fix left such a list in the tables' order.
+**Fixes that failed.** Sorting the join's columns, dropping a second copy, joining by the least name, and refusing a division
+each mended one form and broke another. Of 102 generated queries, one was then still wrong and 26 were refused.
+
+**Fix.** DataFusion sees no join by name. Planning stops at such a select to learn its tables' columns, and starts again with
+the `ON`, the `*` and the bare names written out (`dialect/shared`).
 
 **Data.** Nothing stored was wrong.
 
-**Cost.** Programs that read such columns by place must change.
+**Cost.** Programs that read such columns by place must change. A query is planned once more for each such select, up to that select.
 
-**Tests.** The case, and `a_star_begins_with_the_columns_that_are_joined_by_name`.
-
-**Three tables.** The tester of the fixes found that `*` gave a column twice over two joins, depending on the tables' names
-(`wrong_star_over_three_using_joins_repeats_the_column`). DataFusion keeps the least name of each join. A first fix dropped
-the second such copy, and a later tester found that it then couldn't be named by its table
-(`stop_star_over_three_using_joins_loses_a_tables_column`). Inner joins now all go by the least name, so there is no second.
-After an outer join it is still dropped, as a refusal is better than a wrong list of columns:
-`stop_star_over_an_outer_using_join_loses_a_tables_column` is expected to fail.
-
-**Also open.** That tester found that a column which three tables share is ambiguous by its bare name, for the same cause.
-`stop_column_of_three_using_joins_is_ambiguous` is expected to fail. No fix has been tried.
+**Tests.** The cases, `a_star_begins_with_the_columns_that_are_joined_by_name` and `a_shared_column_is_one_column_wherever_it_is_named`.
+That test replaces the check that a division is refused.

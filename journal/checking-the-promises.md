@@ -14,6 +14,8 @@ each record against the promises, with the checker unchanged. All runs used unop
 | The same phases later, while another test's two lake nodes and three busy loops shared the lake's one core | 42 | 168,224 | 5 | P8, with a lag of 48 s. See [the bug](bug-bulk-load-outruns-the-lake.md) |
 | The same, without that test | 42 | 142,057 | 5 | None. The longest lag was 15 s |
 | After the fixes of reseeds and reused names, by their authors: all phases but the last | 20106 | 989,240 | 177 | P1 and R1, by the same fault of the check. The longest lag was 17 s |
+| `7ce5712`, by its authors: all phases but `stalled-lake` | 20107 | 729,576 | 181 | None. The longest lag was 16 s |
+| The same, `stalled-lake` with the mended check | 20108 | 51,809 | 4 | None |
 
 A run with spare edges and a short retention (seed 90614), on the code of seed 90613, broke nothing.
 

@@ -5,12 +5,10 @@
 
 use super::overloads::{self, Body};
 use super::types::{Role, Type};
-use super::{Uses, advice, sets, shared, totals};
-use datafusion::arrow::datatypes::{DataType, FieldRef};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{
-    Column, DFSchema, ParamValues, Result, ScalarValue, internal_err, plan_err,
-};
+use super::{Uses, advice, sets, syntax, totals};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, ParamValues, Result, ScalarValue, internal_err, plan_err};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::planner::*;
 use datafusion::logical_expr::*;
@@ -76,9 +74,10 @@ impl ExprPlanner for Binder {
             (ast::BinaryOperator::Custom(name), Expr::ScalarFunction(mut all)) => match &**name {
                 TOTAL => totals::bind(&call, all.args.swap_remove(0))?,
                 COLUMN_OR_ALIAS => {
-                    let is_column = all.args[0]
-                        .try_as_col()
-                        .is_some_and(|it| schema.has_column_with_unqualified_name(&it.name));
+                    let is_column = match &all.args[0] {
+                        Expr::Column(it) => schema.has_column_with_unqualified_name(&it.name),
+                        other => !matches!(other, Expr::OuterReferenceColumn(..)),
+                    };
                     all.args.swap_remove(usize::from(!is_column))
                 }
                 name => within_size(name, all.args, &call)?,
@@ -117,11 +116,10 @@ impl RelationPlanner for Binder {
         context: &mut dyn RelationPlannerContext,
     ) -> Result<RelationPlanning> {
         match relation {
-            ast::TableFactor::NestedJoin { table_with_joins, alias: Some(alias) }
-                if alias.name.value == shared::ALIAS =>
+            ast::TableFactor::Derived { subquery, alias: Some(alias), .. }
+                if alias.name.value == syntax::NAMED =>
             {
-                let plan = shared::plan(table_with_joins, context)?;
-                Ok(RelationPlanning::Planned(PlannedRelation::new(plan, None).into()))
+                syntax::plan_named(*subquery, alias, context)
             }
             other => sets::plan(self, other, context),
         }
@@ -155,9 +153,6 @@ impl Call<'_> {
     /// Binds a call of a function or an operator.
     pub fn to(&self, name: &str, arguments: impl IntoIterator<Item = Expr>) -> Result<Expr> {
         let arguments = self.values(arguments)?;
-        if name == "/" && arguments.iter().all(|it| it.of == Type::Bigint) {
-            arguments.iter().try_for_each(|it| self.refuse_shared_real(&it.expr))?;
-        }
         let fitting =
             overloads::named(name).iter().filter_map(|it| Some((it.cost(&arguments)?, it)));
         // Between equal costs, PostgreSQL takes the one that converts the fewest typed arguments.
@@ -192,7 +187,7 @@ impl Call<'_> {
         if matches!(&expr, Expr::BinaryExpr(it) if it.op.is_logic_operator()) {
             return Ok(Value { expr, of: Type::Boolean, data_type: DataType::Boolean });
         }
-        let field = self.field(&expr)?;
+        let (_, field) = expr.to_field(self.schema)?;
         let of = match (&expr, Role::of(&field)) {
             (Expr::Literal(ScalarValue::Utf8(_), _), _) => Type::Unknown,
             (Expr::Column(_) | Expr::OuterReferenceColumn(..), Some(Role::Boolean)) => {
@@ -202,35 +197,6 @@ impl Call<'_> {
             _ => Type::of(field.data_type()),
         };
         Ok(Value { expr, of, data_type: field.data_type().clone() })
-    }
-
-    /// PostgreSQL makes one real of an integer and a real that `USING` joins. We give the left one.
-    fn refuse_shared_real(&self, integer: &Expr) -> Result<()> {
-        let may_be_real = |column: &&Column| {
-            let all = self.schema.fields_with_unqualified_name(&column.name);
-            column.relation.is_none()
-                && all.len() > 1
-                && all.iter().any(|it| it.data_type().is_floating())
-        };
-        match integer.column_refs().into_iter().find(may_be_real) {
-            Some(it) => {
-                plan_err!("{it} is an integer in one table and a real in another: name its table")
-            }
-            None => Ok(()),
-        }
-    }
-
-    /// The two columns of a `USING` have one name, and DataFusion picks between them only later.
-    fn field(&self, expr: &Expr) -> Result<FieldRef> {
-        let first_of_name = |part: Expr| {
-            let name = part.try_as_col().filter(|it| it.relation.is_none()).map(|it| &it.name);
-            let all = name.map(|it| self.schema.qualified_fields_with_unqualified_name(it));
-            let first = all.and_then(|all| all.into_iter().next().map(Column::from));
-            Ok(first.map_or(Transformed::no(part), |it| Transformed::yes(it.into())))
-        };
-        let field = (expr.to_field(self.schema))
-            .or_else(|_| expr.clone().transform_up(first_of_name)?.data.to_field(self.schema));
-        Ok(field?.1)
     }
 }
 

@@ -31,7 +31,9 @@ pub fn plan(
     };
     let plan = match body {
         SetExpr::SetOperation { left, op, set_quantifier, right } => {
-            let arms = [context.plan(derived(*left, None))?, context.plan(derived(*right, None))?];
+            // Both are tried, so that one trial finds the tables of all their joins by name.
+            let [left, right] = [left, right].map(|arm| context.plan(derived(*arm, None)));
+            let arms = [left?, right?];
             let [left, right] = alike(binder, arms, op == SetOperator::Union)?;
             match (op, set_quantifier) {
                 (SetOperator::Intersect, _) => LogicalPlanBuilder::intersect(left, right, false),

@@ -173,7 +173,7 @@ impl Planner {
             Some(uses) => Binder { uses, parameters }.added_to(self.session.clone()),
             None => self.session.clone(),
         };
-        let plan = session.statement_to_plan(wrapped(&query)).await;
+        let plan = dialect::plan_statement(session, query, self.uses.is_some()).await;
         let plan = plan.map_err(|error| self.advise(for_user(error)))?;
         let only_reads = SQLOptions::new()
             .with_allow_ddl(false)

@@ -4,7 +4,7 @@
 use super::expansion::{MAX_DEPTH, measure};
 use super::rows::RowValues;
 use super::using::SharedColumns;
-use crate::dialect::{Grammar, Meter};
+use crate::dialect::{Grammar, Meter, is_isnull};
 use crate::memory::{claim_bytes, claim_for_sql};
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -108,7 +108,7 @@ impl Statement {
             Ok(Arc::new(Words { tokens, ..words }))
         };
         let words = parsed.iter().zip(words).map(measured).collect::<Result<Vec<_>>>()?;
-        if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut SharedColumns) {
+        if let ControlFlow::Break(error) = ast::Visit::visit(&parsed, &mut SharedColumns) {
             return Err(error);
         }
         if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut RowValues) {
@@ -153,6 +153,7 @@ pub(super) fn check_nesting(tokens: &[TokenWithSpan]) -> Result<()> {
 fn may_nest(token: &Token) -> bool {
     use Keyword::*;
     match token {
+        _ if is_isnull(token) => true,
         Token::Word(word) => matches!(
             word.keyword,
             AND | OR

@@ -146,10 +146,6 @@ async fn a_name_means_what_it_does_in_postgres() {
         ),
     ])
     .await;
-    let halved =
-        "SELECT a / 2 FROM (SELECT id a FROM jobs) x JOIN (SELECT hours a FROM jobs) y USING (a)";
-    let (_lab, sql) = jobs().await;
-    sql.refuses(halved, "BAD_REQUEST", "name its table").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -284,6 +280,58 @@ async fn a_star_begins_with_the_columns_that_are_joined_by_name() {
             json!([[2, 3, 4, 1, 6]]),
         ),
         (&join("a.* FROM a JOIN b USING (r, q)"), json!([[1, 2, 3]])),
+    ])
+    .await;
+}
+
+/// Each answer is PostgreSQL's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shared_column_is_one_column_wherever_it_is_named() {
+    let with = |select: &str| {
+        format!(
+            "WITH z AS (SELECT 1 k, 10 p UNION ALL SELECT 2, 20), b AS (SELECT 1 k, 3 q), \
+             r AS (SELECT 1::double precision k), o AS (SELECT 7 k, 8 u) SELECT {select}"
+        )
+    };
+    let four = "z LEFT JOIN b USING (k) LEFT JOIN b a USING (k) LEFT JOIN b c USING (k)";
+    check(&[
+        (&with(&format!("k, c.k FROM {four} WHERE k > 1")), json!([[2, null]])),
+        (&with(&format!("* FROM {four} WHERE b.k IS NULL")), json!([[2, 20, null, null, null]])),
+        (
+            &with(&format!("k, count(a.k) FROM {four} GROUP BY k ORDER BY -k")),
+            json!([[2, 0], [1, 1]]),
+        ),
+        (
+            &with("b.k FROM z LEFT JOIN b USING (k) ORDER BY k DESC NULLS LAST"),
+            json!([[1], [null]]),
+        ),
+        (&with("* EXCLUDE (p) REPLACE (k + 1 AS q) FROM z JOIN b USING (k)"), json!([[1, 2]])),
+        (&with("u FROM z JOIN b USING (k) JOIN (SELECT u FROM o) x ON k = 1"), json!([[8]])),
+        (&with("x.k, q FROM (z JOIN b USING (k)) x"), json!([[1, 3]])),
+        (&with("(SELECT max(k + u) FROM z JOIN b USING (k)) FROM o"), json!([[9]])),
+        (&with("(SELECT k + u FROM (SELECT u FROM o) x) FROM z JOIN b USING (k)"), json!([[9]])),
+        (&with("(SELECT (SELECT k) FROM o) FROM z JOIN b USING (k)"), json!([[7]])),
+        (&with("(SELECT (SELECT k) FROM z JOIN b USING (k)) FROM o"), json!([[1]])),
+        (&with("k / 2, z.k / 2 FROM z JOIN r USING (k)"), json!([[0.5, 0]])),
+        (&with("k / 2 FROM (SELECT * FROM z JOIN r USING (k)) x"), json!([[0.5]])),
+        (&with("count(k) / 2 FROM r JOIN z USING (k)"), json!([[0]])),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_inner_sort_reads_a_column_before_an_alias() {
+    let first = |list: &str| {
+        format!(
+            "WITH t AS (SELECT 1 id, 1 n UNION ALL SELECT 2, 2), u AS (SELECT 5 m), \
+             s AS (SELECT {list} FROM t, u ORDER BY n + 0) SELECT * FROM s LIMIT 1"
+        )
+    };
+    check(&[
+        (&first("id, -n AS n"), json!([[1, -1]])),
+        (&first("u.*, -n AS n"), json!([[5, -1]])),
+        (&first("* EXCLUDE (n), -n AS n"), json!([[1, 5, -1]])),
+        ("SELECT 1 ISNULL, NULL + 1 isnull, 1 AS isnull", json!([[0, 1, 1]])),
     ])
     .await;
 }

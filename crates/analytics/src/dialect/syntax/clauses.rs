@@ -3,7 +3,7 @@
 
 use super::expressions::{call, condition};
 use super::{Lowering, each_own_expr, refusal};
-use crate::dialect::{sets, shared, totals};
+use crate::dialect::{sets, totals};
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::*;
 use tidewater_model::Result;
@@ -329,15 +329,6 @@ pub fn lower_select(select: &mut Select) {
         .flatten()
         .for_each(condition);
     select.from.iter_mut().for_each(lower_joins);
-    if select.projection.iter().any(|it| matches!(it, SelectItem::Wildcard(_))) {
-        for from in select.from.iter_mut().filter(|it| shared::joins_by_name(it)) {
-            let (table_with_joins, alias) = (from.clone().into(), Some(table_alias(shared::ALIAS)));
-            *from = TableWithJoins {
-                relation: TableFactor::NestedJoin { table_with_joins, alias },
-                joins: Vec::new(),
-            };
-        }
-    }
 }
 
 fn lower_joins(from: &mut TableWithJoins) {
@@ -393,9 +384,11 @@ fn into_table(body: &mut SetExpr) {
         SetExpr::Values(_) => {}
         _ => return,
     }
-    let none =
-        SetExpr::Values(Values { explicit_row: false, value_keyword: false, rows: Vec::new() });
-    *body = all_of(derived(std::mem::replace(body, none), Some(table_alias(sets::ALIAS))));
+    *body = all_of(derived(std::mem::replace(body, no_rows()), Some(table_alias(sets::ALIAS))));
+}
+
+pub fn no_rows() -> SetExpr {
+    SetExpr::Values(Values { explicit_row: false, value_keyword: false, rows: Vec::new() })
 }
 
 pub fn query_of(body: SetExpr) -> Query {

@@ -19,6 +19,11 @@ macro_rules! supports {
 }
 pub(crate) use supports;
 
+/// The parser lacks this operator, and would take it for an alias.
+pub fn is_isnull(token: &Token) -> bool {
+    matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case("isnull"))
+}
+
 impl Dialect for Grammar {
     /// The generic parser reads the most, so that a refusal can name what it refuses.
     fn dialect(&self) -> TypeId {
@@ -48,6 +53,9 @@ impl Dialect for Grammar {
             | DoubleTildeAsterisk
             | ExclamationMarkDoubleTilde
             | ExclamationMarkDoubleTildeAsterisk => Some(Ok(self.prec_value(Precedence::PgOther))),
+            _ if is_isnull(&parser.peek_token_ref().token) => {
+                Some(Ok(self.prec_value(Precedence::Is)))
+            }
             _ => PostgreSqlDialect {}.get_next_precedence(parser),
         }
     }
@@ -79,6 +87,10 @@ impl Dialect for Grammar {
         precedence: u8,
     ) -> Option<Result<Expr, ParserError>> {
         use Keyword::{DISTINCT, FROM, IS, NOT};
+        if is_isnull(&parser.peek_token_ref().token) {
+            parser.advance_token();
+            return Some(Ok(Expr::IsNull(left.clone().into())));
+        }
         let make = match () {
             () if parser.parse_keywords(&[IS, DISTINCT, FROM]) => Expr::IsDistinctFrom,
             () if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) => Expr::IsNotDistinctFrom,

@@ -9,11 +9,15 @@ mod names;
 mod outer;
 mod windows;
 
-pub use clauses::{clauses, derived};
-pub use grammar::Grammar;
+pub use clauses::{all_of, clauses, derived, table_alias};
+pub use expressions::call;
 pub(crate) use grammar::supports;
+pub use grammar::{Grammar, is_isnull};
 pub use meter::Meter;
-pub use names::{each_own_expr, label_at, label_shown, selects, unbracket};
+pub use names::{
+    NAMED, each_own_expr, label_at, label_shown, name_of, plan_named, selects, unbracket,
+};
+pub use outer::{ANY_SCHEMA, tables_of};
 
 use super::{Uses, advice};
 use datafusion::sql::sqlparser::ast::*;

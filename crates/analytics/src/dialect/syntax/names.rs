@@ -4,14 +4,21 @@
 //! DataFusion needs a name of its own for each, and confuses an alias with a table's column. So
 //! names get their place added at the end, which [`label_shown`] takes off again.
 
-use super::clauses::{all_of, derived, query_of, table_alias};
+use super::clauses::{all_of, derived, no_rows, query_of, table_alias};
 use super::expressions::call;
 use crate::dialect::binder::COLUMN_OR_ALIAS;
+use datafusion::common::Column;
+use datafusion::logical_expr::planner::{
+    PlannedRelation, RelationPlannerContext, RelationPlanning,
+};
+use datafusion::logical_expr::{self, LogicalPlan, Projection};
 use datafusion::sql::sqlparser::ast::*;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 const MARK: &str = " AT PLACE ";
+/// The alias of the table that gives a query its names back.
+pub const NAMED: &str = "NAMED";
 
 pub fn label_at(name: &str, place: usize) -> String {
     format!("{}{MARK}{place}", label_shown(name))
@@ -61,7 +68,7 @@ pub fn each_own_expr(node: &mut impl VisitMut, visit: impl FnMut(&mut Expr)) {
     let ControlFlow::Continue(()) = node.visit(&mut Own(0, visit));
 }
 
-fn name_of(item: &SelectItem) -> Option<&Ident> {
+pub fn name_of(item: &SelectItem) -> Option<&Ident> {
     match item {
         SelectItem::ExprWithAlias { alias: name, .. }
         | SelectItem::UnnamedExpr(Expr::Identifier(name)) => Some(name),
@@ -161,31 +168,28 @@ pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
         }
         _ => Vec::new(),
     };
-    let names: Option<Vec<Ident>> =
-        select.projection.iter().map(|it| name_of(it).cloned()).collect();
-    let is_alias = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { .. });
-    let is_output = |key: &&mut Expr| match &**key {
-        Expr::Identifier(name) => names.iter().flatten().any(|it| it.value == name.value),
+    let names = Vec::from_iter(select.projection.iter().filter_map(name_of).map(|it| &it.value));
+    let is_output = |key: &Expr| match key {
+        Expr::Identifier(name) => names.contains(&&name.value),
         other => matches!(other, Expr::Value(_)),
     };
-    // A query inside another needs its names back, which takes a query around it.
-    let picks_rows = matches!(select.distinct, Some(Distinct::On(_)))
-        || (query.limit_clause.is_some() && !keys.iter().all(is_output));
-    if !(is_outermost || (picks_rows && names.is_some() && select.projection.iter().any(is_alias)))
-    {
+    let is_alias = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { .. });
+    let may_be_confused =
+        matches!(select.distinct, Some(Distinct::On(_))) || !keys.iter().all(|key| is_output(key));
+    if !(is_outermost || (may_be_confused && select.projection.iter().any(is_alias))) {
         return;
     }
     let mut hidden = Vec::new();
     for (place, item) in select.projection.iter_mut().enumerate() {
         if let SelectItem::ExprWithAlias { alias, .. } = item {
             let new = Ident::with_quote('"', label_at(&alias.value, place));
-            hidden.push((alias.value.clone(), Expr::Identifier(new.clone())));
+            hidden.push((alias.value.clone(), new.clone()));
             *alias = new;
         }
     }
     let alias_for = |expr: &Expr| match expr {
         Expr::Identifier(name) => {
-            hidden.iter().find(|it| it.0 == name.value).map(|it| it.1.clone())
+            hidden.iter().find(|it| it.0 == name.value).map(|it| Expr::Identifier(it.1.clone()))
         }
         _ => None,
     };
@@ -206,10 +210,29 @@ pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
     each_own_expr(&mut select.group_by, either);
     each_own_expr(&mut select.having, either);
     each_own_expr(&mut select.qualify, either);
-    if let Some(names) = names.filter(|_| !is_outermost) {
-        let columns =
-            names.into_iter().map(|name| TableAliasColumnDef { name, data_type: None }).collect();
-        let alias = TableAlias { columns, ..table_alias("NAMED") };
-        *query = query_of(all_of(derived(SetExpr::Query(query.clone().into()), Some(alias))));
+    // A query inside another needs its names back, which takes a query around it.
+    if !is_outermost {
+        let column = |name| TableAliasColumnDef { name, data_type: None };
+        let pairs = hidden.into_iter().flat_map(|(name, new)| [new, Ident::with_quote('"', name)]);
+        let alias = TableAlias { columns: pairs.map(column).collect(), ..table_alias(NAMED) };
+        let inner = std::mem::replace(query, query_of(no_rows()));
+        *query.body = all_of(derived(SetExpr::Query(inner.into()), Some(alias)));
     }
+}
+
+/// Plans the table that [`hide_aliases`] makes. Its alias lists each hidden name, and then its own.
+pub fn plan_named(
+    subquery: Query,
+    alias: TableAlias,
+    context: &mut dyn RelationPlannerContext,
+) -> datafusion::common::Result<RelationPlanning> {
+    let plan = context.plan(derived(*subquery.body, None))?;
+    let named = |column: Column| {
+        let pair = alias.columns.chunks(2).find(|pair| pair[0].name.value == column.name);
+        let column = logical_expr::Expr::Column(column);
+        pair.map_or(column.clone(), |pair| column.alias(&pair[1].name.value))
+    };
+    let columns = plan.schema().columns().into_iter().map(named).collect();
+    let plan = LogicalPlan::Projection(Projection::try_new(columns, plan.into())?);
+    Ok(RelationPlanning::Planned(PlannedRelation::new(plan, Some(table_alias(NAMED))).into()))
 }

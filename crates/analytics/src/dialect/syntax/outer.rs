@@ -8,13 +8,13 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 /// Any schema will do for a table that was written without one.
-const ANY_SCHEMA: &str = "OUTER QUERY";
+pub const ANY_SCHEMA: &str = "OUTER QUERY";
 
 /// For each query and select that is being visited, its tables' names and their schemas.
 #[derive(Default)]
 pub struct OuterTables(Vec<HashMap<String, Ident>>);
 
-fn tables_of(select: &Select) -> HashMap<String, Ident> {
+pub fn tables_of(select: &Select) -> HashMap<String, Ident> {
     let mut names = HashMap::new();
     select.from.iter().for_each(|from| add_tables(from, &mut names));
     names
@@ -25,7 +25,9 @@ fn add_tables(from: &TableWithJoins, names: &mut HashMap<String, Ident>) {
     for table in [&from.relation].into_iter().chain(from.joins.iter().map(|it| &it.relation)) {
         match table {
             TableFactor::Table { alias: Some(alias), .. }
-            | TableFactor::Derived { alias: Some(alias), .. } => {
+            | TableFactor::Derived { alias: Some(alias), .. }
+            | TableFactor::UNNEST { alias: Some(alias), .. }
+            | TableFactor::NestedJoin { alias: Some(alias), .. } => {
                 names.insert(alias.name.value.clone(), any());
             }
             TableFactor::Table { name, .. } => {
