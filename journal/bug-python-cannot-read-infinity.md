@@ -12,4 +12,8 @@ NULL. Each would be a wrong answer in place of an error. `CAST(x AS TEXT)` gives
 an integer of 309 digits, a long fraction, an exponent that overflows, bare `Infinity`, the strings `"Infinity"`, `"inf"` and
 `"1e999"`, `null`, and serde_json's private form of a number. It refuses each one.
 
+**Checked again in the sources.** The client reads a real only as a plain `f64`, through serde_json. Each path of that parser that
+builds a double tests it for infinity and fails, and an integer is at most 64 bits. The client asks for JSON alone, so Protobuf,
+which has infinity, can't be offered to it.
+
 **Test.** `test_an_infinite_value_is_read` in `tests/clients/python`, which is expected to fail.

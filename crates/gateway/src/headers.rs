@@ -6,9 +6,12 @@ use hyper::HeaderMap;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Headers<'a> {
     pub host: Option<&'a [u8]>,
-    /// The host and scheme that a proxy says its client used.
+    /// The host, scheme and start of the path that a proxy says its client used.
     pub first_host: Option<&'a [u8]>,
     pub first_scheme: Option<&'a [u8]>,
+    pub first_prefix: Option<&'a [u8]>,
+    /// The `fetch` of Node and of browsers sends it.
+    pub fetch_mode: Option<&'a [u8]>,
     pub origin: Option<&'a [u8]>,
     pub authorization: Option<&'a [u8]>,
     pub schema: Option<&'a [u8]>,
@@ -22,6 +25,8 @@ impl<'a> Headers<'a> {
             ("host", &mut self.host),
             ("x-forwarded-host", &mut self.first_host),
             ("x-forwarded-proto", &mut self.first_scheme),
+            ("x-forwarded-prefix", &mut self.first_prefix),
+            ("sec-fetch-mode", &mut self.fetch_mode),
             ("origin", &mut self.origin),
             ("authorization", &mut self.authorization),
             ("tidewater-schema", &mut self.schema),

@@ -8,7 +8,7 @@ use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
 use crate::cursor::Cursor;
 use crate::in_vain::InVain;
-use crate::mark::{Mark, drivers_sql};
+use crate::mark::{Mark, drivers_sql, may_open};
 use crate::read::{self, RequestKind, malformed, required};
 use crate::salvage::salvage;
 use crate::standing::{Outline, Results, Sent, Standing};
@@ -158,6 +158,25 @@ impl Exchange {
         self.mark = Some(mark);
     }
 
+    /// Python's client sends a batch just as the driver that forgets does, but not through `fetch`.
+    pub fn note_fetch(&mut self, request: &SqlRequest) {
+        self.forgets |= matches!(request.commands[..], [Command::Batch(_), Command::GetAutocommit]);
+    }
+
+    /// Whether the request may begin a transaction whose client has to be [steered](Self::steer).
+    pub fn may_need_mark(&self, request: &SqlRequest) -> bool {
+        self.forgets
+            && !self.close
+            && self.mark.is_none()
+            && request.session.transaction.is_none()
+            && may_open(&request.commands)
+    }
+
+    /// Fails each command of a request that isn't run. Some clients hide an HTTP error's message.
+    pub fn decline(&mut self, error: Error) -> Results {
+        self.stream.standing.refuse(take(&mut self.sent).outlines, &error.into())
+    }
+
     /// Sends a client that forgets to a URL that names its transaction, and back when that ends.
     /// `root` is the database's URL as the client knows it, with no closing slash.
     pub fn steer(&mut self, root: impl FnOnce() -> Option<String>) {
@@ -239,7 +258,7 @@ impl Exchange {
                 "this was not run, as an earlier error cut off this connection's transaction: send \
                  ROLLBACK to learn how that ended, and then send this again",
             );
-            return Ok(self.stream.standing.refuse(take(&mut self.sent).outlines, &error.into()));
+            return Ok(self.decline(error));
         }
         let is_of_transaction = self.stream.standing.names_transaction()
             && matches!(self.endpoint, Endpoint::Pipeline | Endpoint::Cursor)

@@ -11,7 +11,7 @@ use tidewater_schema::sql::Tokens;
 
 const NAME: &str = "foreign_keys";
 /// A longer text is no such statement, and isn't searched.
-const LONGEST_BYTES: usize = 64 << 10;
+pub(crate) const LONGEST_BYTES: usize = 64 << 10;
 
 /// What a request ends with, that is in vain if its stream then closes.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,11 +71,11 @@ fn are_off(session: &Session) -> bool {
     session.pragmas.iter().any(|(name, value)| name == NAME && *value == 0)
 }
 
-fn has(sql: &str, word: &str) -> bool {
+pub(crate) fn has(sql: &str, word: &str) -> bool {
     sql.as_bytes().windows(word.len()).any(|part| part.eq_ignore_ascii_case(word.as_bytes()))
 }
 
-fn texts(command: &Command) -> impl DoubleEndedIterator<Item = &str> {
+pub(crate) fn texts(command: &Command) -> impl DoubleEndedIterator<Item = &str> {
     let (only, steps) = match command {
         Command::Execute(statement) => (Some(&statement.sql), &[][..]),
         Command::Sequence(sql) => (Some(sql), &[][..]),

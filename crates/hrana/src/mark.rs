@@ -7,9 +7,12 @@
 //!
 //! No other client gets such a URL: Python's and Go's would keep it for their next streams.
 
+use crate::Ending;
+use crate::in_vain::{LONGEST_BYTES, has, texts};
 use std::{fmt, str::FromStr};
 use tidewater_model::sql::{Command, Condition, Step, TransactionId};
 use tidewater_model::{Code, Error, Timestamp, limits};
+use tidewater_schema::sql::Tokens;
 
 /// What follows [`Mark::SEGMENT`] in a database's URL.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -50,6 +53,28 @@ pub(crate) fn drivers_sql(commands: &[Command]) -> Option<&str> {
         },
         _ => None,
     }
+}
+
+/// Whether one of that driver's requests may leave a transaction open.
+pub(crate) fn may_open(commands: &[Command]) -> bool {
+    const OPENINGS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
+    // An atomic batch ends so, and is over whichever of its steps fails.
+    if let Some(Command::Batch(steps)) = commands.first()
+        && let [.., commit, rollback] = &steps[..]
+        && Ending::of_sql(&commit.statement.sql) == Some(Ending::Commit)
+        && Ending::of_sql(&rollback.statement.sql) == Some(Ending::Rollback)
+        && matches!(rollback.condition, Some(Condition::And(_)))
+    {
+        return false;
+    }
+    let opens = |sql: &str| {
+        let tokens = Tokens::new(sql);
+        tokens.statements().iter().any(|statement| tokens.is_any(statement.start, &OPENINGS))
+    };
+    let mut texts = commands.iter().flat_map(texts);
+    texts.any(|sql| {
+        OPENINGS.iter().any(|it| has(sql, it)) && (sql.len() > LONGEST_BYTES || opens(sql))
+    })
 }
 
 impl fmt::Display for Mark {

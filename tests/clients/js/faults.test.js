@@ -11,29 +11,43 @@ import { createDatabase } from "./cluster.js";
 const INSERT = "INSERT INTO entries VALUES (?)";
 const FAULTS = ["a request is cut", "a reply is cut", "a proxy answers 502"];
 
+/** @typedef {(host: string) => Record<string, string>} Added The headers that a proxy sets. */
+const NODE = new URL(process.env.TIDEWATER_URL ?? "").host;
+/** @type {Record<string, Added>} */
+const PROXIES = {
+  "a URL that the cluster knows": () => ({}),
+  "a host that no node has": (host) => ({ host: NODE, "x-forwarded-host": host }),
+  "a path that the proxy takes off": () => ({ "x-forwarded-prefix": "/sql" }),
+};
+
 /**
  * A connection to a new database through a proxy, whose next requests meet the `faults`.
  * @param {import("node:test").TestContext} t
- * @param {Record<string, string>} [added] The headers that the proxy adds.
+ * @param {Added} [added]
  */
-async function throughProxy(t, added = {}) {
+async function throughProxy(t, added = () => ({})) {
   const db = await createDatabase();
   const direct = createClient(db);
   await direct.execute("CREATE TABLE entries (what)");
   /** @type {string[]} */
   const faults = [];
+  /** @type {(string | undefined)[]} The hosts that were sent the token. */
+  const trusted = [];
+  const prefix = added(NODE)["x-forwarded-prefix"] ?? "";
   const clock = { isMinuteLater: false };
   const proxy = createServer((asked, answer) => {
+    if (asked.headers.authorization) trusted.push(asked.headers.host);
+    if (!asked.url?.startsWith(prefix)) return answer.writeHead(404).end();
     const fault = faults.shift();
     if (fault === "a request is cut") return asked.socket.destroy();
     if (fault === "a proxy answers 502") return answer.writeHead(502).end();
     const options = {
       method: asked.method,
-      headers: { ...asked.headers, ...added },
+      headers: { ...asked.headers, ...added(asked.headers.host ?? "") },
     };
     // The URL says when the driver forgot its transaction.
-    const path = clock.isMinuteLater ? asked.url?.replace(/(?<=\/in\/\w+-)\d+/, "1") : asked.url;
-    const passed = request(new URL(path ?? "", db.url), options, (reply) => {
+    const path = clock.isMinuteLater ? asked.url.replace(/(?<=\/in\/\w+-)\d+/, "1") : asked.url;
+    const passed = request(new URL(path.slice(prefix.length), db.url), options, (reply) => {
       if (fault) return reply.resume().on("end", () => asked.socket.destroy());
       reply.pipe(answer.writeHead(reply.statusCode ?? 502, reply.headers));
     });
@@ -43,17 +57,19 @@ async function throughProxy(t, added = {}) {
   t.after(() => proxy.close().closeAllConnections());
   const url = new URL(db.url);
   url.port = String(/** @type {import("node:net").AddressInfo} */ (proxy.address()).port);
+  url.pathname = prefix + url.pathname;
   const connection = connect({ ...db, url: url.href });
   const entries = async () =>
     (await direct.execute("SELECT what FROM entries")).rows.map((row) => row.what);
-  return { connection, faults, clock, entries };
+  return { connection, faults, clock, entries, trusted };
 }
 
-describe("no part of a transaction commits", { concurrency: 3 }, () => {
+/** @param {Added} added */
+function testFaults(added) {
   for (const fault of FAULTS) {
     for (const end of ["COMMIT", "ROLLBACK", "BEGIN"]) {
       test(`if ${fault}, and the app goes on to ${end}`, async (t) => {
-        const { connection, faults, entries } = await throughProxy(t);
+        const { connection, faults, entries } = await throughProxy(t, added);
         await (end === "COMMIT" ? connection.run("BEGIN") : connection.exec("BEGIN"));
         await connection.run(INSERT, ["first"]);
         for (const what of ["second", "third"]) {
@@ -76,7 +92,21 @@ describe("no part of a transaction commits", { concurrency: 3 }, () => {
       });
     }
   }
-});
+  for (const opening of ["BEGIN", "SAVEPOINT s", "SELECT 1; /* now */ begin immediate"]) {
+    test(`if the request after ${opening} is cut`, async (t) => {
+      const { connection, faults, entries } = await throughProxy(t, added);
+      await (opening === "BEGIN" ? connection.batch([opening]) : connection.exec(opening));
+      faults.push(FAULTS[0]);
+      await assert.rejects(connection.run(INSERT, ["first"]));
+      await assert.rejects(connection.run(INSERT, ["second"]), { code: "CONFLICT" });
+      assert.deepEqual(await entries(), []);
+    });
+  }
+}
+
+for (const [name, added] of Object.entries(PROXIES)) {
+  describe(`no part commits under ${name}`, { concurrency: 3 }, () => testFaults(added));
+}
 
 test("statements that were sent together fail together", async (t) => {
   const { connection, faults, entries } = await throughProxy(t);
@@ -115,12 +145,20 @@ test("a COMMIT whose reply is cut is not said to be rolled back", async (t) => {
   assert.deepEqual(await entries(), ["kept", "next"]);
 });
 
-test("expected to fail: a transaction stays whole under a URL that no node has", async (t) => {
-  const added = { "x-forwarded-host": "db.example" };
-  const { connection, faults, entries } = await throughProxy(t, added);
-  await connection.exec("BEGIN");
-  faults.push(FAULTS[0]);
-  await assert.rejects(connection.run(INSERT, ["first"]));
-  await connection.run(INSERT, ["second"]).catch(() => {});
-  assert.deepEqual(await entries(), ["second"], "the bug is gone: remove this mark");
-});
+/** @type {[string, Added, RegExp][]} */
+const MISLEADING = [
+  ["another scheme", () => ({ "x-forwarded-proto": "https" }), /fetch failed/],
+  ["another host", (host) => ({ "x-forwarded-host": host.replace(/.*:/, "localhost:") }), /401/],
+  ["no host", () => ({ "x-forwarded-host": "no host" }), /have the proxy pass Host on/],
+];
+for (const [name, added, message] of MISLEADING) {
+  test(`if a proxy names ${name}, only a BEGIN fails`, async (t) => {
+    const { connection, entries, trusted } = await throughProxy(t, added);
+    await assert.rejects(connection.exec("INSERT INTO entries VALUES (0); BEGIN"), { message });
+    await connection.run(INSERT, ["alone"]);
+    await connection.batch([{ sql: INSERT, args: ["batch"] }], "write");
+    await connection.exec("CREATE TRIGGER t AFTER DELETE ON entries BEGIN SELECT 1; END");
+    assert.deepEqual(await entries(), ["alone", "batch"]);
+    assert.equal(new Set(trusted).size, 1);
+  });
+}

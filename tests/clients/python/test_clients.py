@@ -108,6 +108,33 @@ def test_a_connection_is_whole_again_after_its_commit_has_failed(
     assert connection.execute("SELECT * FROM t").fetchall() == []
 
 
+@pytest.mark.parametrize("client", ["libsql", "SQLAlchemy"])
+@pytest.mark.parametrize("failure", ["idle", "move", "large request", "large changes"])
+def test_an_app_that_carries_on_commits_nothing(db: Database, client: str, failure: str) -> None:
+    db.connect().execute("CREATE TABLE t (a)")
+    connection: Any = db.connect() if client == "libsql" else db.engine().connect()
+    run = connection.execute if client == "libsql" else connection.exec_driver_sql
+    run("INSERT INTO t VALUES ('first')")
+    if failure == "idle":
+        time.sleep(TRANSACTION_IDLE_SECONDS + 2)
+    elif failure == "move":
+        region = manage("GET", "/v1/cluster")["regions"][1]["name"]
+        manage("POST", f"/v1/databases/{db.url.split('/')[-2]}/move", {"region": region})
+    elif failure == "large request":
+        with pytest.raises(ValueError, match="TOO_LARGE"):
+            run("INSERT INTO t VALUES (?)", ("x" * (33 << 20),))
+    else:
+        rows = "WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 40)"
+        with pytest.raises(ValueError, match="TOO_LARGE"):
+            run(f"INSERT INTO t {rows} SELECT zeroblob(7000000) FROM n")
+    for value in ["second", "third"]:
+        with pytest.raises(ValueError, match="transaction"):
+            run("INSERT INTO t VALUES (?)", (value,))
+    with pytest.raises(ValueError, match="transaction"):
+        connection.commit()
+    assert db.connect().execute("SELECT * FROM t").fetchall() == []
+
+
 def test_the_transaction_after_a_commit_that_broke_a_deferred_key_is_whole(db: Database) -> None:
     connection = db.connect()
     connection.execute(

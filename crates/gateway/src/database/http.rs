@@ -1,7 +1,8 @@
 //! One Hrana request over HTTP, from its body to its reply. This is the hot path.
 
+use super::root::{self, Root};
 use super::target::Target;
-use super::{Answer, Databases, Rights, root};
+use super::{Answer, Databases, Rights};
 use crate::admission::{Admitted, Held};
 use crate::body::RequestBody;
 use crate::encoding::{Encoded, HEAVY_BYTES, encode};
@@ -12,10 +13,10 @@ use crate::unsent::{Unsent, is_worth_counting};
 use axum::response::Response;
 use bytes::Bytes;
 use hyper::StatusCode;
-use hyper::header::{HeaderName, HeaderValue};
+use hyper::header::{HeaderName, HeaderValue, LOCATION};
 use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
-use tidewater_model::sql::{Output, SqlError, SqlRequest};
+use tidewater_model::sql::{Access, Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, Position, Result};
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
@@ -31,13 +32,17 @@ pub struct Reply {
     pub status: StatusCode,
     pub position: Option<Position>,
     pub json: Encoded,
+    /// Where a redirect leads.
+    pub location: Option<String>,
 }
 
 impl From<Reply> for Response {
-    fn from(Reply { status, position, json }: Reply) -> Self {
+    fn from(Reply { status, position, json, location }: Reply) -> Self {
         let mut response = respond::json(status, json);
         let value = |it: Position| HeaderValue::try_from(it.to_string()).expect("digits and a dot");
         response.headers_mut().extend(position.map(|position| (POSITION, value(position))));
+        let location = location.and_then(|url| HeaderValue::try_from(url).ok());
+        response.headers_mut().extend(location.map(|url| (LOCATION, url)));
         response
     }
 }
@@ -78,6 +83,22 @@ impl Call<'_> {
         }
         self.rights.db = self.rights.db.or(exchange.database());
 
+        if self.is_version_3 && headers.fetch_mode.is_some() {
+            exchange.note_fetch(&request);
+        }
+        let may_write = self.rights.access != Access::ReadOnly;
+        if self.is_version_3 && may_write && exchange.may_need_mark(&request) {
+            match (self.root(databases, headers), &self.target.tried) {
+                (Some(Root::Known(_)), None) => {}
+                (Some(Root::Guessed(url)), None) => return Ok(self.redirect(&url)),
+                (Some(Root::Guessed(url)), Some(tried)) if root::checksum(&url) == *tried => {}
+                _ => {
+                    let results = exchange.decline(root::unknown());
+                    return Ok(self.reply(databases, exchange, results, None));
+                }
+            }
+        }
+
         let mut position = None;
         let results = if exchange.needs_no_database() {
             Vec::new()
@@ -91,11 +112,27 @@ impl Call<'_> {
             }
         };
         if self.target.moment.is_none() {
-            let extra = if self.target.mark.is_some() { 4 } else { 2 };
-            exchange
-                .steer(|| root::url(&databases.router.net().config(), headers, self.path, extra));
+            let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.was_sent_here();
+            exchange.steer(|| self.root(databases, headers).filter(is_sure).map(Root::into_url));
         }
         Ok(self.reply(databases, exchange, results, position))
+    }
+
+    fn was_sent_here(&self) -> bool {
+        self.target.mark.is_some() || self.target.tried.is_some()
+    }
+
+    fn root(&self, databases: &Databases, headers: &Headers<'_>) -> Option<Root> {
+        let extra = if self.was_sent_here() { 4 } else { 2 };
+        Root::of(&databases.router.net().config(), headers, self.path, extra)
+    }
+
+    /// Has the client send the same request under a guess at its URL.
+    fn redirect(&self, url: &str) -> Reply {
+        let endpoint = if self.endpoint == Endpoint::Cursor { "cursor" } else { "pipeline" };
+        let location = format!("{url}/{}/{}/v3/{endpoint}", root::TRIAL, root::checksum(url));
+        let (status, json) = (StatusCode::TEMPORARY_REDIRECT, Encoded::Whole("{}".into()));
+        Reply { status, position: None, json, location: Some(location) }
     }
 
     async fn read<'d>(
@@ -152,7 +189,7 @@ impl Call<'_> {
             Ok(reply) => (StatusCode::OK, encode(reply, &self.target.name, unsent)),
             Err(error) => (StatusCode::BAD_REQUEST, statement_error(&error)),
         };
-        Reply { status, position, json }
+        Reply { status, position, json, location: None }
     }
 
     async fn parse(&self, databases: &Databases, body: Bytes) -> Result<(SqlRequest, Exchange)> {

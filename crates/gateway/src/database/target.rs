@@ -1,5 +1,6 @@
 //! Reads a database's URL: `/db/NAME/[at/MOMENT/][schema/N/]`, and then Hrana's own path.
 
+use super::root;
 use crate::headers::Headers;
 use percent_encoding::percent_decode_str;
 use std::borrow::Cow;
@@ -15,6 +16,8 @@ pub struct Target<'a> {
     pub version: Option<Version>,
     /// Says where a stream stands, not which database it is of.
     pub mark: Option<Mark>,
+    /// The [`root::checksum`] of the URL that a redirect has had the client try.
+    pub tried: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,7 +34,7 @@ impl<'a> Target<'a> {
         let mut segments = path.split('/').filter(|segment| !segment.is_empty()).skip(1).peekable();
         let name = argument(segments.next())?;
         check_name("database", &name)?;
-        let mut target = Self { name, moment: None, version: None, mark: None };
+        let mut target = Self { name, moment: None, version: None, mark: None, tried: None };
         if segments.next_if_eq(&"at").is_some() {
             target.moment = Some(argument(segments.next())?.parse()?);
         }
@@ -40,6 +43,8 @@ impl<'a> Target<'a> {
         }
         if segments.next_if_eq(&Mark::SEGMENT).is_some() {
             target.mark = Some(argument(segments.next())?.parse()?);
+        } else if segments.next_if_eq(&root::TRIAL).is_some() {
+            target.tried = Some(argument(segments.next())?.into());
         }
         if let Some(header) = headers.schema {
             let named = version(&String::from_utf8_lossy(header))?;

@@ -17,7 +17,7 @@ const COPIED_BYTES: usize = 32 << 10;
 
 pub async fn send(socket: &mut (impl AsyncWrite + Unpin), reply: Result<Reply>) -> io::Result<()> {
     match reply {
-        Ok(Reply { status: StatusCode::OK, position, json: Encoded::Whole(json) })
+        Ok(Reply { status: StatusCode::OK, position, json: Encoded::Whole(json), .. })
             if json.len() < COPIED_BYTES =>
         {
             let (mut out, mut number) = (Vec::with_capacity(192 + json.len()), itoa::Buffer::new());
