@@ -5,23 +5,30 @@
 - **Cases:** `wrong_iceberg_join_sees_half_a_transaction`.
 - **Cause:** The protocol loads a table at a time, and each load took the newest snapshot.
 - **Fix:** Each client gets a prefix of its own from `/config`, so those that share a token no longer disturb each other. A
-  client's loads keep to one snapshot until a pause of 3 s, unless it loads only one table. The series is noted in the store
-  with a conditional write, so it holds at any node.
+  client's loads keep to one snapshot until a pause of 3 s. The series is noted in the store with a conditional write, so it
+  holds at any node, and a slow load keeps it going. A client that polls one table never pauses, so the pause is made for it: a
+  load that repeats the only recent table must begin a statement, and waits 3 s if there is a newer snapshot. Statements under way
+  load their other tables meanwhile, and then it stays with them.
 - **Tried:**
   - Moving on when a token repeats a table. That split a statement that followed another on partly the same tables.
+  - Moving a client on at once when it repeats its only table. That split a statement which it ran at the same time.
+  - On paper, never moving such a client on. A poller would be a minute behind, even after `compact`.
   - Taking a read of a manifest or a data file for the end of a statement's loads. DuckDB reads one table's manifests before
     it loads the next, and caches the files, so a repeated statement sends nothing but its loads.
-- **Still open:** The loads a, b, a may be the statements (a, b), (a) or (a), (b, a), and nothing tells which. So a client that
-  never pauses can't be moved on safely. It is moved after a minute, at the table that it began with, or else after two. One
-  that has loaded a single table is moved at once, which can split a statement that it runs at the same time. Refusing a load at
-  those moments would fail sound statements of every busy engine.
+- **Still open:** The server sees only loads and their times.
+  - One statement that loads a, and b 4 s later, sends just what two statements do, and the second of those must move on at some
+    time. A longer pause only moves the limit.
+  - The loads a, b, a, b… may be the statements (a, b), (a, b) or (a), (b, a), (b…). Any move splits one of the two readings, and
+    no load can be made to wait, as it may be a statement's second. So such a client is moved after a minute, at the table that it
+    began with, or else after two. Refusing one load doesn't end its other statements. Only refusing all for 3 s would, which
+    fails every statement of a busy engine once a minute, for a guarantee that Iceberg itself doesn't give across tables.
 - **Data that it reached:** None is stored. Ask again.
 - **Cost:** A read and a write of the store for each load. A client that loads several tables without a pause is up to two
-  minutes further behind.
-- **Tests:** `analysts::iceberg_tables_that_are_loaded_together_have_one_snapshot`, and for what is open
-  `iceberg_statements_that_one_client_runs_at_once_have_one_snapshot_each`. The case takes 150 s, and rests on timing.
+  minutes further behind, and one that polls a table waits 3 s for each new snapshot. A series has format 2.
+- **Tests:** `analysts::iceberg_tables_that_are_loaded_together_have_one_snapshot`,
+  `iceberg_statements_that_one_client_runs_at_once_have_one_snapshot_each` and
+  `an_iceberg_client_that_polls_one_table_gets_the_newest_snapshot`. For what is open,
+  `an_iceberg_statement_that_pauses_between_its_loads_has_one_snapshot`. The case takes 150 s, and rests on timing.
 
-**Checked independently:** the argument stands in part. Loads don't show where a statement begins, so a client that never pauses
-can't be moved on both safely and without an error. But moving a client on at once when it repeats its only table is a choice,
-and that is what the expected failure shows. Without it the split goes, and a client that polls one table is up to a minute
-behind. Refusing the load at the forced move would turn the other wrong answer into one error a minute. Neither has been tried.
+**Checked independently:** loads don't show where a statement begins, so a client that never pauses can't be moved on both safely
+and without an error. The same check found that the single table could be mended.

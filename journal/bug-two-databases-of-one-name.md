@@ -13,7 +13,8 @@ tester of clients found the last too, as `wrong_iceberg_table_has_two_databases_
 `/at/`, which broke P4 in the promise check. And the older came back once the newer was deleted too.
 
 **Fix.** The name means the older until its deletion arrives, as in `/at/`. Live tables and views keep both databases'
-rows, and call the newer `NAME#ID` (`tables/namesakes.rs`). Iceberg's files have no id, so it leaves the newer out.
+rows, and call the newer `NAME#ID` (`tables/namesakes.rs`). Iceberg serves each file that may hold the newer with
+a second `_db` column after its bytes, and a footer that names that one, as it does for added defaults.
 
 **Not taken.** Adding `_db_id` to each join on `_db` would miss joins through groups, and `GROUP BY _db`. Holding the
 new database back would not mend the snapshots that exist, and would let one region hold up another's writes.
@@ -26,6 +27,7 @@ new database back would not mend the snapshots that exist, and would let one reg
 timing. `wrong_one_snapshot_gives_a_name_to_two_databases` covers the others. Two of those asked for the failed fix's
 rule, that the older leaves, and it asks that the table, the feed and `/at/` agree, and that the name means the same in Iceberg.
 
-**Still open.** Iceberg lacks rows that the query API has at its snapshot, which the independent review pointed out:
-`wrong_iceberg_lacks_a_database_that_waits_for_its_name` is expected to fail. Two fixes are left to try: showing the last
-snapshot with no such database, or serving its `_db` as `NAME#ID`.
+**What the fix broke.** At first Iceberg left the newer out, so it lacked rows that the query API had at its snapshot. The
+independent review found that, and `wrong_iceberg_lacks_a_database_that_waits_for_its_name` tests it with three readers. Showing
+the last snapshot with no such database was not taken: one region that is cut off would have stopped the whole app's tables.
+A publication's index has format 3 for the list of those databases.

@@ -26,7 +26,7 @@ mod settings;
 mod uploads;
 mod write_off;
 
-pub use files::{Lacking, is_containing_panics, is_wide};
+pub use files::{Lacking, Suffixes, is_containing_panics, is_wide};
 pub use needed::check_copy;
 pub use options::Options;
 pub use parts::StoredPart;

@@ -5,13 +5,13 @@
 import time
 from typing import Any
 
-from connectors_kit import CONTROL, need
+from connectors_kit import CONTROL, duckdb_with, need
 from harness import Rows, finish, until
 from known_kit import JOBS, query, regions
 from nodes import dev
 
 need("pyarrow")
-rest = need("pyiceberg.catalog.rest")
+rest, polars = need("pyiceberg.catalog.rest"), need("polars")
 SQL = "SELECT _db, title FROM jobs ORDER BY 1, 2"
 
 with regions(3, "--lakes", 1) as c:
@@ -23,7 +23,8 @@ with regions(3, "--lakes", 1) as c:
         dev(c, "cut", "eu-west", "lake")
     c.manage("DELETE", "databases/acme")
     c.manage("PUT", "databases/acme", {"region": "us-east", "app": "field"})
-    c.rows("acme", "INSERT INTO jobs VALUES (1, 'new')")
+    c.rows("acme", "INSERT INTO jobs VALUES (1, 'new'), (2, 'gone')")
+    c.rows("acme", "DELETE FROM jobs WHERE id = 2")
     assert until(lambda: "new" in str(query(c, SQL)), 30)
 
     def load() -> Any:
@@ -37,5 +38,17 @@ with regions(3, "--lakes", 1) as c:
 
     assert until(lambda: "new" in str(ours_at(load())), 60)
     jobs = load()
-    got = sorted([row["_db"], row["title"]] for row in jobs.scan().to_arrow().to_pylist())
-    finish(got == ours_at(jobs), f"Iceberg gives {got} and the query API {ours_at(jobs)}")
+    duck = duckdb_with("httpfs", "avro", "iceberg")
+    duck.execute(f"ATTACH '' AS lake (TYPE iceberg, ENDPOINT '{c.url}/iceberg', TOKEN 'none')")
+    ours = ours_at(jobs)
+    [name] = [name for name, title in ours if title == "new"]
+    everything = [
+        [[row["_db"], row["title"]] for row in jobs.scan().to_arrow().to_pylist()],
+        polars.scan_iceberg(jobs, reader_override="native").select("_db", "title").collect().rows(),
+        duck.execute(SQL.replace("jobs", "lake.field.jobs")).fetchall(),
+    ]
+    got = [sorted(map(list, rows)) for rows in everything]
+    if got != [ours] * 3:
+        finish(False, f"Iceberg gives {got} and the query API {ours}")
+    found = jobs.scan(row_filter=f"_db = '{name}'").to_arrow()["title"].to_pylist()
+    finish(found == ["new"], f"{name} has {found}")

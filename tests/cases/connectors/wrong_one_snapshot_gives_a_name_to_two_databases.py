@@ -45,7 +45,9 @@ with regions(3, "--lakes", 1) as c:
     one = c.manage("GET", "lake")["snapshot"]
     dev(c, "heal")
 
-    wrong = [] if in_iceberg == [["acme", "old"]] else [("Iceberg", in_iceberg)]
+    ours = c.lake("field", "SELECT _db, title FROM jobs ORDER BY 1", both)
+    is_right = sorted(in_iceberg) == ours and ours[0] == ["acme", "old"] and ours[1][0] != "acme"
+    wrong = [] if is_right else [("Iceberg", in_iceberg)]
     for at in (both, one):
         alone = c.rows(f"acme/at/{at}", "SELECT 'acme', title FROM jobs")
         for sql, expected in [

@@ -2,6 +2,7 @@
 //! any node can make them again.
 
 use super::Catalog;
+use crate::tables::Namesakes;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use moka::future::Cache;
@@ -32,19 +33,20 @@ pub fn gone() -> Error {
 }
 
 impl Catalog {
-    /// For each file, what it needs in order to have these columns.
+    /// For each file, what it needs in order to have these columns and names.
     pub async fn appendices(
         &self,
         files: &[Picked],
         shreds: &[Shred],
         defaults: &[AddedDefault],
+        namesakes: &Namesakes,
     ) -> Result<Vec<Option<Appendix>>> {
         let of_file = async |file: &Picked| {
             let lake = &self.engine.reader().lake;
-            let Some(lacking) = lake.lacking(file, shreds, defaults).await? else {
-                return Ok(None);
-            };
-            let bytes = self.make_appendix(file.shard, file.file(), &lacking).await?;
+            let renames = !namesakes.suffixes_in(file.file()).is_empty();
+            let lacking = lake.lacking(file, shreds, defaults).await?;
+            let Some(lacking) = lacking.or(renames.then(Lacking::default)) else { return Ok(None) };
+            let bytes = self.make_appendix(file.shard, file.file(), &lacking, namesakes).await?;
             let (bytes, checksum) = (bytes.len() as u64, crc32fast::hash(&bytes));
             Ok(Some(Appendix { lacking, bytes, checksum }))
         };
@@ -58,16 +60,26 @@ impl Catalog {
         shard: ShardId,
         file: &File,
         of: &Appendix,
+        namesakes: &Namesakes,
     ) -> Result<Bytes> {
-        let bytes = self.make_appendix(shard, file, &of.lacking).await?;
+        let bytes = self.make_appendix(shard, file, &of.lacking, namesakes).await?;
         (crc32fast::hash(&bytes) == of.checksum).then_some(bytes).ok_or_else(gone)
     }
 
-    async fn make_appendix(&self, shard: ShardId, file: &File, lacking: &Lacking) -> Result<Bytes> {
-        let key = postcard::to_stdvec(&(file.id, lacking)).expect("it has only plain values");
+    async fn make_appendix(
+        &self,
+        shard: ShardId,
+        file: &File,
+        lacking: &Lacking,
+        namesakes: &Namesakes,
+    ) -> Result<Bytes> {
+        let suffixes = namesakes.suffixes_in(file);
+        let key =
+            postcard::to_stdvec(&(file.id, lacking, &suffixes)).expect("it has only plain values");
         let (lake, file, lacking) =
             (self.engine.reader().lake.clone(), file.clone(), lacking.clone());
-        let making = async move { lake.appendix(shard, &file, &lacking).await?.ok_or_else(gone) };
+        let making =
+            async move { lake.appendix(shard, &file, &lacking, &suffixes).await?.ok_or_else(gone) };
         let made = self.appendices.try_get_with(key, self.engine.on_own_threads(making));
         made.await.map_err(Arc::unwrap_or_clone)
     }

@@ -9,6 +9,7 @@ use super::{Catalog, schema};
 use crate::computed::virtual_columns;
 use crate::notes::unreachable_store;
 use crate::sql::AppAt;
+use crate::tables::Namesakes;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
@@ -68,11 +69,13 @@ pub struct Index {
     files: Vec<(ShardId, File)>,
     /// What is served after each of them. Format 1 has none.
     appendices: Vec<Option<Appendix>>,
+    /// Formats 1 and 2 have none.
+    pub namesakes: Namesakes,
 }
 
 impl Stored for Index {
     const MAGIC: &[u8; 4] = b"TWIN";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 }
 
 /// Any other file of a publication, as the store holds it. Clients get the bytes inside.
@@ -112,10 +115,11 @@ pub fn is_public(file: &str) -> bool {
 
 impl Catalog {
     pub async fn publish(&self, app: &AppAt, table: &Table) -> Result<Published> {
-        let files = self.live_files(app, table).await?;
+        let (files, namesakes) = self.live_files(app, table).await?;
         let fields = schema::fields(&app.app, table);
         let defaults = Vec::from_iter(table.columns.iter().filter_map(AddedDefault::of));
-        let appendices = self.appendices(&files, &schema::shreds(&fields), &defaults).await?;
+        let appendices =
+            self.appendices(&files, &schema::shreds(&fields), &defaults, &namesakes).await?;
         let schema = schema::to_json(&fields);
         let snapshot = app.view.cut.snapshot.0 as i64;
         let folder = Folder(format!("{}/{snapshot}-{:016x}", app.name(), rand::random::<u64>()));
@@ -138,8 +142,12 @@ impl Catalog {
         }
         self.put(&folder, "snapshot.avro", manifests::manifest_list(snapshot, &listed)).await?;
         let files = files.iter().map(|picked| (picked.shard, picked.file().clone())).collect();
-        self.put_object(&folder, INDEX_FILE, Index { time: app.view.time, files, appendices })
-            .await?;
+        self.put_object(
+            &folder,
+            INDEX_FILE,
+            Index { time: app.view.time, files, appendices, namesakes },
+        )
+        .await?;
 
         let last_column = schema::last_field_id(&app.app, table, &fields);
         let metadata = table_metadata(app, table, &folder, schema, last_column, [&data, &deletes]);
@@ -147,15 +155,15 @@ impl Catalog {
         Ok(Published { metadata_url: folder.url("table.metadata.json"), metadata })
     }
 
-    async fn live_files(&self, app: &AppAt, table: &Table) -> Result<Vec<Picked>> {
+    async fn live_files(&self, app: &AppAt, table: &Table) -> Result<(Vec<Picked>, Namesakes)> {
         let (reader, shards) = (self.engine.reader(), app.view.shards);
-        let scan = |shard, databases| Scan {
+        let scan = |shard| Scan {
             cut: app.view.cut,
             shard,
             app: app.app.version.app,
             table: table.id,
             rows: Rows::Live,
-            databases,
+            databases: ALL_DATABASES,
             envelope: Vec::new(),
             shreds: Vec::new(),
             defaults: Vec::new(),
@@ -164,20 +172,12 @@ impl Catalog {
             let lake = reader.lake.clone();
             self.engine.on_own_threads(async move { lake.pick(&scan).await })
         };
-        let picks = stream::iter(0..shards).map(|shard| pick(scan(ShardId(shard), ALL_DATABASES)));
+        let picks = stream::iter(0..shards).map(|shard| pick(scan(ShardId(shard))));
         let mut files: Vec<Picked> = picks.buffered(SHARDS_AT_ONCE).try_concat().await?;
-        // The files know a database only by its name, so one that waits for its name is left out.
-        let namesakes = reader.namesakes(&scan(ShardId(0), ALL_DATABASES), shards).await?;
-        for db in namesakes.0.iter().copied() {
-            for own in pick(scan(db.shard(shards), db..=db)).await? {
-                let file = files.iter_mut().find(|it| it.path == own.path);
-                let file = file.ok_or_else(being_rewritten)?;
-                file.keep = &file.keep & &!&own.keep;
-            }
-        }
+        let namesakes = reader.namesakes(&scan(ShardId(0)), shards).await?;
         files.retain(|file| file.keep.count_set_bits() > 0);
         match files.iter().all(|file| file.shredded) {
-            true => Ok(files),
+            true => Ok((files, namesakes)),
             false => Err(being_rewritten()),
         }
     }

@@ -130,9 +130,9 @@ pub async fn table(
     let table = app.app.version.schema.table(id).expect("a series is joined where the table is");
     let key = (app.app.version.app, table.id, app.view.cut.snapshot);
     let publishing = async { catalog.publish(app, table).await.map(Arc::new) };
-    let published = catalog.published.try_get_with(key, publishing).await;
+    let published =
+        catalog.during_load(&load, catalog.published.try_get_with(key, publishing)).await?;
     let published = published.map_err(Arc::unwrap_or_clone)?;
-    catalog.finish_load(&load).await?;
     let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let metadata = match agent.to_ascii_lowercase().contains("duckdb") {
         true => published.metadata_for_duckdb(),

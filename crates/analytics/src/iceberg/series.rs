@@ -23,6 +23,8 @@ const PAUSE: Duration = Duration::from_secs(3);
 const OLD: Duration = Duration::from_secs(60);
 /// Well within the time for which the lake keeps replaced files.
 const LONGEST: Duration = Duration::from_secs(120);
+/// For how many pauses a load waits, while others of its table go on.
+const MOST_WAITS: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 struct Series {
@@ -31,24 +33,47 @@ struct Series {
     last_load: Timestamp,
     /// In the order of their first loads.
     tables: Vec<TableId>,
+    /// The table of the last load, and when another was last loaded. Format 1 has none.
+    last_table: Option<(TableId, Timestamp)>,
 }
 
 impl Stored for Series {
     const MAGIC: &[u8; 4] = b"TWIS";
+    const FORMAT: u8 = 2;
 }
 
 impl Series {
-    /// No statement loads a table twice. So a client that has loaded no other begins a new one.
-    fn goes_on_with(&self, table: TableId, now: Timestamp) -> bool {
-        let (age, is_first) = (now.since(self.began), self.tables.first() == Some(&table));
-        let begins_again = is_first && (self.tables.len() == 1 || age >= OLD);
-        now.since(self.last_load) < PAUSE && age < LONGEST && !begins_again
+    fn new(snapshot: SnapshotId, now: Timestamp) -> Self {
+        let last_load = Timestamp::default();
+        Self { snapshot, began: now, last_load, tables: Vec::new(), last_table: None }
+    }
+
+    /// No statement loads a table twice. So this load begins one, if no other table's is recent.
+    fn is_repeated_by(&self, table: TableId, now: Timestamp) -> bool {
+        self.last_table.is_some_and(|(last, other)| last == table && now.since(other) >= PAUSE)
+    }
+
+    fn has_paused(&self, now: Timestamp) -> bool {
+        now.since(self.last_load) >= PAUSE
+    }
+
+    fn is_too_old_for(&self, table: TableId, now: Timestamp) -> bool {
+        now.since(self.began) >= if self.tables.first() == Some(&table) { OLD } else { LONGEST }
+    }
+
+    fn with_load(mut self, table: TableId, now: Timestamp) -> Self {
+        if !self.tables.contains(&table) {
+            self.tables.push(table);
+        }
+        let last_table = self.last_table.filter(|it| it.0 == table);
+        Self { last_load: now, last_table: last_table.or(Some((table, self.last_load))), ..self }
     }
 }
 
 /// A table's place in a series.
 pub struct Load {
     pub app: AppAt,
+    table: TableId,
     path: Path,
     noted: Timestamp,
 }
@@ -64,41 +89,59 @@ impl Catalog {
     ) -> Result<Load> {
         let path =
             Folder(format!("{}/{FOLDER}", newest.name())).path(&notes::name_of(grant, client));
+        let (snapshot, mut waits) = (newest.view.cut.snapshot, 0);
         for _ in 0..TRIES {
             let ((series, mode), now) =
                 (notes::read::<Series>(&**self.store(), &path).await?, Timestamp::now());
-            let series = series.filter(|it| it.goes_on_with(table, now));
+            let mut series = series.filter(|it| !it.has_paused(now));
+            match &mut series {
+                // Its age counts from when it fell behind.
+                Some(series) if series.snapshot >= snapshot => series.began = now,
+                // A client that polls one table never pauses, so the pause is made for it.
+                // Statements that are under way finish their loads meanwhile.
+                Some(series) if series.is_repeated_by(table, now) && waits < MOST_WAITS => {
+                    tokio::time::sleep(PAUSE).await;
+                    waits += 1;
+                    continue;
+                }
+                _ => {}
+            }
+            let series = series.filter(|it| !it.is_too_old_for(table, now));
             let earlier = match &series {
                 Some(series) => self.app_at(series.snapshot, newest, table).await?,
                 None => None,
             };
-            let (mut series, app) = series.zip(earlier).unwrap_or_else(|| {
-                let snapshot = newest.view.cut.snapshot;
-                (
-                    Series { snapshot, began: now, last_load: now, tables: Vec::new() },
-                    newest.clone(),
-                )
-            });
-            if !series.tables.contains(&table) {
-                series.tables.push(table);
-            }
-            if notes::write(&**self.store(), &path, &Series { last_load: now, ..series }, mode)
-                .await?
-            {
-                return Ok(Load { app, path, noted: now });
+            let (series, app) =
+                series.zip(earlier).unwrap_or_else(|| (Series::new(snapshot, now), newest.clone()));
+            if notes::write(&**self.store(), &path, &series.with_load(table, now), mode).await? {
+                return Ok(Load { app, table, path, noted: now });
             }
         }
         Err(Code::Unavailable.error("this client is loading too many tables at once: try again"))
     }
 
-    /// The time that a slow load has taken is no pause.
-    pub async fn finish_load(&self, load: &Load) -> Result<()> {
-        let now = Timestamp::now();
-        if now.since(load.noted) > PAUSE / 8
-            && let (Some(series), mode) = notes::read::<Series>(&**self.store(), &load.path).await?
-        {
-            notes::write(&**self.store(), &load.path, &Series { last_load: now, ..series }, mode)
-                .await?;
+    /// The time that a slow load takes is no pause.
+    pub async fn during_load<T>(&self, load: &Load, work: impl Future<Output = T>) -> Result<T> {
+        let beating = async {
+            loop {
+                tokio::time::sleep(PAUSE / 3).await;
+                self.prolong(load).await?;
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = work => outcome,
+            failure = beating => return failure,
+        };
+        if Timestamp::now().since(load.noted) > PAUSE / 8 {
+            self.prolong(load).await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn prolong(&self, load: &Load) -> Result<()> {
+        if let (Some(series), mode) = notes::read::<Series>(&**self.store(), &load.path).await? {
+            let series = series.with_load(load.table, Timestamp::now());
+            notes::write(&**self.store(), &load.path, &series, mode).await?;
         }
         Ok(())
     }

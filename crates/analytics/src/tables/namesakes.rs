@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use tidewater_lake::Suffixes;
 use tidewater_lake::layout::Envelope;
+use tidewater_lake::manifest::File;
 use tidewater_model::DbId;
 
 /// No name has it.
@@ -36,6 +38,12 @@ impl Namesakes {
 
     pub fn shown<'a>(&self, db: DbId, name: &'a str) -> Cow<'a, str> {
         if self.0.contains(&db) { format!("{name}{MARK}{}", db.0).into() } else { name.into() }
+    }
+
+    /// For those that the file may hold.
+    pub fn suffixes_in(&self, file: &File) -> Suffixes {
+        let held = self.0.iter().filter(|db| (file.first_db..=file.last_db).contains(*db));
+        held.map(|db| (*db, self.shown(*db, "").into())).collect()
     }
 
     pub fn name_in(shown: &str) -> &str {

@@ -3,15 +3,16 @@
 //! A file has no column for what none of its rows holds, and an added default may not be written
 //! into it yet. Iceberg's format 2 has no defaults, and PyIceberg's filters go wrong on a missing
 //! column. So readers get the file's own bytes and then an appendix: those columns, and a footer
-//! that lists them with the rest.
+//! that lists them with the rest. It has `_db` too, if a database is shown under another name.
 
 use super::shred::fill_defaults;
 use super::writer::{Style, properties};
-use super::{OpenFile, batch_of, conform, slices};
+use super::{Columns, OpenFile, batch_of, conform, slices};
 use crate::layout::{self, Envelope, Shred};
 use crate::manifest::File;
 use crate::objects::{Fault, Outcome};
 use crate::{ALL_DATABASES, AddedDefault, Lake, Picked};
+use arrow::array::{RecordBatch, StringViewArray};
 use arrow::datatypes::Schema;
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
@@ -20,17 +21,20 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::*;
 use parquet::schema::types::{SchemaDescriptor, Type};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tidewater_model::{Result, ShardId};
+use tidewater_model::{DbId, Result, ShardId};
 
 /// What a file lacks.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lacking {
     /// The columns of its appendix. Each takes the place of the file's own, if there is one.
     shreds: Vec<Shred>,
     defaults: Vec<AddedDefault>,
 }
+
+/// What is added to the names of some databases.
+pub type Suffixes = BTreeMap<DbId, String>;
 
 impl Lake {
     /// `None` if the file has all of these columns and defaults.
@@ -57,8 +61,9 @@ impl Lake {
         shard: ShardId,
         file: &File,
         lacking: &Lacking,
+        suffixes: &Suffixes,
     ) -> Result<Option<Bytes>> {
-        super::served::unless_gone(self.make_appendix(shard, file, lacking).await)
+        super::served::unless_gone(self.make_appendix(shard, file, lacking, suffixes).await)
     }
 
     async fn make_appendix(
@@ -66,26 +71,32 @@ impl Lake {
         shard: ShardId,
         file: &File,
         lacking: &Lacking,
+        suffixes: &Suffixes,
     ) -> Outcome<Bytes> {
         let open = OpenFile::open(&self.objects, shard, file, true).await?;
         let unreadable = |error: ParquetError| Fault::unreadable(open.path(), error);
-        let schema = layout::schema(&[], &lacking.shreds);
+        let name = (!suffixes.is_empty()).then_some(Envelope::DbName);
+        let schema = layout::schema(name.as_slice(), &lacking.shreds);
         let options = ArrowWriterOptions::new()
             .with_properties(properties(&schema, Style::Plain))
             .with_skip_arrow_metadata(true);
         let mut writer = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options)
             .expect("Parquet has every type of the layout");
-        let envelope = [Envelope::Version, Envelope::Op].map(Envelope::field_id);
+        let envelope = [Envelope::Version, Envelope::Op].into_iter().chain(name);
+        let envelope = Vec::from_iter(envelope.map(Envelope::field_id));
         let is_needed = |id| {
             envelope.contains(&id) || lacking.defaults.iter().any(|it| it.shred.field_id() == id)
         };
         for (group, rows) in Vec::from_iter(open.group_rows()).into_iter().enumerate() {
             let mut stored = batch_of(Schema::empty().into(), Vec::new(), rows.len());
-            if !lacking.defaults.is_empty() {
+            if !lacking.defaults.is_empty() || name.is_some() {
                 let fetched = open.clone().fetch(&self.objects, group, is_needed).await?;
                 stored = fetched.decode(&ALL_DATABASES, None)?.map_or(stored, |it| it.1);
             }
-            for mut piece in slices(stored, lacking.shreds.len()) {
+            for mut piece in slices(stored, schema.fields().len()) {
+                if name.is_some() {
+                    piece = renamed(&piece, suffixes);
+                }
                 if !lacking.defaults.is_empty() {
                     piece = fill_defaults(&piece, &lacking.defaults);
                 }
@@ -101,6 +112,17 @@ impl Lake {
         ParquetMetaDataWriter::new(&mut bytes, &footer).finish().map_err(unreadable)?;
         Ok(bytes.into())
     }
+}
+
+fn renamed(batch: &RecordBatch, suffixes: &Suffixes) -> RecordBatch {
+    let shown = |(row, db): (usize, &u64)| {
+        [batch.names().value(row), suffixes.get(&DbId(*db)).map_or("", String::as_str)].concat()
+    };
+    let names = StringViewArray::from_iter_values(batch.databases().iter().enumerate().map(shown));
+    let place = batch.schema_ref().index_of(Envelope::DbName.name()).expect("it was read");
+    let mut columns = batch.columns().to_vec();
+    columns[place] = Arc::new(names);
+    batch_of(batch.schema(), columns, batch.num_rows())
 }
 
 /// The footer of a file's own columns, and of those of a file that follows it at `start`.

@@ -12,7 +12,7 @@ mod unchecked;
 mod words;
 mod writer;
 
-pub use appendix::Lacking;
+pub use appendix::{Lacking, Suffixes};
 pub use fresh::is_wide;
 pub(crate) use fresh::{encode_fresh, encode_part};
 pub(crate) use reader::OpenFile;

@@ -468,7 +468,7 @@ fn iceberg_tables_that_are_loaded_together_have_one_snapshot() {
     // A round counts only if no two of its loads were far apart, which a busy machine can't promise.
     let (reader, held) = eventually("the catalog moves on beside a series of loads", || {
         app.move_on()?;
-        let (reader, other, began) = (app.attach(), app.attach(), Instant::now());
+        let (reader, began) = (app.attach(), Instant::now());
         let (mut last, held, mut has_moved) = (began, app.load(&reader, 0)?, false);
         loop {
             // Any two of these may be one statement's.
@@ -483,7 +483,7 @@ fn iceberg_tables_that_are_loaded_together_have_one_snapshot() {
                 return Some((reader, held));
             }
             app.move_on()?;
-            has_moved = app.load(&other, 0)? > held;
+            has_moved = app.load(&app.attach(), 0)? > held;
         }
     });
     // A longer pause than the series allows.
@@ -493,18 +493,58 @@ fn iceberg_tables_that_are_loaded_together_have_one_snapshot() {
 
 #[test]
 fn iceberg_statements_that_one_client_runs_at_once_have_one_snapshot_each() {
+    let app = TwoTables::new();
+    // A round counts only if no two of its loads were far apart, which a busy machine can't promise.
+    let is_close = |asked: Instant| (asked.elapsed().as_secs() < 3).then_some(());
+    let (first, second) = eventually("the catalog moves on during a statement", || {
+        app.move_on()?;
+        let (reader, began) = (app.attach(), Instant::now());
+        let first = app.load(&reader, 0)?;
+        app.move_on()?;
+        while app.load(&app.attach(), 0)? <= first {
+            is_close(began).and(app.move_on())?;
+        }
+        std::thread::scope(|scope| {
+            // Another statement begins with the same table. Its load may wait for this one's next.
+            let another = scope.spawn(|| app.load(&reader, 0));
+            let asked = Instant::now();
+            while !another.is_finished() && asked.elapsed().as_millis() < 300 {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+            }
+            let second = app.load(&reader, 1);
+            is_close(began).and(second).map(|second| (first, second))
+        })
+    });
+    assert_eq!(first, second, "one statement has two snapshots");
+}
+
+#[test]
+fn an_iceberg_client_that_polls_one_table_gets_the_newest_snapshot() {
+    let app = TwoTables::new();
+    let reader = app.attach();
+    let mut last = eventually("the table is loaded", || app.move_on().and(app.load(&reader, 0)));
+    for _ in 0..2 {
+        eventually("the catalog moves on", || {
+            let newest = app.move_on().and(app.load(&app.attach(), 0))?;
+            let polled = app.load(&reader, 0)?;
+            assert!(polled >= newest, "it is held at {polled}, behind {newest}");
+            (std::mem::replace(&mut last, polled) < polled).then_some(())
+        });
+    }
+}
+
+#[test]
+fn an_iceberg_statement_that_pauses_between_its_loads_has_one_snapshot() {
     crate::open_bug::fails_with("one statement has two snapshots", || {
         let app = TwoTables::new();
-        let (first, second) = eventually("the catalog moves on during a statement", || {
-            let reader = app.attach();
-            let first = app.load(&reader, 0);
-            app.move_on()?;
-            let first = first?;
-            // Another statement begins with the same table.
-            (app.load(&app.attach(), 0)? > first).then_some(())?;
-            app.load(&reader, 0)?;
-            Some((first, app.load(&reader, 1)?))
+        let reader = app.attach();
+        let first = eventually("the table is loaded", || app.move_on().and(app.load(&reader, 0)));
+        eventually("the catalog moves on", || {
+            app.move_on().and(app.load(&app.attach(), 0)).filter(|newest| *newest > first)
         });
+        // A longer pause than the series allows.
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        let second = eventually("the other table is loaded", || app.load(&reader, 1));
         assert_eq!(first, second, "one statement has two snapshots");
     });
 }
