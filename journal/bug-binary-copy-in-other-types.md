@@ -21,15 +21,20 @@
   - On paper, remembering only what a connection or a token was told. DuckDB drops a connection after an idle minute, and two
     DuckDBs can share a token, so a column that had ever changed would be refused after each pause.
   - A generation of one task and a page. In a join, DuckDB doesn't split so small a table, and the scan named no generation.
-- **Still open:**
-  - A client that takes its types from a result on one connection and copies on another gets the new type if the column
-    changes in between (`wrong_binary_copy_by_types_from_another_connections_result`). Nothing in its `COPY` says what it
-    expects. Noting every result's types in the store would make each query depend on a write, and wasn't built.
-  - A view that takes over 10 s has its expressions listed as text, except to DuckDB, which asks again by name
-    (`wrong_catalogs_list_a_slow_views_numbers_as_text`). With no limit, one endless view kept every tool from the catalogs.
+- **Types from another connection's result** (`wrong_binary_copy_by_types_from_another_connections_result`, found by the
+  independent review): Nothing in a `COPY` says what its client expects. So for each token and table the store keeps the moments at
+  which its queries saw different types. A `COPY` that its connection hasn't described is planned at those moments too, and
+  refused if a column differs. That holds for joins, views and expressions. Noting each query's own types was not taken: it costs each
+  query a write, and misses a client that wraps its query before it copies. The last types always count, and others for ten minutes,
+  or until the token reads the catalogs. Longer would keep refusing a client that has asked again. So a client can still be misled if
+  another of its token has seen the new type and it waits that long, or if the store took no note.
+- **Slow views** (`wrong_catalogs_list_a_slow_views_numbers_as_text`, found by the same review): A view that took over 10 s was listed
+  with its declared types, so SQLAlchemy joined its counts as text. Its columns are now listed as `unknown`, so tools go by the
+  result's types. Failing the query, or waiting, would let one view keep every tool from the catalogs.
 - **Data that it reached:** None is stored. Ask again.
 - **Cost:** A query of the catalogs' types computes every view, for up to 10 s each, and reads a small object in the store, as each binary `COPY`
   of a table does. For DuckDB it also reads each column that has held text against its declaration. A scan sends one more
-  empty `COPY` for each generation. A column that is converted is read a value at a time.
+  empty `COPY` for each generation. A query writes a note once a minute for each token and node, or when a type has changed.
+  A column that is converted is read a value at a time.
 - **Tests:** The cases, and `wrong_binary_copy_is_not_in_the_types_that_were_told`, whose DuckDBs of several ages, ADBC and
   psycopg stay connected through new types and a release. `stop_slow_view_blocks_the_catalogs` has a view that never ends.

@@ -6,7 +6,8 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::catalog::{SchemaProvider, TableProvider};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::{ViewTable, provider_as_source};
-use datafusion::logical_expr::{LogicalPlanBuilder, ident, lit};
+use datafusion::logical_expr::{Expr, LogicalPlanBuilder, ident, lit, when};
+use pgwire::api::Type;
 use std::sync::Arc;
 
 /// Tables with no rows, and their columns.
@@ -18,19 +19,25 @@ pub const ADDED: [(&str, &str); 2] = [
 #[derive(Debug)]
 pub struct Amended(pub Arc<dyn SchemaProvider>);
 
-/// The columns of a table that are replaced or added, each with its one value.
-fn constants(table: &str) -> Vec<(&'static str, ScalarValue)> {
-    let no_list = |of| ScalarValue::new_null_list(of, true, 1);
-    match table {
+/// The columns of a table that are replaced or added.
+fn amendments(table: &str) -> Result<Vec<(&'static str, Expr)>> {
+    let no_list = |of| lit(ScalarValue::new_null_list(of, true, 1));
+    Ok(match table {
         // A client that is told of pages splits its scan by `ctid`. -1 rows means "not counted".
         "pg_class" => vec![
-            ("relpages", 0.into()),
-            ("reltuples", (-1.0).into()),
+            ("relpages", lit(0)),
+            ("reltuples", lit(-1.0)),
             ("reloptions", no_list(DataType::Utf8)),
         ],
         "pg_constraint" => ["conkey", "confkey"].map(|it| (it, no_list(DataType::Int16))).into(),
+        // See `listing::UNKNOWN`.
+        "pg_attribute" => {
+            let [stand_in, unknown] = [Type::TIME, Type::UNKNOWN].map(|it| lit(it.oid() as i32));
+            let of = || ident("atttypid");
+            vec![("atttypid", when(of().eq(stand_in), unknown).otherwise(of())?)]
+        }
         _ => Vec::new(),
-    }
+    })
 }
 
 #[async_trait]
@@ -47,14 +54,16 @@ impl SchemaProvider for Amended {
         if let Some((_, columns)) = ADDED.iter().find(|it| it.0 == name) {
             return Ok(Some(Arc::new(information::table(&[columns], &[])?)));
         }
-        let (table, mut constants) = (self.0.table(name).await?, constants(name));
-        let Some(own) = table.clone().filter(|_| !constants.is_empty()) else { return Ok(table) };
+        let (table, mut amended) = (self.0.table(name).await?, amendments(name)?);
+        let Some(own) = table.clone().filter(|_| !amended.is_empty()) else { return Ok(table) };
         let mut columns = Vec::new();
-        for name in own.schema().fields().iter().map(|field| field.name()) {
-            let constant = constants.extract_if(.., |it| it.0 == name).next();
-            columns.push(constant.map_or(ident(name), |it| lit(it.1).alias(name)));
+        for field in own.schema().fields() {
+            let (name, metadata) = (field.name(), Some(field.metadata().into()));
+            let replaced = amended.extract_if(.., |it| it.0 == name).next();
+            columns
+                .push(replaced.map_or(ident(name), |it| it.1.alias_with_metadata(name, metadata)));
         }
-        columns.extend(constants.into_iter().map(|(name, value)| lit(value).alias(name)));
+        columns.extend(amended.into_iter().map(|(name, value)| value.alias(name)));
         let rows = LogicalPlanBuilder::scan(name, provider_as_source(own), None)?;
         Ok(Some(Arc::new(ViewTable::new(rows.project(columns)?.build()?, None))))
     }

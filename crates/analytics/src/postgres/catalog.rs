@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::*;
 use datafusion::common::plan_err;
-use datafusion::execution::SessionState;
+use datafusion::execution::{FunctionRegistry, SessionState};
 use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionContext;
@@ -42,6 +42,8 @@ impl PgCatalog {
         let library = catalog.schema("pg_catalog").expect("it was just set up");
         catalog.register_schema("pg_catalog", Arc::new(Amended(library))).map_err(for_user)?;
         functions::of_connection(settings).into_iter().for_each(|it| context.register_udf(it));
+        let format_type = context.udf("format_type").map_err(for_user)?;
+        context.register_udf(functions::FormatType(format_type).into());
         Ok(Self(context.state()))
     }
 

@@ -6,12 +6,13 @@ use super::cursors::{Cursor, Cursors, rows_to_fetch};
 use super::listing::Relation;
 use super::noted::Catalogued;
 use super::reading::ClientStatement;
+use super::results::{self, Sight};
 use super::settings::{Settings, is_command};
 use super::statements::Statements;
 use super::told::{Described, Query};
 use super::{Server, duckdb, error, failure, listing, names, noted, rows};
-use crate::sql::{AppAt, Planner};
-use crate::tables::{Room, Typing};
+use crate::sql::{AppAt, Planner, Statement};
+use crate::tables::{Kind, Room, Typing};
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
 use datafusion::common::ParamValues;
 use datafusion::sql::sqlparser::ast;
@@ -30,7 +31,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_auth::Grant;
-use tidewater_model::{Code, Result};
+use tidewater_model::{Code, Moment, Result};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 /// The way to the client.
@@ -101,6 +102,14 @@ impl Ready {
     }
 }
 
+/// A query of the app's tables, as the dialect is to get it.
+fn for_app(statement: &ClientStatement) -> Result<Statement> {
+    let mut exact = statement.exact.clone()?;
+    names::name_inner_columns(&mut exact.ast);
+    super::sort_keys::sort_by_result_names(&mut exact.ast);
+    Ok(exact)
+}
+
 impl Connection {
     pub fn new(server: Arc<Server>) -> Self {
         let (login, settings, statements, cursors, described, catalogued, catalog, in_cycle) =
@@ -155,13 +164,16 @@ impl Connection {
         self.begin_cycle()?;
         if let Some((copy, query)) = CopyOut::of(statement).map_err(failure)? {
             let purpose = if copy.is_duckdbs { Purpose::DuckDb } else { Purpose::Query };
-            let mut planned = self.plan(&query, parameters, purpose).await?;
+            let mut planned = self.plan(&query, parameters.clone(), purpose).await?;
             if let Some(ast) = query.ast().filter(|_| copy.is_binary()) {
                 let described = self.described.lock().of(ast);
                 match described {
                     _ if copy.is_duckdbs && planned.only_table(ast).is_some() => {}
                     Some(told) => planned.copy_as(told)?,
-                    None => self.check_catalogued(&planned, ast).await.map_err(failure)?,
+                    None => {
+                        self.check_catalogued(&planned, ast).await.map_err(failure)?;
+                        self.check_results(&planned, &query, parameters).await?;
+                    }
                 }
             }
             return Ok(Ready::Copy(planned, copy));
@@ -180,14 +192,66 @@ impl Connection {
                 name: stmts[0].names.iter().map(|name| &*name.value).collect(),
                 hold: stmts[0].hold == Some(true),
                 binary: stmts[0].binary == Some(true),
-                query: self.plan(&statement.inner_query(), parameters, Purpose::Query).await?,
+                query: self.plan_result(&statement.inner_query(), parameters).await?,
             }),
             Some(ast::Statement::Fetch { name, direction, .. }) => {
                 let cursor = self.cursors.lock().get(&name.value).map_err(failure)?;
                 Ok(Ready::Fetch(cursor, rows_to_fetch(direction).map_err(failure)?))
             }
-            _ => self.plan(statement, parameters, Purpose::Query).await.map(Ready::Query),
+            _ => self.plan_result(statement, parameters).await.map(Ready::Query),
         }
+    }
+
+    /// For a query whose client is told its types.
+    async fn plan_result(
+        &self,
+        statement: &ClientStatement,
+        parameters: ParamValues,
+    ) -> PgWireResult<Box<Query>> {
+        let query = self.plan(statement, parameters, Purpose::Query).await?;
+        if let Some(sight) = self.sight(&query, statement).map_err(failure)? {
+            self.server.results.note(&self.server.engine, &sight).await;
+        }
+        Ok(query)
+    }
+
+    /// The tables that a query of the app names.
+    fn sight(&self, query: &Query, statement: &ClientStatement) -> Result<Option<Sight>> {
+        let (Some(app), Ok(exact)) = (&query.app, &statement.exact) else { return Ok(None) };
+        let named = app.relations().filter(|(schema, kind, table)| {
+            exact.words.contains(&table.name.to_ascii_lowercase())
+                && (*kind != Kind::History || exact.words.contains(schema))
+        });
+        let tables = Vec::from_iter(named.map(|it| Relation::of(app, it)));
+        let caller = self.server.authority.verify(self.login()?.token.as_deref())?;
+        Ok(Some(Sight::new(app, &caller, self.settings.lock().moment(), &tables)))
+    }
+
+    /// Refuses a binary `COPY` whose client may go by a result with other types.
+    async fn check_results(
+        &self,
+        query: &Query,
+        statement: &ClientStatement,
+        parameters: ParamValues,
+    ) -> PgWireResult<()> {
+        let Some(sight) = self.sight(query, statement).map_err(failure)? else { return Ok(()) };
+        let engine = &self.server.engine;
+        for moment in sight.other_moments(engine).await.map_err(failure)? {
+            let planning = async {
+                let app = AppAt::resolve(engine.reader(), &self.login()?.app, Some(moment)).await?;
+                engine.planner(app, for_app(statement)?).await?.plan(parameters.clone()).await
+            };
+            match self.interruptible(planning).await? {
+                Ok(then) => {
+                    let then = Query::of(then, statement, query.app.clone());
+                    results::check_types(&then.columns()?, &query.columns()?).map_err(failure)?;
+                }
+                Err(error) if error.code.is_transient() => return Err(failure(error)),
+                // The query had no result then, or the moment is no longer retained.
+                Err(_) => {}
+            }
+        }
+        Ok(())
     }
 
     async fn plan(
@@ -200,14 +264,8 @@ impl Connection {
             let (planner, app) = self.planner(statement, purpose).await?;
             Ok((planner.plan(parameters).await?, app))
         };
-        let (mut planned, app) = self.interruptible(planning).await?.map_err(failure)?;
-        if let Some(ast) = statement.ast() {
-            planned.schema = names::as_in_postgres(ast, &planned.schema);
-        }
-        if let (Ok(exact), Some(_)) = (&statement.exact, &app) {
-            planned.schema = names::as_written(exact, &planned.schema);
-        }
-        Ok(Query { planned, app, conversions: Default::default() }.into())
+        let (planned, app) = self.interruptible(planning).await?.map_err(failure)?;
+        Ok(Query::of(planned, statement, app).into())
     }
 
     /// Also gives the app, unless the statement is about the catalogs.
@@ -226,7 +284,7 @@ impl Connection {
                 let relations = match duckdb::list(engine, &app, &mut statement.ast).await? {
                     Some(relations) => relations,
                     None if listing::tells_types(&statement.ast) => {
-                        self.list(&app, &caller).await?
+                        self.list(&app, &caller, moment).await?
                     }
                     None => app.relations().map(|it| Relation::of(&app, it)).collect(),
                 };
@@ -237,15 +295,14 @@ impl Connection {
                 Ok((catalog.planner(app, &relations, statement).await?, None))
             }
             None => {
-                let mut exact = statement.exact.clone()?;
-                names::name_inner_columns(&mut exact.ast);
-                super::sort_keys::sort_by_result_names(&mut exact.ast);
+                let mut exact = for_app(statement)?;
                 let app = match purpose {
                     Purpose::Query => duckdb::adapt_text_scan(engine, app, &exact).await?,
                     Purpose::Parameters(room) => app.typed(Typing::Roomy(room)),
                     Purpose::DuckDb => duckdb::adapt_scan(engine, app, &mut exact).await?,
                 };
-                let planner = engine.planner(app.clone(), exact).await?;
+                let app = engine.with_computed_types(app, &exact.words).await?;
+                let planner = Planner::new(engine.session(), app.clone(), exact)?;
                 self.server.authority.record_query(&caller, &login.app, moment).await?;
                 Ok((planner, Some(app)))
             }
@@ -253,10 +310,16 @@ impl Connection {
     }
 
     /// The columns with their types, which a binary `COPY` may go by from now on.
-    async fn list(&self, app: &AppAt, caller: &Grant) -> Result<Vec<Relation>> {
+    async fn list(
+        &self,
+        app: &AppAt,
+        caller: &Grant,
+        moment: Option<Moment>,
+    ) -> Result<Vec<Relation>> {
         let engine = &self.server.engine;
         let relations = self.server.lister.list(engine, app).await?;
         *self.catalogued.lock() = Some(noted::note(engine, app, caller, &relations).await?.into());
+        Sight::new(app, caller, moment, &relations).replace_earlier(engine).await?;
         *self.described.lock() = Described::default();
         Ok(relations)
     }

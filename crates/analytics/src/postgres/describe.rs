@@ -77,7 +77,39 @@ impl Connection {
             let known = declared.clone().or(written).or(shown.filter(|it| *it != Type::UNKNOWN));
             known.unwrap_or_else(|| prepared.placeholders.default_type(place))
         };
-        Ok(prepared.declared.parameter_types.iter().enumerate().map(type_of).collect())
+        let types = prepared.declared.parameter_types.iter().enumerate().map(type_of).collect();
+        Ok(self.with_needed_integers(prepared, statement, types).await)
+    }
+
+    /// A function's argument shows no type. If one takes only integers, so does its parameter,
+    /// whatever else that is used for.
+    async fn with_needed_integers(
+        &self,
+        prepared: &Prepared,
+        statement: &ClientStatement,
+        mut types: Vec<Type>,
+    ) -> Vec<Type> {
+        let may_be_whole = |place: &usize| {
+            [Type::NUMERIC, Type::FLOAT8].contains(&types[*place])
+                && prepared.is_open(*place)
+                && prepared.placeholders.is_repeated(*place)
+        };
+        let places = Vec::from_iter((0..types.len()).filter(may_be_whole));
+        let is_taken = async |types: &[Type]| {
+            self.prepare(statement, prepared.examples(types).into()).await.is_ok()
+        };
+        let mut whole = types.clone();
+        places.iter().for_each(|place| whole[*place] = Type::INT8);
+        if places.is_empty() || is_taken(&types).await || !is_taken(&whole).await {
+            return types;
+        }
+        for place in places {
+            std::mem::swap(&mut whole[place], &mut types[place]);
+            if !is_taken(&whole).await {
+                whole[place] = Type::INT8;
+            }
+        }
+        whole
     }
 
     /// A numeric parameter may be whole or not. A result that is an integer only if it is whole is
@@ -159,6 +191,14 @@ fn with_roomy_sums(statement: &ClientStatement) -> Option<ClientStatement> {
 }
 
 impl Prepared {
+    /// Values of these types, with which the statement can be planned.
+    pub fn examples(&self, types: &[Type]) -> Vec<ScalarValue> {
+        let example = |(place, of)| {
+            self.placeholders.constant_at(place).unwrap_or_else(|| values::example_of(of))
+        };
+        types.iter().enumerate().map(example).collect()
+    }
+
     /// Whether neither the client nor a cast has given the parameter a type.
     fn is_open(&self, place: usize) -> bool {
         self.declared.parameter_types[place].is_none()

@@ -183,10 +183,7 @@ impl Connection {
         let Some(statement) = &prepared.statement else { return Ok(Default::default()) };
         let types = self.parameter_types(&prepared, statement).await?;
         prepared.parameter_types.lock().clone_from(&types);
-        let example = |(place, of)| {
-            prepared.placeholders.constant_at(place).unwrap_or_else(|| values::example_of(of))
-        };
-        let examples: Vec<_> = types.iter().enumerate().map(example).collect();
+        let examples = prepared.examples(&types);
         let mut ready = self.prepare(statement, examples.clone().into()).await?;
         if let Ready::Query(query) = &mut ready {
             self.widen_results(statement, query, &types, examples).await?;

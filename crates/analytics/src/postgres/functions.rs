@@ -7,7 +7,9 @@ use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Arra
 use datafusion::arrow::datatypes::DataType::{self, Boolean, Int32, Utf8};
 use datafusion::arrow::datatypes::Int32Type;
 use datafusion::common::{Result, ScalarValue, plan_err};
-use datafusion::logical_expr::{ColumnarValue, ScalarUDF, Volatility, create_udf};
+use datafusion::logical_expr::{
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, create_udf,
+};
 use datafusion::prelude::SessionContext;
 use parking_lot::Mutex;
 use std::collections::{HashMap, HashSet};
@@ -79,6 +81,31 @@ pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 8] {
             Ok(Arc::new(patterns.map(Option::transpose).collect::<Result<StringArray>>()?))
         }),
     ]
+}
+
+/// The library's `format_type`, which has no name for the type `unknown`.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct FormatType(pub Arc<ScalarUDF>);
+
+impl ScalarUDFImpl for FormatType {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(Utf8)
+    }
+
+    fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let names = self.0.invoke_with_args(args)?.into_array(1)?;
+        let names =
+            texts(&names).map(|it| it.map(|it| if it == "oid(705)" { "unknown" } else { it }));
+        Ok(ColumnarValue::Array(Arc::new(StringArray::from_iter(names))))
+    }
 }
 
 /// Adds the functions that `sql` names, and that answer from the catalogs as they are now.

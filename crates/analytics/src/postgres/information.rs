@@ -1,7 +1,7 @@
 //! `information_schema` as Postgres has it. DataFusion's own names Arrow's types, which tools don't
 //! know. The lake has no constraints, and no SQL of its own for a view, so those tables are empty.
 
-use super::listing::Relation;
+use super::listing::{Relation, UNKNOWN};
 use crate::sql::{HISTORY_SCHEMA, LIVE_SCHEMA};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
@@ -61,6 +61,7 @@ fn describe(mut row: Value, position: i32, field: &Field) -> Value {
         DataType::Float64 => ("double precision", "float8"),
         DataType::BinaryView => ("bytea", "bytea"),
         DataType::Timestamp(..) => ("timestamp with time zone", "timestamptz"),
+        other if *other == UNKNOWN => ("unknown", "unknown"),
         _ => ("text", "text"),
     };
     row["column_name"] = json!(field.name());

@@ -4,7 +4,7 @@ use super::rows;
 use crate::Engine;
 use crate::sql::{AppAt, Statement};
 use crate::tables::Kind;
-use datafusion::arrow::datatypes::Schema;
+use datafusion::arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use datafusion::sql::sqlparser::ast;
 use std::time::{Duration, Instant};
 use tidewater_model::schema::Table;
@@ -18,6 +18,10 @@ const REUSE: u32 = 20;
 const VIEW_TIME: Duration = Duration::from_secs(10);
 const SLOW_RELATIONS: u64 = 1024;
 
+/// Stands for the type `unknown`. The library of the catalogs has none for that, and no column that
+/// they list has this one.
+pub const UNKNOWN: DataType = DataType::Time64(TimeUnit::Microsecond);
+
 pub struct Relation {
     pub schema: &'static str,
     pub name: String,
@@ -28,6 +32,15 @@ impl Relation {
     pub fn of(app: &AppAt, (schema, kind, table): (&'static str, Kind, &Table)) -> Self {
         let columns = rows::sent_schema(&app.columns(table, kind));
         Self { schema, name: table.name.clone(), columns }
+    }
+
+    /// For a view that wasn't computed. Its declared types need not be those of its values.
+    fn with_unknown_types(self, view: &Table) -> Self {
+        let mut fields = self.columns.fields().to_vec();
+        for field in &mut fields[..view.columns.len()] {
+            *field = Field::new(field.name(), UNKNOWN, true).into();
+        }
+        Self { columns: Schema::new(fields), ..self }
     }
 
     /// Its name in SQL, in lower case.
@@ -93,7 +106,10 @@ impl Lister {
                 continue;
             }
             let typed = unless_slow_view(kind, computed(engine, app, schema, table)).await;
-            let found = Relation::of(typed.transpose()?.as_ref().unwrap_or(app), relation);
+            let found = match typed.transpose()? {
+                Some(typed) => Relation::of(&typed, relation),
+                None => Relation::of(app, relation).with_unknown_types(table),
+            };
             if may_reuse && began.elapsed() > SLOW {
                 self.0.insert(key, (found.columns.clone(), began + REUSE * began.elapsed()));
             }

@@ -24,6 +24,7 @@ mod numerics;
 mod parameters;
 mod queries;
 mod reading;
+mod results;
 mod rows;
 mod settings;
 mod simple;
@@ -61,6 +62,7 @@ struct Server {
     queries: PostgresQueries,
     cancels: Arc<ConnectionManager>,
     lister: listing::Lister,
+    results: results::Results,
 }
 
 /// Serves clients until the process ends, on the engine's threads.
@@ -72,9 +74,9 @@ pub fn serve(
     queries: PostgresQueries,
 ) {
     let threads = engine.threads().clone();
-    let (needs_tls, cancels) = (tls.is_some(), Arc::default());
+    let (needs_tls, (cancels, lister, results)) = (tls.is_some(), Default::default());
     let server =
-        Arc::new(Server { engine, authority, needs_tls, queries, cancels, lister: <_>::default() });
+        Arc::new(Server { engine, authority, needs_tls, queries, cancels, lister, results });
     let [places, refusals] = [CONNECTIONS, REFUSALS].map(|most| Arc::new(Semaphore::new(most)));
     tokio::spawn(async move {
         loop {

@@ -15,6 +15,8 @@ use std::ops::ControlFlow;
 #[derive(Debug, Default)]
 pub struct Placeholders {
     pub count: usize,
+    /// How often each place is used.
+    uses: HashMap<usize, usize>,
     /// The places of those in `ANY(…)` or `ALL(…)`.
     arrays: Vec<usize>,
     /// The places of those that a function takes only as constants, and not as NULL.
@@ -88,6 +90,9 @@ impl Visitor for Placeholders {
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Infallible> {
         self.count = self.count.max(place_of(expr).map_or(0, |place| place + 1));
+        if let (Expr::Value(_), Some(place)) = (expr, place_of(expr)) {
+            *self.uses.entry(place).or_default() += 1;
+        }
         if let Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } = expr {
             self.arrays.extend(place_of(right));
         }
@@ -95,6 +100,12 @@ impl Visitor for Placeholders {
             && let ast::FunctionArguments::List(list) = &call.args
         {
             self.note_call(&call.name, &list.args);
+        }
+        // Unlike `substring`, `substr` takes no pattern.
+        if let Expr::Substring { substring_from: Some(start), shorthand: true, .. } = expr
+            && let Some(place) = place_of(start)
+        {
+            self.written.entry(place).or_insert(Type::INT8);
         }
         if let Some((place, of)) = cast_of(expr) {
             self.written.entry(place).or_insert(of);
@@ -167,6 +178,10 @@ impl Placeholders {
             }
             ControlFlow::Continue(())
         });
+    }
+
+    pub fn is_repeated(&self, place: usize) -> bool {
+        self.uses.get(&place).is_some_and(|uses| *uses > 1)
     }
 
     pub fn written_type(&self, place: usize) -> Option<Type> {

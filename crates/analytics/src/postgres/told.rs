@@ -3,7 +3,8 @@
 //! A binary `COPY` names no types. Its client has had the query described or has run it, or else
 //! goes by the catalogs.
 
-use super::{error_info, failure, numerics, rows};
+use super::reading::ClientStatement;
+use super::{error_info, failure, names, numerics, rows};
 use crate::errors::for_user;
 use crate::sql::{AppAt, LIVE_SCHEMA, Planned};
 use crate::tables::{Kind, Listed};
@@ -71,6 +72,17 @@ impl Conversions {
 }
 
 impl Query {
+    /// Gives the columns the names that Postgres would.
+    pub fn of(mut planned: Planned, statement: &ClientStatement, app: Option<AppAt>) -> Self {
+        if let Some(ast) = statement.ast() {
+            planned.schema = names::as_in_postgres(ast, &planned.schema);
+        }
+        if let (Ok(exact), Some(_)) = (&statement.exact, &app) {
+            planned.schema = names::as_written(exact, &planned.schema);
+        }
+        Self { planned, app, conversions: Conversions::default() }
+    }
+
     pub fn schema(&self) -> SchemaRef {
         self.conversions.schema(&self.planned.schema)
     }
