@@ -24,9 +24,13 @@ WANT = {"urgent first": [3, 5], "unset first": [4, 1]}
 with cluster("--lakes", 1) as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, state TEXT);")
     c.create("acme", "field")
-    c.rows("acme", "INSERT INTO jobs(state) VALUES ('done'), ('new'), ('urgent'), (NULL), ('urgent')")
+    c.rows(
+        "acme", "INSERT INTO jobs(state) VALUES ('done'), ('new'), ('urgent'), (NULL), ('urgent')"
+    )
     got = {}
     for name, sql in SORTED.items():
         assert [row[0] for row in c.lake("field", sql)][:2] == WANT[name]
-        got[name] = [row[0] for row in c.lake("field", f"WITH r AS ({sql}) SELECT * FROM r LIMIT 2")]
+        got[name] = [
+            row[0] for row in c.lake("field", f"WITH r AS ({sql}) SELECT * FROM r LIMIT 2")
+        ]
     finish(got == WANT, f"expected {WANT}, got {got}")
