@@ -136,7 +136,8 @@ impl Control {
             join_all(asks).await.into_iter().flatten().max_by_key(|(_, it)| (it.db, it.position));
         found.ok_or_else(|| {
             Code::NotFound.error(format!(
-                "no written-off group that answers has {name}: start two of its members, and try again"
+                "no written-off group that answers has {name}: start all of its members, and try again. \
+                 If one is gone for good, and no disk was put back from a copy, run `tidewater cluster vouch` first"
             ))
         })
     }

@@ -97,7 +97,8 @@ impl Control {
         Ok(())
     }
 
-    /// Ends the wait of groups whose members have all restarted. It needs only their leaders.
+    /// Ends the wait of groups whose members have all restarted. It needs only their leaders. It also
+    /// lets two members of a written-off group do without the third.
     pub(crate) async fn vouch(&self, region: Option<String>) -> Result<Vouched> {
         let config = self.net().config();
         let edges: Vec<_> = config.with_role(Role::Edge).collect();
@@ -114,6 +115,7 @@ impl Control {
             }
         }
         vouched.groups.sort();
+        vouched.groups.dedup();
         Ok(vouched)
     }
 }

@@ -219,6 +219,16 @@ impl Core {
                     tracing::warn!(%group, "an operator has vouched for the group");
                     self.env.raft.vouch(*group);
                 }
+                // A written-off group that waits for a member may have applied nothing yet.
+                let here = &self.env.config.region;
+                for &(id, _) in &status.coming_back {
+                    let of = self.groups[&id].replica.state.region.as_ref().unwrap_or(here);
+                    if region.as_ref().is_none_or(|it| it == of) {
+                        self.env.raft.note_disks_are_current(id);
+                        let is_written_off = self.env.raft.is_written_off(id);
+                        status.unvouched.extend(is_written_off.then(|| (id, of.clone())));
+                    }
+                }
                 return status;
             }
             NodeCall::Status => {}

@@ -2,7 +2,8 @@
 //!
 //! Most of its members have been declared dead, so they may shut each other out, or wait for one that
 //! is gone for good. Those that know of the write-off therefore tell the others, count each other
-//! again, and wait only for members that speak. None of them is vouched for, so that serves no client.
+//! again, and on an operator's word wait only for members that speak. The group is never vouched for, so
+//! that serves no client.
 
 use super::RaftGroup;
 use crate::context::Context;
@@ -20,6 +21,8 @@ pub(super) struct WriteOff {
     /// When each member last said that it knows too.
     heard: BTreeMap<NodeId, Duration>,
     tell_at: Duration,
+    /// An operator has said, since this node started, that the members' disks are not old copies.
+    are_disks_current: bool,
 }
 
 impl WriteOff {
@@ -33,11 +36,11 @@ impl WriteOff {
         node != cx.config.me && self.ignores(node, cx) && !planted("count-the-dead")
     }
 
-    /// Whether a node that is coming back needs the floor of `node`. Unless a majority with logs
-    /// has answered, a silent member may have the only copy of a write.
+    /// Whether a node that is coming back needs the floor of `node`. Unless a majority with current
+    /// logs has answered, a silent member may have the only copy of a write, and a leader would erase it.
     pub fn waits_for(&self, node: NodeId, has_majority: bool, cx: &Context) -> bool {
         let Some(since) = self.since else { return !self.ignores(node, cx) };
-        !has_majority
+        !(has_majority && self.are_disks_current)
             || cx.now < *self.heard.get(&node).unwrap_or(&since) + timing::WRITTEN_OFF_SILENCE
     }
 }
@@ -45,6 +48,10 @@ impl WriteOff {
 impl RaftGroup {
     pub fn write_off(&mut self, cx: &mut Context) {
         self.write_off.since.get_or_insert(cx.now);
+    }
+
+    pub fn note_disks_are_current(&mut self) {
+        self.write_off.are_disks_current = true;
     }
 
     pub fn is_written_off(&self) -> bool {

@@ -423,10 +423,16 @@ impl Raft {
         self.group(group).is_some_and(RaftGroup::is_in_doubt)
     }
 
-    /// Says that the group must never serve again. Its members pass that on, and any majority of them
-    /// then elects a leader, whoever was declared dead. Say it again after each start.
+    /// Says that the group must never serve again. Its members pass that on, and together they
+    /// then elect a leader, whoever was declared dead. Say it again after each start.
     pub fn write_off(&mut self, group: GroupId) {
         self.with(group, RaftGroup::write_off);
+    }
+
+    /// Lets a majority of a group that is written off, or will be, elect a leader without the rest.
+    /// Each of them must be told, after each start.
+    pub fn note_disks_are_current(&mut self, group: GroupId) {
+        self.with(group, |group, _| group.note_disks_are_current());
     }
 
     pub fn is_written_off(&self, group: GroupId) -> bool {

@@ -538,6 +538,30 @@ fn a_node_that_avoids_one_group_goes_on_leading_the_others() {
 }
 
 #[test]
+fn a_written_off_group_waits_for_a_member_that_may_have_the_only_copy_of_a_write() {
+    for seed in 0..20 {
+        let mut cluster = group_of_three(seed, ms(1));
+        request(&mut cluster);
+        cluster.run_for(ms(500));
+        let old = cluster.node(B).disk.copy();
+        cluster.crash(C);
+        request(&mut cluster);
+        [A, B].into_iter().for_each(|node| cluster.crash(node));
+        cluster.node(B).disk = old;
+        for node in [B, C] {
+            cluster.start(node);
+            cluster.raft(node).unwrap().declare_dead(&[A, B, C]);
+            cluster.raft(node).unwrap().write_off(G);
+        }
+        cluster.run_for(ms(20_000));
+        assert_eq!(cluster.leader(G), None, "seed {seed}");
+        cluster.start(A);
+        cluster.run_for(ms(8000));
+        request(&mut cluster);
+    }
+}
+
+#[test]
 fn a_majority_of_a_written_off_group_elects_a_leader_whoever_was_declared_dead() {
     for seed in 0..60 {
         let mut cluster = group_of_three(seed, ms(1));
@@ -557,6 +581,9 @@ fn a_majority_of_a_written_off_group_elects_a_leader_whoever_was_declared_dead()
             back.iter().for_each(|node| cluster.start(*node));
         }
         cluster.raft(back[0]).unwrap().write_off(G);
+        if back.len() < 3 {
+            back.iter().for_each(|node| cluster.raft(*node).unwrap().note_disks_are_current(G));
+        }
         cluster.run_for(ms(8000));
         assert!(cluster.leader(G).is_some(), "seed {seed}{}", cluster.describe(G));
         request(&mut cluster);

@@ -282,7 +282,12 @@ fn a_written_off_copy_is_exported_though_its_members_know_of_deaths_or_one_is_go
         back.iter().for_each(|node| cluster.start_node(node).unwrap());
         let file = cluster.dir().join(format!("{}.sqlite", back.join("+")));
         let words = ["db", "export", "acme", file.to_str().unwrap(), "--written-off"];
-        eventually("it is exported", || tidewater(&cluster, &words).status.success().then_some(()));
+        eventually("it is exported", || {
+            if back.len() < names.len() {
+                tidewater(&cluster, &["cluster", "vouch", "ap-south"]);
+            }
+            tidewater(&cluster, &words).status.success().then_some(())
+        });
         let exported = rusqlite::Connection::open(&file).unwrap();
         assert_eq!(exported.query_row("SELECT rowid FROM jobs", [], |row| row.get(0)), Ok(2));
         back.iter().for_each(|node| cluster.kill(node).unwrap());

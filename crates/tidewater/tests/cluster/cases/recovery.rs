@@ -16,6 +16,7 @@ cases! {
     loss_upgrade_during_a_reseed_never_reaches_the_lake,
     loss_write_off_in_script_deletes_unasked,
     loss_write_off_reports_too_late_a_time,
+    loss_written_off_group_elects_beside_an_old_disk,
     loss_written_off_group_elects_without_its_only_full_member,
     loss_written_off_group_is_moved_and_erased,
     promise_command_gives_no_code_for_unknown_outcome,
