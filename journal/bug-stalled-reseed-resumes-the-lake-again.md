@@ -13,3 +13,4 @@
 
 The case at first took `OUTCOME_UNKNOWN` from the second reseed for a failure, though that answer asks for it to be run again, and
 failed in CI. It now runs it until it succeeds, and asks `status` beforehand whether the lake is still behind.
+It also checks that snapshot ids don't jump again, which shows a late reseed that resumes the lake and then fails.

@@ -204,9 +204,17 @@ impl Control {
         Ok(self.catalog().read(sql, |row| row.get()).await?.into_iter().collect())
     }
 
-    /// The groups that the catalog lists and no edge has.
-    pub async fn emptied_groups(&self, ended: &BTreeSet<GroupId>) -> Result<Vec<GroupRoute>> {
-        let layout = self.layout_unless_waiting().await.unwrap_or_default();
+    /// The groups that the catalog lists and no edge has. A preview does without a catalog that
+    /// has stopped.
+    pub async fn emptied_groups(
+        &self,
+        ended: &BTreeSet<GroupId>,
+        is_preview: bool,
+    ) -> Result<Vec<GroupRoute>> {
+        let layout = match self.layout_unless_waiting().await {
+            Err(_) if is_preview => Layout::default(),
+            layout => layout?,
+        };
         let nodes = self.survey_edges().await;
         let is_emptied = |route: &&GroupRoute| {
             route.members.iter().all(|id| nodes.contains_key(id))
@@ -302,15 +310,18 @@ impl Control {
     }
 
     /// Every group that the catalog or any edge knows of, but for those that have `ended`. With
-    /// `refound`, one that all its members have lost is founded again, empty.
+    /// `refound`, those of them that all their members have lost are founded again, empty, and no
+    /// other may be missing.
     pub async fn find_groups(
         &self,
         ended: &BTreeSet<GroupId>,
-        refound: bool,
+        refound: Option<&BTreeSet<GroupId>>,
     ) -> Result<Vec<(GroupRoute, GroupStatus)>> {
-        let (config, layout) =
-            (self.net().config(), self.layout_unless_waiting().await.unwrap_or_default());
-        let nodes = self.survey_edges().await;
+        let layout = match self.layout_unless_waiting().await {
+            Err(_) if refound.is_none() => Layout::default(),
+            layout => layout?,
+        };
+        let (config, nodes) = (self.net().config(), self.survey_edges().await);
         let mut ids: BTreeSet<_> = nodes.values().flat_map(|node| node.groups.clone()).collect();
         let listed = layout.groups.values().filter(|it| !ended.contains(&it.route.group));
         for route in
@@ -318,14 +329,14 @@ impl Control {
         {
             let is_gone = !ids.contains(&route.group)
                 && route.members.iter().all(|it| nodes.contains_key(it));
-            if is_gone && refound {
+            if is_gone && refound.is_some_and(|it| it.contains(&route.group)) {
                 let found = NodeCall::FoundGroup(route.clone());
                 join_all(
                     route.members.iter().map(|it| self.call_node(*it, &found, Timeouts::COMMIT)),
                 )
                 .await;
             }
-            ids.extend((refound || !is_gone).then_some(route.group));
+            ids.extend((refound.is_some() || !is_gone).then_some(route.group));
         }
         ids.insert(GroupId::CATALOG);
         let ask = async |id: GroupId| (id, self.group_status(id, Timeouts::COMMIT).await);

@@ -199,7 +199,10 @@ impl Lake {
         let Some(until) = head.lost_until(time) else { return Ok(()) };
         let next = self.first_record_in(head, db, time..until).await?;
         let is_lost = match &next {
-            Some(LoggedRecord { event: Event::Reseed(reseed), .. }) => reseed.lost_after < time,
+            // One that came after its home had rejoined may name a later time than that loss began.
+            Some(LoggedRecord { event: Event::Reseed(it), .. }) if it.lost_after <= time => {
+                it.lost_after < time
+            }
             _ => match self.end_of_loss(head, db, time).await? {
                 Some(end) => !self.was_held_before(head, next, end).await?,
                 None => false,
@@ -225,7 +228,10 @@ impl Lake {
         let mut batches = self.records(Some(state), &newest);
         while let Some(records) = batches.try_next().await? {
             match records.first().map(|next| (&next.event, next.time)) {
-                Some((Event::Reseed(reseed), _)) => return Ok(reseed.lost_after >= time),
+                Some((Event::Reseed(reseed), _)) => {
+                    let is_in_a_loss = head.end_of_loss(time, |it| state.is_in(&[it])).is_some();
+                    return Ok(reseed.lost_after >= time && !is_in_a_loss);
+                }
                 // A reseed's own delete doesn't say what came before it.
                 Some((Event::Delete, _)) if end > time => return Ok(false),
                 Some((_, next)) => return Ok(next > end),
@@ -265,9 +271,7 @@ impl Lake {
         // One that the lake lacks at that time may have been made in any group.
         let is_at_home =
             |group| then.as_ref().is_none_or(|then| !then.is_deleted() && then.is_in(&[group]));
-        let losses = head.lineage.iter().flat_map(|lineage| &lineage.lost);
-        let losses = losses.filter(|(group, _)| is_at_home(*group)).map(|(_, times)| times);
-        Ok(losses.filter(|it| it.start < time && time < it.end).map(|it| it.end).min())
+        Ok(head.end_of_loss(time, is_at_home))
     }
 
     /// Whether a record is a home's own, and was in the lake before a loss was mended.
@@ -281,7 +285,7 @@ impl Lake {
         // A reseed's own deletes and recoveries don't say what came before them.
         let may_be_a_reseeds = match event {
             Event::Adopt { .. } => position.epoch.is_outranking(),
-            event => event == Event::Delete,
+            event => matches!(event, Event::Delete | Event::Reseed(_)),
         };
         Ok(!may_be_a_reseeds
             && !head.has_lost(snapshot)

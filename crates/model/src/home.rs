@@ -3,7 +3,7 @@
 //! Every call but [`GroupCall::Sql`] is safe to repeat.
 
 use crate::changes::Changes;
-use crate::lineage::{Heard, Link, Rift};
+use crate::lineage::{Heard, Link, Rift, Sender};
 use crate::mend::{Mend, Mended};
 use crate::schema::AppVersion;
 use crate::sql::{SqlReply, SqlRequest};
@@ -220,6 +220,8 @@ pub struct GroupStatus {
     pub started_at: Timestamp,
     /// Why it has stopped, or can't ship.
     pub rift: Option<Rift>,
+    /// What it would say of itself in a shipment, once its term has begun.
+    pub sender: Option<Sender>,
     /// Whether the lake has told this leader that they share one history.
     pub is_checked: bool,
     /// Whether it serves nothing until it is vouched for.

@@ -38,12 +38,21 @@ with site({"us-east": 4}, lakes=2) as s:
     # While lake-1 still has its shards, a reseed may end part of the way, and ask to be run again.
     assert until(lambda: s.cli("lake", "reseed")[0] == 0, 90)
     replies = [{"lake_was_behind": True}]
+
+    def snapshot() -> int:
+        return int(s.manage("POST", "lake/query", {"app": "field", "sql": "SELECT 1"})["snapshot"])
+
+    mended = snapshot()
     s.send(signal.SIGCONT, "lake-1")
     with suppress(OSError, HTTPException):
         replies.append(json.loads(late.getresponse().read()))
     assert until(lambda: s.cli("lake", "reseed", "--yes")[0] == 0, 90)
     got = s.ids(f"acme/at/{now()}", 30)
+    # One that resumes the lake skips over 1,000 snapshots, even if it then fails.
+    since = snapshot() - mended
+    resumes = sum(reply.get("lake_was_behind", False) for reply in replies)
     finish(
-        got == [1] and sum(reply.get("lake_was_behind", False) for reply in replies) < 2,
-        f"expected [1], and only one reseed to resume the lake, got {got!r} and {replies}",
+        got == [1] and resumes < 2 and since < 1000,
+        f"expected [1], and only one reseed to resume the lake, got {got!r} and {replies}, "
+        f"and {since} snapshots after the first",
     )

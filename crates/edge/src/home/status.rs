@@ -79,6 +79,8 @@ impl Home<'_> {
             oldest_unconfirmed: self.replica.buffer.oldest(),
             started_at: self.env.started_at,
             rift: self.leader.rifts.rift(self.replica),
+            sender: (self.leader.rifts.can_ship(&self.leader.log))
+                .then(|| state.lineage.sender(self.replica.id, state.time, state.retired)),
             is_checked: self.leader.rifts.is_checked(),
             awaits_witness: self.leader.awaits_witness(self.env, self.replica),
             unmended: (self.repairs.unmended(self.env.now.steady))

@@ -78,7 +78,7 @@ impl Reseeding {
     ) -> Result<()> {
         self.halt(route.group).await?;
         // Another reseed may have mended it since, and its rows would then be the newer.
-        let rift = self.control().status_of(route.group).await?.rift;
+        let rift = self.judge(route.group).await?.rift;
         self.in_lake = self.lake.databases(|it| it.db == DbId::CATALOG).await?;
         let (held, last) = (
             self.control().holdings(route).await?.pop(),
@@ -94,7 +94,7 @@ impl Reseeding {
         let is_same =
             |last: &Database| held.as_ref().is_some_and(|held| held.ends_with(last.last.link()));
         let Some(database) = last.filter(|last| is_behind(last) && !is_same(last)) else {
-            return self.reseed_group(route, status, false).await;
+            return self.reseed_group(route, status).await;
         };
         self.note(Action::Recover, route.group, held.as_ref(), Some(&database));
         if self.is_preview {
@@ -122,14 +122,13 @@ impl Reseeding {
         &mut self,
         route: &GroupRoute,
         status: &GroupStatus,
-        was_emptied: bool,
     ) -> Result<()> {
         let (group, control) = (route.group, self.control().clone());
         self.halt(group).await?;
         // Even if no database differs now, some may have had writes that the lake never got, or has
         // lost too.
-        if was_emptied || was_put_back(status) {
-            self.open_loss(group).await?;
+        if was_put_back(status) {
+            self.open_losses(&[group]).await?;
         }
         if !self.is_preview && group != GroupId::CATALOG {
             control.catch_up(group).await?;
@@ -228,11 +227,12 @@ impl Reseeding {
         }
     }
 
-    /// Has the lake refuse the times from the last that the group vouched for until it rejoins.
-    async fn open_loss(&self, group: GroupId) -> Result<()> {
-        match self.is_preview || group == GroupId::CATALOG || planted("answer-lost-moments") {
+    /// Has the lake refuse the times from the last that each group vouched for until it rejoins.
+    pub(super) async fn open_losses(&self, groups: &[GroupId]) -> Result<()> {
+        let homes: Vec<_> = groups.iter().copied().filter(|id| *id != GroupId::CATALOG).collect();
+        match self.is_preview || homes.is_empty() || planted("answer-lost-moments") {
             true => Ok(()),
-            false => self.lake.tell(&[group], GroupNews::Reseeding).await,
+            false => self.lake.tell(&homes, GroupNews::Reseeding).await,
         }
     }
 
@@ -343,7 +343,7 @@ impl Reseeding {
                 self.note(Action::Reseed, group, Some(&info), self.in_lake.get(&info.db));
             }
         } else if !differing.is_empty() {
-            self.open_loss(group).await?;
+            self.open_losses(&[group]).await?;
             head = Some(self.lake.head().await?);
         }
         let mut apps = BTreeMap::new();

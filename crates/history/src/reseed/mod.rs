@@ -24,6 +24,7 @@ use std::time::Duration;
 use tidewater_control::{Body, Control, Listing};
 use tidewater_lake::{Database, Lake, manifest::Group};
 use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
+use tidewater_model::lineage::Rift;
 use tidewater_model::mend::Mend;
 use tidewater_model::shipping::GroupNews;
 use tidewater_model::{Code, DbId, Epoch, GroupId, Result, Timestamp, Version};
@@ -144,7 +145,7 @@ async fn reseed(
     let fenced = head.lineage.iter().flat_map(|lineage| lineage.fenced.clone()).collect();
     let is_catalog_new = run.control().refound_catalog(consent).await? || was_adopted;
     *has_begun = is_catalog_new;
-    let mut groups = run.find_groups(&fenced, false).await?;
+    let mut groups = run.find_groups(&fenced, None).await?;
     if was_behind {
         run.check_shards(&groups, lake.shards(&head)).await?;
     }
@@ -153,11 +154,11 @@ async fn reseed(
         let homes = groups.iter().map(|it| it.0.group).filter(|id| *id != GroupId::CATALOG);
         lake.resume(&homes.collect::<Vec<_>>()).await?;
     }
-    let (catalog, mut status) = groups.remove(0);
+    let (catalog, _) = groups.remove(0);
     if is_catalog_new {
-        status = hear_from_the_lake(run.control()).await?;
+        hear_from_the_lake(run.control()).await?;
     }
-    let mut troubled = Vec::new();
+    let (status, mut troubled) = (run.judge(catalog.group).await?, Vec::new());
     if run.is_troubled(catalog.group, &status).await? {
         troubled.push(describe(&catalog, &status));
         *has_begun = !preview;
@@ -168,7 +169,7 @@ async fn reseed(
         run.control().prepare_catalog().await?;
     }
     // Only a catalog that is in step can say which groups are missing from every disk.
-    let emptied = run.control().emptied_groups(&run.ended(&fenced).await).await?;
+    let emptied = run.control().emptied_groups(&run.ended(&fenced).await, preview).await?;
     *has_begun = !preview;
     let cause = "is gone from all its members' disks, and is rebuilt from the lake";
     troubled.extend(
@@ -176,20 +177,23 @@ async fn reseed(
     );
     let emptied: BTreeSet<_> = emptied.iter().map(|it| it.group).collect();
     if !troubled.is_empty() {
-        groups = run.find_groups(&fenced, !preview).await?.split_off(1);
+        // Once they are founded again, only this tells a later reseed that they were emptied.
+        run.open_losses(&Vec::from_iter(emptied.iter().copied())).await?;
+        groups = run.find_groups(&fenced, (!preview).then_some(&emptied)).await?.split_off(1);
     }
     run.find_strays().await?;
     let cause = "is known only to the lake, and its databases are rebuilt in other groups";
     troubled.extend(run.strays.iter().map(|id| json!({"id": id, "region": "", "cause": cause})));
     run.survey(&groups).await?;
     let mut reseeded = Vec::new();
-    for (route, status) in &groups {
+    for (route, _) in &groups {
+        let status = &run.judge(route.group).await?;
         if !emptied.contains(&route.group) && !run.is_troubled(route.group, status).await? {
             continue;
         }
         troubled.extend((!emptied.contains(&route.group)).then(|| describe(route, status)));
         reseeded.push(route.group);
-        run.reseed_group(route, status, emptied.contains(&route.group)).await?;
+        run.reseed_group(route, status).await?;
     }
     if preview {
         let lost = run.homeless().filter(|it| emptied.contains(&it.group) && run.is_wanted(it));
@@ -214,11 +218,11 @@ async fn reseed(
 }
 
 /// Waits until the lake has taken the catalog's records, or has turned them away.
-async fn hear_from_the_lake(control: &Control) -> Result<GroupStatus> {
+async fn hear_from_the_lake(control: &Control) -> Result<()> {
     for _ in 0..WAITING.1 {
         let status = control.status_of(GroupId::CATALOG).await?;
         if status.rift.is_some() || status.is_checked && status.oldest_unconfirmed.is_none() {
-            return Ok(status);
+            return Ok(());
         }
         tokio::time::sleep(WAITING.0).await;
     }
@@ -234,6 +238,26 @@ fn describe(route: &GroupRoute, status: &GroupStatus) -> Value {
 impl Reseeding {
     fn control(&self) -> &Control {
         &self.history.0.control
+    }
+
+    /// A group's status, with the rift that the lake would find in its next shipment. One that is
+    /// idle, stopped or just started may not have heard of that.
+    async fn judge(&self, group: GroupId) -> Result<GroupStatus> {
+        for _ in 0..WAITING.1 {
+            let mut status = self.control().status_of(group).await?;
+            let Some(sender) = &status.sender else {
+                tokio::time::sleep(WAITING.0).await;
+                continue;
+            };
+            let found = self.lake.head().await?.lineage.as_ref().and_then(|it| it.rift(sender));
+            status.rift = match (status.rift, found) {
+                (None, Some(Rift::Awaited))
+                | (None | Some(Rift::Awaited | Rift::Reseeding), Some(Rift::LakeAhead(_))) => found,
+                (known, _) => known,
+            };
+            return Ok(status);
+        }
+        Err(Code::Unavailable.error(format!("reseeding needs every group, and {group} commits nothing")))
     }
 
     /// A group that only lags is left to catch up.
@@ -306,7 +330,7 @@ impl Reseeding {
     async fn find_groups(
         &mut self,
         fenced: &BTreeSet<GroupId>,
-        refound: bool,
+        refound: Option<&BTreeSet<GroupId>>,
     ) -> Result<Vec<(GroupRoute, GroupStatus)>> {
         let groups = self.control().find_groups(&self.ended(fenced).await, refound).await?;
         self.routes = groups.iter().map(|(route, _)| (route.group, route.clone())).collect();

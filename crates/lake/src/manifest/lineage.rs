@@ -114,6 +114,17 @@ impl Head {
         lost.filter(|(_, times)| times.start < time && time < times.end).map(|it| it.1.end).max()
     }
 
+    /// If one of these groups has lost records of this time, when the first such loss ends.
+    pub fn end_of_loss(
+        &self,
+        time: Timestamp,
+        is_asked: impl Fn(GroupId) -> bool,
+    ) -> Option<Timestamp> {
+        let lost = self.lineage.iter().flat_map(|lineage| &lineage.lost);
+        let lost = lost.filter(|(group, _)| is_asked(*group)).map(|(_, times)| times);
+        lost.filter(|it| it.start < time && time < it.end).map(|it| it.end).min()
+    }
+
     /// The time after which records may be lost, of a database that `home` holds and that the lake
     /// last saw in `seen_in`. If it has moved, that group may have been reseeded and gone on already.
     pub fn lost_after(&self, seen_in: GroupId, home: GroupId) -> Timestamp {

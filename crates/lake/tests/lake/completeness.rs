@@ -8,7 +8,7 @@ use crate::{check, run};
 use std::time::Duration;
 use tidewater_model::home::{DatabaseInfo, GroupRoute};
 use tidewater_model::lineage::Rift;
-use tidewater_model::record::Event;
+use tidewater_model::record::{Event, Reseed};
 use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
 use tidewater_model::{Code, DbId, Moment, SnapshotId, Version};
 
@@ -177,4 +177,36 @@ fn p3_a_database_sealed_for_a_lost_group_is_given_back_unless_its_adoption_came_
             check_nothing_follows(&mut node, &world.shipment(true), db).await;
         });
     }
+}
+
+/// A group that was emptied rejoins before its databases are recovered, and vouches for later times
+/// while another group is still being reseeded.
+#[test]
+fn p5_a_lost_time_is_refused_though_the_database_was_recovered_after_its_home_had_rejoined() {
+    run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        let db = world.create();
+        let (home, held) = (world.databases[&db].log[0].group, world.clock.now());
+        world.settle(&node).await;
+        let state = node.lake.database(db, None).await.unwrap().unwrap();
+        let [lost, rejoined, vouched] = [(); 3].map(|()| world.clock.advance(Duration::from_secs(1)));
+        node.lake.tell(&GROUPS, GroupNews::Reseeding).await.unwrap();
+        node.lake.tell(&[home], GroupNews::Reseeded(rejoined)).await.unwrap();
+        node.lake.tell(&[home], GroupNews::CompleteTo(vouched)).await.unwrap();
+        let (name, region) = (state.name.clone(), state.region.clone());
+        let lost_after = node.lake.head().await.unwrap().lost_after(home, home);
+        let skip = Reseed { name, group: home, region, lost_after, is_first: false, parts: Vec::new() };
+        world.log(db, Event::Reseed(skip.into()));
+        world.databases.get_mut(&db).unwrap().log[1].record.epoch.0 += 1;
+        let end = world.clock.advance(Duration::from_secs(1));
+        node.lake.tell(&GROUPS, GroupNews::Reseeded(end)).await.unwrap();
+        world.settle(&node).await;
+
+        let at = async |time| node.lake.database(db, Some(Moment::Time(time))).await;
+        assert_eq!(at(lost).await.unwrap_err().code, Code::PastRetention);
+        assert!(!node.lake.has_outlasted(&state, lost).await.unwrap());
+        for time in [held, vouched] {
+            assert_eq!(at(time).await.unwrap().unwrap().last, state.last);
+        }
+    });
 }

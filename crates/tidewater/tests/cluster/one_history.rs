@@ -1,7 +1,7 @@
 //! Groups, the catalog and the store, each put back from an old copy or swapped for another's.
 
 use crate::support::{
-    PROGRAM, cluster, complaint, eventually, now, printed_json, query_now, rows_at, tidewater,
+    PROGRAM, cluster, cluster_with, complaint, eventually, now, printed_json, query_now, rows_at, tidewater,
 };
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
@@ -555,4 +555,63 @@ fn a_node_that_runs_through_a_restore_builds_no_release_on_a_lost_version() {
     client.patiently(|it| it.publish("field", 2, "ALTER TABLE jobs ADD kept")).unwrap();
     lake.publish("field", 3, "UPDATE jobs SET kept = id").unwrap();
     assert_eq!(run(&client, "acme", "SELECT kept FROM jobs"), json!([[1], [2]]));
+}
+
+/// The first groups rejoin well before the last, and all before their databases are recovered.
+#[test]
+fn p5_lost_times_are_refused_in_every_group_of_a_cluster_that_was_emptied() {
+    let cluster = cluster(2);
+    let client = with_databases(&cluster, "us-east", &[]);
+    let mut homes = std::collections::BTreeMap::new();
+    for n in 0..24 {
+        let db = format!("db-{n}");
+        client.create(&db, ["us-east", "eu-west"][n % 2], Some("field")).unwrap();
+        homes.insert(client.get(&format!("/v1/databases/{db}")).unwrap()["group"].to_string(), db);
+    }
+    query_now(&client, "field", JOBS);
+    wait_for_empty_buffers(&client);
+    cluster.back_up(&["store"]).unwrap();
+    homes.values().for_each(|db| _ = run(&client, db, "INSERT INTO jobs VALUES (1, 'lost')"));
+    let lost = now();
+
+    cluster.put_back(&["store", "lake", "us-east", "eu-west"]).unwrap();
+    wait_for_problem(&cluster, "tidewater lake reseed");
+    printed_json(&cluster, &["lake", "reseed"]);
+    homes.values().for_each(|db| assert_lost(&client, db, &lost));
+}
+
+/// The first is held up just after it has resumed the lake. The catalog hears of that late if it
+/// ships to the same node.
+#[test]
+fn a_reseed_that_follows_an_unfinished_one_leaves_nothing_out_of_step() {
+    for [first, second] in [["lake-1", "lake-2"], ["lake-2", "lake-1"]] {
+        let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--store-latency", "50"]);
+        let client = with_databases(&cluster, "us-east", &["acme"]);
+        cluster.back_up(&["store"]).unwrap();
+        client.create("later", "us-east", Some("field")).unwrap();
+        query_now(&client, "field", JOBS);
+        wait_for_empty_buffers(&client);
+        let head = |store: &str| std::fs::read(cluster.dir().join(store).join("objects/head")).ok();
+        let old = head("store.old");
+        cluster.put_back(&["store"]).unwrap();
+        wait_for_problem(&cluster, "put back from an older copy");
+
+        let [door, other_door] = [first, second].map(|node| cluster.client_of(node).unwrap());
+        let reseed = |door: &Client| door.post("/v1/lake/reseed", json!({"yes": true}));
+        std::thread::scope(|threads| {
+            let unfinished = threads.spawn(|| reseed(&door));
+            while head("store") == old && !unfinished.is_finished() {
+                std::thread::sleep(std::time::Duration::from_millis(2));
+            }
+            cluster.pause(first).unwrap();
+            let done = other_door.persistently(reseed);
+            cluster.kill(first).unwrap();
+            done.unwrap();
+        });
+        cluster.start_node(first).unwrap();
+        printed_json(&cluster, &["status", "--wait", "60"]);
+        wait_for_empty_buffers(&client);
+        assert_eq!(other_door.patiently(reseed).unwrap()["groups"], json!([]));
+        check_in_step(&client, "later", &[]);
+    }
 }
