@@ -4,6 +4,7 @@ use crate::{Cluster, Node};
 use anyhow::{Result, ensure};
 use std::fs;
 use std::path::{Path, PathBuf};
+use tidewater_model::config::Role;
 
 /// Replaces `to`, if it exists.
 pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
@@ -68,6 +69,8 @@ impl Cluster {
             let starts: Vec<_> =
                 nodes.iter().map(|it| threads.spawn(|| self.start_node(&it.name))).collect();
             starts.into_iter().try_for_each(|start| start.join().expect("starting doesn't panic"))
-        })
+        })?;
+        // One that came up before the store has not been waited for.
+        nodes.iter().filter(|it| it.role == Role::Lake).try_for_each(|it| self.start_node(&it.name))
     }
 }

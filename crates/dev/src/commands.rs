@@ -4,11 +4,14 @@ use crate::layout::{self, Options};
 use crate::manifest::Manifest;
 use crate::supervisor::{self, POLL, REQUESTS, START_TIME};
 use anyhow::{Context, Result, ensure};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role};
 use tidewater_model::{NodeId, check_name};
 use tidewater_net::{Cuts, FileKind, write_file};
+
+const STORE_ANSWER_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Debug, clap::Args)]
 pub struct DevCommand {
@@ -92,12 +95,23 @@ fn request_start(dir: &Path, name: &str, region: &str) -> Result<()> {
         let is_running = Manifest::read(dir)?.node(name)?.pid.is_some();
         ensure!(is_running, "{name} stopped while starting: see {}", log.display());
         let node = config.node_named(name).context("the node is in the configuration")?;
+        let listens = |port| TcpStream::connect((node.host.as_str(), port)).is_ok();
         // A lake node opens its doors only once it reaches the store, which may be down.
-        let port = if node.role == Role::Lake { node.peer_port } else { node.port };
-        if std::net::TcpStream::connect((node.host.as_str(), port)).is_ok() {
+        let is_kept_waiting =
+            || node.role == Role::Lake && listens(node.peer_port) && !reaches_store(&config, node.id);
+        if listens(node.port) || is_kept_waiting() {
             return Ok(());
         }
     }
+}
+
+/// A store that is paused takes connections, so it has to answer.
+fn reaches_store(config: &ClusterConfig, node: NodeId) -> bool {
+    let cuts = Cuts::of(config);
+    let http = reqwest::blocking::Client::builder().no_proxy().timeout(STORE_ANSWER_TIME).build();
+    let answers = |url: &String| http.as_ref().is_ok_and(|http| http.get(url).send().is_ok());
+    side(config, "store").is_ok_and(|stores| stores.iter().all(|it| !cuts.separates(node, *it)))
+        && config.store.endpoints.iter().all(answers)
 }
 
 pub(crate) fn cut(dir: &Path, a: &str, others: &[&str]) -> Result<()> {

@@ -22,6 +22,25 @@ fn a_restart_keeps_everything() {
 }
 
 #[test]
+fn a_lake_node_that_has_been_started_listens_unless_it_waits_for_the_store() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--store-latency", "200"]);
+    let restart = || {
+        cluster.kill("lake-1").unwrap();
+        printed(&cluster, &["dev", "start", "lake-1", "--dir", cluster.dir().to_str().unwrap()]);
+    };
+    let door = cluster.manifest().node("lake-1").unwrap().url.replace("http://", "");
+    let listens = || std::net::TcpStream::connect(door.trim_end_matches('/')).is_ok();
+    restart();
+    assert!(listens());
+    cluster.cut("lake-1", "store").unwrap();
+    restart();
+    assert!(!listens());
+    cluster.pause("store").and_then(|()| cluster.heal()).unwrap();
+    restart();
+    assert!(!listens());
+}
+
+#[test]
 fn a_dead_node_stays_down_until_it_is_asked_for() {
     let cluster = cluster(1);
     let dir = cluster.dir().to_str().unwrap();
