@@ -1,6 +1,7 @@
 //! Brings one group and the lake back into step, while the group is stopped.
 
 use super::home::{HomeCopy, app_in};
+use super::keys::with_keys;
 use super::rows::{Counts, Sides};
 use super::skip::skip_lost_records;
 use super::{ASKED_TOGETHER, Action, Reseeding, Step, WAITING};
@@ -58,7 +59,16 @@ impl Comparison {
                 let now = Timestamp::now().max(latest.unwrap_or_default());
                 let lost_after = head.lost_after(in_lake.map_or(group, |it| it.group), group);
                 let (record, counts) = sides.record(&self.route.region, lost_after, now)?;
-                (Some(record), counts)
+                let keys = sides.lost_keys(now)?;
+                let (mut last, rest) = with_keys(record, &keys);
+                for record in rest {
+                    // These are too large to go with other databases' records.
+                    for due in [&last, &record] {
+                        wait(self.lake.add_records(std::slice::from_ref(due)))?;
+                    }
+                    last = record;
+                }
+                (Some(last), counts)
             }
         };
         Ok((Step { rows_deleted: Some(deleted), rows_inserted: Some(inserted), ..step }, record))

@@ -9,6 +9,7 @@ mod buffers;
 mod deletes;
 mod group;
 pub mod home;
+mod keys;
 mod rows;
 pub mod skip;
 

@@ -18,8 +18,6 @@ use tidewater_model::{Result, TableId, Timestamp, ValueRef};
 /// Changes up to this size travel in the record, and others ahead of it.
 const RECORD_BYTES: usize = 256 << 10;
 const PART_BYTES: usize = 16 << 20;
-/// They travel in the record, at 24 bytes each.
-const MOST_KEYS: usize = 250_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
@@ -136,19 +134,17 @@ impl Sides<'_> {
         };
         let Sink { counts, inline, parts, .. } = self.compare(Some(&record))?;
         record.event = Event::Reseed(Reseed { parts, ..reseed }.into());
-        record.changes = Changes(inline.into()).with_used_keys(&self.lost_keys(now)?);
+        record.changes = Changes(inline.into());
         Ok((record, counts))
     }
 
-    /// The home's idempotency keys that the lake lacks, newest first.
-    fn lost_keys(&self, now: Timestamp) -> Result<Vec<UsedKey>> {
+    /// The home's idempotency keys that the lake lacks.
+    pub fn lost_keys(&self, now: Timestamp) -> Result<Vec<UsedKey>> {
         let held = self.in_lake.into_iter().flat_map(|it| items(self.lake.used_keys(it)));
         let held = held.map(|key| key.map(|it| (it.hash, it.expires)));
         let held = held.collect::<Result<HashSet<_>>>()?;
         let mut lost = self.home.keys.clone();
         lost.retain(|key| key.expires > now && !held.contains(&(key.hash, key.expires)));
-        lost.sort_by_key(|key| std::cmp::Reverse(key.expires));
-        lost.truncate(MOST_KEYS);
         Ok(lost)
     }
 

@@ -40,6 +40,7 @@ cases! {
     wrong_lake_starts_alone_on_old_store,
     wrong_lock_taken_by_a_stopped_old_copy_is_not_in_force,
     wrong_lost_moment_denies_that_a_database_existed,
+    wrong_one_of_many_keys_runs_twice_after_reseed_and_recovery,
     wrong_only_deleted_doubles_rows_after_a_reseed,
     wrong_only_deleted_gives_children_to_a_stranger_across_a_reseed,
     wrong_put_back_database_gives_out_lost_records_again,
