@@ -18,6 +18,7 @@ takes no writes, against P9. Marks only shorten the time, to 5 s, in which a los
 same bytes and messages, and only a witness outside the group, told before each acknowledgement, could part them, against P9. It does
 not stand for a folder that is put back as files, as by `cp`, `tar` or the test itself. Such a copy has new inodes and times of birth, which
 a power cut doesn't change. A node could note those in its folder, and a group whose members all find them changed could wait for an
-operator's `vouch`, whatever the lake says. That costs one command after moving all three disks at once. So this part is open by choice.
+operator's `vouch`, whatever the lake says. That costs one command after moving all three disks at once.
+[That part is fixed](bug-copied-folders-unnoticed.md).
 
 **Test.** `a_group_that_lost_writes_which_no_other_node_heard_of_serves_no_old_rows`, marked as expected to fail.

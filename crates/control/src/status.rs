@@ -235,25 +235,40 @@ impl Findings<'_> {
         let listed = self.survey.nodes.values().flat_map(|node| &node.unvouched);
         let groups: BTreeMap<_, _> = led.chain(listed.map(|(id, region)| (id, region))).collect();
         let mut waiting = BTreeMap::<_, usize>::new();
-        for region in groups.into_values() {
-            *waiting.entry(region.clone()).or_default() += 1;
+        for (id, region) in groups {
+            let is_on_copies = self.survey.nodes.values().any(|node| node.on_copies.contains(id))
+                || self.survey.groups.get(id).is_some_and(|led| led.status.rests_on_copies);
+            *waiting.entry((region.clone(), is_on_copies)).or_default() += 1;
         }
-        for (region, count) in waiting {
+        for ((region, is_on_copies), count) in waiting {
             let groups = match region.is_empty() {
                 true => "the catalog".into(),
                 false => format!("{count} of the groups in {region}"),
             };
-            self.problem(
-                format!(
-                    "every member of {groups} has restarted, and nothing is served there until a \
-                     lake node says that their disks are not old copies"
+            let vouch = format!("tidewater cluster vouch {region}");
+            let vouch = vouch.trim_end();
+            match is_on_copies {
+                true => self.problem(
+                    format!(
+                        "most members of {groups} have started on copies of their folders, which \
+                         may lack the last writes, so nothing is served there"
+                    ),
+                    format!(
+                        "if the folders were only moved while their nodes were stopped, run \
+                         `{vouch}`. If they were put back from a backup, run `tidewater lake reseed`"
+                    ),
                 ),
-                format!(
-                    "let them reach a lake node that has read the store. Or, if no disk was put \
-                     back from a copy, run `{}`",
-                    format!("tidewater cluster vouch {region}").trim_end()
+                false => self.problem(
+                    format!(
+                        "every member of {groups} has restarted, and nothing is served there until \
+                         a lake node says that their disks are not old copies"
+                    ),
+                    format!(
+                        "let them reach a lake node that has read the store. Or, if no disk was put \
+                         back from a copy, run `{vouch}`"
+                    ),
                 ),
-            );
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use crate::{Cluster, Node};
 use anyhow::{Result, ensure};
 use std::fs;
 use std::path::{Path, PathBuf};
-use tidewater_model::config::Role;
+use tidewater_model::config::{ORIGIN_FILE, Role};
 
 /// Replaces `to`, if it exists.
 pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
@@ -13,6 +13,15 @@ pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
     }
     let status = std::process::Command::new("cp").arg("-a").args([from, to]).status()?;
     ensure!(status.success(), "can't copy {}", from.display());
+    Ok(())
+}
+
+/// Leaves an edge unable to tell that its folder is a copy.
+pub(crate) fn forget_origin(folder: &Path) -> Result<()> {
+    let file = folder.join(ORIGIN_FILE);
+    if file.exists() {
+        fs::remove_file(file)?;
+    }
     Ok(())
 }
 
@@ -56,7 +65,16 @@ impl Cluster {
     }
 
     /// Kills those nodes, and starts them on their copies. One that has none starts empty.
+    /// As with a disk's image, nothing in a folder shows that it is a copy.
     pub fn put_back(&self, prefixes: &[&str]) -> Result<()> {
+        for node in self.nodes_called(prefixes) {
+            forget_origin(&node.dir.with_extension("old"))?;
+        }
+        self.put_back_files(prefixes)
+    }
+
+    /// As [`Cluster::put_back`], but as from a backup of files.
+    pub fn put_back_files(&self, prefixes: &[&str]) -> Result<()> {
         let nodes = self.nodes_called(prefixes);
         nodes.iter().try_for_each(|node| self.kill(&node.name))?;
         for Node { dir, .. } in &nodes {

@@ -73,6 +73,8 @@ impl Supervisor {
 
     async fn run(&mut self) -> Result<()> {
         for node in self.config.nodes.clone() {
+            // The cluster's folder is moved or copied as a whole, with its store.
+            crate::backups::forget_origin(&node.dir)?;
             self.spawn(&node.name)?;
         }
         self.manifest().write(&self.dir)?;

@@ -412,6 +412,7 @@ impl Core {
         let led = self.groups.iter().filter(|(_, group)| group.is_leading());
         let heard = self.groups.values().map(|group| group.replica.state.lineage.heard);
         let unvouched = led.clone().filter(|(_, group)| group.awaits_witness(&self.env));
+        let on_copies = unvouched.clone().map(|(id, _)| *id);
         let unvouched = unvouched.map(|(id, group)| {
             let region = group.replica.state.region.clone().filter(|_| *id != GroupId::CATALOG);
             (*id, region.unwrap_or_default())
@@ -431,6 +432,7 @@ impl Core {
         NodeStatus {
             electorates: self.groups.keys().filter_map(electorates).collect(),
             unvouched: unvouched.collect(),
+            on_copies: on_copies.filter(|id| self.env.raft.rests_on_copies(*id)).collect(),
             late_marks: late.map(|(id, it)| (*id, it.replica.state.lineage.last_mark())).collect(),
             groups: self.groups.keys().copied().collect(),
             leading: led.map(|(id, _)| *id).collect(),

@@ -195,6 +195,8 @@ pub struct NodeConfig {
 
 /// Where the lake and the store are, as far as latency goes.
 pub const LAKE_REGION: &str = "central";
+/// In an edge's folder, it shows whether that has been copied.
+pub const ORIGIN_FILE: &str = "origin";
 
 impl ClusterConfig {
     /// A cluster of these nodes with default settings, which keeps its lake in its store nodes.

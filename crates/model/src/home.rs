@@ -226,6 +226,8 @@ pub struct GroupStatus {
     pub is_checked: bool,
     /// Whether it serves nothing until it is vouched for.
     pub awaits_witness: bool,
+    /// Whether most members' folders are copies, for which only an operator can vouch.
+    pub rests_on_copies: bool,
     /// The targets that databases are sealed for, and that have stopped answering.
     pub stalled_on: Vec<GroupId>,
     /// Some of the databases with a damaged page that no member has lent for a while.
@@ -297,6 +299,8 @@ pub struct NodeStatus {
     pub coming_back: Vec<(GroupId, Vec<NodeId>)>,
     /// Groups that it leads, and that serve nothing until they are vouched for, with their regions.
     pub unvouched: Vec<(GroupId, String)>,
+    /// Those of them that only an operator can vouch for.
+    pub on_copies: Vec<GroupId>,
     /// The marks of the groups that it leads, where the lake is late in confirming their records.
     pub late_marks: Vec<(GroupId, Timestamp)>,
     pub electorates: Vec<Electorates>,

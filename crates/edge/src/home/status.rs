@@ -83,6 +83,7 @@ impl Home<'_> {
                 .then(|| state.lineage.sender(self.replica.id, state.time, state.retired)),
             is_checked: self.leader.rifts.is_checked(),
             awaits_witness: self.leader.awaits_witness(self.env, self.replica),
+            rests_on_copies: self.env.raft.rests_on_copies(self.replica.id),
             unmended: (self.repairs.unmended(self.env.now.steady))
                 .map(|db| self.replica.name_of(db).into())
                 .collect(),

@@ -83,7 +83,9 @@ impl Rifts {
         {
             self.refute(env, replica, log, Rift::Forgot(mark), state.time);
         }
-        if !self.is_refuted && !env.raft.is_vouched(group) && self.vouching.upkeep(env, replica) {
+        let is_due = !self.is_refuted && !env.raft.is_vouched(group);
+        // No witness can have heard of a group's last writes, so none can vouch for a known copy.
+        if is_due && self.vouching.upkeep(env, replica) && !env.raft.rests_on_copies(group) {
             tracing::info!(%group, "the group has been vouched for");
             env.raft.vouch(group);
         }
@@ -196,6 +198,10 @@ impl Rifts {
             Some(_) if matches!(call, GroupCall::Publish(_)) => Screened::Serve,
             Some(rift) if lineage.is_halted() => Screened::Refuse(refusal(replica.id, rift)),
             Some(_) => Screened::Park("the home has been reseeded, and is starting again"),
+            None if env.raft.rests_on_copies(replica.id) => Screened::Park(
+                "the home's members have started on copies of their folders, which may lack its \
+                 last writes: it waits for `tidewater lake reseed` or `tidewater cluster vouch`",
+            ),
             None => Screened::Park(
                 "the home's members have restarted, and it waits for a lake node or \
                  `tidewater cluster vouch` to say that their disks are not old copies",

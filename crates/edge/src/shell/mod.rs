@@ -7,6 +7,7 @@
 mod fair_queue;
 mod founding;
 mod jobs;
+mod origin;
 mod server;
 mod shipping;
 mod syncs;
@@ -113,6 +114,8 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     let started = Instant::now();
     let mut core = Core::open(config, Arc::new(disk), now(started))?;
     core.set_secret_seed(rand::random());
+    origin::recall(&node.dir, &mut core)?;
+    let folder = node.dir.clone();
     let (inboxes, inputs): (Vec<_>, Vec<_>) =
         (0..threads.most()).map(|_| mpsc::unbounded_channel()).unzip();
     let (local, groups) = (core.local_groups(), core.node_call(NodeCall::Status).groups);
@@ -131,6 +134,7 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     };
     let (state, jobs) = (Mutex::new(state), Jobs::start(inboxes[0].clone())?);
     let node = Arc::new(Node { state, net, threads: threads.clone(), started, inboxes, jobs });
+    origin::keep_noting(folder, node.clone())?;
     for (index, (calls, inputs)) in calls.into_iter().zip(inputs).enumerate() {
         let serving = Server::new(node.clone(), index).run(calls, peers.take(), inputs);
         threads.spawn_on(index, async move {

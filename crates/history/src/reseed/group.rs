@@ -76,7 +76,7 @@ impl Comparison {
 }
 
 fn was_put_back(status: &GroupStatus) -> bool {
-    status.rift.is_some_and(Rift::is_of_an_old_copy)
+    status.rests_on_copies || status.rift.is_some_and(Rift::is_of_an_old_copy)
 }
 
 impl Reseeding {

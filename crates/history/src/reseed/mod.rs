@@ -231,8 +231,11 @@ async fn hear_from_the_lake(control: &Control) -> Result<()> {
 }
 
 fn describe(route: &GroupRoute, status: &GroupStatus) -> Value {
-    let cause =
-        status.rift.map_or("has writes that the lake lacks".into(), |rift| rift.to_string());
+    let cause = match status.rift {
+        Some(rift) => rift.to_string(),
+        None if status.rests_on_copies => "has started on copies of its members' folders".into(),
+        None => "has writes that the lake lacks".into(),
+    };
     json!({"id": route.group, "region": route.region, "cause": cause})
 }
 
@@ -267,6 +270,7 @@ impl Reseeding {
             status.oldest_unconfirmed.is_some_and(|it| Timestamp::now().since(it) > STUCK_AFTER);
         Ok(self.was_behind
             || status.rift.is_some()
+            || status.rests_on_copies
             // A reseed that another overtook may have opened a loss, which only a reseed ends.
             || self.lake.head().await?.is_reseeding(group)
             || is_stuck && self.has_a_gap(group).await?)

@@ -8,7 +8,7 @@
 //! It doesn't wait for a member that it has been told is dead, and so it never makes a majority
 //! with that one either, should it return. A node that has not been told does both.
 
-use super::{RaftGroup, Role, Vouching, Word};
+use super::{RaftGroup, Role, Word};
 use crate::context::Context;
 use crate::message::{Floor, Message};
 use crate::steps::count;
@@ -42,7 +42,7 @@ pub(crate) fn floor_after_leaving(nonce: u64, left: Option<&Base>) -> Floor {
 impl RaftGroup {
     pub(super) fn start_coming_back(&mut self, cx: &mut Context) {
         (self.voted_for, self.promised) = (Some(cx.config.me), None);
-        self.vouching = Vouching::after_start();
+        self.vouching.start_again(self.log.last() != LogId::default());
         self.coming_back = (!planted("skip-the-floor")).then(|| ComingBack {
             nonce: cx.rng.random(),
             answers: BTreeMap::new(),

@@ -4,6 +4,8 @@
 //! member that was paused or cut off may have it still, though the others went on without it and were
 //! then put back. So a member that comes back doubts the word, unless all the others have it. Whoever
 //! got the word before hearing of that restart then needs it again.
+//!
+//! A member may also know that its log is a copy. Members tell each other so until they get the word.
 
 use super::RaftGroup;
 use crate::context::Context;
@@ -21,6 +23,15 @@ pub enum Word {
     Vouched,
 }
 
+/// Where a member's log came from, until the member is vouched for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Origin {
+    #[default]
+    Own,
+    Copied,
+    Empty,
+}
+
 /// What a member says of itself.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Trust {
@@ -28,6 +39,7 @@ pub(crate) struct Trust {
     pub doubts: bool,
     /// Differs at each start of the node.
     pub run: u32,
+    pub origin: Origin,
 }
 
 #[derive(Default)]
@@ -36,21 +48,28 @@ pub(super) struct Vouching {
     pub doubts: bool,
     /// The runs of other members that had begun by the time that this one was vouched for.
     met: BTreeMap<NodeId, u32>,
+    origin: Origin,
+    origins: BTreeMap<NodeId, Origin>,
 }
 
 impl Vouching {
-    pub fn after_start() -> Self {
-        Self { doubts: true, ..Self::default() }
+    pub fn start_again(&mut self, has_a_log: bool) {
+        let origin = if has_a_log { self.origin } else { Origin::Empty };
+        *self = Self { doubts: true, origin, ..Self::default() };
     }
 
     pub fn take(&mut self, word: Word) {
         self.word = self.word.max(word);
-        self.doubts &= self.word != Word::Vouched;
+        if self.word == Word::Vouched {
+            (self.doubts, self.origin) = (false, Origin::Own);
+            self.origins.clear();
+        }
     }
 
     pub fn meet(&mut self, node: NodeId, trust: Trust) {
         if self.word != Word::Vouched {
             self.met.insert(node, trust.run);
+            self.origins.insert(node, trust.origin);
         }
     }
 
@@ -80,7 +99,27 @@ impl RaftGroup {
         !self.is_written_off() && (self.vouching.doubts || self.vouching.word == Word::Doubted)
     }
 
+    pub fn note_copied(&mut self) {
+        self.vouching.origin = Origin::Copied;
+    }
+
+    pub fn is_copied(&self) -> bool {
+        self.vouching.origin == Origin::Copied && !self.is_written_off()
+    }
+
+    /// Whether some majority of the voters has only copies and empty disks, and so may have lost
+    /// what it committed.
+    pub fn rests_on_copies(&self, me: NodeId) -> bool {
+        let Vouching { origin, origins, .. } = &self.vouching;
+        let of = |node: &NodeId| if *node == me { Some(origin) } else { origins.get(node) };
+        let voters = &self.log.members().voters;
+        let count = |kind| voters.iter().filter(|node| of(node) == Some(&kind)).count();
+        let copied = count(Origin::Copied);
+        copied > 0 && 2 * (copied + count(Origin::Empty)) > voters.len() && !self.is_written_off()
+    }
+
     pub(super) fn trust(&self, cx: &Context) -> Trust {
-        Trust { word: self.word(), doubts: self.vouching.doubts, run: cx.peers.run() }
+        let Vouching { doubts, origin, .. } = self.vouching;
+        Trust { word: self.word(), doubts, run: cx.peers.run(), origin }
     }
 }

@@ -423,6 +423,20 @@ impl Raft {
         self.group(group).is_some_and(RaftGroup::is_in_doubt)
     }
 
+    /// Says that this node's log of the group was copied into place. That holds until it is vouched for.
+    pub fn note_copied(&mut self, group: GroupId) {
+        self.with(group, |group, _| group.note_copied());
+    }
+
+    pub fn is_copied(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(RaftGroup::is_copied)
+    }
+
+    /// Whether copies are all that is left of some majority, as far as this node has heard.
+    pub fn rests_on_copies(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(|group| group.rests_on_copies(self.cx.config.me))
+    }
+
     /// Says that the group must never serve again. Its members pass that on, and together they
     /// then elect a leader, whoever was declared dead. Say it again after each start.
     pub fn write_off(&mut self, group: GroupId) {

@@ -591,6 +591,32 @@ fn a_majority_of_a_written_off_group_elects_a_leader_whoever_was_declared_dead()
     }
 }
 
+#[test]
+fn a_group_rests_on_copies_if_they_and_empty_disks_are_a_majority() {
+    for (seed, copied) in (0..40).zip([0, 1, 2, 3].into_iter().cycle()) {
+        let mut cluster = group_of_three(seed, ms(1));
+        request(&mut cluster);
+        cluster.run_for(ms(500));
+        let mut nodes = [A, B, C];
+        nodes.shuffle(&mut cluster.rng);
+        nodes.iter().for_each(|node| cluster.crash(*node));
+        let is_one_emptied = seed >= 20 && copied < 3;
+        if is_one_emptied {
+            cluster.node(nodes[2]).disk = SimDisk::default();
+        }
+        cluster.start_all();
+        nodes[..copied].iter().for_each(|node| cluster.raft(*node).unwrap().note_copied(G));
+        settle(&mut cluster);
+        let leader = cluster.leader(G).unwrap();
+        let expected = copied + usize::from(is_one_emptied) >= 2;
+        assert_eq!(cluster.raft(leader).unwrap().rests_on_copies(G), expected, "seed {seed}");
+        cluster.raft(leader).unwrap().vouch(G);
+        request(&mut cluster);
+        cluster.run_for(ms(1000));
+        assert!(nodes.iter().all(|node| !cluster.raft(*node).unwrap().is_copied(G)), "seed {seed}");
+    }
+}
+
 /// One member sleeps through the restart of the others, which may have gone on without it.
 fn two_restart_beside_one_that_is_paused(seed: u64) {
     let mut cluster = group_of_three(seed, ms(1));

@@ -3,7 +3,7 @@
 use crate::one_history::wait_for_problem;
 use crate::support::{cluster, eventually, now, printed, rows_at, tidewater};
 use serde_json::json;
-use tidewater_dev::Cluster;
+use tidewater_dev::{Cluster, copy_folder};
 
 const EDGES: [&str; 3] = ["us-east-1", "us-east-2", "us-east-3"];
 
@@ -154,4 +154,87 @@ fn a_group_that_lost_writes_which_no_other_node_heard_of_serves_no_old_rows() {
         });
         assert!(read != Some(json!([[1]])), "it served old rows");
     });
+}
+
+const ON_COPIES: &str = "have started on copies of their folders";
+
+fn waits_for_an_operator(cluster: &Cluster) {
+    wait_for_problem(cluster, ON_COPIES);
+    let refusal = eventually("the home says why it waits", || {
+        let refusal = cluster.client().sql("acme", "SELECT rowid FROM jobs").unwrap_err();
+        refusal.message.contains("tidewater lake reseed").then_some(refusal)
+    });
+    assert_eq!(refusal.code, "UNAVAILABLE");
+}
+
+/// Stops the nodes together, and starts them on copies of what they had then.
+fn move_folders(cluster: &Cluster, nodes: &[&str]) {
+    nodes.iter().for_each(|node| cluster.kill(node).unwrap());
+    for dir in nodes.iter().map(|node| cluster.dir().join(node)) {
+        copy_folder(&dir, &dir.with_extension("old")).unwrap();
+        std::fs::remove_dir_all(&dir).unwrap();
+        std::fs::rename(dir.with_extension("old"), dir).unwrap();
+    }
+    nodes.iter().for_each(|node| cluster.start_node(node).unwrap());
+}
+
+#[test]
+fn a_group_that_was_put_back_from_files_serves_no_old_rows_though_nobody_heard_of_the_rest() {
+    // In the second, one member's copy is all that is left.
+    for copied in ["us-east", "us-east-2"] {
+        let cluster = with_a_row();
+        let (client, held) = (cluster.client(), now());
+        rows_at(&client, "acme", &held, "SELECT 1");
+        cluster.back_up(&[copied]).unwrap();
+        ["lake-1", "lake-2"].into_iter().for_each(|node| cluster.kill(node).unwrap());
+        client.persistently(|it| it.sql("acme", "UPDATE jobs SET rowid = 2")).unwrap();
+        let lost = now();
+        cluster.put_back_files(&["us-east"]).unwrap();
+        ["lake-1", "lake-2"].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+        waits_for_an_operator(&cluster);
+        if copied == "us-east" {
+            restart(&cluster, &EDGES);
+            waits_for_an_operator(&cluster);
+        }
+
+        eventually("it is reseeded", || {
+            tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+        });
+        serves(&cluster);
+        assert_eq!(rows_at(&client, "acme", &held, "SELECT rowid FROM jobs"), json!([[1]]));
+        let read = client.patiently(|it| it.sql(&format!("acme/at/{lost}"), "SELECT * FROM jobs"));
+        assert_eq!(read.unwrap_err().code, "PAST_RETENTION");
+    }
+}
+
+#[test]
+fn folders_that_are_moved_need_an_operators_word_only_if_most_move_at_once() {
+    let cluster = with_a_row();
+    // Only a node whose groups have all been vouched for lists none after the time.
+    let is_vouched = |edge: &str| {
+        let origin = std::fs::read_to_string(cluster.dir().join(edge).join("origin")).ok()?;
+        let born = cluster.dir().join(edge).join("origin").metadata().ok()?.created().ok()?;
+        let born = born.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos().to_string();
+        (origin.rsplit_once(' ')?.0 == born).then_some(())
+    };
+    for edge in EDGES {
+        move_folders(&cluster, &[edge]);
+        eventually("it is vouched for", || is_vouched(edge));
+        serves(&cluster);
+    }
+    cluster.kill(EDGES[0]).and_then(|()| cluster.kill(EDGES[1])).unwrap();
+    move_folders(&cluster, &EDGES[2..]);
+    EDGES.iter().for_each(|edge| cluster.start_node(edge).unwrap());
+    eventually("it is vouched for", || is_vouched(EDGES[2]));
+    serves(&cluster);
+
+    move_folders(&cluster, &EDGES);
+    waits_for_an_operator(&cluster);
+    eventually("the wait ends", || {
+        printed(&cluster, &["cluster", "vouch"]);
+        EDGES.into_iter().try_for_each(is_vouched)
+    });
+    serves(&cluster);
+    restart(&cluster, &EDGES);
+    serves(&cluster);
 }
