@@ -28,3 +28,4 @@ of their own at those places. Writes that were overwritten before this fix are g
 **What a leader then did.** A run of CI found that a replacement which was planned before the write-off was carried out once the
 group had a leader again. That took the group off one of its old disks, and the export then failed, in about one run of twelve of the
 test above. Neither the driver nor the leader now changes a written-off group's members.
+`a_written_off_group_carries_out_no_replacement_that_was_planned_before`, which is seeded, fails every time without the leader's half.

@@ -592,6 +592,22 @@ fn a_majority_of_a_written_off_group_elects_a_leader_whoever_was_declared_dead()
 }
 
 #[test]
+fn a_written_off_group_carries_out_no_replacement_that_was_planned_before() {
+    for seed in 0..10 {
+        let mut cluster = group_of_three(seed, ms(1));
+        cluster.crash(SPARE);
+        cluster.raft(A).unwrap().set_members(G, &[A, B, SPARE]).unwrap();
+        request(&mut cluster);
+        [A, B, C].into_iter().for_each(|node| cluster.crash(node));
+        cluster.start_all();
+        [A, B, C].into_iter().for_each(|node| cluster.raft(node).unwrap().write_off(G));
+        cluster.run_for(ms(10_000));
+        let leader = cluster.leader(G).expect("it has a leader");
+        assert_eq!(cluster.raft(leader).unwrap().known_voters(G), [A, B, C], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_group_rests_on_copies_if_they_and_empty_disks_are_a_majority() {
     for (seed, copied) in (0..40).zip([0, 1, 2, 3].into_iter().cycle()) {
         let mut cluster = group_of_three(seed, ms(1));
