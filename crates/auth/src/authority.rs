@@ -155,6 +155,11 @@ impl Authority {
         self.0.revoked.write().add(revocation)
     }
 
+    /// Whether its token had expired by `time`, or a later revocation had replaced it.
+    pub fn is_needless(&self, revocation: Revocation, time: Timestamp) -> bool {
+        self.0.revoked.read().is_needless(revocation, time)
+    }
+
     /// While this is set, every token gets `UNAVAILABLE`.
     pub fn set_may_lack_revocations(&self, may_lack: bool) {
         self.0.may_lack_revocations.store(may_lack, Relaxed);

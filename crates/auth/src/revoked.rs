@@ -71,6 +71,18 @@ impl Revoked {
         }
     }
 
+    /// Whether it has voided nothing since `time` that would pass without it.
+    pub fn is_needless(&self, revocation: Revocation, time: Timestamp) -> bool {
+        match revocation {
+            // The tokens that were made through it may never expire.
+            Revocation::Token(_) => false,
+            Revocation::Alone(id) => id.is_over(time),
+            Revocation::Database(db, before) => {
+                self.databases.get(&db).is_some_and(|latest| before < *latest && *latest < time)
+            }
+        }
+    }
+
     pub fn voids(&self, grant: &Grant) -> bool {
         grant.id.iter().chain(grant.makers()).any(|id| self.tokens.contains(id))
             || grant.id.is_some_and(|id| self.alone.contains(&id))

@@ -83,7 +83,7 @@ impl Revocations {
         Ok(this)
     }
 
-    pub(crate) fn authority(&self) -> &Authority {
+    pub fn authority(&self) -> &Authority {
         &self.0.authority
     }
 

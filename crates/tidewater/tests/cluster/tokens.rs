@@ -2,7 +2,9 @@
 
 use crate::support::{REGIONS, cluster_with, eventually, now, printed_json, rows_at, tidewater};
 use serde_json::{Value, json};
+use tidewater_auth::Revocation;
 use tidewater_dev::{Client, Cluster, Failure};
+use tidewater_model::{DbId, Timestamp};
 
 fn guarded() -> (Cluster, Client) {
     let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--auth"]);
@@ -311,6 +313,31 @@ fn one_token_is_revoked_by_itself_and_stays_so_whatever_is_lost() {
     eventually("an edge hears", || {
         (codes(&cluster, "us-east-2") == [void, void, ok]).then_some(())
     });
+}
+
+#[test]
+fn the_store_keeps_only_the_latest_of_a_databases_old_revocations() {
+    let (mut cluster, _) = guarded();
+    let hours_ago = |hours: u64| Timestamp::now().minus(std::time::Duration::from_secs(3600 * hours));
+    let of = |(db, hours)| Revocation::Database(DbId(db), hours_ago(hours)).to_string();
+    let [old, older, lone, new, replaced_lately] =
+        [(1, 30), (1, 40), (2, 50), (3, 1), (3, 60)].map(of);
+    let objects = cluster.manifest().node("store").unwrap().dir.join("objects");
+    let file = cluster.manifest().node("lake-1").unwrap().dir.join("revoked-1");
+    let mut learn = |lines: &[&String], expected: &[&String]| {
+        cluster.stop();
+        std::fs::write(&file, lines.iter().map(|it| format!("{it}\n")).collect::<String>()).unwrap();
+        cluster.start_again().unwrap();
+        eventually("the store has just those", || {
+            let names = std::fs::read_dir(&objects).unwrap().map(|it| it.unwrap().file_name());
+            let names = names.map(|it| it.into_string().unwrap());
+            let names: Vec<_> = names.filter(|it| it.starts_with("revoked")).collect();
+            let is_there = |it: &&String| names.iter().any(|name| name.ends_with(*it));
+            (names.len() == expected.len() && expected.iter().all(is_there)).then_some(())
+        });
+    };
+    learn(&[&older, &lone, &replaced_lately], &[&older, &lone, &replaced_lately]);
+    learn(&[&old, &new], &[&old, &lone, &new, &replaced_lately]);
 }
 
 /// They could come back cut off from the rest, and serve with nobody to ask.
