@@ -6,7 +6,7 @@ use crate::sql::{Tokens, quote};
 use rusqlite::types::ValueRef as SqliteValue;
 use rusqlite::{Connection, ErrorCode};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use tidewater_model::schema::{Column, Generated, Object, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Value, ValueRef, Version};
@@ -131,8 +131,11 @@ pub(crate) fn follow(
         .collect::<Result<_, _>>()?;
     listed.retain(|(_, name, _)| !name.starts_with("sqlite_") && wanted(name));
     let is_alter = Tokens::new(ddl).is(0, "ALTER");
-    // An ALTER moves no row of `sqlite_schema`, so a renamed table keeps its place in the list.
-    let mut in_place = before.tables.iter().filter(|_| is_alter);
+    // An ALTER drops no table, so those whose names are gone were renamed. Only those behind a
+    // virtual table go together, and they keep their order even where the database was rebuilt.
+    let names: HashSet<_> = listed.iter().map(|(_, name, _)| name.to_ascii_lowercase()).collect();
+    let mut renamed =
+        before.tables.iter().filter(|it| is_alter && !names.contains(&it.name.to_ascii_lowercase()));
     let mut schema = Schema::default();
     let by_name: HashMap<_, _> =
         before.tables.iter().map(|table| (table.name.to_ascii_lowercase(), table)).collect();
@@ -143,9 +146,8 @@ pub(crate) fn follow(
             "trigger" => ObjectKind::Trigger,
             _ if sql.starts_with("CREATE VIRTUAL") => ObjectKind::VirtualTable,
             _ => {
-                let renamed = in_place.next();
                 schema.tables.push(
-                    match by_name.get(&name.to_ascii_lowercase()).copied().or(renamed) {
+                    match by_name.get(&name.to_ascii_lowercase()).copied().or_else(|| renamed.next()) {
                         Some(old) if old.sql == sql => old.clone(),
                         old => describe(connection, name, sql, old, ids, version)?,
                     },

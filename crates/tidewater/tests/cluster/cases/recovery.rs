@@ -8,6 +8,7 @@ cases! {
     loss_power_cut_takes_folders_of_new_edges,
     loss_put_back_former_home_takes_writes,
     loss_one_table_stops_recovery_of_region,
+    loss_rename_after_a_recovery_empties_a_table_in_the_lake,
     loss_reseed_after_plain_outage_loses_history,
     loss_reseed_deletes_database_that_catalog_lacks,
     loss_reseed_deletes_database_that_was_loading_in_the_copy,
