@@ -153,10 +153,22 @@ impl Draft {
             self.head.apps = Some(id);
             self.objects.push((id.path(None, Kind::Manifest), directory.encode()));
         }
+        self.end_losses_of_the_retired();
         let slowest = self.head.completeness().map(|(_, time)| time).min();
         self.stamp.complete_to = self.stamp.complete_to.max(slowest.unwrap_or_default());
         self.head.stamps.push(self.stamp);
         (State { head: Arc::new(self.head), apps: self.apps }, self.objects)
+    }
+
+    /// No reseed comes for such a group, so its loss would have no end.
+    fn end_losses_of_the_retired(&mut self) {
+        let Some(lineage) = &mut self.head.lineage else { return };
+        let retired = self.head.groups.iter().filter(|(_, group)| **group == Group::Retired);
+        for (group, _) in retired {
+            if let Some(open) = lineage.open_loss(*group) {
+                Arc::make_mut(lineage).lost[open].1.end = self.stamp.time;
+            }
+        }
     }
 
     fn add_sender(&mut self, sender: &Sender) {

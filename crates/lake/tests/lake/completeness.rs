@@ -210,3 +210,19 @@ fn p5_a_lost_time_is_refused_though_the_database_was_recovered_after_its_home_ha
         }
     });
 }
+
+#[test]
+fn the_loss_of_a_group_that_is_retired_before_its_reseed_has_an_end() {
+    run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        world.settle(&node).await;
+        node.lake.tell(&GROUPS[..1], GroupNews::Reseeding).await.unwrap();
+        let [lost, _] = [(); 2].map(|()| world.clock.advance(Duration::from_secs(1)));
+        node.lake.tell(&GROUPS[..1], GroupNews::Retire).await.unwrap();
+        let later = world.clock.advance(Duration::from_secs(1));
+        world.settle(&node).await;
+        node.lake.view(Some(Moment::Time(later))).await.unwrap();
+        let refusal = node.lake.view(Some(Moment::Time(lost))).await.unwrap_err();
+        assert_eq!(refusal.code, Code::PastRetention);
+    });
+}
