@@ -55,6 +55,14 @@ impl Listing {
     }
 }
 
+/// Whether no edge that answered has a group, and its members that didn't are a dead minority.
+fn is_emptied(route: &GroupRoute, layout: &Layout, answered: &BTreeMap<NodeId, NodeStatus>) -> bool {
+    let silent: Vec<_> = route.members.iter().filter(|it| !answered.contains_key(it)).collect();
+    !answered.values().any(|node| node.groups.contains(&route.group))
+        && silent.iter().all(|it| layout.is_dead(**it))
+        && 2 * silent.len() < route.members.len()
+}
+
 impl Control {
     /// Every database that meets a condition on `?1`, deleted ones too.
     pub(crate) async fn listings_where(
@@ -216,11 +224,8 @@ impl Control {
             layout => layout?,
         };
         let nodes = self.survey_edges().await;
-        let is_emptied = |route: &&GroupRoute| {
-            route.members.iter().all(|id| nodes.contains_key(id))
-                && !nodes.values().any(|node| node.groups.contains(&route.group))
-                && !ended.contains(&route.group)
-        };
+        let is_emptied =
+            |route: &&GroupRoute| is_emptied(route, &layout, &nodes) && !ended.contains(&route.group);
         let founded = layout.groups.values().filter(|it| it.state != GroupState::Founding);
         let emptied: Vec<_> = founded.map(|it| &it.route).filter(is_emptied).cloned().collect();
         self.check_all_answered(emptied.first().map(|it| it.group), &layout, &nodes)?;
@@ -327,9 +332,11 @@ impl Control {
         for route in
             listed.clone().filter(|it| it.state != GroupState::Founding).map(|it| &it.route)
         {
-            let is_gone = !ids.contains(&route.group)
-                && route.members.iter().all(|it| nodes.contains_key(it));
+            let is_gone = is_emptied(route, &layout, &nodes);
             if is_gone && refound.is_some_and(|it| it.contains(&route.group)) {
+                // A dead member's log is of another history. The driver fills its seat.
+                let mut route = route.clone();
+                route.members.retain(|it| nodes.contains_key(it));
                 let found = NodeCall::FoundGroup(route.clone());
                 join_all(
                     route.members.iter().map(|it| self.call_node(*it, &found, Timeouts::COMMIT)),

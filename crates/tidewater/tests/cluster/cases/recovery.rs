@@ -32,6 +32,7 @@ cases! {
     stop_release_given_to_a_stopped_old_copy_never_reaches_the_newest,
     stop_reseed_never_ends_if_catalog_lacks_a_version,
     stop_reseed_with_other_shards_never_ships_again,
+    stop_restore_from_backup_fails_if_the_dead_edge_has_seats,
     stop_restore_from_backup_waits_for_dead_edge,
     stop_stalled_reseed_resumes_a_sound_lake_again,
     stop_write_off_after_store_put_back_skips_database,

@@ -1,0 +1,9 @@
+# A cluster could not be rebuilt from its backup if an edge that had seats was gone
+
+- **Found by:** the tester of the operator's tools.
+- **How it showed:** Every reseed failed, even after `declare-dead`, and a write-off found nothing to do.
+- **Cause:** A group counted as emptied only if all its members answered.
+- **Fix:** A minority that is declared dead need not. The group is founded again on the others, and the driver fills the seat.
+- **Data that it reached:** None.
+- **Cost:** None.
+- **Test:** `stop_restore_from_backup_fails_if_the_dead_edge_has_seats`.
