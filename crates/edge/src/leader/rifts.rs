@@ -176,7 +176,9 @@ impl Rifts {
     }
 
     pub fn stop(env: &mut Env, replica: &Replica, log: &mut Log, rift: Rift, as_of: Timestamp) {
-        if replica.state.lineage.stopped != Some(rift) && !replica.state.retired {
+        // A retired group has nothing to refuse, but the lake may still wait for its reseed.
+        let may_stop = !replica.state.retired || rift == Rift::Reseeding;
+        if replica.state.lineage.stopped != Some(rift) && may_stop {
             tracing::error!("{}", refusal(replica.id, rift));
             log.add(env, &Item::Stop { rift, as_of });
         }

@@ -387,14 +387,16 @@ impl Reseeding {
     }
 
     /// The group in which the lake last saw a database, or else the one that the catalog names. For
-    /// a stray's, it is one in the same region if there is any.
+    /// a stray's or a retired group's, it is one in the same region if there is any.
     pub(super) fn target_of(&self, database: &Database) -> GroupId {
         let listed = self.listings.get(&database.db).map_or(database.group, |it| it.home);
-        let last = if self.routes.contains_key(&database.group) { database.group } else { listed };
-        if !self.strays.contains(&last) {
+        let takes_any = |group| self.routes.contains_key(&group) && !self.retired.contains(&group);
+        let last = if takes_any(database.group) { database.group } else { listed };
+        if !self.strays.contains(&last) && !self.retired.contains(&last) {
             return last;
         }
-        let homes = self.routes.values().filter(|it| it.group != GroupId::CATALOG);
+        let homes =
+            self.routes.values().filter(|it| it.group != GroupId::CATALOG && takes_any(it.group));
         homes.max_by_key(|it| it.region == database.region).map_or(last, |it| it.group)
     }
 

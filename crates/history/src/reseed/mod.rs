@@ -95,6 +95,8 @@ struct Reseeding {
     deleted: BTreeSet<DbId>,
     /// The lake's groups that neither the catalog nor any edge has.
     strays: Vec<GroupId>,
+    /// Those of `routes` that have been emptied for good, and take no database.
+    retired: BTreeSet<GroupId>,
     /// For each name that several served databases have, those and their groups, oldest first.
     namesakes: Vec<Vec<(GroupId, DatabaseInfo)>>,
     steps: Mutex<Vec<Step>>,
@@ -139,6 +141,7 @@ async fn reseed(
         seen_to: BTreeSet::new(),
         deleted: BTreeSet::new(),
         strays: Vec::new(),
+        retired: BTreeSet::new(),
         namesakes: Vec::new(),
         steps: Mutex::default(),
         unrecovered: Unrecovered::default(),
@@ -339,6 +342,8 @@ impl Reseeding {
     ) -> Result<Vec<(GroupRoute, GroupStatus)>> {
         let groups = self.control().find_groups(&self.ended(fenced).await, refound).await?;
         self.routes = groups.iter().map(|(route, _)| (route.group, route.clone())).collect();
+        let senders = groups.iter().filter_map(|(_, status)| status.sender.as_ref());
+        self.retired = senders.filter(|it| it.is_retired).map(|it| it.group).collect();
         Ok(groups)
     }
 
