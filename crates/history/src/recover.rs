@@ -44,6 +44,10 @@ impl Unrecovered {
         self.0.append(&mut more.0);
     }
 
+    pub fn add_one(&mut self, db: DbId, name: &str, error: Error) {
+        self.0.insert(db, (name.into(), error));
+    }
+
     fn add(&mut self, databases: &[&Recovery], error: &Error) {
         let entry = |it: &&Recovery| (it.database.db, (it.database.name.clone(), error.clone()));
         self.0.extend(databases.iter().map(entry));

@@ -67,7 +67,11 @@ impl HomeCopy {
             Ok(())
         });
         let store = store.map_err(|error| refusal.unwrap_or_else(|| failed(error)))?;
-        let own = shared.engine.own_schema(Context::new(&mut Reader::new(&store), None))?;
+        Self::of(shared, group, info, &store)
+    }
+
+    pub fn of(shared: &Shared, group: GroupId, info: &DatabaseInfo, store: &Store) -> Result<Self> {
+        let own = shared.engine.own_schema(Context::new(&mut Reader::new(store), None))?;
         let DatabaseInfo { db, app, version, position, written_at: time, .. } = *info;
         let (snapshot, event) = (SnapshotId(0), Event::Write);
         let database = Database {
@@ -82,8 +86,8 @@ impl HomeCopy {
             last: LoggedRecord { position, time, snapshot, version, writer: version, event },
             cut: Cut::at(snapshot),
         };
-        let keys = shared.engine.used_keys(Context::new(&mut Reader::new(&store), None))?;
-        Ok(Self { database, keys, file: OpenFile::new(shared, &store)? })
+        let keys = shared.engine.used_keys(Context::new(&mut Reader::new(store), None))?;
+        Ok(Self { database, keys, file: OpenFile::new(shared, store)? })
     }
 
     /// Hands over the rowid, or zero, and the values of `columns` for each of a table's rows.

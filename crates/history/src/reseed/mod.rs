@@ -5,6 +5,7 @@
 //! started again, the catalog first. Where both sides have a database the home's rows win, and where
 //! only the lake has it, it is recovered. Every step is safe to repeat.
 
+pub mod afresh;
 mod buffers;
 mod deletes;
 mod group;

@@ -8,6 +8,7 @@
 
 use crate::History;
 use crate::recover::{Recovery, Unrecovered};
+use crate::reseed::afresh::start_in_lake;
 use crate::reseed::skip::skip_lost_records;
 use axum::Json;
 use axum::extract::State;
@@ -178,12 +179,23 @@ impl WriteOff<'_> {
         let losses: Vec<_> = candidates.iter().map(|it| (it.listing.db, it.lost_after)).collect();
         let targets = control.deal_losses(self.at, &losses, self.recover_to).await?;
         let (mut recoveries, mut homes) = (Vec::new(), Vec::new());
+        let mut unrecovered = Unrecovered::default();
         for Candidate { listing, database, .. } in candidates {
             let target = targets[&listing.db];
-            let Some(database) = database.clone() else {
-                control.create_again(listing, target).await?;
-                homes.push((listing.db, target, Epoch(1)));
-                continue;
+            let found = match database {
+                None => self.start_again(listing, target).await,
+                held => Ok(held.clone()),
+            };
+            let database = match found {
+                Ok(Some(database)) => database,
+                Ok(None) => {
+                    homes.push((listing.db, target, Epoch(1)));
+                    continue;
+                }
+                Err(error) => {
+                    unrecovered.add_one(listing.db, &listing.name, error);
+                    continue;
+                }
             };
             let epoch = database.position().epoch.max(listing.epoch).outranking();
             let tokens_revoked_before = listing.tokens_revoked_before;
@@ -194,9 +206,19 @@ impl WriteOff<'_> {
         let home =
             |it: &Database| *self.lost.iter().find(|id| **id == it.group).unwrap_or(&self.lost[0]);
         skip_lost_records(&self.history.0.lake, &mut recoveries, home).await?;
-        let unrecovered = self.history.recover(recoveries).await?;
+        unrecovered.append(self.history.recover(recoveries).await?);
         homes.retain(|home| !unrecovered.has(home.0));
         control.forget_lost(self.lost, &[], &homes).await.map(|()| unrecovered)
+    }
+
+    /// Makes a database afresh in `target`. One that has moved is made in the lake, and returned.
+    async fn start_again(&self, listing: &Listing, target: GroupId) -> Result<Option<Database>> {
+        if listing.epoch <= Epoch(1) {
+            return self.history.0.control.create_again(listing, target).await.map(|()| None);
+        }
+        let lost = *self.lost.iter().find(|id| **id == listing.home).unwrap_or(&self.lost[0]);
+        let listing = listing.clone();
+        self.history.on_thread(move |shared| start_in_lake(shared, &listing, lost)).await.map(Some)
     }
 
     /// Those that got away are only pointed at.
