@@ -56,7 +56,11 @@ impl Listing {
 }
 
 /// Whether no edge that answered has a group, and its members that didn't are a dead minority.
-fn is_emptied(route: &GroupRoute, layout: &Layout, answered: &BTreeMap<NodeId, NodeStatus>) -> bool {
+fn is_emptied(
+    route: &GroupRoute,
+    layout: &Layout,
+    answered: &BTreeMap<NodeId, NodeStatus>,
+) -> bool {
     let silent: Vec<_> = route.members.iter().filter(|it| !answered.contains_key(it)).collect();
     !answered.values().any(|node| node.groups.contains(&route.group))
         && silent.iter().all(|it| layout.is_dead(**it))
@@ -224,8 +228,9 @@ impl Control {
             layout => layout?,
         };
         let nodes = self.survey_edges().await;
-        let is_emptied =
-            |route: &&GroupRoute| is_emptied(route, &layout, &nodes) && !ended.contains(&route.group);
+        let is_emptied = |route: &&GroupRoute| {
+            is_emptied(route, &layout, &nodes) && !ended.contains(&route.group)
+        };
         let founded = layout.groups.values().filter(|it| it.state != GroupState::Founding);
         let emptied: Vec<_> = founded.map(|it| &it.route).filter(is_emptied).cloned().collect();
         self.check_all_answered(emptied.first().map(|it| it.group), &layout, &nodes)?;

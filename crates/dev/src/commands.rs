@@ -97,8 +97,9 @@ fn request_start(dir: &Path, name: &str, region: &str) -> Result<()> {
         let node = config.node_named(name).context("the node is in the configuration")?;
         let listens = |port| TcpStream::connect((node.host.as_str(), port)).is_ok();
         // A lake node opens its doors only once it reaches the store, which may be down.
-        let is_kept_waiting =
-            || node.role == Role::Lake && listens(node.peer_port) && !reaches_store(&config, node.id);
+        let is_kept_waiting = || {
+            node.role == Role::Lake && listens(node.peer_port) && !reaches_store(&config, node.id)
+        };
         if listens(node.port) || is_kept_waiting() {
             return Ok(());
         }

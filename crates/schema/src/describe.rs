@@ -134,8 +134,10 @@ pub(crate) fn follow(
     // An ALTER drops no table, so those whose names are gone were renamed. Only those behind a
     // virtual table go together, and they keep their order even where the database was rebuilt.
     let names: HashSet<_> = listed.iter().map(|(_, name, _)| name.to_ascii_lowercase()).collect();
-    let mut renamed =
-        before.tables.iter().filter(|it| is_alter && !names.contains(&it.name.to_ascii_lowercase()));
+    let mut renamed = before
+        .tables
+        .iter()
+        .filter(|it| is_alter && !names.contains(&it.name.to_ascii_lowercase()));
     let mut schema = Schema::default();
     let by_name: HashMap<_, _> =
         before.tables.iter().map(|table| (table.name.to_ascii_lowercase(), table)).collect();
@@ -147,7 +149,11 @@ pub(crate) fn follow(
             _ if sql.starts_with("CREATE VIRTUAL") => ObjectKind::VirtualTable,
             _ => {
                 schema.tables.push(
-                    match by_name.get(&name.to_ascii_lowercase()).copied().or_else(|| renamed.next()) {
+                    match by_name
+                        .get(&name.to_ascii_lowercase())
+                        .copied()
+                        .or_else(|| renamed.next())
+                    {
                         Some(old) if old.sql == sql => old.clone(),
                         old => describe(connection, name, sql, old, ids, version)?,
                     },

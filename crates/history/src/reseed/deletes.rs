@@ -29,6 +29,39 @@ impl Reseeding {
         self.note_deleted(&deleted).await
     }
 
+    /// The databases whose deletes a stopped group has yet to ship. One may have come from a group
+    /// that was reseeded before it, and so be in no list.
+    pub(super) async fn find_deletes_in(&mut self, group: GroupId) -> Result<BTreeSet<DbId>> {
+        if self.is_preview || group == GroupId::CATALOG {
+            return Ok(BTreeSet::new());
+        }
+        let buffered = Vec::from_iter(self.control().buffered(group).await?.firsts.into_keys());
+        let mut deleted = Vec::new();
+        for page in buffered.chunks(ASKED_TOGETHER) {
+            deleted.extend(self.control().deleted_in(group, page).await?);
+        }
+        // An old copy of it may still be in a group whose turn is to come.
+        self.look_again(&deleted).await?;
+        self.in_lake.extend(self.lake.newest_of(&deleted).await?);
+        self.seen_to.retain(|db| deleted.binary_search(db).is_err());
+        self.note_deleted(&deleted).await?;
+        Ok(deleted.into_iter().collect())
+    }
+
+    /// Those of these databases that a group has deleted, and of which none has more for the lake.
+    pub(super) async fn never_to_end(&self, mut alive: Vec<Database>) -> Result<Vec<Database>> {
+        alive.retain(|it| self.deleted.contains(&it.db));
+        for group in self.routes.keys() {
+            if alive.is_empty() {
+                return Ok(alive);
+            }
+            let buffered = self.control().buffered(*group).await?;
+            alive.retain(|it| !buffered.firsts.contains_key(&it.db));
+        }
+        let newest = self.lake.newest_of(&Vec::from_iter(alive.iter().map(|it| it.db))).await?;
+        Ok(newest.into_values().filter(|it| !it.is_deleted()).collect())
+    }
+
     /// Users go on deleting databases, and revoking their tokens, until the group has stopped. So this
     /// comes after that, for each database that it might be given back.
     pub(super) async fn list_again(&mut self, group: GroupId) -> Result<()> {

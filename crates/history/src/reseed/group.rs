@@ -145,6 +145,7 @@ impl Reseeding {
         }
         let mut held = control.holdings(route).await?;
         self.read_lake_again(group, &held).await?;
+        let deleted_here = self.find_deletes_in(group).await?;
         self.owners.retain(|_, owner| owner.1 != group);
         held.iter().for_each(|info| self.note_owner(group, info));
         let has_moved_on = |it: &&DatabaseInfo| {
@@ -188,7 +189,7 @@ impl Reseeding {
             fixes.push(Fix::Drop(copy.db, None));
         }
         self.drop_copies(group, fixes).await?;
-        self.end_deleted(group).await?;
+        self.end_deleted(group, &deleted_here).await?;
         self.compare_all(route, held).await?;
 
         if status.registered {
@@ -312,9 +313,14 @@ impl Reseeding {
 
     /// Ends the databases whose deletes the lake has lost. That comes before the group rejoins, so
     /// that their lost times are known as such.
-    async fn end_deleted(&mut self, group: GroupId) -> Result<()> {
+    async fn end_deleted(&mut self, group: GroupId, deleted_here: &BTreeSet<DbId>) -> Result<()> {
+        let head = self.lake.head().await?;
         let is_due = |it: &&Database| {
-            it.group == group && !self.seen_to.contains(&it.db) && self.is_deleted(it.db)
+            // The group that the lake last saw it in may have had its turn.
+            let came_here = deleted_here.contains(&it.db) && !head.is_reseeding(it.group);
+            (it.group == group || came_here)
+                && !self.seen_to.contains(&it.db)
+                && self.is_deleted(it.db)
         };
         let due: Vec<_> = self.homeless().filter(is_due).collect();
         due.iter().for_each(|it| self.note(Action::Delete, group, None, Some(it)));

@@ -36,6 +36,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(60);
 /// How often, and how many times, a group is asked whether it has heard from the lake.
 const WAITING: (Duration, usize) = (Duration::from_millis(100), 300);
 const ASKED_TOGETHER: usize = 10_000;
+const MOST_ROUNDS: usize = 4;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -199,6 +200,8 @@ async fn reseed(
         troubled.extend((!emptied.contains(&route.group)).then(|| describe(route, status)));
         reseeded.push(route.group);
         run.reseed_group(route, status).await?;
+        // It can retire now, and its members then remove it.
+        run.routes.retain(|id, _| preview || *id != route.group || !run.retired.contains(id));
     }
     if preview {
         let lost = run.homeless().filter(|it| emptied.contains(&it.group) && run.is_wanted(it));
@@ -206,6 +209,9 @@ async fn reseed(
         run.recover(lost).await?;
     }
     run.see_to_the_homeless(&reseeded).await?;
+    if !preview && !reseeded.is_empty() {
+        run.mend_what_moved_meanwhile(&groups).await?;
+    }
     if !preview {
         run.end_namesakes().await?;
         run.end_strays().await?;
@@ -265,7 +271,8 @@ impl Reseeding {
             };
             return Ok(status);
         }
-        Err(Code::Unavailable.error(format!("reseeding needs every group, and {group} commits nothing")))
+        Err(Code::Unavailable
+            .error(format!("reseeding needs every group, and {group} commits nothing")))
     }
 
     /// A group that only lags is left to catch up.
@@ -278,6 +285,32 @@ impl Reseeding {
             // A reseed that another overtook may have opened a loss, which only a reseed ends.
             || self.lake.head().await?.is_reseeding(group)
             || is_stuck && self.has_a_gap(group).await?)
+    }
+
+    /// A database may move from a group whose turn is to come to one that has had it. The records
+    /// that the first then gives up leave a gap in the second.
+    async fn mend_what_moved_meanwhile(
+        &mut self,
+        groups: &[(GroupRoute, GroupStatus)],
+    ) -> Result<()> {
+        let mut groups = groups.to_vec();
+        groups.retain(|(route, _)| !self.retired.contains(&route.group));
+        let ids: Vec<_> = groups.iter().map(|(route, _)| route.group).collect();
+        self.was_behind = false;
+        for _ in 0..MOST_ROUNDS {
+            let parted = Vec::from_iter(self.left_out_of_step(&ids).await?);
+            if parted.is_empty() {
+                return Ok(());
+            }
+            (self.owners, self.seen_to, self.namesakes) = Default::default();
+            self.survey(&groups).await?;
+            for (route, _) in groups.iter().filter(|(route, _)| parted.contains(&route.group)) {
+                self.reseed_group(route, &self.judge(route.group).await?).await?;
+            }
+            self.see_to_the_homeless(&parted).await?;
+        }
+        Err(Code::OutcomeUnknown
+            .error("groups keep falling out of step with the lake: run this again"))
     }
 
     /// A group of homes keeps for good the queues that it made when it registered, one for each shard.
@@ -486,7 +519,9 @@ impl Reseeding {
             let has_a_name = self.listings.contains_key(&it.db) || !names.contains(&*it.name);
             self.is_wanted(it) && has_a_name
         });
-        let ended: Vec<_> = ended.into_iter().filter(|it| is_doubtful(it.group)).collect();
+        let (mut ended, others): (Vec<_>, Vec<_>) =
+            ended.into_iter().partition(|it| is_doubtful(it.group));
+        ended.extend(self.never_to_end(others).await?);
         self.steps.lock().extend(ended.iter().map(|it| Step {
             discards_writes: self.is_wanted(it),
             ..Step::between(Action::Delete, it.group, None, Some(it))

@@ -189,13 +189,15 @@ fn p5_a_lost_time_is_refused_though_the_database_was_recovered_after_its_home_ha
         let (home, held) = (world.databases[&db].log[0].group, world.clock.now());
         world.settle(&node).await;
         let state = node.lake.database(db, None).await.unwrap().unwrap();
-        let [lost, rejoined, vouched] = [(); 3].map(|()| world.clock.advance(Duration::from_secs(1)));
+        let [lost, rejoined, vouched] =
+            [(); 3].map(|()| world.clock.advance(Duration::from_secs(1)));
         node.lake.tell(&GROUPS, GroupNews::Reseeding).await.unwrap();
         node.lake.tell(&[home], GroupNews::Reseeded(rejoined)).await.unwrap();
         node.lake.tell(&[home], GroupNews::CompleteTo(vouched)).await.unwrap();
         let (name, region) = (state.name.clone(), state.region.clone());
         let lost_after = node.lake.head().await.unwrap().lost_after(home, home);
-        let skip = Reseed { name, group: home, region, lost_after, is_first: false, parts: Vec::new() };
+        let skip =
+            Reseed { name, group: home, region, lost_after, is_first: false, parts: Vec::new() };
         world.log(db, Event::Reseed(skip.into()));
         world.databases.get_mut(&db).unwrap().log[1].record.epoch.0 += 1;
         let end = world.clock.advance(Duration::from_secs(1));

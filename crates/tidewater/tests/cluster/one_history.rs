@@ -1,7 +1,8 @@
 //! Groups, the catalog and the store, each put back from an old copy or swapped for another's.
 
 use crate::support::{
-    PROGRAM, cluster, cluster_with, complaint, eventually, now, printed_json, query_now, rows_at, tidewater,
+    PROGRAM, cluster, cluster_with, complaint, eventually, now, printed_json, query_now, rows_at,
+    tidewater,
 };
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};

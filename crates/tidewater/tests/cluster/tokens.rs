@@ -318,7 +318,8 @@ fn one_token_is_revoked_by_itself_and_stays_so_whatever_is_lost() {
 #[test]
 fn the_store_keeps_only_the_latest_of_a_databases_old_revocations() {
     let (mut cluster, _) = guarded();
-    let hours_ago = |hours: u64| Timestamp::now().minus(std::time::Duration::from_secs(3600 * hours));
+    let hours_ago =
+        |hours: u64| Timestamp::now().minus(std::time::Duration::from_secs(3600 * hours));
     let of = |(db, hours)| Revocation::Database(DbId(db), hours_ago(hours)).to_string();
     let [old, older, lone, new, replaced_lately] =
         [(1, 30), (1, 40), (2, 50), (3, 1), (3, 60)].map(of);
@@ -326,7 +327,8 @@ fn the_store_keeps_only_the_latest_of_a_databases_old_revocations() {
     let file = cluster.manifest().node("lake-1").unwrap().dir.join("revoked-1");
     let mut learn = |lines: &[&String], expected: &[&String]| {
         cluster.stop();
-        std::fs::write(&file, lines.iter().map(|it| format!("{it}\n")).collect::<String>()).unwrap();
+        std::fs::write(&file, lines.iter().map(|it| format!("{it}\n")).collect::<String>())
+            .unwrap();
         cluster.start_again().unwrap();
         eventually("the store has just those", || {
             let names = std::fs::read_dir(&objects).unwrap().map(|it| it.unwrap().file_name());

@@ -38,6 +38,7 @@ cases! {
     stop_stalled_reseed_resumes_a_sound_lake_again,
     stop_write_off_after_store_put_back_skips_database,
     stop_write_off_never_ends_if_a_database_goes_back_to_its_first_home,
+    wrong_database_moved_and_deleted_during_a_reseed_stays_in_the_lake,
     wrong_feed_drops_live_row_after_reseed,
     wrong_key_runs_twice_after_recovery,
     wrong_key_runs_twice_after_reseed_and_recovery,
