@@ -314,9 +314,50 @@ async fn a_shared_column_is_one_column_wherever_it_is_named() {
         (&with("(SELECT (SELECT k) FROM z JOIN b USING (k)) FROM o"), json!([[1]])),
         (&with("k / 2, z.k / 2 FROM z JOIN r USING (k)"), json!([[0.5, 0]])),
         (&with("k / 2 FROM (SELECT * FROM z JOIN r USING (k)) x"), json!([[0.5]])),
+        (&with("* FROM z JOIN r USING (k), o"), json!([[1.0, 10, 7, 8]])),
+        (
+            &with("(SELECT (SELECT n FROM z JOIN b USING (k), LATERAL (SELECT k n) x)) FROM o"),
+            json!([[1]]),
+        ),
         (&with("count(k) / 2 FROM r JOIN z USING (k)"), json!([[0]])),
     ])
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_is_told_from_its_history() {
+    let mut lab = Lab::migrated(1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY)").await;
+    lab.insert(1, "jobs", &[vec![1i64.into()], vec![2i64.into()]]);
+    lab.commit().await;
+    let sql = lab.analyst(0, 2, crate::PLENTY, false);
+    let later = "jobs.id = history.jobs.id + 1";
+    for (query, rows) in [
+        ("SELECT id FROM jobs JOIN history.jobs USING (_db, id)".into(), json!([[1], [2]])),
+        (
+            format!("SELECT jobs.id, history.jobs.id FROM history.jobs JOIN jobs ON {later}"),
+            json!([[2, 1]]),
+        ),
+        (
+            format!(
+                "SELECT history.jobs.id FROM jobs, history.jobs WHERE {later} ORDER BY history.jobs.id"
+            ),
+            json!([[1]]),
+        ),
+        (
+            format!(
+                "SELECT jobs.id FROM history.jobs WHERE EXISTS (SELECT 1 FROM jobs WHERE {later})"
+            ),
+            json!([[1]]),
+        ),
+        (
+            format!(
+                "SELECT count(*) FROM (SELECT history.jobs.* FROM jobs, history.jobs WHERE {later}) x WHERE id = 1"
+            ),
+            json!([[1]]),
+        ),
+    ] {
+        assert_eq!(sql.rows(&query).await, rows, "{query}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -66,7 +66,7 @@ pub fn write_out(
     let mut listing = Listing { tables: tables.into_iter(), widens };
     let mut columns = Vec::new();
     for joined in from {
-        columns.extend(listing.joined(joined)?);
+        columns.extend(listing.joined(joined, &columns)?);
     }
     Ok(columns)
 }
@@ -77,9 +77,16 @@ struct Listing {
 }
 
 impl Listing {
-    fn table(&mut self, table: &mut TableFactor) -> Result<Vec<Shown>> {
-        if let TableFactor::NestedJoin { table_with_joins, alias: None } = table {
-            return self.joined(table_with_joins);
+    /// `before` has the columns of the tables to its left.
+    fn table(&mut self, table: &mut TableFactor, before: &[Shown]) -> Result<Vec<Shown>> {
+        match table {
+            TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                return self.joined(table_with_joins, before);
+            }
+            TableFactor::Derived { lateral: true, subquery, .. } => {
+                names::qualify(subquery, before)
+            }
+            _ => {}
         }
         let schema = self.tables.next().ok_or(internal_datafusion_err!("a table is gone"))?;
         let shown = schema.iter().map(|(table, field)| Shown {
@@ -91,10 +98,10 @@ impl Listing {
         Ok(shown.collect())
     }
 
-    fn joined(&mut self, from: &mut TableWithJoins) -> Result<Vec<Shown>> {
-        let mut left = self.table(&mut from.relation)?;
+    fn joined(&mut self, from: &mut TableWithJoins, before: &[Shown]) -> Result<Vec<Shown>> {
+        let mut left = self.table(&mut from.relation, before)?;
         for join in &mut from.joins {
-            let mut right = self.table(&mut join.relation)?;
+            let mut right = self.table(&mut join.relation, &[before, &left].concat())?;
             let names: Vec<String> = match constraint(join) {
                 Some(JoinConstraint::Using(names)) => {
                     names.iter().map(plain_name).collect::<Result<_>>()?

@@ -1,7 +1,7 @@
 //! Writes out a select's `*`, and the bare names of the columns that its joins share.
 
 use super::joins::{Shown, plain_name};
-use crate::dialect::syntax::{call, name_of, tables_of};
+use crate::dialect::syntax::{call, label_at, name_of, tables_of};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::Expr as Planned;
 use datafusion::sql::sqlparser::ast::*;
@@ -99,7 +99,17 @@ fn star(options: WildcardAdditionalOptions, columns: &[Shown]) -> Result<Vec<Sel
         }
         None => column.item(),
     };
-    Ok(columns.iter().filter(|it| !left_out.contains(&it.name)).map(item).collect())
+    let mut items =
+        Vec::from_iter(columns.iter().filter(|it| !left_out.contains(&it.name)).map(item));
+    // DataFusion takes no alias that is also another column's name.
+    for (place, item) in items.iter_mut().enumerate() {
+        if let SelectItem::ExprWithAlias { alias, .. } = item
+            && columns.iter().filter(|it| it.name == alias.value).count() > 1
+        {
+            *alias = Ident::with_quote('"', label_at(&alias.value, place));
+        }
+    }
+    Ok(items)
 }
 
 fn shared<'a>(columns: &'a [Shown], name: &Ident) -> Option<&'a Shown> {
@@ -115,7 +125,7 @@ pub fn qualify(node: &mut impl VisitMut, columns: &[Shown]) {
 struct BareNames<'a> {
     columns: &'a [Shown],
     /// The tables of each subquery and select that is being visited.
-    nearer: Vec<Vec<String>>,
+    nearer: Vec<Vec<(String, Ident)>>,
     /// The sort keys of subqueries, where a bare name may be that of a result's column.
     keys: HashSet<*const Expr>,
 }
@@ -132,13 +142,13 @@ impl VisitorMut for BareNames<'_> {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         self.keep(sort_keys(query.order_by.as_mut(), None));
         let tables = query.body.as_select().map(tables_of).unwrap_or_default();
-        self.nearer.push(tables.into_keys().collect());
+        self.nearer.push(tables);
         ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
         self.keep(sort_keys(None, select.distinct.as_mut()));
-        self.nearer.push(tables_of(select).into_keys().collect());
+        self.nearer.push(tables_of(select));
         ControlFlow::Continue(())
     }
 
@@ -160,7 +170,8 @@ impl VisitorMut for BareNames<'_> {
             *expr = if self.nearer.is_empty() {
                 column.expr(false)
             } else {
-                let tables = self.nearer.iter().flatten().cloned().map(Value::SingleQuotedString);
+                let tables =
+                    self.nearer.iter().flatten().map(|it| Value::SingleQuotedString(it.0.clone()));
                 let both = [expr.clone(), column.expr(true)];
                 call(NEAREST, both.into_iter().chain(tables.map(Expr::value)))
             };

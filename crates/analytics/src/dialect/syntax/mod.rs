@@ -6,6 +6,7 @@ mod expressions;
 mod grammar;
 mod meter;
 mod names;
+mod namesakes;
 mod outer;
 mod windows;
 
@@ -32,6 +33,7 @@ pub fn lower(
 ) -> Result<()> {
     let mut lowering = Lowering { uses, is_named, frames: Vec::new(), depth: 0, tables: 0 };
     VisitMut::visit(statement, &mut lowering).break_value().map_or(Ok(()), Err)?;
+    namesakes::tell_apart(statement);
     let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut outer::OuterTables::default());
     Ok(())
 }

@@ -3,7 +3,6 @@
 //! DataFusion tries that before it looks at the outer query's tables. A name of three parts is safe.
 
 use datafusion::sql::sqlparser::ast::*;
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
@@ -12,15 +11,15 @@ pub const ANY_SCHEMA: &str = "OUTER QUERY";
 
 /// For each query and select that is being visited, its tables' names and their schemas.
 #[derive(Default)]
-pub struct OuterTables(Vec<HashMap<String, Ident>>);
+pub struct OuterTables(Vec<Vec<(String, Ident)>>);
 
-pub fn tables_of(select: &Select) -> HashMap<String, Ident> {
-    let mut names = HashMap::new();
+pub fn tables_of(select: &Select) -> Vec<(String, Ident)> {
+    let mut names = Vec::new();
     select.from.iter().for_each(|from| add_tables(from, &mut names));
     names
 }
 
-fn add_tables(from: &TableWithJoins, names: &mut HashMap<String, Ident>) {
+fn add_tables(from: &TableWithJoins, names: &mut Vec<(String, Ident)>) {
     let any = || Ident::with_quote('"', ANY_SCHEMA);
     for table in [&from.relation].into_iter().chain(from.joins.iter().map(|it| &it.relation)) {
         match table {
@@ -28,7 +27,7 @@ fn add_tables(from: &TableWithJoins, names: &mut HashMap<String, Ident>) {
             | TableFactor::Derived { alias: Some(alias), .. }
             | TableFactor::UNNEST { alias: Some(alias), .. }
             | TableFactor::NestedJoin { alias: Some(alias), .. } => {
-                names.insert(alias.name.value.clone(), any());
+                names.push((alias.name.value.clone(), any()));
             }
             TableFactor::Table { name, .. } => {
                 let mut parts = name.0.iter().rev().filter_map(ObjectNamePart::as_ident).cloned();
@@ -68,8 +67,8 @@ impl VisitorMut for OuterTables {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
         if let Expr::CompoundIdentifier(parts) = expr
             && let ([table, _], [outer @ .., own]) = (&parts[..], &self.0[..])
-            && !own.contains_key(&table.value)
-            && let Some(schema) = outer.iter().rev().find_map(|it| it.get(&table.value))
+            && own.iter().all(|it| it.0 != table.value)
+            && let Some((_, schema)) = outer.iter().rev().flatten().find(|it| it.0 == table.value)
         {
             parts.insert(0, schema.clone());
         }

@@ -1,0 +1,116 @@
+//! Tells `history.jobs` from `jobs` in a statement that reads both.
+//!
+//! To DataFusion, a table that was written without a schema is in every schema. So the other one
+//! gets an alias, and each name that means it is given that.
+
+use super::clauses::table_alias;
+use super::outer::{ANY_SCHEMA, tables_of};
+use datafusion::sql::sqlparser::ast::*;
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+pub fn tell_apart(statement: &mut Statement) {
+    let mut plain = PlainNames::default();
+    let ControlFlow::Continue(()) = Visit::visit(statement, &mut plain);
+    let mut namesakes = Namesakes { plain: plain.0, scopes: Vec::new() };
+    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut namesakes);
+}
+
+/// The names of the tables that have no schema.
+#[derive(Default)]
+struct PlainNames(HashSet<String>);
+
+impl Visitor for PlainNames {
+    type Break = Infallible;
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Infallible> {
+        let plain = tables_of(select).into_iter().filter(|it| it.1.value == ANY_SCHEMA);
+        self.0.extend(plain.map(|it| it.0));
+        ControlFlow::Continue(())
+    }
+}
+
+struct Namesakes {
+    plain: HashSet<String>,
+    /// For each query and select that is being visited, its tables' names and their schemas.
+    scopes: Vec<Vec<(String, Ident)>>,
+}
+
+impl Namesakes {
+    fn alias(&self, schema: &Ident, table: &str) -> Option<TableAlias> {
+        let is_needed = schema.value != ANY_SCHEMA && self.plain.contains(table);
+        is_needed.then(|| table_alias(&format!("{} {table}", schema.value.to_uppercase())))
+    }
+
+    /// The alias of the nearest table that `name` means. A plain name prefers a plain table.
+    fn meant_by(&self, name: &[Ident]) -> Option<Ident> {
+        let (table, schemas) = name.split_last()?;
+        let schema = self.scopes.iter().rev().find_map(|scope| {
+            let mut all = scope.iter().filter(|it| it.0 == table.value).map(|it| &it.1);
+            match schemas.last() {
+                Some(written) => all.find(|it| it.value == written.value),
+                None => all.min_by_key(|it| it.value != ANY_SCHEMA),
+            }
+        })?;
+        Some(self.alias(schema, &table.value)?.name)
+    }
+}
+
+fn parts(name: &ObjectName) -> Vec<Ident> {
+    name.0.iter().filter_map(ObjectNamePart::as_ident).cloned().collect()
+}
+
+impl VisitorMut for Namesakes {
+    type Break = Infallible;
+
+    /// Its `ORDER BY` lies outside its select.
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        self.scopes.push(query.body.as_select().map(tables_of).unwrap_or_default());
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        self.scopes.push(tables_of(select));
+        for item in &mut select.projection {
+            if let SelectItem::QualifiedWildcard(
+                SelectItemQualifiedWildcardKind::ObjectName(name),
+                _,
+            ) = item
+                && let Some(alias) = self.meant_by(&parts(name))
+            {
+                *name = vec![alias].into();
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, _: &mut Select) -> ControlFlow<Infallible> {
+        self.scopes.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.scopes.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
+        if let TableFactor::Table { name, alias: alias @ None, .. } = table
+            && let [.., schema, table] = &parts(name)[..]
+        {
+            *alias = self.alias(schema, &table.value);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
+        if let Expr::CompoundIdentifier(parts) = expr
+            && let Some((column, table)) = parts.split_last()
+            && let Some(alias) = self.meant_by(table)
+        {
+            *parts = vec![alias, column.clone()];
+        }
+        ControlFlow::Continue(())
+    }
+}
