@@ -97,7 +97,7 @@ pub fn resume(
         Stop::NeedsUpgrade(version) => Code::Conflict
             .error(format!(
                 "version {version} was published during the transaction, and this request goes on \
-                 to write after its end, so none of it was applied: start again from BEGIN"
+                 after its end, so none of it was applied: start again from BEGIN"
             ))
             .into(),
         other => other,
@@ -140,6 +140,7 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
         on_snapshot: false,
         upgrade: None,
         later_upgrade: None,
+        reads_newest: request.version.is_none(),
         locked,
         mends,
         may_have_heirs,

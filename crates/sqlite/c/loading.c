@@ -128,3 +128,10 @@ static void twRefuseOtherLike(Parse *pParse, Table *pTab, Index *pFilled){
   }
   sqlite3DbFree(db, p);
 }
+
+/* Whether a record has lacked a column that was read from it, since this was last called. */
+int tidewater_saw_short_record(sqlite3 *db){
+  int saw = db->twSawShortRecord;
+  db->twSawShortRecord = 0;
+  return saw;
+}

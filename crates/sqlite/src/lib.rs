@@ -52,6 +52,20 @@ pub fn journaling<T>(connection: &Connection, work: impl FnOnce() -> T) -> T {
     done
 }
 
+/// Whether `work` reads a column that a row doesn't store, and so gets its default.
+pub fn reads_a_default(
+    connection: &Connection,
+    work: impl FnOnce() -> rusqlite::Result<()>,
+) -> rusqlite::Result<bool> {
+    unsafe extern "C" {
+        fn tidewater_saw_short_record(db: *mut ffi::sqlite3) -> std::ffi::c_int;
+    }
+    // SAFETY: the connection is open, and only a flag of its own is taken.
+    let take = || unsafe { tidewater_saw_short_record(connection.handle()) != 0 };
+    take();
+    work().map(|()| take())
+}
+
 /// From now on, the rowids that a statement gathers go to a temporary file once they are many.
 pub fn spill_rowids(connection: &Connection) {
     unsafe extern "C" {

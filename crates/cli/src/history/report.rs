@@ -162,6 +162,7 @@ pub fn timeline(reply: &Value) -> String {
         let what = match record["kind"].as_str().unwrap_or_default() {
             "create" => format!("created in {region}"),
             "upgrade" => format!("upgraded to version {}", record["schema_version"]),
+            "check" => "checked for damage".into(),
             "seal" => "began to move".into(),
             "move" => format!("settled in {region}"),
             "write" if record["writer_version"] != 0 => {

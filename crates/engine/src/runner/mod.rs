@@ -61,6 +61,8 @@ pub struct Rules {
     pub upgrade: Option<Version>,
     /// The same, once the transaction that the request found open has ended.
     pub later_upgrade: Option<Version>,
+    /// The client names no version, so even its reads must come after that upgrade.
+    pub reads_newest: bool,
     pub locked: bool,
     /// The operator may run DDL despite a lock, as the database's upgrade has failed.
     pub mends: bool,
@@ -208,6 +210,10 @@ impl Runner<'_, '_> {
         }
         if statement.reads_remnants && !self.rules.sees_remnants {
             return Err(remnants::forbidden().into());
+        }
+        let is_anew = self.is_autocommit() && statement.kind != Kind::Finish;
+        if let Some(version) = self.rules.upgrade.filter(|_| is_anew && self.rules.reads_newest) {
+            return Err(Stop::NeedsUpgrade(version).into());
         }
         let wrapped = self.before(statement)?;
         let captured = self.host.capture.borrow().bytes();

@@ -25,3 +25,8 @@ VACUUM;
 COMMIT;
 UPDATE heap SET x = x + 1;
 DELETE FROM heap;
+CREATE TABLE people(last, first, phone, shown AS (first || phone) STORED, PRIMARY KEY (last COLLATE NOCASE, first COLLATE NOCASE, last, first)) WITHOUT ROWID;
+INSERT INTO people VALUES ('Lee', 'Ann', 5), ('LEE', 'Ann', 6);
+UPDATE people SET phone = 7, first = 'Al' WHERE phone = 5;
+REPLACE INTO people VALUES ('LEE', 'Ann', 8);
+DELETE FROM people WHERE phone = 7;

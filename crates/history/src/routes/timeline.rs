@@ -78,8 +78,14 @@ pub(super) async fn get(
         let (mut first, end) = (None, to.last.time);
         let is_empty = from.as_ref().is_some_and(|from| from.position() >= to.position());
         let logged = (!is_empty).then(|| items(shared.lake.records(from.as_ref(), &to)));
+        let (mut version, mut checks) = (from.as_ref().map(|it| it.last.version), Vec::new());
         for record in logged.into_iter().flatten() {
             let record = record?;
+            if version.replace(record.version) == Some(record.version)
+                && record.event == Event::Upgrade
+            {
+                checks.push(record.position.lsn);
+            }
             let start = first.get_or_insert_with(|| record.clone()).time;
             match record.event {
                 Event::Write => counts[bucket(record.time, start, end, buckets)] += 1,
@@ -92,7 +98,8 @@ pub(super) async fn get(
             false => from.map(|from| from.last),
         };
         let (records, first) = (Vec::from(records), first.as_ref().unwrap_or(&to.last));
-        let mut listed: Vec<_> = records.iter().map(|it| describe(&to, it)).collect();
+        let describe = |it: &LoggedRecord| describe(&to, it, checks.contains(&it.position.lsn));
+        let mut listed: Vec<_> = records.iter().map(describe).collect();
         if options.effects {
             let effects = effects::of(shared, &to, before.as_ref(), &records)?;
             for (record, effect) in listed.iter_mut().zip(effects) {
@@ -108,7 +115,7 @@ pub(super) async fn get(
             "end": end.to_string(),
             "writes": counts.iter().sum::<u64>(),
             "buckets": counts,
-            "events": events.iter().map(|it| describe(&to, it)).collect::<Value>(),
+            "events": events.iter().map(describe).collect::<Value>(),
             "records": listed,
         })))
     };
@@ -149,8 +156,10 @@ fn keep_last(list: &mut VecDeque<LoggedRecord>, record: LoggedRecord, most: usiz
     }
 }
 
-fn describe(of: &Database, record: &LoggedRecord) -> Value {
+/// A home's check for earlier releases' damage is logged as an upgrade that keeps the version.
+fn describe(of: &Database, record: &LoggedRecord, is_check: bool) -> Value {
     let (kind, region) = match &record.event {
+        _ if is_check => ("check", None),
         Event::Create { region, .. }
         | Event::Reserve { region, .. }
         | Event::Complete { region, .. } => ("create", Some(region)),

@@ -291,7 +291,13 @@ impl Rebuild<'_> {
                 Some(_) => lasting(self.old, self.from, "old", column.id),
                 None => literal(self.connection, &column.added_default)?,
             };
-            same.push(same_value(&old, &lasting(self.new, self.to, "new", column.id)));
+            let new = lasting(self.new, self.to, "new", column.id);
+            // Nothing else tells -0.0 from 0.0.
+            let [was, is] = [&old, &new].map(|value| format!("(atan2({value}, -1) < 0)"));
+            same.push(format!(
+                "({} AND (typeof({old}) <> 'real' OR {was} IS {is}))",
+                same_value(&old, &new)
+            ));
         }
         let (old, new) = (quote(&before.name) + " AS old", quote(target) + " AS new");
         let only_in = |key: Vec<String>, this: &str, other: &str| {

@@ -10,7 +10,7 @@ use crate::own::OwnRows;
 use crate::plan::Merge;
 use crate::sql::affinity::{Affinity, allowed_classes};
 use crate::sql::definition::{ClauseKind, is_constant};
-use crate::sql::{Edits, Tokens, quote};
+use crate::sql::{Edits, Tokens, commas, quote};
 use crate::storage::{Storage, StoredColumn, StoredTable};
 use crate::text;
 use rusqlite::{Connection, OptionalExtension};
@@ -53,7 +53,9 @@ pub fn reshape(
         let old = from.storage.table(table.id);
         let merge = merge.filter(|merge| merge.table == table.id);
         let name = to.names.table(table.id);
-        if merge.is_some() || !old.is_some_and(|old| same_rows(old, table)) {
+        let kept =
+            old.filter(|_| merge.is_none()).map(|old| keeps_rows(connection, from, old, table));
+        if kept.transpose()? != Some(true) {
             let new_name = format!("{NEW}{name}");
             let sql = to.names.render_moved(&table.template(None), Some((table.id, &new_name)));
             connection.execute(&with_a_shown_column(&sql, table, to), [])?;
@@ -153,13 +155,49 @@ fn spare_false_shadows(
     Ok(())
 }
 
-/// Whether the b-trees of `old` are right for `new` as they stand.
+/// Whether the b-trees of `old` are right for `new` in every database.
 pub fn same_rows(old: &StoredTable, new: &StoredTable) -> bool {
+    same_rows_if(old, new, |_| true)
+}
+
+/// The same for this database. Rows from before a column lack it, and so do the copies that SQLite makes
+/// of their records for `INSERT INTO other SELECT * FROM`.
+fn keeps_rows(
+    connection: &Connection,
+    from: &NamedStorage,
+    old: &StoredTable,
+    new: &StoredTable,
+) -> rusqlite::Result<bool> {
+    if !same_rows_if(old, new, |column| column.late) {
+        return Ok(false);
+    }
+    let pairs = old.columns.iter().zip(&new.columns);
+    let in_doubt = pairs.filter(|(old, column)| !same_values(old, column, new.strict, true));
+    let counts = commas(
+        in_doubt.map(|(it, _)| format!("count({})", quote(&from.names.column(old.id, it.id)))),
+    );
+    if counts.is_empty() {
+        return Ok(true);
+    }
+    // Any other index has each of its columns.
+    let name = from.names.table(old.id);
+    let mut tree = "NOT INDEXED".to_owned();
+    if old.without_rowid() {
+        let key = "SELECT name FROM pragma_index_list(?, 'main') WHERE origin = 'pk'";
+        let key: String = connection.query_row(key, [&name], |row| row.get(0))?;
+        tree = format!("INDEXED BY {}", quote(&key));
+    }
+    let mut scan =
+        connection.prepare(&format!("SELECT {counts} FROM main.{} {tree}", quote(&name)))?;
+    Ok(!tidewater_sqlite::reads_a_default(connection, || scan.query_row([], |_| Ok(())))?)
+}
+
+fn same_rows_if(old: &StoredTable, new: &StoredTable, may_lack: fn(&StoredColumn) -> bool) -> bool {
     use ClauseKind::{Collate, Generated, PrimaryKey, Unique};
     let Some((common, added)) = new.columns.split_at_checked(old.columns.len()) else {
         return false;
     };
-    let same_column = |(old, column)| same_values(old, column, new.strict);
+    let same_column = |(old, column)| same_values(old, column, new.strict, may_lack(old));
     let of_kinds = |table, kinds: &'static [ClauseKind]| {
         let is_old = |column: &Option<_>| column.is_none_or(|id| old.column(id).is_some());
         StoredTable::clauses(table)
@@ -174,10 +212,10 @@ pub fn same_rows(old: &StoredTable, new: &StoredTable) -> bool {
 }
 
 /// Whether what is stored for `old` reads the same as `new`.
-fn same_values(old: &StoredColumn, new: &StoredColumn, strict: bool) -> bool {
+fn same_values(old: &StoredColumn, new: &StoredColumn, strict: bool, may_lack: bool) -> bool {
     let affinity = |column: &StoredColumn| Affinity::of(&column.declared_type, strict);
-    // Rows from before a column read its default.
-    let is_implied = old.late && !planted("default-change-reaches-old-rows");
+    // Rows that lack a column read its default.
+    let is_implied = may_lack && !planted("default-change-reaches-old-rows");
     let same_type = match (old.retyped, new.retyped) {
         (true, retyped) => retyped,
         // A whole real is stored as an integer.

@@ -83,7 +83,16 @@ impl Touched<'_> {
 
 /// `key` is empty for a row that no change has ever taken its key from.
 fn has_other_key(row: Row<'_>, key: Row<'_>) -> bool {
-    key.fields().any(|(column, was)| row.fields().any(|(id, now)| id == column && now != was))
+    key.fields()
+        .any(|(column, was)| row.fields().any(|(id, now)| id == column && !is_same(now, was)))
+}
+
+/// Keys go by their bytes, so -0.0 is not 0.0.
+fn is_same(one: ValueRef<'_>, other: ValueRef<'_>) -> bool {
+    match (one, other) {
+        (ValueRef::Real(one), ValueRef::Real(other)) => one.to_bits() == other.to_bits(),
+        _ => one == other,
+    }
 }
 
 fn select_row(table: &Captured) -> String {
@@ -114,17 +123,20 @@ fn read_row(
         return Ok(None);
     }
     let mut rows = select.query(params_from_iter(values.iter().copied().map(to_sqlite)))?;
-    let Some(row) = rows.next()? else { return Ok(None) };
-    let value = |at: usize| from_sqlite(row.get_ref_unwrap(at));
-    // A collation may find a key that is spelled otherwise.
-    if table.without_rowid && !table.primary_key.iter().map(|at| value(*at)).eq(values) {
-        return Ok(None);
-    }
-    let mut fields = Vec::new();
-    for (at, column) in table.columns.iter().enumerate() {
-        if column.generated != Some(Generated::Virtual) {
-            Row::push_field(&mut fields, column.id, value(at));
+    while let Some(row) = rows.next()? {
+        let value = |at: usize| from_sqlite(row.get_ref_unwrap(at));
+        // A column's collation may find other keys too.
+        let mut parts = table.primary_key.iter().zip(&values);
+        if table.without_rowid && !parts.all(|(at, wanted)| is_same(value(*at), *wanted)) {
+            continue;
         }
+        let mut fields = Vec::new();
+        for (at, column) in table.columns.iter().enumerate() {
+            if column.generated != Some(Generated::Virtual) {
+                Row::push_field(&mut fields, column.id, value(at));
+            }
+        }
+        return Ok(Some(fields));
     }
-    Ok(Some(fields))
+    Ok(None)
 }

@@ -19,6 +19,7 @@ export function describeRecord({ kind, region, schema_version: version }) {
     create: `Created in ${region}`,
     restore: "Restored",
     upgrade: `Upgraded to v${version}`,
+    check: "Checked for damage",
     seal: "Left its home",
     move: `Moved to ${region}`,
     delete: "Deleted",

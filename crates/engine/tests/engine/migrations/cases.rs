@@ -288,3 +288,63 @@ fn a_check_or_a_strict_table_tests_converted_values_and_loses_no_written_one() {
     pair.publish(&strict, false).unwrap();
     assert_eq!(pair.upgrade(), Err(format!("line 1: {}", pair.run_in_stock(&strict).unwrap_err())));
 }
+
+#[test]
+fn history_tells_keys_apart_by_their_bytes() {
+    let copy = |key| {
+        format!(
+            "CREATE TABLE new(k {key}, v){}; INSERT INTO new SELECT k + 0.0, v FROM t; DROP TABLE t;
+             ALTER TABLE new RENAME TO t",
+            if key == "PRIMARY KEY" { " WITHOUT ROWID" } else { "" }
+        )
+    };
+    let (zero, update) = ("(-0.0, 1)", "UPDATE t SET k = k + 0.0");
+    for (table, rows, file) in [
+        ("(k PRIMARY KEY, v) WITHOUT ROWID", zero, update),
+        ("(k PRIMARY KEY, v)", zero, update),
+        ("(k PRIMARY KEY, v) WITHOUT ROWID", zero, &copy("PRIMARY KEY")),
+        ("(k, v)", zero, &copy("")),
+        (
+            "(k COLLATE NOCASE, v, PRIMARY KEY (k COLLATE BINARY)) WITHOUT ROWID",
+            "('a', 1), ('A', 2)",
+            "UPDATE t SET v = v + 1",
+        ),
+    ] {
+        let mut pair =
+            Pair::new(&format!("CREATE TABLE t{table}"), &format!("INSERT INTO t VALUES {rows}"));
+        pair.publish(file, true).unwrap();
+        pair.upgrade().unwrap();
+        pair.assert_history_agrees();
+    }
+}
+
+#[test]
+fn rows_that_were_copied_without_a_column_keep_its_value() {
+    for (options, key) in [("", "k INTEGER PRIMARY KEY"), ("WITHOUT ROWID", "k PRIMARY KEY")] {
+        for (old, new) in [
+            ("TEXT DEFAULT 'a'", "TEXT DEFAULT 'b'"),
+            ("TEXT DEFAULT 'a'", "TEXT"),
+            ("TEXT", "TEXT DEFAULT 'b'"),
+            ("TEXT DEFAULT 7", "INTEGER DEFAULT 7"),
+        ] {
+            let create = format!("CREATE TABLE t({key}) {options}");
+            let mut pair = Pair::new(&create, "INSERT INTO t VALUES (1)");
+            for file in [
+                format!("ALTER TABLE t ADD c {old}"),
+                format!(
+                    "CREATE TABLE copy({key}, c {old}) {options}; INSERT INTO copy SELECT * FROM t"
+                ),
+                "CREATE INDEX by_c ON copy(c)".into(),
+                format!("ALTER TABLE copy ALTER COLUMN c TO c {new}"),
+            ] {
+                pair.publish(&file, false).unwrap();
+                pair.upgrade().unwrap();
+            }
+            let [kept, copied] =
+                ["t", "copy"].map(|it| pair.read(Version(5), &format!("SELECT * FROM {it}")));
+            assert_eq!(kept, copied, "{old} to {new}");
+            assert_eq!(pair.read(Version(5), "PRAGMA integrity_check"), [["ok".into()]]);
+            pair.assert_history_agrees();
+        }
+    }
+}
