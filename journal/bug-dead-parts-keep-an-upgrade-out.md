@@ -17,4 +17,4 @@ would need room on a disk that may be full.
 **Formats.** The log has a new item, and a checkpoint ends with that list. A spool entry with no blocks has no file. Stored data reads as
 before, and no release has written parts to a buffer.
 
-**Tests.** The case. In the edge's scenarios: `p9_the_parts_of_a_try_that_a_failover_cut_short_leave_room_for_the_next`, and the two tests after it.
+**Tests.** The case. In the edge's scenarios: `p9_the_parts_of_a_try_that_a_failover_cut_short_leave_room_for_the_next`, and the four tests after it.

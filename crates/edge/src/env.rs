@@ -99,7 +99,8 @@ pub(crate) struct Env {
     pub callers: Callers,
     /// While [`Core::lend`] is gathering them.
     pub loans: Option<Vec<Loan>>,
-    /// Bytes of log that are applied, and stay in memory until a checkpoint has written them.
+    /// Bytes of log that are applied, and stay in memory until a checkpoint has written them. What
+    /// is held twice counts twice, unless it is in `large_bytes`.
     pub applied_bytes: u64,
     /// What the large writes among that hold of the node's budget of memory.
     pub large_bytes: usize,

@@ -113,6 +113,7 @@ impl Group {
         }
         env.applied_bytes +=
             data.len() as u64 + std::mem::take(&mut self.replica.buffer.new_schema_bytes);
+        env.applied_bytes += std::mem::take(&mut self.replica.new_copied_bytes);
         env.large_bytes += std::mem::take(&mut self.replica.new_large_bytes);
         // In a group that may be an old copy, their replies may rest on old rows.
         if !env.raft.is_vouched(self.replica.id) {

@@ -44,6 +44,8 @@ pub struct Replica {
     pub departed: Vec<DbId>,
     /// What large writes have come to hold of the node's memory since the group last looked.
     pub new_large_bytes: usize,
+    /// The same for other items that were put together from chunks, which the log still holds too.
+    pub new_copied_bytes: u64,
 }
 
 pub fn folder(group: GroupId, generation: u64) -> String {
@@ -81,6 +83,7 @@ impl Replica {
             names,
             departed,
             new_large_bytes: 0,
+            new_copied_bytes: 0,
         }
     }
 
@@ -205,7 +208,10 @@ impl Replica {
             Item::Unstage { id, apply } => {
                 let staged = self.state.staged.remove(&id).unwrap_or_default();
                 if apply {
-                    self.new_large_bytes += staged.counted_bytes();
+                    match staged.counted_bytes() {
+                        0 => self.new_copied_bytes += staged.start().len() as u64,
+                        counted => self.new_large_bytes += counted,
+                    }
                     self.apply_items(&staged.finish());
                 }
             }

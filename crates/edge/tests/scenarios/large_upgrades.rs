@@ -419,6 +419,39 @@ fn p9_tries_that_are_cut_short_again_and_again_leave_nothing_in_the_buffer_or_th
 }
 
 #[test]
+fn p9_a_try_that_runs_out_of_room_gives_it_back_and_waits_until_all_of_it_fits() {
+    let mut fleet = half_buffered();
+    fleet.fill(A, DB, 1500);
+    fleet.until("it is put off", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
+    fleet.wait(1.0);
+    let leader = fleet.leader(A);
+    for _ in 0..60 {
+        assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Unavailable));
+        assert!(fleet.buffered(leader) < 800_000, "{}", fleet.buffered(leader));
+        fleet.wait(1.0);
+    }
+    fleet.lake.down = false;
+    check_backfilled(&mut fleet, A, LARGE);
+    assert!(fleet.lake.buffered_parts.is_empty());
+}
+
+#[test]
+fn a_member_is_copied_and_repaired_around_the_parts_that_were_dropped() {
+    let mut fleet = half_buffered();
+    let emptied = fleet.leader(A);
+    fleet.crash(emptied);
+    assert_eq!(read_newest(&mut fleet), ROWS.into());
+    fleet.wait(8.0);
+    fleet.disks.insert(emptied, Default::default());
+    fleet.start(emptied);
+    fleet.wait(15.0);
+    fleet.lead_from(A, emptied);
+    let disk = fleet.disks[&emptied].clone();
+    crate::storage::files(&fleet, emptied, "spool").iter().for_each(|path| disk.spoil_at(path, 20));
+    check_buffered_once(&mut fleet, A);
+}
+
+#[test]
 fn p9_a_move_takes_no_parts_of_a_try_that_comes_to_nothing() {
     let mut fleet = half_buffered();
     let move_to = |target| GroupCall::Move {

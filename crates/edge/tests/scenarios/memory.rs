@@ -28,6 +28,22 @@ fn a_load_waits_while_any_members_checkpoints_are_behind() {
 }
 
 #[test]
+fn a_write_that_is_logged_in_chunks_counts_for_both_of_its_copies() {
+    let mut fleet = Fleet::with(|config| {
+        (config.checkpoint_bytes, config.most_unwritten_bytes) = (4 << 20, 1 << 20);
+    });
+    (fleet.stall_jobs, fleet.stall_files) = (true, route(A).members.into_iter().collect());
+    // Each has 25 KB of rows, and as much of pages.
+    let taken = (0..40).take_while(|_| {
+        let write = fleet.send_sql(A, DB, request(&insert(50)));
+        fleet.wait(0.2);
+        fleet.is_answered(write)
+    });
+    let taken = taken.count();
+    assert!((8..=12).contains(&taken), "{taken} writes of 100 KB were let into 1 MiB");
+}
+
+#[test]
 fn a_load_does_not_wait_for_a_checkpoint_that_takes_its_pace_from_the_load() {
     let mut fleet = Fleet::with(|config| {
         (config.checkpoint_bytes, config.most_unwritten_bytes) = (256 << 10, 400 << 10);
