@@ -21,6 +21,6 @@ below a live row does come back.
 
 **Tests:** That case, and `wrong_only_deleted_doubles_rows_after_a_reseed`.
 
-**Still open.** The tester of this fix found that it doubts too much: it asks for a higher row that is unchanged until now, and not
-only across the reseed. `stop_only_deleted_leaves_out_children_of_a_row_that_is_not_in_doubt` is expected to fail. No fix has been
-tried. This one stays, as it counts what it leaves out, and the earlier code doubled rows.
+**The first fix doubted too much,** as its tester found. It asked for a higher row that was unchanged until now, so any later update
+left children out, or had `--table` refused. A higher row that the reseed itself left alone is now enough
+(`stop_only_deleted_leaves_out_children_of_a_row_that_is_not_in_doubt`).
