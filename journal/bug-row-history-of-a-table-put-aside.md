@@ -10,17 +10,18 @@ through all later schemas for each earlier one.
 
 **Fix.** A rebuild needs the old table to have been dropped, and a table that kept its own name is passed over at once.
 
-Once the table that was put aside is dropped too, the two look like a slow rebuild. A row is then joined to the old one
-only if it began with some value of that one's, besides its key. Asking for all of them cut the history of a row that
-a slow rebuild had changed. The log has no SQL, so two rows that share a value by chance are still joined
-(`wrong_row_history_joins_a_dropped_archive`, which is expected to fail).
+Once the table that was put aside is dropped too, the two look like a slow rebuild. The second fix joined two rows if they shared
+a value. That joined strangers (`wrong_row_history_joins_a_dropped_archive`), and cut the history of a row whose only value a
+rebuild changed (`wrong_row_history_ends_at_a_rebuild_that_changes_its_only_value`), as the testers of fixes found.
 
-**Data.** Nothing stored changes.
+No rule on values can part those, so the home now records what it sees. A rename leaves a note in the own schema, and each
+`INSERT … SELECT` from that table into its namesake raises a count there. A row is joined if its record raised the count, or if it
+is unchanged. A program that reads rows and inserts them changed looks just like one that inserts new rows, and reads as that.
 
-**Cost.** None.
+**Data.** Where there is no count, rows are joined by a shared value as before: in earlier releases' history, for rows that came
+through a third table or under another name, and after 100 copies.
 
-**Tests.** `a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes`, and the case, which takes a
-twentieth of its time limit.
+**Cost.** Up to 100 such statements each log the own schema again. While both tables exist, each insert's text is read once more.
 
-**Also open.** The tester of this fix found its other side: a row whose only value such a rebuild changes is taken for another's.
-`wrong_row_history_ends_at_a_rebuild_that_changes_its_only_value` is expected to fail. No fix has been tried.
+**Tests.** The cases, `a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes` and
+`a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copied_it`.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_model::schema::{Object, ObjectKind, Schema};
 use tidewater_schema::sql::quote;
-use tidewater_schema::{Captured, Lens, OwnSchema, from_sqlite, may_have_lost_words};
+use tidewater_schema::{Captured, Lens, OwnSchema, PutAside, from_sqlite, may_have_lost_words};
 
 /// Numbers in SQLite's file header that clients may set. They reach the lake as schema objects.
 pub const STORED_PRAGMAS: [&str; 2] = ["user_version", "application_id"];
@@ -67,6 +67,8 @@ pub struct Shape {
     /// Whether it has a full-text index that an examination would check.
     pub may_have_lost_words: bool,
     pub remnants: Remnants,
+    /// The tables whose copies from their elders are [counted](PutAside).
+    pub namesakes: Vec<[String; 2]>,
     own_tables: FxHashMap<String, Captured>,
     /// The FTS5 tables.
     full_text: Vec<String>,
@@ -76,7 +78,8 @@ impl Shape {
     pub fn read(connection: &Connection, own: Own) -> rusqlite::Result<Self> {
         let tables = own.followed.schema.tables.iter();
         let own_tables = tables.map(|table| (table.name.clone(), table.into())).collect();
-        let mut shape = Self { own, own_tables, ..Self::default() };
+        let namesakes = PutAside::watched(&own.followed.schema);
+        let mut shape = Self { own, own_tables, namesakes, ..Self::default() };
         let mut select = connection
             .prepare("SELECT name, rootpage FROM main.sqlite_schema WHERE type = 'table'")?;
         let mut rows = select.query([])?;

@@ -5,7 +5,7 @@ use tidewater_lake::Database;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
 use tidewater_model::{Code, Result, Version};
 use tidewater_schema::sql::Tokens;
-use tidewater_schema::{Captured, sequence_table};
+use tidewater_schema::{Captured, PutAside, sequence_table};
 
 /// About how much memory a table's definition takes.
 pub fn table_bytes(table: &Table) -> usize {
@@ -86,8 +86,9 @@ fn as_stored(app: &App, stored: &Captured, as_named: bool) -> Option<Table> {
 /// The statements that make a schema's tables, and then those that make everything else.
 pub fn definitions(schema: &Schema) -> (Vec<String>, Vec<String>) {
     let tables = |shadow| schema.tables.iter().filter(move |table| table.shadow == shadow);
+    let objects = schema.objects.iter().filter(|object| !PutAside::is_note(object));
     let (virtual_tables, others): (Vec<_>, Vec<_>) =
-        schema.objects.iter().partition(|object| object.kind == ObjectKind::VirtualTable);
+        objects.partition(|object| object.kind == ObjectKind::VirtualTable);
     let mut first: Vec<_> = tables(false).map(|table| table.sql.clone()).collect();
     first.extend(virtual_tables.iter().map(|object| object.sql.clone()));
     // Unless the connection is loading, a virtual table has made most of its shadow tables.

@@ -1,5 +1,6 @@
 //! Follows a SQLite schema through DDL, giving its tables and columns ids that last.
 
+use crate::PutAside;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{TableDefinition, is_constant};
 use crate::sql::{Tokens, quote};
@@ -67,9 +68,11 @@ impl OwnSchema {
     /// For a database that is rebuilt from its rows, which don't say what ids were dropped. New ids
     /// start past the first `used`.
     pub fn rebuilt(mut schema: Schema, used: u32) -> Self {
-        schema
-            .objects
-            .retain(|object| object.kind != ObjectKind::Pragma || object.name == COUNTERS);
+        schema.objects.retain(|object| {
+            object.kind != ObjectKind::Pragma
+                || object.name == COUNTERS
+                || PutAside::is_note(object)
+        });
         let tables = schema.tables.iter().map(|table| table.id);
         let last_table = tables.fold(TableId(TableId::SEQUENCE.0 + used), Ord::max);
         let last_column = |table: &Table| {
@@ -88,7 +91,8 @@ impl OwnSchema {
         is_own: &dyn Fn(&str) -> bool,
     ) -> rusqlite::Result<Self> {
         let mut ids = self.ids.clone();
-        let schema = follow(connection, &self.schema, ddl, &mut ids, Version(0), is_own)?;
+        let mut schema = follow(connection, &self.schema, ddl, &mut ids, Version(0), is_own)?;
+        PutAside::follow(&self.schema, ddl, &mut schema);
         ids.trim(&schema);
         let mut own = Self { schema: Arc::new(schema), ids };
         own.note_counters(connection).map(|()| own)

@@ -5,6 +5,7 @@
 //! [`upgrade`] and a lens work on whatever connection they are given, and nothing here does I/O.
 
 mod app;
+mod aside;
 mod copies;
 mod counter_names;
 mod describe;
@@ -29,6 +30,7 @@ mod virtual_table;
 mod without;
 
 pub use app::App;
+pub use aside::PutAside;
 pub use counter_names::counter_names;
 pub use describe::{COUNTERS, OwnSchema, from_sqlite, making_counters, sequence_table, to_sqlite};
 pub use lens::{Captured, CapturedColumn, Lens};

@@ -15,7 +15,7 @@ use crate::unreported::{self, Sequences};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tidewater_model::sql::{Rows, SqlError};
 use tidewater_model::{Code, Error};
-use tidewater_schema::HIDDEN;
+use tidewater_schema::{HIDDEN, PutAside};
 
 /// Whether a savepoint of ours is around the statement, to undo it if it breaks a lock.
 pub(super) struct Wrapped(bool);
@@ -132,6 +132,9 @@ impl Runner<'_, '_> {
         if is_ddl && result.is_ok() {
             self.follow_ddl(sql)?;
         }
+        if statement.inserts && result.as_ref().is_ok_and(|rows| rows.affected > 0) {
+            self.count_copy(sql)?;
+        }
         if self.is_autocommit() {
             self.end_transaction()?;
             if self.host.overflow.get().is_some() {
@@ -172,6 +175,22 @@ impl Runner<'_, '_> {
         self.follow_schema(sql)?;
         if !self.is_autocommit() && !self.rules.mends {
             self.host.capture.borrow_mut().now.breach.get_or_insert_with(ddl_is_locked);
+        }
+        Ok(())
+    }
+
+    fn count_copy(&mut self, sql: &str) -> Result<(), Stop> {
+        if self.host.capture.borrow().now.shape.namesakes.is_empty() {
+            return Ok(());
+        }
+        let before = self.shape();
+        let (schema, watched) = (&before.own.followed.schema, &before.namesakes);
+        if let Some(schema) = self.parsing(sql, || PutAside::after_insert(schema, watched, sql))? {
+            let mut own = before.own.clone();
+            own.followed.schema = Arc::new(schema);
+            let shape = Shape::read(&self.connection.handle, own)?;
+            let now = &mut self.host.capture.borrow_mut().now;
+            (now.shape, now.reshaped) = (Arc::new(shape), true);
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use crate::{Shared, tables};
 use tidewater_lake::Database;
 use tidewater_model::schema::{Column, Object, ObjectKind, Schema, Table};
 use tidewater_model::{Result, TableId};
-use tidewater_schema::COUNTERS;
+use tidewater_schema::{COUNTERS, PutAside};
 
 pub struct Holdings {
     pub state: Database,
@@ -40,7 +40,13 @@ impl Holdings {
             let visible = schema.tables.iter().filter(|table| tables::is_visible(table));
             all.extend(visible.map(|table| Held::new(table.clone(), Kind::Plain)));
             all.extend(schema.objects.iter().filter_map(|object| Held::of_virtual(schema, object)));
-            objects.extend(schema.objects.iter().filter(|it| it.name != COUNTERS).cloned());
+            objects.extend(
+                schema
+                    .objects
+                    .iter()
+                    .filter(|it| it.name != COUNTERS && !PutAside::is_note(it))
+                    .cloned(),
+            );
         }
         for stored in tables::as_last_named(app, state.version)?.into_iter().filter(|it| !it.shadow)
         {

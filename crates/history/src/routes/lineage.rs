@@ -5,7 +5,7 @@
 //! rebuild, and so has several generations.
 
 use super::json;
-use super::rebuilds::Rebuild;
+use super::rebuilds::{Copies, Rebuild};
 use crate::{Shared, wait};
 use tidewater_lake::{Database, OwnSchemaRecord, StoredRow};
 use tidewater_model::schema::{Column, Table};
@@ -22,8 +22,8 @@ pub struct Generation {
     pub key: Vec<Column>,
     /// The log's row for the record that replaced the generation before it.
     pub rebuilt: Option<StoredRow>,
-    /// Whether that generation lived on beside it for a while.
-    pub had_namesake: bool,
+    /// If that generation lived on beside it for a while.
+    pub put_aside: Option<Copies>,
     /// Whether the database no longer had it in the end.
     pub is_dropped: bool,
     /// The version from which its rows have another key.
@@ -78,8 +78,8 @@ fn own(schemas: &[OwnSchemaRecord], table: &Table) -> Vec<Generation> {
         && let Some(rebuild) = Rebuild::of(schemas, later.id)
     {
         later.rebuilt = Some(rebuild.record.row.clone());
-        later.had_namesake = rebuild.was_put_aside;
         let earlier = generation(rebuild.old.id, rebuild.as_before(&later.columns));
+        later.put_aside = rebuild.put_aside;
         for later in &mut generations {
             let lacked = earlier.columns[later.columns.len()..].iter().cloned();
             let none = |it| Column { id: NO_COLUMN, added_default: Value::Null, ..it };
@@ -109,8 +109,8 @@ impl Generation {
                 columns.push(column);
             }
         }
-        let (key, rebuilt, had_namesake, is_dropped, rekeyed_in) = Default::default();
-        Self { id, columns, key, rebuilt, had_namesake, is_dropped, rekeyed_in, definitions }
+        let (key, rebuilt, put_aside, is_dropped, rekeyed_in) = Default::default();
+        Self { id, columns, key, rebuilt, put_aside, is_dropped, rekeyed_in, definitions }
     }
 
     /// As it last was.

@@ -4,7 +4,8 @@
 
 use tidewater_lake::OwnSchemaRecord;
 use tidewater_model::schema::{Column, Table};
-use tidewater_model::{ColumnId, TableId, Value};
+use tidewater_model::{ColumnId, Lsn, TableId, Value};
+use tidewater_schema::PutAside;
 
 pub struct Rebuild<'a> {
     /// As it last was.
@@ -13,8 +14,20 @@ pub struct Rebuild<'a> {
     new: &'a Table,
     /// By which the new table had the old one's name, and the old one was dropped.
     pub record: &'a OwnSchemaRecord,
-    /// Whether the old one lived on for a while under another name. It may then be no rebuild at all.
-    pub was_put_aside: bool,
+    /// If the old one lived on for a while under another name. It may then be no rebuild at all.
+    pub put_aside: Option<Copies>,
+}
+
+/// From each record on, how many statements had copied from the old table, if the home could tell.
+pub struct Copies(Vec<(Lsn, Option<u32>)>);
+
+impl Copies {
+    /// Whether a record had such a statement, if that is known.
+    pub fn has_one_in(&self, lsn: Lsn) -> Option<bool> {
+        let until = |end: usize| self.0[..end].last().and_then(|it| it.1);
+        let after = until(self.0.partition_point(|it| it.0 <= lsn))?;
+        Some(after > until(self.0.partition_point(|it| it.0 < lsn)).unwrap_or_default())
+    }
 }
 
 impl<'a> Rebuild<'a> {
@@ -34,11 +47,14 @@ impl<'a> Rebuild<'a> {
             // A passing name, such as `new`, may have served to rebuild another table before.
             let named_for = schemas[at..].iter().take_while(has_name).count();
             let is_replaced = *name == last.name || dropped <= named_for;
-            is_replaced.then_some(Self {
+            let counted =
+                |it: &OwnSchemaRecord| (it.row.lsn, PutAside::copies(&it.schema, old.id, name));
+            is_replaced.then(|| Self {
                 old,
                 new,
                 record: &schemas[at + dropped],
-                was_put_aside: dropped > 0,
+                put_aside: (dropped > 0)
+                    .then(|| Copies(schemas[at..=at + dropped].iter().map(counted).collect())),
             })
         };
         schemas.iter().enumerate().rev().find_map(taken_at)

@@ -1,5 +1,6 @@
 //! Moments that name a record, and what history says that each record did.
 
+use crate::plain::contents;
 use crate::support::*;
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -136,4 +137,61 @@ fn a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes() {
     assert_eq!(history("orders"), json!([["insert", "new"]]));
     client.sql("acme", "DROP TABLE orders_2026").unwrap();
     assert_eq!(history("orders"), json!([["insert", "new"]]));
+}
+
+#[test]
+fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copied_it() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let create = "CREATE TABLE t(id INTEGER PRIMARY KEY, item, state)";
+    let copy = "INSERT INTO t SELECT id, upper(item), NULL FROM old";
+    let (fresh, drop) = ("INSERT INTO t VALUES (2, 'valve', 'open')", "DROP TABLE old");
+    let [joined, apart] = [json!(["insert", "update"]), json!(["insert"])];
+    let first = format!("{copy} WHERE id = 1");
+    let scripts = [
+        (vec![create.into(), copy.into(), drop.into()], &joined),
+        (vec![create.into(), first.clone(), format!("{copy} WHERE id = 2"), drop.into()], &joined),
+        (vec![create.into(), format!("BEGIN; {copy}; {drop}; COMMIT")], &joined),
+        (vec![format!("BEGIN; {create}; {copy}; COMMIT"), drop.into()], &joined),
+        (vec![create.into(), fresh.into(), drop.into()], &apart),
+        (vec![create.into(), first, fresh.into(), drop.into()], &apart),
+        (vec![create.into(), format!("BEGIN; {copy}; ROLLBACK; {fresh}"), drop.into()], &apart),
+        (vec![create.into(), format!("BEGIN; {fresh}; {drop}; COMMIT")], &apart),
+        // The home can't tell where these come from, so they are known by the value that they share.
+        (
+            vec![
+                "CREATE TABLE spare AS SELECT * FROM old".into(),
+                create.into(),
+                "INSERT INTO t SELECT id, upper(item), state FROM spare".into(),
+                drop.into(),
+            ],
+            &joined,
+        ),
+        (
+            vec![
+                "BEGIN; CREATE TABLE next(id INTEGER PRIMARY KEY, item, state);
+                 INSERT INTO next SELECT id, upper(item), state FROM old;
+                 ALTER TABLE next RENAME TO t; COMMIT"
+                    .into(),
+                drop.into(),
+            ],
+            &joined,
+        ),
+    ];
+    for (number, (steps, expected)) in scripts.into_iter().enumerate() {
+        let db = format!("db{number}");
+        client.create(&db, REGIONS[0], None).unwrap();
+        let rows = "INSERT INTO t VALUES (1, 'pump', 'open'), (2, 'hose', 'open')";
+        let steps = [[create, rows, "ALTER TABLE t RENAME TO old"].map(String::from).into(), steps];
+        steps.concat().iter().for_each(|sql| _ = client.script(&db, sql).unwrap());
+        let path = format!("/v1/history/{db}/row?to=now&table=t&key=[2]");
+        let reply = client.patiently(|it| it.get(&path)).unwrap();
+        let ops = reply["changes"].as_array().unwrap().iter().map(|it| &it["op"]);
+        assert_eq!(&json!(Vec::from_iter(ops)), expected, "{steps:?}");
+
+        assert!(!printed(&cluster, &["db", "timeline", &db]).contains("aside"));
+        let fork = format!("{db}-fork");
+        printed(&cluster, &["db", "create", &fork, "--region", REGIONS[0], "--from", &db]);
+        assert_eq!(contents(&client, &fork), contents(&client, &db));
+    }
 }

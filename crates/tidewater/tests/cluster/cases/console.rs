@@ -5,7 +5,7 @@ cases! {
     wrong_activity_counts_an_update_that_changed_nothing,
     wrong_activity_counts_replaced_rows_as_deleted,
     wrong_diff_misses_changes,
-    wrong_row_history_ends_at_a_rebuild_that_changes_its_only_value fails with "expected its insert and update first",
-    wrong_row_history_joins_a_dropped_archive fails with "got ['insert', 'update']",
+    wrong_row_history_ends_at_a_rebuild_that_changes_its_only_value,
+    wrong_row_history_joins_a_dropped_archive,
     wrong_timeline_merges_null_keys,
 }
