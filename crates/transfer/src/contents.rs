@@ -138,10 +138,6 @@ pub fn declared_columns(file: &Connection, table: &str) -> Result<Vec<String>> {
     read().map_err(unreadable)
 }
 
-pub fn table_sql(file: &Connection, table: &str) -> Result<TableSql> {
-    table_sql_with(file, table, &[])
-}
-
 /// Its rows end with the values of the `given` generated columns.
 pub fn table_sql_with(file: &Connection, table: &str, given: &[String]) -> Result<TableSql> {
     let (mut stored, generated) = columns(file, table)?;

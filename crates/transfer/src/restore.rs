@@ -190,11 +190,12 @@ impl Restore<'_> {
         let mut tables = Vec::new();
         for object in then.iter().filter(|it| it.lists_rows(then)) {
             let is_there = now.iter().any(|it| it.has_rows() && it.name == object.name);
-            let sql = contents::table_sql(self.wanted, &object.name)?;
+            let was = ComparedTable::new(self.wanted, &object.name)?;
             // The unique values that count are today's.
             let rows =
                 is_there.then(|| ComparedTable::new(self.current, &object.name)).transpose()?;
-            if let Some(rows) = rows.filter(|rows| rows.sql == sql) {
+            if let Some(rows) = rows.filter(|rows| rows.sql == was.sql && rows.copied == was.copied)
+            {
                 tables.push(rows);
             } else if self.scope.has(object.owner()) {
                 let table = object.owner();

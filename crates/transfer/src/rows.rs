@@ -3,6 +3,7 @@
 use crate::batches::Inserts;
 use crate::contents;
 use crate::keys::borrowed;
+use crate::like::copied_clauses;
 use crate::references::Reference;
 use crate::{Keys, Restore, Sink, Summary, TableSql, TableSummary, same_row, unreadable};
 use rusqlite::Connection;
@@ -14,6 +15,8 @@ const ROWIDS_TO_A_DELETE: usize = 500;
 pub struct ComparedTable {
     pub name: String,
     pub sql: TableSql,
+    /// The definitions of the generated columns that its rows end with.
+    pub copied: Vec<String>,
     pub columns: Vec<String>,
     pub identity: Identity,
     /// The places of the primary key in a row.
@@ -38,7 +41,9 @@ pub enum Identity {
 
 impl ComparedTable {
     pub fn new(file: &Connection, name: &str) -> Result<Self> {
-        let (sql, columns) = (contents::table_sql(file, name)?, contents::columns(file, name)?.0);
+        let (given, copied): (Vec<_>, _) = copied_clauses(file, name)?.into_iter().unzip();
+        let sql = contents::table_sql_with(file, name, &given)?;
+        let columns = [contents::columns(file, name)?.0, given].concat();
         let texts = |sql: &str| -> rusqlite::Result<Vec<String>> {
             file.prepare(sql)?.query_map([name], |row| row.get(0))?.collect()
         };
@@ -60,6 +65,7 @@ impl ComparedTable {
             by_key: sql.select(),
             by_primary_key: sql.select_by(&primary_key),
             sql,
+            copied,
             columns,
             identity,
             primary_key,
@@ -137,7 +143,8 @@ impl ComparedTable {
 
     /// Writes a row over whatever is in its place or in its way, if anything is.
     fn overwrite(&self, row: Vec<Value>, sink: Sink<'_>) -> Result<()> {
-        if self.sql.is_wide() {
+        // An update would compute the generated columns again.
+        if self.sql.is_wide() || !self.copied.is_empty() {
             return sink(Statement::new(self.sql.insert(1, "REPLACE"), row));
         }
         // When rows trade unique values, putting back the first removes the second.

@@ -72,7 +72,9 @@ impl Rebuild<'_> {
         );
         let parameters = parameters.iter().map(|value| to_sqlite(value.as_ref()));
         self.connection.execute(&copy, params_from_iter(parameters))?;
-        if self.merge.is_some() || computes_values(self.old, self.new) {
+        // A stored column may get another value from the stored row than it got from its writer's.
+        let has_stored = self.new.columns.iter().any(|it| it.generated == Some(Generated::Stored));
+        if self.merge.is_some() || has_stored || computes_values(self.old, self.new) {
             self.compare(target, touched)?;
         }
         Ok(())

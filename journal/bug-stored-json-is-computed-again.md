@@ -1,0 +1,22 @@
+# A stored JSON column had another value in the past and in copies
+
+**Found by:** the tester of the core.
+
+**How it showed:** `json_object('body', body) STORED` nested a body that was inserted as `json(…)`. The past, a fork and a restore
+had it as a quoted string.
+
+**Cause:** SQLite marks a JSON function's result only until it is stored, and a load computed the column again from the stored row.
+
+**Fix:** A load copies each stored column that depends on a function which builds JSON, as it did for `LIKE`. A restore now
+writes those columns too. A release that writes such a table anew does compute them again, and now logs what that changes.
+
+**Not taken:** Copying every stored column. Earlier releases left some stale in the lake, which computing them mends. So a `NUMERIC`
+column that is computed from the real -2^63 is still a real in the past.
+
+**Data that it has reached:** The past is right from now on. Repeat a fork or a restore. If an earlier release rebuilt the table, the past
+has the value from before that, as analysts do, until the row is updated.
+
+**Cost:** A release that rewrites a table with a stored column compares its rows. An import refuses a file with such a nested value, an
+export too, as it can't tell that from a value that another SQLite computed otherwise.
+
+**Test:** `wrong_past_recomputes_a_stored_json_column`.
