@@ -15,6 +15,11 @@ other. The files have no statistics for values, so nothing in them gives a secon
 writes its rows to the lake again. Damage that comes after the upgrade could be caught by hashing each old file at the first start, which would
 close only the time until compaction renews it.
 
+**Looked for, and not there:** any second record of a file's bytes. The embedded store's ETag is random, and version 1 of its objects has
+no checksum. The manifest has only sizes and ranges of keys. Pages have no CRC, and neither LZ4 nor zstd frames have one. The case's
+damaged files were read with PyArrow, with its checks on, and gave 2.625 with no complaint. So they are files that 0.2.0 could have
+written for that value, and no reader of the lake alone can be right for both. Refusing all such files would take away retained moments.
+
 **What can't:** a value that has been overwritten or deleted since is in that file alone, and either value is one that
 a client could have written.
 
