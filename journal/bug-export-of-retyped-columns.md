@@ -9,7 +9,7 @@ views gave other answers, children lost their parents, or no export could be mad
 nothing else, and wrote with `REPLACE`.
 
 **Fix:** The version's plan says which columns are retyped. Each expression that reads one converts it: in checks,
-generated columns and indexes by name, and in views and triggers where SQLite's own `RENAME COLUMN` finds it. A key
+generated columns and indexes by name, and in views and triggers as the last part says. A key
 that can't work as written keeps its type, and `tidewater_as_written` lists what that converted. No row replaces
 another.
 
@@ -46,6 +46,31 @@ no affinity, as the tester of fixes found (`wrong_export_view_converts_a_column_
 `wrong_export_view_no_longer_finds_a_quoted_number`). Now each `SELECT` converts only what it compares, a `DISTINCT`
 becomes a `GROUP BY`, and a conversion in a view or trigger is a subquery that has the affinity.
 
-**Still open:** A compound, a `DISTINCT *` and a join on the column's name compare the very values that they give. So
-they have the right rows, but 7 for `'007'` (`wrong_export_compound_gives_a_retyped_value_converted`). Left as written,
-they had the wrong rows.
+**That fix made more bugs,** as the tester of the exports' fixes found. A `DISTINCT` came sorted
+(`wrong_export_distinct_view_gives_its_rows_in_another_order`), a trigger with an aggregate refused every write
+(`stop_export_trigger_with_a_distinct_aggregate_refuses_every_write`), and a compound gave 7 for `'007'`
+(`wrong_export_compound_gives_a_retyped_value_converted`). All three fixes guessed a name's use from the words around it.
+
+**The fix that stands** deletes that code:
+
+- A column whose values its type would all leave alone keeps the type. If all do, nothing is rewritten.
+- Otherwise each view and trigger that reads such a column is parsed whole, by SQLite's grammar, and gets the conversions of
+  `sqlite/c/comparing.c`, `results.c` and `merging.c`, rule for rule. So a change to those must be made in `history/src/retyped` too.
+  Each name is resolved, `*` is listed and `USING` becomes `ON`. `DISTINCT` and compounds number their rows, group them by
+  converted values and give the row that SQLite keeps, in its order. A trigger's assignments convert too.
+- A database's own views, triggers and indexes were left out, and are now rewritten too.
+- A trigger is tried by preparing a statement that fires it. What can't be rewritten fails with a message, and gives no wrong rows.
+
+**Tried and dropped:** Storing the rows first and declaring the type through `writable_schema`. `= 7` then finds `'007'` in a scan
+and not through an index, `ORDER BY` and `DISTINCT` go by storage class, and `integrity_check` fails. Converting the table and listing
+the old spellings would need no rewriting, but every `LIKE` and result would differ from the home's.
+
+**Left:** A `DISTINCT` that is sorted by something it doesn't give may keep another spelling, as it may with another index. A function
+such as `group_concat(DISTINCT c)` goes through JSON, so it fails on a blob.
+
+**Cost:** An export scans its copy of each retyped column once more. A rewritten view needs SQLite 3.25, and no index serves its
+conversions.
+
+**Tests:** Those cases, `an_export_declares_each_type_that_converts_no_value_and_refuses_what_it_cannot_convert`, and
+`wrong_export_differs_in_generated_views_and_triggers`, which compares 180 generated views and 33 triggers between a home and stock
+SQLite. Other seeds found three mistakes with collations, now mended, and differences between versions of SQLite.

@@ -1,8 +1,9 @@
 //! Writes a database as an ordinary SQLite file.
 //!
-//! A [retyped](crate::retyped) column declares no type there, so its values are exact. That won't do
-//! for a key whose values, as written, clash or are not found by the rows that refer to them. Such a
-//! column keeps its type, and what that converts is listed as it was written, in one more table.
+//! A [retyped](crate::retyped) column declares no type there if that would convert any of its values,
+//! so they are exact. That won't do for a key whose values, as written, clash or are not found by the
+//! rows that refer to them. Such a column keeps its type, and what that converts is listed as it was
+//! written, in one more table.
 
 use crate::clashes::{is_clash, not_unique};
 use crate::retyped::Retyped;
@@ -13,8 +14,9 @@ use tidewater_engine::{App, start_loading};
 use tidewater_lake::Database;
 use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{Error, Result};
-use tidewater_schema::sql::affinity::Affinity;
-use tidewater_schema::sql::{commas, quote, rowid_name, same_value, target};
+use tidewater_schema::sql::affinity::{Affinity, allowed_classes};
+use tidewater_schema::sql::definition::TableDefinition;
+use tidewater_schema::sql::{Tokens, commas, quote, rowid_name, same_value, target};
 use tidewater_schema::{from_sqlite, sequence_table, to_sqlite};
 
 const AS_WRITTEN: &str = "tidewater_as_written";
@@ -27,7 +29,9 @@ struct Export<'a> {
     /// The app's, if it has one, and then the database's own.
     schemas: Vec<&'a Schema>,
     fill: Fill<'a>,
+    /// Those of the retyped columns that are to declare no type, and all of them.
     retyped: Retyped,
+    all: Retyped,
     /// The retyped columns that keep their type.
     typed: Vec<(&'a Table, &'a Column, Affinity)>,
 }
@@ -41,7 +45,8 @@ pub fn write(
     let version = app.and_then(|app| app.version(database.version));
     let retyped = version.map(|version| Retyped::of(version)).transpose()?.unwrap_or_default();
     let schemas = tables::schemas(app, database).collect();
-    let mut export = Export { shared, schemas, fill, retyped, typed: Vec::new() };
+    let mut export =
+        Export { shared, schemas, fill, all: retyped.clone(), retyped, typed: Vec::new() };
     loop {
         if let Some(file) = export.attempt()? {
             return Ok(file);
@@ -63,12 +68,16 @@ impl<'a> Export<'a> {
     /// `None` if it found more columns that must keep their type.
     fn attempt(&mut self) -> Result<Option<NamedTempFile>> {
         let (file, out) = open(self.shared)?;
-        let portable = |(place, schema): (usize, &&Schema)| match place {
-            0 => tables::definitions(&self.retyped.portable(schema)),
-            _ => tables::definitions(schema),
-        };
-        let (first, rest): (Vec<_>, Vec<_>) = self.schemas.iter().enumerate().map(portable).unzip();
-        first.concat().iter().try_for_each(|sql| out.execute_batch(sql)).map_err(failed)?;
+        for (place, schema) in self.schemas.iter().enumerate() {
+            let mut schema = (*schema).clone();
+            let of_app = schema.tables.iter_mut().filter(|_| place == 0);
+            of_app.for_each(|table| table.sql = self.retyped.table(table));
+            tables::definitions(&schema)
+                .0
+                .iter()
+                .try_for_each(|sql| out.execute_batch(sql))
+                .map_err(failed)?;
+        }
         let tables = Vec::from_iter(self.schemas.iter().copied().flat_map(|it| &it.tables));
         for table in &tables {
             match (self.fill)(&out, table) {
@@ -82,7 +91,11 @@ impl<'a> Export<'a> {
         if out.table_exists(None, counters.name.as_str()).map_err(failed)? {
             (self.fill)(&out, &counters)?;
         }
-        for sql in rest.concat() {
+        for table in tables.iter().filter(|table| table.id.belongs_to_app()) {
+            self.declare_types(&out, table).map_err(failed)?;
+        }
+        let portable = self.retyped.portable(&self.all, &self.schemas)?;
+        for sql in portable.iter().flat_map(|schema| tables::definitions(schema).1) {
             match out.execute_batch(&sql) {
                 Err(error) if is_clash(&error) => {
                     let on = target(&sql);
@@ -103,6 +116,37 @@ impl<'a> Export<'a> {
         self.list_as_written(&out)?;
         out.execute_batch("COMMIT").map_err(failed)?;
         Ok(Some(file))
+    }
+
+    /// Gives its type back to each column of a filled table whose values are all as that stores them.
+    fn declare_types(&mut self, out: &Connection, table: &Table) -> rusqlite::Result<()> {
+        let (mut rest, mut has_fitted) = (self.retyped.clone(), false);
+        for column in &table.columns {
+            let Some(affinity) = self.retyped.affinity(table, column) else { continue };
+            let value = quote(&column.name);
+            let mut fits = same_value(&value, &affinity.stored(&value));
+            if TableDefinition::new(&Tokens::new(&table.sql)).strict {
+                let class = allowed_classes(&column.declared_type)[0].name();
+                fits += &format!(" AND typeof({value}) IN ('null', '{class}')");
+            }
+            let misfits = format!("SELECT 1 FROM {} WHERE NOT ({fits})", quote(&table.name));
+            // The rows are stored already, so none may get another rowid.
+            let is_rowid = !table.without_rowid
+                && table.primary_key == [column.id]
+                && column.declared_type.eq_ignore_ascii_case("INTEGER");
+            if !is_rowid && !out.prepare(&misfits)?.exists([])? {
+                has_fitted |= rest.remove(table, column).is_some();
+            }
+        }
+        if has_fitted {
+            out.execute_batch("PRAGMA writable_schema = ON")?;
+            let update = "UPDATE sqlite_schema SET sql = ? WHERE sql = ?";
+            if out.execute(update, [rest.table(table), self.retyped.table(table)])? == 1 {
+                self.retyped = rest;
+            }
+            out.execute_batch("PRAGMA writable_schema = RESET")?;
+        }
+        Ok(())
     }
 
     /// Says whether any of those columns was to lose its type.

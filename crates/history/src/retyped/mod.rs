@@ -4,11 +4,16 @@
 //! A retyped column keeps `'007'` beside `7`, which SQLite allows only if it declares no type. So the
 //! conversion moves into the expressions that read it.
 
-mod places;
+mod expressions;
+mod queries;
 mod readers;
-mod results;
-mod scopes;
+mod rows;
+mod sources;
+mod triggers;
+mod values;
 
+use crate::failed;
+use readers::Readers;
 use std::collections::BTreeMap;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId};
@@ -16,12 +21,13 @@ use tidewater_schema::retyped_columns;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::tokens::Span;
-use tidewater_schema::sql::{Edits, Tokens, target};
+use tidewater_schema::sql::{Edits, Tokens, mentions, target};
+use values::converted;
 
 const COMPARISONS: [&str; 9] = ["=", "==", "<>", "!=", "<", "<=", ">", ">=", "IS"];
 
 /// The columns that are to declare no type, each with the affinity that it had.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Retyped(BTreeMap<(TableId, ColumnId), Affinity>);
 
 impl Retyped {
@@ -55,25 +61,44 @@ impl Retyped {
         self.0.remove(&(table.id, column.id))
     }
 
-    pub fn portable(&self, schema: &Schema) -> Schema {
-        let mut portable = schema.clone();
-        if self.is_empty() {
-            return portable;
-        }
-        portable.tables.iter_mut().for_each(|table| table.sql = self.table(table));
-        for index in portable.objects.iter_mut().filter(|it| it.kind == ObjectKind::Index) {
-            if let Some(table) = schema.table_named(&target(&index.sql)) {
-                index.sql = self.index(table, &index.sql);
-            }
-        }
-        // A view or trigger that SQLite can't follow keeps its comparisons as they are.
-        for (place, sql) in readers::converting(self, schema, &portable).unwrap_or_default() {
-            portable.objects[place].sql = sql;
-        }
-        portable
+    pub fn has_any(&self, table: &Table) -> bool {
+        table.columns.iter().any(|column| self.affinity(table, column).is_some())
     }
 
-    fn table(&self, table: &Table) -> String {
+    /// The schemas, the app's first, for a file in which only these of `all` its retyped columns
+    /// declare no type. What is rewritten converts them all, so an import knows it by its text.
+    pub fn portable(&self, all: &Self, schemas: &[&Schema]) -> Result<Vec<Schema>> {
+        let mut portable = Vec::from_iter(schemas.iter().copied().cloned());
+        if self.is_empty() {
+            return Ok(portable);
+        }
+        portable[0].tables.iter_mut().for_each(|table| table.sql = self.table(table));
+        let objects = portable.iter_mut().flat_map(|it| &mut it.objects);
+        for index in objects.filter(|it| it.kind == ObjectKind::Index) {
+            if let Some(table) = schemas[0].table_named(&target(&index.sql)) {
+                index.sql = all.index(table, &index.sql);
+            }
+        }
+        let (scratch, none) = (readers::scratch(&portable).map_err(failed)?, Self::default());
+        let [untyped, all, none] = [self, all, &none].map(|it| Readers::new(it, schemas, &scratch));
+        let [of_untyped, of_all] = [&untyped, &all].map(Readers::involved);
+        for object in portable.iter_mut().flat_map(|it| &mut it.objects) {
+            let (judge, involved) = match object.kind {
+                ObjectKind::View => (&untyped, &of_untyped),
+                // An upsert must spell its index as that now is.
+                ObjectKind::Trigger => (&all, &of_all),
+                _ => continue,
+            };
+            let is_same =
+                || judge.restated(object).is_some_and(|it| Some(it) == none.restated(object));
+            if involved.iter().any(|name| mentions(&object.sql, name)) && !is_same() {
+                object.sql = all.checked(object);
+            }
+        }
+        Ok(portable)
+    }
+
+    pub fn table(&self, table: &Table) -> String {
         let tokens = Tokens::new(&table.sql);
         let (definition, mut edits) = (TableDefinition::new(&tokens), Edits::new(&tokens));
         for (column, text) in table.columns.iter().zip(&definition.columns) {
@@ -93,17 +118,22 @@ impl Retyped {
         edits.apply(tokens.all())
     }
 
-    /// A plain column stays one, so that the index serves queries and foreign keys.
     fn index(&self, table: &Table, sql: &str) -> String {
         let tokens = Tokens::new(sql);
         let mut edits = Edits::new(&tokens);
         let open = tokens.all().find(|at| tokens.is(*at, "(")).unwrap_or_default();
+        self.convert_index(table, &tokens, open..tokens.all().end, &mut edits);
+        edits.apply(tokens.all())
+    }
+
+    /// For an index's terms and its `WHERE`. A plain column stays one, so that the index serves
+    /// queries and foreign keys.
+    fn convert_index(&self, table: &Table, tokens: &Tokens, span: Span, edits: &mut Edits) {
         let is_plain =
             |it: &Span| it.len() == 1 || tokens.is_any(it.start + 1, &["ASC", "DESC", "COLLATE"]);
-        let computed = tokens.list(tokens.inside(open)).into_iter().filter(|it| !is_plain(it));
-        let filter = tokens.after(open)..tokens.all().end;
-        computed.chain([filter]).for_each(|span| self.convert_in(table, &tokens, span, &mut edits));
-        edits.apply(tokens.all())
+        let terms = tokens.list(tokens.inside(span.start)).into_iter().filter(|it| !is_plain(it));
+        let filter = tokens.after(span.start)..span.end;
+        terms.chain([filter]).for_each(|span| self.convert_in(table, tokens, span, edits));
     }
 
     /// For an expression that can name only this table's columns.
@@ -112,7 +142,7 @@ impl Retyped {
         for at in span.filter(|at| is_name(tokens, *at)) {
             let column = table.columns.iter().find(|it| tokens.names(at, &it.name));
             if let Some(affinity) = column.and_then(|column| self.affinity(table, column)) {
-                uses.convert(at, affinity, converted);
+                uses.convert(at, affinity);
             }
         }
         uses.write(edits);
@@ -136,20 +166,18 @@ fn qualified(tokens: &Tokens, at: usize) -> Span {
 struct Uses<'a> {
     tokens: &'a Tokens<'a>,
     edits: BTreeMap<usize, (Span, String)>,
-    /// What goes after some tokens.
-    endings: Vec<(usize, String)>,
 }
 
 impl<'a> Uses<'a> {
     fn new(tokens: &'a Tokens<'a>) -> Self {
-        Self { tokens, edits: BTreeMap::new(), endings: Vec::new() }
+        Self { tokens, edits: BTreeMap::new() }
     }
 
     /// A conversion to a number has no affinity, so a quoted number that it meets loses its quotes.
-    fn convert(&mut self, at: usize, affinity: Affinity, spell: fn(Affinity, &str) -> String) {
+    fn convert(&mut self, at: usize, affinity: Affinity) {
         let (tokens, name) = (self.tokens, qualified(self.tokens, at));
         let start = name.start;
-        self.edits.insert(at, (name.clone(), spell(affinity, tokens.text(name))));
+        self.edits.insert(at, (name.clone(), in_definition(affinity, tokens.text(name))));
         let next = at + 1 + usize::from(tokens.is(at + 1, "NOT"));
         let mut others =
             Vec::from_iter(start.checked_sub(2).filter(|_| tokens.follows(start, &COMPARISONS)));
@@ -184,37 +212,15 @@ impl<'a> Uses<'a> {
         }
     }
 
-    fn write(mut self, edits: &mut Edits) {
-        for (at, ending) in self.endings {
-            let word = || (at..at + 1, self.tokens.word(at).to_owned());
-            self.edits.entry(at).or_insert_with(word).1.push_str(&ending);
-        }
+    fn write(self, edits: &mut Edits) {
         self.edits.into_values().for_each(|(span, text)| edits.replace(span, text));
     }
 }
 
-/// A cast to text keeps the column's affinity and collation. One to a number would make 0 of a word.
-/// [`Affinity::convert`] won't do, as not every SQLite has the functions that it calls.
-fn converted(affinity: Affinity, name: &str) -> String {
-    let [number, whole] = ["NUMERIC", "INTEGER"].map(|class| format!("CAST({name} AS {class})"));
-    let unless_a_word = |value| format!("(CASE WHEN {number} <> +{name} THEN {name} {value} END)");
+/// A bare cast to text keeps the column's affinity and collation.
+fn in_definition(affinity: Affinity, name: &str) -> String {
     match affinity {
-        Affinity::None => name.into(),
         Affinity::Text => format!("CAST({name} AS TEXT)"),
-        Affinity::Real => unless_a_word(format!("ELSE CAST({name} AS REAL)")),
-        Affinity::Numeric => {
-            unless_a_word(format!("WHEN {number} = {whole} THEN {whole} ELSE {number}"))
-        }
+        _ => converted(affinity, name),
     }
-}
-
-/// As [`converted`], but it also converts what it is compared with. A subquery has the affinity of its
-/// last `SELECT`, and only views and triggers may have one.
-fn with_affinity(affinity: Affinity, name: &str) -> String {
-    let value = converted(affinity, name);
-    if matches!(affinity, Affinity::None | Affinity::Text) {
-        return value;
-    }
-    let word = format!("SELECT {name} WHERE CAST({name} AS NUMERIC) <> +{name}");
-    format!("({word} UNION ALL SELECT CAST({value} AS NUMERIC) LIMIT 1)")
 }

@@ -1,228 +1,196 @@
-//! Converts a retyped column where a view or a trigger compares it, computes with it or sorts by it.
-//! What is only passed on stays as written.
+//! Rewrites the views and triggers that read or write a retyped column, by the rules that a home
+//! applies to them as it runs them. One that can't be rewritten fails, and says why.
 
-use super::places::{is_sorted_by, is_used};
-use super::results::{Select, bare_name};
-use super::scopes::{Scope, query_for};
-use super::{Retyped, Uses, converted, is_name, qualified, with_affinity};
+use super::Retyped;
+use super::sources::Scope;
+use super::triggers::Written;
+use super::values::{Field, Kind};
 use crate::tables;
 use rusqlite::Connection;
-use std::collections::HashMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{HashMap, HashSet};
 use tidewater_model::schema::{Object, ObjectKind, Schema};
 use tidewater_schema::sql::affinity::Affinity;
+use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::tokens::Span;
-use tidewater_schema::sql::{Edits, Tokens, commas, quote};
+use tidewater_schema::sql::{Edits, Tokens, commas, literal, mentions, quote, target};
 
-/// The name that a column has while the places that mean it are found.
-const MARK: &str = "__tw_retyped";
+const REFUSAL: &str = "can't be exported, as stock SQLite can't convert its retyped column";
 
-struct Reader<'a> {
-    place: usize,
-    object: &'a Object,
-    tokens: Tokens<'a>,
-    /// By token, what the retyped column that it means is converted to.
-    meanings: HashMap<usize, Affinity>,
+pub struct Readers<'a> {
+    retyped: &'a Retyped,
+    schemas: &'a [&'a Schema],
+    /// Has their exported tables and indexes, and their views and triggers as they were declared.
+    scratch: &'a Connection,
+    depth: Cell<u32>,
+    views: RefCell<HashMap<String, Option<Vec<Field>>>>,
 }
 
-/// The schema with its types, and as it is exported.
-pub struct Scratch {
-    pub typed: Connection,
-    portable: Connection,
-}
-
-/// The new text of each object that changes, by its place in the schema. `portable` has the tables
-/// as they are exported.
-pub fn converting(
-    retyped: &Retyped,
-    schema: &Schema,
-    portable: &Schema,
-) -> rusqlite::Result<Vec<(usize, String)>> {
-    let scratch = Scratch { typed: make(schema)?, portable: make(portable)? };
-    let objects = schema.objects.iter().enumerate();
-    let objects =
-        objects.filter(|(_, it)| matches!(it.kind, ObjectKind::View | ObjectKind::Trigger));
-    let mut readers = Vec::from_iter(objects.map(|(place, object)| Reader {
-        place,
-        object,
-        tokens: Tokens::new(&object.sql),
-        meanings: HashMap::new(),
-    }));
-
-    for table in &schema.tables {
-        for column in &table.columns {
-            if let Some(affinity) = retyped.affinity(table, column) {
-                // SQLite refuses to rename a column that a join is on. It is then followed as any name is.
-                _ = mark(&scratch.typed, [&table.name, &column.name], affinity, &mut readers);
-            }
-        }
-    }
-    let converted = |reader: &Reader| {
-        let mut tries = [true, false].into_iter().filter_map(|it| reader.converted(&scratch, it));
-        Some((reader.place, tries.find_map(|sql| reader.checked(&scratch.typed, sql).ok())?))
-    };
-    Ok(readers.iter().filter_map(converted).collect())
-}
-
-fn make(schema: &Schema) -> rusqlite::Result<Connection> {
+pub fn scratch(schemas: &[Schema]) -> rusqlite::Result<Connection> {
     let scratch = Connection::open_in_memory()?;
-    let (first, rest) = tables::definitions(schema);
-    first.iter().chain(&rest).try_for_each(|sql| scratch.execute_batch(sql))?;
+    let (first, rest): (Vec<_>, Vec<_>) = schemas.iter().map(tables::definitions).unzip();
+    first.iter().chain(&rest).flatten().try_for_each(|sql| scratch.execute_batch(sql))?;
     Ok(scratch)
 }
 
-impl Scratch {
-    pub fn columns_of(&self, tables: &str) -> Option<Vec<String>> {
-        let all = self.typed.prepare(&format!("SELECT * FROM {tables}")).ok()?;
-        Some(all.column_names().map(String::from).collect())
+impl<'a> Readers<'a> {
+    pub fn new(retyped: &'a Retyped, schemas: &'a [&'a Schema], scratch: &'a Connection) -> Self {
+        Self { retyped, schemas, scratch, depth: Cell::new(0), views: RefCell::default() }
     }
 
-    /// The affinity that a query's column has at the home and lacks in the export, if any. It fails
-    /// if SQLite refuses the query.
-    pub fn lost_affinity(&self, query: &str) -> rusqlite::Result<Option<Affinity>> {
-        let of = |scratch: &Connection| {
-            trying(scratch, &format!("CREATE VIEW {MARK} AS {query}"), || {
-                let select = "SELECT type FROM pragma_table_info(?)";
-                let declared: String = scratch.query_row(select, [MARK], |row| row.get(0))?;
-                Ok(Affinity::of(&declared, false))
-            })
-        };
-        let (typed, portable) = (of(&self.typed)?, of(&self.portable)?);
-        Ok(Some(typed).filter(|typed| ![portable, Affinity::None].contains(typed)))
+    fn views(&self) -> impl Iterator<Item = &'a Object> {
+        self.schemas.iter().flat_map(|it| &it.objects).filter(|it| it.kind == ObjectKind::View)
     }
-}
 
-/// Runs `work` on the schema as `sql` changes it, and then undoes that.
-fn trying<T>(
-    scratch: &Connection,
-    sql: &str,
-    work: impl FnOnce() -> rusqlite::Result<T>,
-) -> rusqlite::Result<T> {
-    scratch.execute_batch("BEGIN")?;
-    let outcome = scratch.execute_batch(sql).and_then(|()| work());
-    scratch.execute_batch("ROLLBACK").and(outcome)
-}
-
-/// SQLite's own renaming finds each place that means a table's column.
-fn mark(
-    scratch: &Connection,
-    names: [&str; 2],
-    affinity: Affinity,
-    readers: &mut [Reader],
-) -> rusqlite::Result<()> {
-    let [table, column] = names.map(quote);
-    // With a writable schema, a view that is broken is passed over.
-    let rename =
-        format!("PRAGMA writable_schema = ON; ALTER TABLE {table} RENAME {column} TO {MARK}");
-    trying(scratch, &rename, || {
-        let mut select =
-            scratch.prepare("SELECT sql FROM sqlite_schema WHERE name = ? AND type = ?")?;
-        for reader in readers {
-            let sql: String =
-                select.query_row([reader.object.name.as_str(), reader.kind()], |row| row.get(0))?;
-            let tokens = Tokens::new(&sql);
-            reader
-                .meanings
-                .extend(tokens.all().filter(|at| tokens.names(*at, MARK)).map(|at| (at, affinity)));
+    /// The tables that have a retyped column, and the views that may read them.
+    pub fn involved(&self) -> HashSet<&'a str> {
+        let tables = self.schemas[0].tables.iter().filter(|it| self.retyped.has_any(it));
+        let mut found = Vec::from_iter(tables.map(|it| it.name.as_str()));
+        let mut involved = HashSet::from_iter(found.iter().copied());
+        while let Some(name) = found.pop() {
+            let readers = self.views().filter(|view| mentions(&view.sql, name));
+            found.extend(readers.map(|view| view.name.as_str()).filter(|it| involved.insert(*it)));
         }
-        Ok(())
-    })
-}
-
-impl Reader<'_> {
-    fn kind(&self) -> &'static str {
-        if self.object.kind == ObjectKind::View { "view" } else { "trigger" }
+        involved
     }
 
-    /// A name that no table's column answers for comes through a subquery or another view, or is
-    /// the alias of a result.
-    fn affinity_at(&self, at: usize, scratch: &Scratch) -> Option<Affinity> {
-        let (tokens, name) = (&self.tokens, qualified(&self.tokens, at));
-        if let Some(affinity) = self.meanings.get(&at) {
-            return Some(*affinity);
+    /// A view or a trigger with its conversions, and with no `*` or name that needs looking up.
+    pub fn restated(&self, object: &Object) -> Option<String> {
+        let (tokens, catalog) = (Tokens::new(&object.sql), |name: &str| self.fields(name));
+        let mut scope = Scope::new(&tokens, &catalog, &self.depth);
+        if object.kind == ObjectKind::Trigger {
+            return scope.trigger(&target(&object.sql), body_of_trigger(&tokens)?, self);
         }
-        let lost = |span: Span| scratch.lost_affinity(&query_for(tokens, at, tokens.text(span)));
-        let is_aliased = |result: &Span| {
-            let alias = result.end - 1;
-            name.len() == 1
-                && result.len() > 1
-                && tokens.names(alias, &tokens.name(at))
-                && !tokens.follows(alias, &["."])
-                && !result.contains(&at)
-        };
-        let as_alias = self.results_at(at).into_iter().find(is_aliased).map(|result| {
-            let end = result.end - 1 - usize::from(tokens.is(result.end - 2, "AS"));
-            lost(result.start..end)
-        });
-        // An alias comes before a column only where it is sorted by.
-        match as_alias {
-            Some(Ok(affinity)) if is_sorted_by(&self.tokens, at) => affinity,
-            as_alias => lost(name).ok().or(as_alias.and_then(Result::ok))?,
-        }
+        let query = scope.query(body_of_view(&tokens)?..tokens.all().end)?;
+        Some(format!("{} {}", self.heading(object)?, query.as_table()))
     }
 
-    /// Those of the `SELECT` that a token stands in.
-    fn results_at(&self, at: usize) -> Vec<Span> {
-        let scopes = Scope::around(&self.tokens, at);
-        scopes.iter().find_map(|(scope, _)| scope.results()).unwrap_or_default()
-    }
-
-    /// The column that a result's number stands for.
-    fn numbered(&self, at: usize, scratch: &Scratch) -> Option<String> {
-        let tokens = &self.tokens;
-        let number: usize = tokens.word(at).parse().ok().filter(|_| is_sorted_by(tokens, at))?;
-        let (scope, _) = Scope::around(tokens, at).swap_remove(0);
-        let (results, place) = (scope.results()?, number.checked_sub(1)?);
-        if matches!(&results[..], [only] if tokens.text(only.clone()) == "*") {
-            return Some(quote(scratch.columns_of(tokens.text(scope.from()?))?.get(place)?));
-        }
-        let is_counted = results.get(..=place)?.iter().all(|it| !tokens.is(it.end - 1, "*"));
-        Some(tokens.text(bare_name(tokens, &results[place]).filter(|_| is_counted)?).into())
-    }
-
-    /// `None` if it converts nothing.
-    fn converted(&self, scratch: &Scratch, with_results: bool) -> Option<String> {
-        let tokens = &self.tokens;
-        let mut uses = Uses::new(tokens);
-        let is_word = |at: &usize| tokens.word(*at).contains(char::is_alphanumeric);
-        let words = tokens.all().skip(1).filter(is_word);
-        for at in words.filter(|at| is_used(tokens, qualified(tokens, *at))) {
-            if let Some(name) = self.numbered(at, scratch) {
-                if let Ok(Some(affinity)) = scratch.lost_affinity(&query_for(tokens, at, &name)) {
-                    uses.edits.insert(at, (at..at + 1, converted(affinity, &name)));
-                }
-            } else if is_name(tokens, at)
-                && let Some(affinity) = self.affinity_at(at, scratch)
-            {
-                let start = qualified(tokens, at).start;
-                // A trigger's row has no affinity.
-                let is_bare = is_sorted_by(tokens, start)
-                    || (start < at && tokens.is_any(start, &["NEW", "OLD"]));
-                uses.convert(at, affinity, if is_bare { converted } else { with_affinity });
+    /// The text to export. One that fails at the home too stays as it is.
+    pub fn checked(&self, object: &Object) -> String {
+        match self.restated(object).filter(|sql| self.works(object, sql)) {
+            Some(sql) => sql,
+            None if self.works(object, &object.sql) => {
+                tracing::warn!(object.name, "{REFUSAL}");
+                self.refusing(object).unwrap_or_else(|| object.sql.clone())
             }
+            None => object.sql.clone(),
         }
-        Select::all(tokens, scratch).filter(|_| with_results).for_each(|it| it.convert(&mut uses));
-        let mut edits = Edits::new(tokens);
-        uses.write(&mut edits);
-        (!edits.is_empty()).then(|| edits.apply(tokens.all()))
     }
 
-    /// Fails unless SQLite takes the new text. A view's columns keep their names.
-    fn checked(&self, scratch: &Connection, sql: String) -> rusqlite::Result<String> {
-        let name = quote(&self.object.name);
-        let columns = || match self.object.kind {
-            ObjectKind::View => Ok(commas(
-                scratch.prepare(&format!("SELECT * FROM {name}"))?.column_names().map(quote),
-            )),
-            _ => Ok(String::new()),
-        };
-        let before = columns()?;
-        let replace = format!("PRAGMA writable_schema = OFF; DROP {} {name}; {sql}", self.kind());
-        if trying(scratch, &replace, columns)? == before {
-            return Ok(sql);
+    fn refusing(&self, object: &Object) -> Option<String> {
+        let why = literal(&format!("{} {REFUSAL}", object.name));
+        let kept = format!("/* {} */", object.sql.replace("*/", "* /"));
+        if object.kind == ObjectKind::Trigger {
+            let tokens = Tokens::new(&object.sql);
+            let heading = tokens.text(0..body_of_trigger(&tokens)?);
+            return Some(format!("{heading} {kept} BEGIN SELECT RAISE(ABORT, {why}); END"));
         }
-        let tokens = Tokens::new(&sql);
-        let mut edits = Edits::new(&tokens);
-        edits.surround(2..3, "", format!("({before})"));
-        Ok(edits.apply(tokens.all()))
+        let nulls = commas(self.declared(&object.name)?.iter().map(|_| "NULL"));
+        Some(format!(
+            "{} {kept} SELECT {nulls} WHERE json_extract('0', {why})",
+            self.heading(object)?
+        ))
     }
+
+    /// Its columns keep their names.
+    fn heading(&self, view: &Object) -> Option<String> {
+        let names = commas(self.declared(&view.name)?.iter().map(|it| quote(&it.0)));
+        Some(format!("CREATE VIEW {}({names}) AS", quote(&view.name)))
+    }
+
+    /// Whether SQLite takes this text for an object, and a statement that runs it.
+    fn works(&self, object: &Object, sql: &str) -> bool {
+        let (name, tokens) = (quote(&object.name), Tokens::new(&object.sql));
+        let (kind, statement) = if object.kind == ObjectKind::View {
+            ("VIEW", format!("SELECT * FROM {name}"))
+        } else {
+            let on = target(&object.sql);
+            let event = tokens.all().find(|at| tokens.is_any(*at, &["INSERT", "UPDATE", "DELETE"]));
+            let columns = self.filled(&on).unwrap_or_default();
+            let assignments = commas(columns.iter().map(|it| format!("{} = NULL", quote(it))));
+            let statement =
+                match tokens.word(event.unwrap_or_default()).to_ascii_uppercase().as_str() {
+                    "INSERT" => format!("INSERT INTO {} DEFAULT VALUES", quote(&on)),
+                    "UPDATE" => format!("UPDATE {} SET {assignments}", quote(&on)),
+                    _ => format!("DELETE FROM {}", quote(&on)),
+                };
+            ("TRIGGER", statement)
+        };
+        let replaced = self.scratch.execute_batch(&format!("BEGIN; DROP {kind} {name}; {sql}"));
+        let works = replaced.is_ok() && self.scratch.prepare(&statement).is_ok();
+        self.scratch.execute_batch("ROLLBACK").is_ok() && works
+    }
+
+    /// Each column's name and type, and what SQLite calls `hidden`.
+    fn declared(&self, name: &str) -> Option<Vec<(String, String, u8)>> {
+        let select = "SELECT name, type, hidden FROM pragma_table_xinfo(?)";
+        let mut select = self.scratch.prepare_cached(select).ok()?;
+        let columns = select.query_map([name], |row| row.try_into()).ok()?;
+        columns.collect::<Result<Vec<_>, _>>().ok().filter(|it| !it.is_empty())
+    }
+
+    fn fields(&self, name: &str) -> Option<Vec<Field>> {
+        if let Some(view) = self.views().find(|it| it.name.eq_ignore_ascii_case(name)) {
+            let known = self.views.borrow().get(&view.name).cloned();
+            let fields = known.unwrap_or_else(|| self.of_view(view));
+            self.views.borrow_mut().insert(view.name.clone(), fields.clone());
+            return fields;
+        }
+        let table = self.schemas.iter().find_map(|schema| schema.table_named(name));
+        let is_of_app = self.schemas[0].table_named(name).is_some();
+        let tokens = Tokens::new(table.map_or("", |it| &it.sql));
+        let definition = table.map(|_| TableDefinition::new(&tokens));
+        let field = |(place, (name, declared, hidden)): (usize, (String, String, u8))| {
+            let retyped = table.filter(|_| is_of_app).and_then(|table| {
+                self.retyped.affinity(table, table.columns.iter().find(|it| it.name == name)?)
+            });
+            let plain = Affinity::of(&declared, definition.as_ref().is_some_and(|it| it.strict));
+            let mut field = Field::new(name, retyped.map_or(Kind::Plain(plain), Kind::Retyped));
+            let column = definition.as_ref().and_then(|it| it.columns.get(place));
+            if let Some(clause) = column.and_then(|it| it.clause(ClauseKind::Collate)) {
+                field.collation = tokens.name(clause.end - 1);
+            }
+            Field { is_hidden: hidden == 1, ..field }
+        };
+        let mut fields = Vec::from_iter(self.declared(name)?.into_iter().enumerate().map(field));
+        if !table.is_some_and(|it| it.without_rowid) {
+            let rowid = |name| Field {
+                is_hidden: true,
+                ..Field::new(name, Kind::Plain(Affinity::Numeric))
+            };
+            fields.extend(["rowid", "_rowid_", "oid"].map(rowid));
+        }
+        Some(fields)
+    }
+
+    fn of_view(&self, view: &Object) -> Option<Vec<Field>> {
+        let names = self.declared(&view.name)?;
+        let (tokens, catalog) = (Tokens::new(&view.sql), |name: &str| self.fields(name));
+        let scope = Scope::new(&tokens, &catalog, &self.depth);
+        let fields = scope.query(body_of_view(&tokens)?..tokens.all().end)?.fields();
+        Some(fields.into_iter().zip(names).map(|(it, (name, ..))| Field { name, ..it }).collect())
+    }
+}
+
+impl Written for Readers<'_> {
+    fn filled(&self, table: &str) -> Option<Vec<String>> {
+        Some(self.declared(table)?.into_iter().filter(|it| it.2 == 0).map(|it| it.0).collect())
+    }
+
+    fn edit_target(&self, table: &str, tokens: &Tokens, target: Span, edits: &mut Edits) {
+        if let Some(table) = self.schemas[0].table_named(table) {
+            self.retyped.convert_index(table, tokens, target, edits);
+        }
+    }
+}
+
+fn body_of_view(tokens: &Tokens) -> Option<usize> {
+    tokens.level(tokens.all()).find(|at| tokens.is(*at, "AS")).map(|at| at + 1)
+}
+
+fn body_of_trigger(tokens: &Tokens) -> Option<usize> {
+    let mut at = tokens.all().find(|at| tokens.is(*at, "ON"))? + 1;
+    tokens.eat_name(&mut at);
+    tokens.eat(&mut at, &["FOR", "EACH", "ROW"]);
+    Some(at)
 }

@@ -207,7 +207,8 @@ pub(super) async fn begin(
     let version = newest.as_ref().map_or(Version(0), |newest| newest.version);
     let (mut schema, mut last) = (Vec::new(), Vec::new());
     if let Some(newest) = &newest {
-        let (first, rest) = tables::definitions(&Retyped::of(newest)?.portable(&newest.schema));
+        let retyped = Retyped::of(newest)?;
+        let (first, rest) = tables::definitions(&retyped.portable(&retyped, &[&newest.schema])?[0]);
         (schema, last) = ([first, rest].concat(), share_counters(newest)?);
     }
     let declared =

@@ -183,3 +183,48 @@ fn the_table_of_counters_outlives_its_last_counter_in_the_past_and_in_copies() {
         assert!(!printed(&cluster, &["db", "timeline", db]).contains("sqlite_sequence"));
     }
 }
+
+#[test]
+fn an_export_declares_each_type_that_converts_no_value_and_refuses_what_it_cannot_convert() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let first = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT, hours);
+        CREATE TABLE parts(size TEXT) STRICT;
+        INSERT INTO jobs VALUES (1, '007', 3), (2, '50', NULL); INSERT INTO parts VALUES ('large')";
+    let long = "CREATE VIEW long AS SELECT id FROM jobs WHERE hours > '2'";
+    let second = format!(
+        "ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER;
+         ALTER TABLE jobs ALTER COLUMN hours TO hours INTEGER;
+         ALTER TABLE parts ALTER COLUMN size TO size INTEGER; {long};
+         CREATE VIEW both AS SELECT id FROM jobs WHERE hours > '2' AND cost < 10;
+         CREATE VIEW endless AS WITH r(c) AS (SELECT cost FROM jobs UNION SELECT c FROM r LIMIT 2)
+            SELECT c FROM r"
+    );
+    client.publish("field", 1, first).unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    client.publish("field", 2, &second).unwrap();
+    let own = "CREATE VIEW cheap AS SELECT cost FROM jobs WHERE cost < 10";
+    client.sql("acme/schema/2", own).unwrap();
+
+    let file = cluster.dir().join("acme.sqlite").to_str().unwrap().to_owned();
+    printed(&cluster, &["db", "export", "acme", &file]);
+    let export = Plain::open(&file);
+    assert_eq!(export.texts("PRAGMA integrity_check"), ["ok"]);
+    let types = "SELECT c.type FROM sqlite_schema t, pragma_table_info(t.name) c
+                 WHERE t.type = 'table' ORDER BY c.name";
+    assert_eq!(export.texts(types), ["", "INTEGER", "INTEGER", "ANY"]);
+    assert_eq!(export.texts("SELECT sql FROM sqlite_schema WHERE name = 'long'"), [long]);
+    assert_eq!(export.texts("SELECT quote(id) FROM both"), ["1"]);
+    assert_eq!(export.texts("SELECT quote(cost) FROM cheap"), ["'007'"]);
+    let refusal = export.run("SELECT * FROM endless").unwrap_err().to_string();
+    assert!(refusal.contains("be exported"), "{refusal}");
+
+    printed(
+        &cluster,
+        &["db", "create", "again", "--region", REGIONS[0], "--app", "field", "--from", &file],
+    );
+    for view in ["both", "cheap", "endless"] {
+        let read = format!("SELECT * FROM {view}");
+        assert_eq!(client.sql("again", &read).unwrap(), client.sql("acme", &read).unwrap());
+    }
+}

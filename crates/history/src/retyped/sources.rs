@@ -1,0 +1,343 @@
+//! Reads `WITH` and `FROM` clauses, and says what each name means under them.
+//!
+//! Each table gets an alias of its own and each column is named with it, so an expression means the same
+//! wherever it is moved to. A join on names gets an `ON` clause, in which they can be converted.
+
+use super::rows::{Output, Query};
+use super::values::{Field, Kind, Value, with_affinity};
+use std::cell::Cell;
+use tidewater_schema::sql::tokens::Span;
+use tidewater_schema::sql::{Edits, Tokens, commas, quote};
+
+/// Many versions of SQLite can't read what is nested any deeper.
+const DEEPEST: u32 = 100;
+const JOINS: [&str; 8] = [",", "JOIN", "NATURAL", "LEFT", "RIGHT", "FULL", "INNER", "CROSS"];
+
+/// The columns of a table or a view, if there is one of that name.
+pub type Catalog<'a> = &'a dyn Fn(&str) -> Option<Vec<Field>>;
+
+struct Column {
+    table: String,
+    field: Field,
+    value: Value,
+    /// What its name means alone, unless it needs its table's.
+    alone: Option<Value>,
+}
+
+/// One level of a statement.
+pub struct Scope<'a> {
+    pub tokens: &'a Tokens<'a>,
+    pub catalog: Catalog<'a>,
+    depth: &'a Cell<u32>,
+    outer: Option<&'a Scope<'a>>,
+    queries: Vec<(String, Vec<Field>)>,
+    columns: Vec<Column>,
+    /// The results that have an alias.
+    pub aliases: Vec<(String, Value)>,
+}
+
+/// A `FROM` clause, whose expressions can be read only once all its names are known.
+#[derive(Default)]
+pub struct Joined {
+    texts: Vec<(Span, String)>,
+    expressions: Vec<Span>,
+}
+
+pub struct Deeper<'a>(&'a Cell<u32>);
+
+impl Drop for Deeper<'_> {
+    fn drop(&mut self) {
+        self.0.set(self.0.get() - 1);
+    }
+}
+
+impl<'a> Scope<'a> {
+    pub fn new(tokens: &'a Tokens<'a>, catalog: Catalog<'a>, depth: &'a Cell<u32>) -> Self {
+        let (queries, columns, aliases) = Default::default();
+        Self { tokens, catalog, depth, outer: None, queries, columns, aliases }
+    }
+
+    pub fn inner(&'a self) -> Self {
+        Self { outer: Some(self), ..Self::new(self.tokens, self.catalog, self.depth) }
+    }
+
+    pub fn deeper(&self) -> Option<Deeper<'a>> {
+        (self.depth.get() < DEEPEST).then(|| {
+            self.depth.set(self.depth.get() + 1);
+            Deeper(self.depth)
+        })
+    }
+
+    fn levels(&self) -> impl Iterator<Item = &Scope<'a>> {
+        std::iter::successors(Some(self), |scope| scope.outer)
+    }
+
+    /// Adds a table that goes by `alias` in the new text.
+    pub fn add(&mut self, table: &str, alias: &str, fields: &[Field]) {
+        self.columns.extend(fields.iter().map(|field| {
+            let (value, table) = (field.of(alias), table.to_owned());
+            Column { table, field: field.clone(), alone: Some(value.clone()), value }
+        }));
+    }
+
+    /// Adds `NEW`, `OLD` or `excluded`, whose columns need its name.
+    pub fn add_row(&mut self, row: &str, fields: &[Field], has_affinity: bool) {
+        self.columns.extend(fields.iter().map(|field| {
+            let mut value = field.of(row);
+            if !has_affinity {
+                value.compared = value.converted.clone();
+                value.kind = value.retyped().map_or(Kind::Computed, Kind::Retyped);
+                value.affinity = None;
+            }
+            Column { table: row.into(), field: field.clone(), alone: None, value }
+        }));
+    }
+
+    /// What a name means among this level's tables.
+    pub fn column(&self, table: Option<&str>, name: &str) -> Option<&Value> {
+        let named = || self.columns.iter().filter(|it| it.field.name.eq_ignore_ascii_case(name));
+        match table {
+            Some(table) => {
+                named().find(|it| it.table.eq_ignore_ascii_case(table)).map(|it| &it.value)
+            }
+            None => {
+                let alone = named().filter(|it| it.alone.is_some());
+                alone.min_by_key(|it| it.field.is_hidden)?.alone.as_ref()
+            }
+        }
+    }
+
+    pub fn named(&self, span: Span) -> Option<Value> {
+        let (tokens, last) = (self.tokens, span.end - 1);
+        let (table, name) = ((span.len() > 1).then(|| tokens.name(last - 2)), tokens.name(last));
+        for (level, scope) in self.levels().enumerate() {
+            if let Some(value) = scope.column(table.as_deref(), &name) {
+                return Some(value.clone());
+            }
+            let aliased = scope.aliases.iter().find(|it| it.0.eq_ignore_ascii_case(&name));
+            if let Some((_, value)) = aliased.filter(|_| table.is_none()) {
+                // In a subquery, an aggregate would be taken for the subquery's own.
+                let is_moved = level == 0 || value.converts();
+                let value = value.clone().within("(", ")");
+                return Some(if is_moved { value } else { Value::fixed(tokens.word(last)) });
+            }
+        }
+        // Such as `TRUE`, or a string in double quotes.
+        table.is_none().then(|| Value::fixed(tokens.word(last)))
+    }
+
+    /// What `*` or `table.*` gives.
+    pub fn star(&self, table: Option<&str>) -> Vec<Output> {
+        let is_given = |it: &&Column| match table {
+            Some(table) => it.table.eq_ignore_ascii_case(table),
+            None => it.alone.is_some(),
+        };
+        let given = self.columns.iter().filter(|it| !it.field.is_hidden).filter(is_given);
+        let output = |it: &Column| Output {
+            name: it.field.name.clone(),
+            value: it.alone.as_ref().unwrap_or(&it.value).clone(),
+        };
+        given.map(output).collect()
+    }
+
+    /// Takes in the tables of a `FROM` clause. Its subqueries see only what `outer` has.
+    pub fn join(&mut self, outer: &Scope, span: Span, joined: &mut Joined) -> Option<()> {
+        let (tokens, first, _deeper) = (self.tokens, self.columns.len(), self.deeper()?);
+        let (mut at, mut joint) = (span.start, span.start..span.start);
+        loop {
+            let right = self.columns.len();
+            self.source(outer, &mut at, span.end, joined)?;
+            let (rest, has) = (at, |word| joint.clone().find(|at| tokens.is(*at, word)));
+            let mut shared = None;
+            if let Some(natural) = has("NATURAL") {
+                joined.texts.push((natural..natural + 1, String::new()));
+                let names = |part: &[Column]| {
+                    let seen = part.iter().filter(|it| it.alone.is_some() && !it.field.is_hidden);
+                    Vec::from_iter(seen.map(|it| it.field.name.to_ascii_lowercase()))
+                };
+                let (left, mut both) =
+                    (names(&self.columns[first..right]), names(&self.columns[right..]));
+                both.retain(|name| left.contains(name));
+                shared = Some(both);
+            } else if tokens.is(at, "USING") {
+                shared = Some(tokens.names_in(at + 1));
+                at = tokens.after(at + 1);
+            } else if tokens.eat(&mut at, &["ON"]) {
+                let is_join = |at| tokens.is_any(at, &JOINS) && !tokens.follows(at, &["."]);
+                let on = tokens.until(at, |at| at >= span.end || is_join(at));
+                at = on.end;
+                joined.expressions.push(on);
+            }
+            if let Some(shared) = shared {
+                let keeps = ["LEFT", "RIGHT"].map(|side| has(side).or(has("FULL")).is_some());
+                let terms = shared.iter().map(|name| self.share(name, [first, right], keeps));
+                let terms = terms.chain([Some("1".into())]).collect::<Option<Vec<_>>>()?;
+                joined.texts.push((rest..at, format!(" ON {} ", terms.join(" AND "))));
+            }
+            if at >= span.end {
+                return Some(());
+            }
+            joint = at..(at..span.end).find(|at| tokens.is_any(*at, &[",", "JOIN"]))? + 1;
+            at = joint.end;
+        }
+    }
+
+    /// Makes one column of two that a join is on, and gives their comparison. `keeps` says which
+    /// sides keep the rows that find no partner.
+    fn share(&mut self, name: &str, starts: [usize; 2], keeps: [bool; 2]) -> Option<String> {
+        let is_it = |it: &Column| it.alone.is_some() && it.field.name.eq_ignore_ascii_case(name);
+        let [left, right] = starts
+            .map(|start| self.columns[start..].iter().position(is_it).map(|place| start + place));
+        let (other, left) =
+            (self.columns[right?].alone.take()?, self.columns[left?].alone.as_mut()?);
+        let term = format!("{} = {}", left.compared, other.against(left));
+        let either = |one: &str, other: &str| format!("coalesce({one}, {other})");
+        match keeps {
+            [true, true] => {
+                let converted = either(&left.converted, &other.converted);
+                left.written = either(&left.written, &other.written);
+                left.compared = match left.affinity.filter(|_| left.written != converted) {
+                    Some(affinity) => with_affinity(affinity, &converted),
+                    None => converted.clone(),
+                };
+                (left.converted, left.kind) = (converted, Kind::Computed);
+            }
+            [false, true] => *left = other,
+            _ => {}
+        }
+        Some(term)
+    }
+
+    /// One table, subquery or join in parentheses, with its alias.
+    fn source(
+        &mut self,
+        outer: &Scope,
+        at: &mut usize,
+        end: usize,
+        joined: &mut Joined,
+    ) -> Option<()> {
+        let (tokens, start) = (self.tokens, *at);
+        let (mut name, fields);
+        if tokens.is(start, "(") {
+            let inside = tokens.inside(start);
+            *at = tokens.after(start);
+            let query = match self.is_query(inside.start) {
+                true => outer.query(inside.clone())?,
+                false if *at < end && tokens.is_alias(*at) => outer.all_of(inside.clone())?,
+                false => return self.join(outer, inside, joined),
+            };
+            (name, fields) = (String::new(), query.fields());
+            joined.texts.push((inside, query.as_table()));
+        } else {
+            name = tokens.eat_name(at);
+            let queries = self.levels().flat_map(|it| &it.queries).filter(|_| *at == start + 1);
+            let query = { queries }.find(|it| it.0.eq_ignore_ascii_case(&name));
+            fields = query.map(|it| it.1.clone()).or_else(|| (self.catalog)(&name))?;
+            if tokens.is(*at, "(") {
+                let arguments = tokens.list(tokens.inside(*at));
+                joined.expressions.extend(arguments.into_iter().filter(|it| !it.is_empty()));
+                *at = tokens.after(*at);
+            }
+        }
+        let named = *at;
+        if *at < end && tokens.is_alias(*at) {
+            tokens.eat(at, &["AS"]);
+            name = tokens.name(*at);
+            *at += 1;
+        }
+        let alias = format!("{name} {start}");
+        joined.texts.push((named..*at, format!(" AS {} ", quote(&alias))));
+        self.add(&name, &alias, &fields);
+        _ = tokens.eat(at, &["NOT", "INDEXED"]);
+        *at += usize::from(tokens.eat(at, &["INDEXED", "BY"]));
+        Some(())
+    }
+
+    /// The new text of a `FROM` clause.
+    pub fn joined(&self, span: Span, joined: Joined) -> Option<String> {
+        let mut edits = Edits::new(self.tokens);
+        for (span, text) in joined.texts {
+            match span.is_empty() {
+                true => edits.surround(span.start - 1..span.start, "", text),
+                false => edits.replace(span, text),
+            }
+        }
+        for span in joined.expressions {
+            edits.replace(span.clone(), self.expression(span)?.written);
+        }
+        Some(edits.apply(span))
+    }
+
+    /// Takes in a `WITH` clause if one comes next, and gives its new text.
+    pub fn with(&mut self, at: &mut usize) -> Option<String> {
+        let tokens = self.tokens;
+        if !tokens.eat(at, &["WITH"]) {
+            return Some(String::new());
+        }
+        tokens.eat(at, &["RECURSIVE"]);
+        let (mut waiting, mut texts) = (Vec::new(), Vec::new());
+        while waiting.is_empty() || tokens.eat(at, &[","]) {
+            let (name, names) = (*at, tokens.is(*at + 1, "(").then(|| tokens.names_in(*at + 1)));
+            let hint = tokens.level(name..tokens.all().end).find(|at| tokens.is(*at, "AS"))?;
+            let open = (hint..tokens.all().end).find(|at| tokens.is(*at, "("))?;
+            waiting.push((tokens.name(name), names, tokens.text(hint..open), tokens.inside(open)));
+            *at = tokens.after(open);
+        }
+        // One may read another that comes after it.
+        while !waiting.is_empty() {
+            let is_ready = |place: &usize| {
+                let mut others = waiting.iter().enumerate().filter(|(other, _)| other != place);
+                !others.any(|(_, other)| self.reads(waiting[*place].3.clone(), &other.0))
+            };
+            let next = (0..waiting.len()).find(is_ready).unwrap_or_default();
+            let (name, names, hint, body) = waiting.remove(next);
+            let (fields, sql) = self.common(&name, names.as_deref(), body)?;
+            let names = commas(fields.iter().map(|it| quote(&it.name)));
+            texts.push(format!("{}({names}) {hint} ({sql})", quote(&name)));
+            self.queries.push((name, fields));
+        }
+        Some(format!("WITH RECURSIVE {} ", commas(texts)))
+    }
+
+    /// Whether a query may have this name among its tables.
+    fn reads(&self, mut span: Span, name: &str) -> bool {
+        let tokens = self.tokens;
+        span.any(|at| {
+            tokens.names(at, name) && tokens.follows(at, &["FROM", "JOIN", "IN", ",", "("])
+        })
+    }
+
+    /// The columns and the new text of one query of a `WITH` clause.
+    fn common(
+        &self,
+        name: &str,
+        names: Option<&[String]>,
+        body: Span,
+    ) -> Option<(Vec<Field>, String)> {
+        let fields = |query: &Query| {
+            let mut fields = query.fields();
+            let named = fields.iter_mut().zip(names.unwrap_or_default());
+            named.for_each(|(field, name)| field.name.clone_from(name));
+            fields
+        };
+        let tokens = self.tokens;
+        let first = tokens.until(body.start, |at| tokens.is(at, "UNION"));
+        let arms = tokens.level(first.end..body.end);
+        let is_itself = |at| tokens.names(at, name) && tokens.follows(at, &["FROM", "JOIN", ","]);
+        if !{ arms }.any(is_itself) {
+            let query = self.query(body)?;
+            return Some((fields(&query), query.as_table()));
+        }
+        let read = |own: Vec<Field>| {
+            let mut scope = self.inner();
+            scope.queries.push((name.into(), own));
+            scope.query(body.clone())
+        };
+        // Its own rows add no kind of value to a column that they only repeat.
+        let unknown =
+            fields(&self.query(first)?).into_iter().map(|it| Field { kind: Kind::Null, ..it });
+        let own = fields(&read(unknown.collect())?);
+        let sql = read(own.clone())?.as_recursive(name, &own)?;
+        Some((own, sql))
+    }
+}
