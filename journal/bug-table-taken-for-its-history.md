@@ -1,6 +1,7 @@
 # A table was taken for its history
 
-Found by the author of [the fix of `USING`](bug-star-with-using.md), while trying it. 0.3.0 has it too, with `ON`.
+Found by the author of [the fix of `USING`](bug-star-with-using.md), and by the tester of clients
+(`wrong_live_table_is_taken_for_its_history`). 0.3.0 has it too, with `ON`.
 
 **How it showed.** `jobs JOIN history.jobs ON jobs.id = history.jobs.id` gave every pair of rows. In a subquery of `jobs`, the outer
 `history.jobs.id` meant the inner table's column. Once `USING` was planned as `ON`, it did the same.
@@ -12,4 +13,4 @@ Found by the author of [the fix of `USING`](bug-star-with-using.md), while tryin
 
 **Data and cost.** Nothing stored was wrong, and it costs nothing.
 
-**Test.** `a_table_is_told_from_its_history`.
+**Tests.** The case, and `a_table_is_told_from_its_history`.

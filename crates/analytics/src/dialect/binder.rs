@@ -22,6 +22,8 @@ pub const ARGUMENTS: &str = "ARGUMENTS";
 pub const TOTAL: &str = "TOTAL";
 /// The operation that takes a name and an alias, and gives the alias if no column has the name.
 pub const COLUMN_OR_ALIAS: &str = "COLUMN OR ALIAS";
+/// The same, but an outer query's column doesn't count.
+pub const OWN_COLUMN_OR_ALIAS: &str = "OWN COLUMN OR ALIAS";
 
 pub fn arguments_function() -> ScalarUDF {
     #[derive(Debug, PartialEq, Eq, Hash)]
@@ -73,10 +75,11 @@ impl ExprPlanner for Binder {
         let bound = match (&op, left) {
             (ast::BinaryOperator::Custom(name), Expr::ScalarFunction(mut all)) => match &**name {
                 TOTAL => totals::bind(&call, all.args.swap_remove(0))?,
-                COLUMN_OR_ALIAS => {
+                COLUMN_OR_ALIAS | OWN_COLUMN_OR_ALIAS => {
                     let is_column = match &all.args[0] {
                         Expr::Column(it) => schema.has_column_with_unqualified_name(&it.name),
-                        other => !matches!(other, Expr::OuterReferenceColumn(..)),
+                        Expr::OuterReferenceColumn(..) => name == COLUMN_OR_ALIAS,
+                        _ => true,
                     };
                     all.args.swap_remove(usize::from(!is_column))
                 }
@@ -190,9 +193,10 @@ impl Call<'_> {
         let (_, field) = expr.to_field(self.schema)?;
         let of = match (&expr, Role::of(&field)) {
             (Expr::Literal(ScalarValue::Utf8(_), _), _) => Type::Unknown,
-            (Expr::Column(_) | Expr::OuterReferenceColumn(..), Some(Role::Boolean)) => {
-                Type::Boolean
-            }
+            (
+                Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_),
+                Some(Role::Boolean),
+            ) => Type::Boolean,
             (_, Some(Role::Real)) => Type::Double,
             _ => Type::of(field.data_type()),
         };

@@ -9,6 +9,7 @@ use super::types::{Type, numeric, scale_of};
 use crate::mixed;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::lit;
 
 /// Each of these can hold the ones before it.
 const NUMBERS: [Type; 4] = [Type::Boolean, Type::Bigint, Type::Numeric, Type::Double];
@@ -38,6 +39,12 @@ fn wider(a: Type, b: Type) -> Option<Type> {
     }
 }
 
+/// A quoted `Infinity` or `NaN`.
+fn non_finite(word: &str) -> Option<f64> {
+    let has_no_digit = !word.contains(|it: char| it.is_ascii_digit());
+    word.trim_ascii().parse().ok().filter(|_| has_no_digit)
+}
+
 /// `None` where every value is NULL.
 pub fn type_for(what: &str, values: &[Value]) -> Result<Option<DataType>> {
     let mut of = Type::Unknown;
@@ -52,6 +59,12 @@ pub fn type_for(what: &str, values: &[Value]) -> Result<Option<DataType>> {
     Ok(Some(match of {
         Type::Unknown if words.next().is_none() => return Ok(None),
         Type::Unknown => Type::Text.data_type(),
+        Type::Numeric | Type::Double
+            if words.clone().any(|it| non_finite(it).is_some())
+                && words.clone().all(|it| it.trim_ascii().parse::<f64>().is_ok()) =>
+        {
+            Type::Double.data_type()
+        }
         _ if of.is_number() && words.any(|it| numerics::parse(it).is_err()) => {
             Type::Text.data_type()
         }
@@ -81,7 +94,16 @@ impl Call<'_> {
 
     /// Prepares the operands of a comparison. SQLite's own types are left as they are, since
     /// [`crate::mixed`] compares those as a home would.
-    pub fn comparable(&self, values: Vec<Value>) -> Result<Vec<Value>> {
+    pub fn comparable(&self, mut values: Vec<Value>) -> Result<Vec<Value>> {
+        if values.iter().any(|it| it.of.is_number())
+            && values.iter().all(|it| it.of.is_number() || it.of == Type::Unknown)
+        {
+            for value in values.iter_mut().filter(|it| it.of == Type::Unknown) {
+                if let Some(number) = value.text().and_then(non_finite) {
+                    *value = self.value(lit(number))?;
+                }
+            }
+        }
         if let Some(value) = values.iter().find(|it| matches!(it.of, Type::Json | Type::Array)) {
             return plan_err!("{} can't compare {}{}", self.name, value.of, advice::on(value.of));
         }

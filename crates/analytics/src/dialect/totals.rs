@@ -70,6 +70,9 @@ pub fn planned_as(name: &str) -> &str {
     }
 }
 
+const PASS_A_VALUE_ON: [&str; 6] =
+    ["lag", "lead", "first_value", "last_value", "nth_value", "any_value"];
+
 /// An aggregate or a window function, with all its clauses.
 #[derive(Clone)]
 struct Total(Expr);
@@ -121,8 +124,13 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
         measure_range(call, &mut window.params)?;
     }
     let (arguments, is_distinct) = total.arguments()?;
-    let as_declared =
-        |it: Value| if it.of == Type::Double { call.passed_as(it, Type::Double) } else { Ok(it) };
+    let as_declared = |it: Value| match it.of {
+        Type::Double => call.passed_as(it, Type::Double),
+        Type::Boolean if PASS_A_VALUE_ON.contains(&name) => {
+            call.fitted(it, &Type::Boolean.data_type())
+        }
+        _ => Ok(it),
+    };
     let values = call
         .values(std::mem::take(arguments))?
         .into_iter()

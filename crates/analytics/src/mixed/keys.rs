@@ -131,6 +131,15 @@ impl Node<'_> {
                 operands.compare(vec![&mut left, &mut right], By::Neither);
                 expr = when(left.eq(right).is_not_true(), value.clone()).end()?;
             }
+            Expr::ScalarFunction(call)
+                if call.name() == "array_has" && self.has_own_order(&call.args[1]) =>
+            {
+                return plan_err!(
+                    "ANY and ALL of a computed array can't follow the COLLATE or the retype of {}: \
+                     write IN (SELECT unnest(…))",
+                    call.args[1]
+                );
+            }
             Expr::ScalarFunction(call) => {
                 self.refuse_if_compared(call.name(), false, &call.args)?
             }

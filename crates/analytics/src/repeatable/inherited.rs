@@ -1,9 +1,12 @@
 //! Keeps the order of a sorted subquery for what reads it, as PostgreSQL does: a limit or a result
 //! above a filter, a list, a `DISTINCT ON`, or a window with no order of its own.
 //!
+//! A list and such a window also follow the [order of items](super::items).
+//!
 //! The sort's keys are carried up as hidden columns, so nothing depends on how rows arrive.
 
 use super::aggregates::shows_order;
+use super::items;
 use super::order::break_ties;
 use super::windows::sees_single_rows;
 use crate::rewrite::columns_of;
@@ -13,8 +16,9 @@ use datafusion::common::{Column, Result};
 use datafusion::logical_expr::*;
 use std::sync::Arc;
 
-pub fn inherit_order(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut carrier = Carrier(0);
+/// Unless the plan `is_parallel`, items keep their order by themselves.
+pub fn inherit_order(plan: LogicalPlan, is_parallel: bool) -> Result<LogicalPlan> {
+    let mut carrier = Carrier { hidden: 0, is_parallel };
     let plan = carrier.sorted_again(plan)?;
     plan.transform_down_with_subqueries(|node| carrier.reader(node).map(Transformed::yes)).data()
 }
@@ -31,6 +35,17 @@ fn order_in(plan: &LogicalPlan) -> Option<bool> {
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => order_in(plan.inputs()[0]),
         LogicalPlan::Filter(_) | LogicalPlan::Window(_) => order_in(plan.inputs()[0]).map(|_| true),
         _ => None,
+    }
+}
+
+/// Whether a plan's rows come from a sort or from a list of items.
+fn has_order(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Filter, Limit, Projection, SubqueryAlias, Window};
+    match plan {
+        Projection(_) | SubqueryAlias(_) | Limit(_) | Filter(_) | Window(_) => {
+            has_order(plan.inputs()[0])
+        }
+        _ => items::are_listed(plan) || order_in(plan).is_some(),
     }
 }
 
@@ -60,15 +75,19 @@ fn only(columns: Vec<Expr>, plan: LogicalPlan) -> Result<LogicalPlan> {
     Projection::try_new(columns, plan.into()).map(LogicalPlan::Projection)
 }
 
-/// It counts the hidden columns, to name them.
-struct Carrier(usize);
+struct Carrier {
+    /// It counts the hidden columns, to name them.
+    hidden: usize,
+    is_parallel: bool,
+}
 
 impl Carrier {
     fn reader(&mut self, mut node: LogicalPlan) -> Result<LogicalPlan> {
         let inherits = match &mut node {
             LogicalPlan::Aggregate(Aggregate { aggr_expr: calls, input, .. })
             | LogicalPlan::Window(Window { window_expr: calls, input, .. }) => {
-                calls.iter_mut().any(|it| missing_order(it).is_some()) && order_in(input).is_some()
+                calls.iter_mut().any(|it| missing_order(it).is_some())
+                    && (order_in(input).is_some() || (self.is_parallel && has_order(input)))
             }
             _ => false,
         };
@@ -111,17 +130,21 @@ impl Carrier {
         only(columns, LogicalPlan::Sort(Sort { expr, input: input.into(), fetch: None }))
     }
 
+    fn name(&mut self) -> String {
+        self.hidden += 1;
+        format!("ORDER {}", self.hidden)
+    }
+
     fn hide(&mut self, keys: &[SortExpr], columns: &mut Vec<Expr>) -> Vec<SortExpr> {
         let hide = |key: &SortExpr| {
-            self.0 += 1;
-            let name = format!("ORDER {}", self.0);
+            let name = self.name();
             columns.push(key.expr.clone().unalias().alias(&name));
             key.with_expr(Column::from_name(name).into())
         };
         keys.iter().map(hide).collect()
     }
 
-    /// The same rows with further columns, and how they are sorted by those. It needs an [`order_in`].
+    /// The same rows with further columns, and how they are sorted by those. It must [have one](has_order).
     fn carry(&mut self, plan: LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
         let mut keys = Vec::new();
         let plan = match plan {
@@ -139,6 +162,35 @@ impl Carrier {
                 let (input, inner) = self.carry(Arc::unwrap_or_clone(input))?;
                 keys = self.hide(&inner, &mut expr);
                 only(expr, input)?
+            }
+            LogicalPlan::Values(rows) => return items::of_values(rows, self.name()),
+            LogicalPlan::TableScan(ref series) => {
+                let mut columns = columns_of(&plan);
+                keys = self
+                    .hide(&[columns[0].clone().sort(items::rises(series)?, false)], &mut columns);
+                only(columns, plan)?
+            }
+            LogicalPlan::Unnest(it) => {
+                let (mut input, mut columns) = (Arc::unwrap_or_clone(it.input), Vec::new());
+                if has_order(&input) {
+                    (input, keys) = self.carry(input)?;
+                } else {
+                    break_ties(&mut keys, columns_of(&input));
+                }
+                columns.extend(columns_of(&input));
+                keys = self.hide(&keys, &mut columns);
+                let mut arrays = it.exec_columns;
+                for array in arrays.clone() {
+                    let name = self.name();
+                    columns.push(items::places_in(array).alias(&name));
+                    arrays.push(Column::from_name(&name));
+                    keys.push(ident(name).sort(true, false));
+                }
+                LogicalPlan::Unnest(Unnest::try_new(
+                    only(columns, input)?.into(),
+                    arrays,
+                    it.options,
+                )?)
             }
             other => {
                 let plan = other.map_children(|input| {

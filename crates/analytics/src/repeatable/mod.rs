@@ -15,6 +15,7 @@ mod checked;
 mod conditions;
 mod exact;
 mod inherited;
+mod items;
 mod lists;
 mod moving;
 mod order;

@@ -204,7 +204,7 @@ impl Planner {
         }
         let mut plan = checked(repeatable::guard_filtered(checked(plan)?)?)?;
         if self.uses.is_some() {
-            plan = repeatable::inherit_order(plan)?;
+            plan = repeatable::inherit_order(plan, self.parallel)?;
         }
         let mut plan = checked(subqueries::as_joins(plan)?)?;
         if lists_live_rows(&plan) {

@@ -361,6 +361,47 @@ async fn a_table_is_told_from_its_history() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn lists_and_row_numbers_follow_the_order_of_items() {
+    let listed = |from: &str| {
+        format!(
+            "SELECT (SELECT string_agg(x::text, ' ') FROM {from}), count(*) FROM jobs WHERE id = 1"
+        )
+    };
+    check(&[
+        (&listed("unnest(ARRAY['b', 'c', 'a']) x"), json!([["b c a", 1]])),
+        (&listed("(VALUES (2), (3), (1), (3)) v(x) WHERE x > 0"), json!([["2 3 1 3", 1]])),
+        (&listed("generate_series(3, 1, -1) x"), json!([["3 2 1", 1]])),
+        (&listed("(SELECT -g x FROM generate_series(1, 3) g) s"), json!([["-1 -2 -3", 1]])),
+        (&listed("(SELECT unnest(ARRAY[9]) y, unnest(ARRAY[2, 3, 1]) x) s"), json!([["2 3 1", 1]])),
+        (
+            &listed("(SELECT unnest(ARRAY[id, -id]) x FROM (SELECT id FROM jobs WHERE id < 3 ORDER BY id DESC) j) s"),
+            json!([["2 -2 1 -1", 1]]),
+        ),
+        (
+            "SELECT id, x, row_number() OVER (PARTITION BY id) FROM (
+               SELECT id, unnest(CASE WHEN id < 3 THEN ARRAY[crew, code] END) x FROM jobs) s ORDER BY 1, 3",
+            json!([[1, "west", 1], [1, "12", 2], [2, "east", 1], [2, "n/a", 2]]),
+        ),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outer_column_comes_before_an_alias_but_for_a_group() {
+    let outer = |inner: &str| format!("SELECT ({inner}) FROM (SELECT 2 n) o");
+    check(&[
+        (&outer("SELECT count(*) n FROM jobs HAVING count(*) > n"), json!([[4]])),
+        (&outer("SELECT id n FROM jobs ORDER BY abs(id - n) LIMIT 1"), json!([[2]])),
+        (
+            &outer("SELECT crew n FROM jobs GROUP BY n ORDER BY count(*) DESC LIMIT 1"),
+            json!([["west"]]),
+        ),
+        (&outer("SELECT count(*) m FROM jobs HAVING m > n"), json!([[4]])),
+    ])
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_inner_sort_reads_a_column_before_an_alias() {
     let first = |list: &str| {
         format!(

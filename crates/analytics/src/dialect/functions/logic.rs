@@ -257,9 +257,9 @@ fn nullif(call: &Call, values: Vec<Value>) -> Result<Expr> {
         return when(own::nullif().call(both.into()).is_not_null(), first.expr.clone()).end();
     }
     let kept = match (first.of, second.of) {
-        (Type::Unknown, _) | (Type::Bigint | Type::Numeric, Type::Double) => {
-            call.alike(values.clone())?.remove(0)
-        }
+        (Type::Unknown, _)
+        | (Type::Bigint | Type::Numeric, Type::Double)
+        | (Type::Boolean, Type::Boolean | Type::Unknown) => call.alike(values.clone())?.remove(0),
         (Type::Bigint, Type::Numeric) => {
             call.cast(first.clone(), &numeric(scale_of(&first.data_type)), Mode::Implicit)?
         }

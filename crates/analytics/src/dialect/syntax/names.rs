@@ -6,7 +6,7 @@
 
 use super::clauses::{all_of, derived, no_rows, query_of, table_alias};
 use super::expressions::call;
-use crate::dialect::binder::COLUMN_OR_ALIAS;
+use crate::dialect::binder::{COLUMN_OR_ALIAS, OWN_COLUMN_OR_ALIAS};
 use datafusion::common::Column;
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlannerContext, RelationPlanning,
@@ -173,10 +173,22 @@ pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
         Expr::Identifier(name) => names.contains(&&name.value),
         other => matches!(other, Expr::Value(_)),
     };
-    let is_alias = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { .. });
-    let may_be_confused =
+    let aliases = Vec::from_iter(select.projection.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(&alias.value),
+        _ => None,
+    }));
+    let mut may_be_confused =
         matches!(select.distinct, Some(Distinct::On(_))) || !keys.iter().all(|key| is_output(key));
-    if !(is_outermost || (may_be_confused && select.projection.iter().any(is_alias))) {
+    let mut note = |expr: &mut Expr| {
+        may_be_confused |= matches!(expr, Expr::Identifier(name) if aliases.contains(&&name.value));
+    };
+    if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+        let computed = keys.iter_mut().filter(|it| !matches!(it, Expr::Identifier(_)));
+        computed.for_each(|key| each_own_expr(key, &mut note));
+    }
+    each_own_expr(&mut select.having, &mut note);
+    each_own_expr(&mut select.qualify, &mut note);
+    if !is_outermost && (!may_be_confused || aliases.is_empty()) {
         return;
     }
     let mut hidden = Vec::new();
@@ -207,7 +219,14 @@ pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
             None => each_own_expr(key, either),
         }
     }
-    each_own_expr(&mut select.group_by, either);
+    if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
+        for key in keys {
+            match alias_for(key) {
+                Some(alias) => *key = call(OWN_COLUMN_OR_ALIAS, [key.clone(), alias]),
+                None => each_own_expr(key, either),
+            }
+        }
+    }
     each_own_expr(&mut select.having, either);
     each_own_expr(&mut select.qualify, either);
     // A query inside another needs its names back, which takes a query around it.
