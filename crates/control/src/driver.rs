@@ -145,8 +145,11 @@ impl Driver {
         control.correct_hosts(&layout, &profiles).await?;
         gauges::report(&layout, &survey);
         // A catalog that was put back would found groups under ids that are in use.
-        let is_whole =
-            survey.groups.get(&GroupId::CATALOG).is_some_and(|led| led.status.is_checked);
+        // The lake can't tell if it has lost as much, but the edges still have those groups.
+        let mut held = survey.nodes.values().flat_map(|node| &node.groups);
+        let unlisted = held.find(|id| **id > layout.last_group);
+        let is_whole = unlisted.is_none()
+            && survey.groups.get(&GroupId::CATALOG).is_some_and(|led| led.status.is_checked);
         for change in self.plan(&layout, &survey) {
             if matches!(change, Change::Found(_)) && !is_whole {
                 let control = control.clone();
@@ -170,7 +173,10 @@ impl Driver {
             !matches!(job, Job::SetMembers(..) | Job::Empty(_)) || jobs.contains(job)
         });
         let troubles = self.failed.iter().map(|(job, (error, _))| format!("{job}: {error}"));
-        *control.0.driver.troubles.lock() = troubles.collect();
+        let unlisted = unlisted.map(|id| {
+            format!("the catalog lacks group {id}, and founds none until `tidewater lake reseed` has run")
+        });
+        *control.0.driver.troubles.lock() = troubles.chain(unlisted).collect();
         Ok(())
     }
 

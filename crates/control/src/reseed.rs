@@ -416,6 +416,19 @@ impl Control {
         self.catalog().write([sql.bind(json(&strays))]).await.map(drop)
     }
 
+    /// Lists as retired the groups that the catalog lacks, and that the lake has `fenced` or that know
+    /// that they were written off.
+    pub async fn list_ended_groups(&self, fenced: &BTreeSet<GroupId>) -> Result<()> {
+        let (last, mut ended) = (self.layout().await?.last_group, Vec::from_iter(fenced.clone()));
+        let held = self.survey_edges().await.into_values().flat_map(|node| node.groups);
+        for group in held.filter(|id| *id > last && !fenced.contains(id)).collect::<BTreeSet<_>>() {
+            let is_written_off = self.status_of(group).await?.rift == Some(Rift::WrittenOff);
+            ended.extend(is_written_off.then_some(group));
+        }
+        ended.retain(|id| *id > last);
+        if ended.is_empty() { Ok(()) } else { self.retire_strays(&ended).await }
+    }
+
     /// Gives a group that was put back the versions that it has lost.
     pub async fn catch_up(&self, group: GroupId) -> Result<()> {
         self.give_all_versions(group, BTreeMap::new()).await.map(drop)

@@ -215,6 +215,7 @@ async fn reseed(
     if !preview {
         run.end_namesakes().await?;
         run.end_strays().await?;
+        run.control().list_ended_groups(&fenced).await?;
         run.end_groups_again().await?;
         run.unrecovered.check("Remove the cause and run this again")?;
     }

@@ -3,6 +3,7 @@
 cases! {
     leak_token_made_in_a_lost_time_reads_all_the_past,
     loss_name_used_again_during_a_reseed_leads_to_two_databases,
+    loss_new_catalog_founds_groups_under_ids_in_use,
     loss_old_catalog_deletes_database_whose_import_had_just_begun,
     loss_power_cut_after_init_empties_configuration,
     loss_power_cut_takes_folders_of_new_edges,
