@@ -3,7 +3,7 @@
 use crate::Control;
 use crate::databases::State;
 use crate::layout::{GroupState, Layout};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_catalog::{Sql, Timeouts, json};
@@ -262,6 +262,7 @@ impl Control {
             let message = format!("no edge that answers has the catalog: {advice}");
             return Err(Code::Unavailable.error(message));
         }
+        self.forget_leaving(GroupId::CATALOG, &nodes).await?;
         let mut members: Vec<_> = nodes.into_keys().collect();
         members
             .sort_by_key(|id| config.catalog.iter().position(|it| it == id).unwrap_or(usize::MAX));
@@ -274,6 +275,17 @@ impl Control {
         }
         self.router().learn(&route);
         Ok(true)
+    }
+
+    /// An edge that has left a group would take no seat in its new history, and tell others to leave.
+    async fn forget_leaving(
+        &self,
+        group: GroupId,
+        edges: &BTreeMap<NodeId, NodeStatus>,
+    ) -> Result<()> {
+        let call = NodeCall::ForgetLeaving(group);
+        let calls = edges.keys().map(|edge| self.call_node(*edge, &call, Timeouts::COMMIT));
+        try_join_all(calls.collect::<Vec<_>>()).await.map(drop)
     }
 
     /// Those of the lake's groups that neither the catalog nor any edge knows of.
@@ -339,6 +351,7 @@ impl Control {
         {
             let is_gone = is_emptied(route, &layout, &nodes);
             if is_gone && refound.is_some_and(|it| it.contains(&route.group)) {
+                self.forget_leaving(route.group, &nodes).await?;
                 // A dead member's log is of another history. The driver fills its seat.
                 let mut route = route.clone();
                 route.members.retain(|it| nodes.contains_key(it));

@@ -196,6 +196,7 @@ impl Core {
                     group.founded_in = Some(route.region);
                 }
             }
+            NodeCall::ForgetLeaving(group) => self.env.raft.forget_leaving(group),
             NodeCall::FoundWithout(group, absent) => self.env.raft.found_without(group, &absent),
             NodeCall::DeclareDead(nodes) => self.env.raft.declare_dead(&nodes),
             NodeCall::Dissolve(groups) => groups.iter().for_each(|id| self.env.raft.dissolve(*id)),

@@ -279,6 +279,8 @@ pub enum NodeCall {
     },
     /// These groups were emptied and retired, so the node deletes what it has of them.
     Dissolve(Vec<GroupId>),
+    /// The group begins a new log, so the node forgets that it has left the old one.
+    ForgetLeaving(GroupId),
     /// Lets a group that has never had a leader elect one without these founders.
     FoundWithout(GroupId, Vec<NodeId>),
     /// The groups in which another member reaches more of the lake, and so should lead.

@@ -82,6 +82,13 @@ impl Raft {
         }
     }
 
+    /// For a group that no node has any more, and that is founded again.
+    pub fn forget_leaving(&mut self, group: GroupId) {
+        if !self.groups.contains_key(&group) && self.left.remove(&group).is_some() {
+            self.journal.add(&Record::Left { group, base: None });
+        }
+    }
+
     pub(super) fn leave(&mut self, group: GroupId, base: Option<Base>) {
         tracing::info!(%group, "removed from the group");
         count("leave");

@@ -148,6 +148,7 @@ impl Recovered {
                 }
                 Record::Left { group, base } => {
                     self.groups.remove(&group);
+                    self.left.remove(&group);
                     self.left.extend(base.map(|base| (group, base)));
                 }
                 Record::Dead(nodes) => self.dead.extend(nodes),

@@ -25,6 +25,7 @@ cases! {
     promise_refused_reseed_is_applied_and_not_audited,
     stop_drained_edge_hides_emptied_groups_from_reseed,
     stop_emptied_catalog_cannot_be_reseeded,
+    stop_emptied_catalog_is_not_rebuilt_after_its_members_changed,
     stop_evacuation_in_an_outage_makes_a_restored_store_unusable,
     stop_interrupted_write_off_strands_databases,
     stop_newest_folders_are_refused_for_the_idle_groups,
