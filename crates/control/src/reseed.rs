@@ -120,6 +120,11 @@ impl Control {
         Ok(self.listings_where("?1 = ''", "").await?.into_iter().map(|it| (it.db, it)).collect())
     }
 
+    /// The databases whose tokens have been revoked.
+    pub async fn revoked_listings(&self) -> Result<Vec<Listing>> {
+        self.listings_where("?1 = '' AND tokens_revoked_before > 0", "").await
+    }
+
     pub async fn listings_of(&self, databases: &[DbId]) -> Result<Vec<Listing>> {
         self.listings_where("id IN (SELECT value FROM json_each(?1))", &json(&databases)).await
     }

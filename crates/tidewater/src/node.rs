@@ -106,6 +106,9 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
         let lake = tidewater_lake::start(net.clone(), store);
         lake.check_settings().await?;
         tokio::spawn(crate::revoked_in_store::keep_up(lake.clone(), revocations.clone(), revoked));
+        if authority.needs_tokens() {
+            tokio::spawn(crate::revoked_in_catalog::take_in(control.clone(), revocations.clone()));
+        }
         let checked = lake.clone();
         control.check_lake_with(move || {
             let lake = checked.clone();

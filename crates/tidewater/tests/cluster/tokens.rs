@@ -315,6 +315,29 @@ fn one_token_is_revoked_by_itself_and_stays_so_whatever_is_lost() {
     });
 }
 
+/// 0.2.0 kept it in the catalog and at the home alone.
+#[test]
+fn a_revocation_that_only_the_catalog_has_reaches_every_disk_and_the_store() {
+    let (mut cluster, admin) = guarded();
+    create(&admin, "acme", "mine");
+    admin.post("/v1/tokens/revoke", json!({"db": "acme"})).unwrap();
+    let objects = cluster.manifest().node("store").unwrap().dir.join("objects");
+    let nodes = cluster.nodes().into_iter().filter(|node| node.name != "store");
+    let files: Vec<_> = nodes.map(|node| node.dir.join("revoked-1")).collect();
+    let copies = || {
+        let mut paths = std::fs::read_dir(&objects).unwrap().map(|it| it.unwrap().path());
+        let object =
+            paths.find(|it| it.file_name().unwrap().to_string_lossy().starts_with("revoked"))?;
+        let has_it = |file| std::fs::read_to_string(file).is_ok_and(|it| it.contains("db-"));
+        files.iter().all(has_it).then(|| [&files[..], &[object]].concat())
+    };
+    let first = eventually("all have it", copies);
+    cluster.stop();
+    first.iter().for_each(|copy| std::fs::remove_file(copy).unwrap());
+    cluster.start_again().unwrap();
+    assert_eq!(eventually("all have it again", copies), first);
+}
+
 #[test]
 fn the_store_keeps_only_the_latest_of_a_databases_old_revocations() {
     let (mut cluster, _) = guarded();
