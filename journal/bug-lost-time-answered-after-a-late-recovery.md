@@ -10,4 +10,5 @@
 - **Data that it reached:** The fix is in the read, so such times are now refused.
 - **Cost:** None.
 - **Tests:** `lake`: `p5_a_lost_time_is_refused_though_the_database_was_recovered_after_its_home_had_rejoined`, which is certain.
-  `p5_lost_times_are_refused_in_every_group_of_a_cluster_that_was_emptied`, on a cluster.
+  `p5_lost_times_are_refused_in_every_group_of_a_cluster_that_was_emptied` is that on a cluster, where it rests on timing. By hand, two of
+  three such restores had one group in six answer wrongly, each time the one whose record came soonest after it had rejoined.

@@ -6,4 +6,5 @@
 - **Fix:** It stops for a reseed, and retires once it has rejoined. No database is recovered into it.
 - **Data that it reached:** None. The next reseed succeeds.
 - **Cost:** None.
-- **Test:** `stop_evacuation_in_an_outage_makes_a_restored_store_unusable`.
+- **Test:** `stop_evacuation_in_an_outage_makes_a_restored_store_unusable`. `stop_backup_made_during_an_evacuation_cannot_be_restored` has the
+  same cause, and takes too long for CI.
