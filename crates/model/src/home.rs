@@ -221,7 +221,7 @@ pub struct GroupStatus {
     /// Why it has stopped, or can't ship.
     pub rift: Option<Rift>,
     /// What it would say of itself in a shipment, once its term has begun.
-    pub sender: Option<Sender>,
+    pub sender: Option<Box<Sender>>,
     /// Whether the lake has told this leader that they share one history.
     pub is_checked: bool,
     /// Whether it serves nothing until it is vouched for.

@@ -80,7 +80,7 @@ impl Home<'_> {
             started_at: self.env.started_at,
             rift: self.leader.rifts.rift(self.replica),
             sender: (self.leader.rifts.can_ship(&self.leader.log))
-                .then(|| state.lineage.sender(self.replica.id, state.time, state.retired)),
+                .then(|| state.lineage.sender(self.replica.id, state.time, state.retired).into()),
             is_checked: self.leader.rifts.is_checked(),
             awaits_witness: self.leader.awaits_witness(self.env, self.replica),
             rests_on_copies: self.env.raft.rests_on_copies(self.replica.id),
