@@ -12,3 +12,8 @@
 - **Data that it reached:** The same remedy.
 - **Cost:** One more round trip in each commit.
 - **Tests:** `lake`: `nothing_is_committed_over_an_emptied_store_that_lets_any_tag_match_a_missing_key`.
+
+**Still open: a reseed doesn't mend that state by itself.** It would have to delete `head`, and so all history, on a guess that the bucket
+was emptied. The best rule that was found, that nothing is left which is older than the newest missing object, also holds in a young lake
+that has lost its one oldest file, which a backup would mend. So the operator empties the bucket again.
+`a_reseed_mends_a_store_that_was_emptied_of_all_but_its_head` expects the first reseed to fail, and checks that remedy.

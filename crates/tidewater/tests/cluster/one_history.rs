@@ -616,3 +616,31 @@ fn a_reseed_that_follows_an_unfinished_one_leaves_nothing_out_of_step() {
         check_in_step(&client, "later", &[]);
     }
 }
+
+#[test]
+fn a_reseed_mends_a_store_that_was_emptied_of_all_but_its_head() {
+    let cluster = cluster(1);
+    let client = with_databases(&cluster, "us-east", &["acme"]);
+    wait_for_empty_buffers(&client);
+    let empty_all_but = |kept: &str| {
+        ["lake-1", "lake-2", "store"].into_iter().for_each(|node| cluster.kill(node).unwrap());
+        for object in std::fs::read_dir(cluster.dir().join("store/objects")).unwrap().flatten() {
+            if object.file_name() != kept {
+                std::fs::remove_file(object.path()).unwrap();
+            }
+        }
+        ["store", "lake-1", "lake-2"]
+            .into_iter()
+            .for_each(|node| cluster.start_node(node).unwrap());
+    };
+    empty_all_but("head");
+    crate::open_bug::fails_with("the lake is still unreadable", || {
+        tidewater(&cluster, &["lake", "reseed", "--yes"]);
+        let read = client.query("field", JOBS, Value::Null);
+        assert!(read.is_ok(), "the lake is still unreadable");
+    });
+    empty_all_but("");
+    wait_for_problem(&cluster, "tidewater lake reseed");
+    printed_json(&cluster, &["lake", "reseed"]);
+    check_in_step(&client, "acme", &["notes"]);
+}
