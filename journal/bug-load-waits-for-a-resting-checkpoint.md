@@ -9,6 +9,8 @@ also held them for 3 s more, until its last report had aged. The wait for the la
 
 **Fix.** A checkpoint runs at full speed while writers wait for it. A follower says when it has caught up. The bound on memory is the same.
 
+On a debug build and a busy machine, one run each, 20,000 databases loaded in 16 s, against 28 s before.
+
 **Cost.** None. No stored data is affected.
 
 **Test.** `a_load_does_not_wait_for_a_checkpoint_that_takes_its_pace_from_the_load`, in the edge's scenarios.

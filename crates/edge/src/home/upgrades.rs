@@ -162,8 +162,10 @@ impl Home<'_> {
         let latest = *self.latest(db);
         let version = asked.filter(|asked| latest.failed_upgrade && *asked > latest.version)?;
         let listed = self.replica.state.databases[&db].identity.failed_upgrade.as_ref();
-        let is_put_off = self.leader.rewrites.is_put_off(db)
-            || (self.leader.rewrites.has(db) && listed.is_some_and(|it| it.1.starts_with(PUT_OFF)));
+        // An earlier leader may have put it off. Then this request may be the one to try it again.
+        let was_put_off = listed.is_some_and(|it| it.1.starts_with(PUT_OFF));
+        let is_put_off =
+            self.leader.rewrites.is_put_off(db) || (was_put_off && !self.should_retry_upgrade(db));
         let is_due = is_put_off && version <= self.begin_work(db).newest;
         is_due.then(|| {
             Code::Unavailable.error(format!(

@@ -470,6 +470,61 @@ fn p9_a_move_takes_no_parts_of_a_try_that_comes_to_nothing() {
 }
 
 #[test]
+fn p9_an_upgrade_that_was_put_off_is_no_conflict_for_the_next_leader_or_home() {
+    for (pause, is_full, moves) in [0.0, 0.02, 0.1, 0.3]
+        .into_iter()
+        .flat_map(|it| [(it, false, false), (it, true, false), (it, false, true)])
+    {
+        let mut fleet =
+            Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 4 << 20));
+        let mut versions = with_app(&mut fleet, LARGE);
+        publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
+        fill(&mut fleet, LARGE);
+        fleet.lake.down = true;
+        publish(&mut fleet, &mut versions, BACKFILL, false);
+        fleet.until("it is put off", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
+        if is_full {
+            while rows(&sql_reply(fleet.run(A, DB, request(&insert(100))))).is_ok() {}
+        }
+        let home = if moves { B } else { A };
+        if moves {
+            let databases = vec![(LARGE, Epoch(1))];
+            fleet.call(A, GroupCall::Move { databases, target: route(B) }).unwrap();
+        } else {
+            crash(&mut fleet, false);
+        }
+        fleet.wait(pause);
+        let is_read = (0..400).any(|_| {
+            let reply =
+                fleet.run(home, LARGE, SqlRequest { version: Some(Version(3)), ..request(SUM) });
+            fleet.wait(0.1);
+            code(&reply) != Some(Code::Unavailable) && {
+                assert_eq!(value(reply), ROWS.into());
+                true
+            }
+        });
+        assert_eq!(is_read, !is_full);
+    }
+}
+
+#[test]
+fn p9_nor_is_it_while_the_next_leader_finds_out_that_it_is_large() {
+    let (mut fleet, mut versions) = large();
+    fleet.lake.down = true;
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    fleet.until("it is put off", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
+    (fleet.stall_jobs, fleet.stall_transactions) = (true, true);
+    crash(&mut fleet, false);
+    fleet.wait(1.0);
+    let read = fleet.send_sql(A, LARGE, SqlRequest { version: Some(Version(3)), ..request(SUM) });
+    fleet.wait(1.0);
+    fleet.stall_jobs = false;
+    let reply = fleet.reply(read);
+    assert_eq!(code(&reply), Some(Code::Unavailable), "{reply:?}");
+    assert_eq!(read_newest(&mut fleet), ROWS.into());
+}
+
+#[test]
 fn a_disk_without_room_puts_it_off_and_costs_nobody_a_write() {
     let (mut fleet, mut versions) = large();
     let leader = fleet.leader(A);
