@@ -70,6 +70,12 @@ impl Scope<'_> {
         (at == span.end).then_some(value)
     }
 
+    /// As [`Scope::expression`], where `COLLATE` may follow.
+    pub fn before_collate(&self, span: Span) -> Option<Value> {
+        let tight = self.operand(&mut { span.start }, Binding::Collate).filter(|it| it.0 == span);
+        tight.map(|it| it.1).or_else(|| self.expression(span))
+    }
+
     /// The expression that begins at a token.
     pub fn leading(&self, at: &mut usize) -> Option<Value> {
         Some(self.operand(at, Binding::Least)?.1)
@@ -331,7 +337,7 @@ impl Scope<'_> {
             *at = filter.end + 1;
             parts.written(&(filter.clone(), self.expression(filter)?));
         }
-        if tokens.is(*at, "OVER") {
+        if tokens.is(*at, "OVER") && !tokens.is_any(*at + 1, &[",", "FROM", ")", ""]) {
             if tokens.is(*at + 1, "(") {
                 self.sort_terms(tokens.inside(*at + 1), &mut parts)?;
             }

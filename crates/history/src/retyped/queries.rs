@@ -186,7 +186,7 @@ impl Scope<'_> {
             }
             _ => None,
         };
-        let Some(place) = place.or_else(|| is_result(&self.expression(bare)?)) else {
+        let Some(place) = place.or_else(|| is_result(&self.before_collate(bare)?)) else {
             return Some(Term { place: None, value, collation: None, direction });
         };
         let mut value = row.get(place)?.clone();

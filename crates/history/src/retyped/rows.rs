@@ -156,7 +156,8 @@ impl Query {
 
     pub fn scalar(&self) -> Value {
         let last = &self.arms[self.arms.len() - 1].rows;
-        let retyped = last[0][0].retyped().filter(|_| self.arms.len() == 1 && last.len() == 1);
+        let is_one = (self.arms.len() == 1 && last.len() == 1) || !self.order.is_empty();
+        let retyped = self.retyped(0).filter(|_| is_one);
         let written = self.written();
         let converts = (0..last[0].len()).flat_map(|place| self.values(place)).any(Value::converts);
         let value = Value {

@@ -240,7 +240,7 @@ impl<'a> Scope<'a> {
             }
         }
         let named = *at;
-        if *at < end && tokens.is_alias(*at) {
+        if *at < end && (tokens.is_alias(*at) || tokens.is(*at, "WINDOW")) {
             tokens.eat(at, &["AS"]);
             name = tokens.name(*at);
             *at += 1;
@@ -285,11 +285,19 @@ impl<'a> Scope<'a> {
         }
         // One may read another that comes after it.
         while !waiting.is_empty() {
-            let is_ready = |place: &usize| {
-                let mut others = waiting.iter().enumerate().filter(|(other, _)| other != place);
-                !others.any(|(_, other)| self.reads(waiting[*place].3.clone(), &other.0))
+            let first_that_reads_none = |after: &[&str]| {
+                (0..waiting.len()).find(|place| {
+                    let mut others = waiting.iter().enumerate().filter(|(other, _)| other != place);
+                    !others.any(|(_, other)| {
+                        let is_it = |at| tokens.names(at, &other.0) && tokens.follows(at, after);
+                        waiting[*place].3.clone().any(is_it)
+                    })
+                })
             };
-            let next = (0..waiting.len()).find(is_ready).unwrap_or_default();
+            // After a comma or a parenthesis, the name may also be a column's.
+            let next = first_that_reads_none(&["FROM", "JOIN", "IN", ",", "("])
+                .or_else(|| first_that_reads_none(&["FROM", "JOIN", "IN"]))
+                .unwrap_or_default();
             let (name, names, hint, body) = waiting.remove(next);
             let (fields, sql) = self.common(&name, names.as_deref(), body)?;
             let names = commas(fields.iter().map(|it| quote(&it.name)));
@@ -297,14 +305,6 @@ impl<'a> Scope<'a> {
             self.queries.push((name, fields));
         }
         Some(format!("WITH RECURSIVE {} ", commas(texts)))
-    }
-
-    /// Whether a query may have this name among its tables.
-    fn reads(&self, mut span: Span, name: &str) -> bool {
-        let tokens = self.tokens;
-        span.any(|at| {
-            tokens.names(at, name) && tokens.follows(at, &["FROM", "JOIN", "IN", ",", "("])
-        })
     }
 
     /// The columns and the new text of one query of a `WITH` clause.

@@ -123,6 +123,10 @@ fn an_exports_views_follow_a_retyped_column_wherever_it_is_passed() {
         "SELECT * FROM jobs ORDER BY 2, 1",
         "SELECT rank() OVER (ORDER BY cost) FROM jobs",
         "SELECT max(cost) FROM jobs",
+        "SELECT id, cost FROM jobs UNION SELECT 9, 20 ORDER BY cost COLLATE NOCASE DESC, id",
+        "SELECT length(c) FROM (SELECT (SELECT cost FROM jobs WHERE id = 4 UNION SELECT 9 ORDER BY 1) c)",
+        "SELECT count(*) over, 1 FROM jobs window WHERE window.cost > 10",
+        "WITH a AS (SELECT id FROM b WHERE cost > 10), b AS (SELECT id, cost, 1 a FROM jobs WHERE (a)) SELECT * FROM a",
         "SELECT DISTINCT id FROM jobs WHERE length(cost) > 2",
         "SELECT id FROM jobs WHERE cost NOT LIKE '0%' AND replace(cost, '0', '') = '7'",
     ];
