@@ -8,7 +8,7 @@ had it as a quoted string.
 **Cause:** SQLite marks a JSON function's result only until it is stored, and a load computed the column again from the stored row.
 
 **Fix:** A load copies each stored column that depends on a function which builds JSON, as it did for `LIKE`. A restore now
-writes those columns too. A release that writes such a table anew does compute them again, and now logs what that changes.
+writes those columns too. A release that writes such a table anew [keeps them](bug-copy-computes-a-stored-column-again.md).
 
 **Not taken:** Copying every stored column. Earlier releases left some stale in the lake, which computing them mends. So a `NUMERIC`
 column that is computed from the real -2^63 is still a real in the past.

@@ -7,6 +7,7 @@
 mod apps;
 mod balance;
 mod checkup;
+mod counting;
 mod create;
 mod databases;
 mod driver;

@@ -1,18 +1,18 @@
 //! How far an app's versions have got: which groups have them, and who still uses the old ones.
 
 use crate::Control;
+use crate::counting::{Reports, count, in_doubt};
+use futures::future::join_all;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
-use tidewater_catalog::Sql;
-use tidewater_model::home::{AppStatus, GroupRoute, MoveSeen, MoveStep};
-use tidewater_model::{AppId, Code, Result, Timestamp, Version};
+use tidewater_catalog::{Sql, Timeouts};
+use tidewater_model::home::{AppStatus, GroupCall, GroupReply, GroupRoute};
+use tidewater_model::{AppId, Code, DbId, Epoch, Result, Timestamp, Version};
 use tidewater_schema::FOR_OLDER_VERSIONS;
 
 /// How long a retirement waits for a group that doesn't say whether it has a database that is stuck.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// More than two leaders' clocks may differ by.
-const CLOCK_SLACK: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Serialize)]
 pub struct Rollout {
@@ -46,9 +46,6 @@ struct FailedUpgrade {
     cause: String,
 }
 
-/// What each group says about an app, or `None` if it didn't answer.
-type Reports = Vec<(GroupRoute, Option<AppStatus>)>;
-
 impl Control {
     pub(crate) async fn list_apps(&self) -> Result<serde_json::Value> {
         let sql = Sql::new("SELECT name, newest FROM apps ORDER BY name");
@@ -69,11 +66,32 @@ impl Control {
         Ok(layout.homes().map(report).collect())
     }
 
+    /// Those of the moves in doubt whose targets have taken their databases.
+    async fn adopted(&self, reports: &Reports) -> BTreeSet<(DbId, Epoch)> {
+        let ask = async |(target, moves)| match self
+            .router()
+            .call_group(target, GroupCall::Adopted(moves), Timeouts::STATUS)
+            .await
+        {
+            Ok((GroupReply::Moved(adopted), _)) => adopted,
+            _ => Vec::new(),
+        };
+        let asks = Vec::from_iter(in_doubt(reports).into_iter().map(ask));
+        let adopted = join_all(asks).await.into_iter().flatten();
+        adopted.filter_map(|(db, epoch)| Some((db, epoch.ok()?))).collect()
+    }
+
     pub(crate) async fn rollout(&self, name: &str) -> Result<Rollout> {
         let versions = self.versions(name).await?;
         let newest = &versions[versions.len() - 1];
-        let (began, reports) = (Timestamp::now(), self.reports(newest.app).await?);
-        let (databases, mut used) = (count(&reports, began), BTreeMap::<_, Timestamp>::new());
+        let (mut began, mut reports) = (Timestamp::now(), self.reports(newest.app).await?);
+        let adopted = self.adopted(&reports).await;
+        // Only a later report is sure to count those at their new homes.
+        if !adopted.is_empty() {
+            (began, reports) = (Timestamp::now(), self.reports(newest.app).await?);
+        }
+        let (databases, mut used) =
+            (count(&reports, began, &adopted), BTreeMap::<_, Timestamp>::new());
         for status in reports.iter().filter_map(|(_, status)| status.as_ref()) {
             for (version, time) in &status.last_used {
                 used.entry(*version).and_modify(|last| *last = *time.max(last)).or_insert(*time);
@@ -132,44 +150,6 @@ impl Control {
             stuck.on_version, stuck.database, stuck.cause
         )))
     }
-}
-
-/// Groups answer at different instants after the survey `began`, and both ends of a move hold its
-/// database for a while. Each is counted once all the same.
-fn count(reports: &Reports, began: Timestamp) -> BTreeMap<Version, u64> {
-    let (mut counts, mut moves) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, Vec<_>>::new());
-    for status in reports.iter().filter_map(|(_, status)| status.as_ref()) {
-        for (version, count) in &status.databases_by_version {
-            *counts.entry(*version).or_default() += count;
-        }
-        status.moves.iter().for_each(|it| moves.entry((it.db, it.epoch)).or_default().push(it));
-    }
-    // An end that says nothing of an older move has forgotten it. Of a new one, it hadn't yet heard.
-    let is_new = |time: Timestamp| began.since(time) < CLOCK_SLACK;
-    let has_answered =
-        |group| reports.iter().any(|(route, it)| route.group == group && it.is_some());
-    let mut doubled = Vec::new();
-    for ends in moves.values() {
-        match ends[..] {
-            [&MoveSeen { step: MoveStep::Adopted { from, time }, version, .. }]
-                if is_new(time) && has_answered(from) =>
-            {
-                doubled.push(version)
-            }
-            [&MoveSeen { step: MoveStep::Released(time), version, .. }] if is_new(time) => {
-                *counts.entry(version).or_default() += 1;
-            }
-            [_, _] => {
-                let sealed = ends.iter().find(|it| matches!(it.step, MoveStep::Sealed));
-                doubled.extend(sealed.map(|it| it.version));
-            }
-            _ => {}
-        }
-    }
-    for version in doubled {
-        counts.entry(version).and_modify(|count| *count = count.saturating_sub(1));
-    }
-    counts
 }
 
 fn failed_upgrades(reports: &Reports) -> impl Iterator<Item = FailedUpgrade> {

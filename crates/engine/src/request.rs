@@ -227,10 +227,17 @@ fn serve(
 ) -> Result<Done, Stop> {
     let shape_before = host.capture.borrow().committed_shape().clone();
     let session = request.session.clone();
-    let mut runner =
-        Runner { host, connection: &mut connection, rules, session, progress, has_logged: false };
+    let mut runner = Runner {
+        host,
+        connection: &mut connection,
+        rules,
+        session,
+        progress,
+        has_logged: false,
+        first_wrote: None,
+    };
     let results = run_commands(&mut runner, request);
-    let Runner { rules, mut session, progress, .. } = runner;
+    let Runner { rules, mut session, progress, first_wrote, .. } = runner;
 
     connection.tainted |= host.capture.borrow().reconfigured;
     let mut rows = None;
@@ -250,7 +257,7 @@ fn serve(
     };
     let mut results = results?;
     session.transaction = open.as_ref().map(|(id, _)| *id);
-    shared.side.mark_commit(host, request)?;
+    shared.side.mark_commit(host, request, first_wrote != Some(false))?;
     // A `COMMIT` runs even while writes are refused, and may find room by the time that it is logged.
     let may_keep = keeps_reply(request) && !matches!(rules.writes, Writes::Refused(_));
     if may_keep || host.draft.borrow().is_written() {

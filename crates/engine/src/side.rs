@@ -21,6 +21,8 @@ use tidewater_model::{Code, Epoch, Error, Position, Timestamp, limits};
 const OWN_SCHEMA_KEY: &[u8] = b"";
 /// It holds the epoch of the last recovery, which lost the marks of earlier transactions.
 const RECOVERY_KEY: &[u8] = b"r";
+/// Marks a transaction that changed nothing, though the request that ended it did.
+const LATER_WRITES: &[u8] = b"l";
 
 /// Keys are hashes, so the few that follow a new one are a fair sample. Looking at eight keeps
 /// expired ones to about an eighth of the file.
@@ -146,11 +148,18 @@ impl Side {
         self.put(host, RECOVERY_KEY, i64::MAX, &encode(&epoch))
     }
 
-    /// Notes that the request has committed the transaction that it names, if it has.
-    pub fn mark_commit(&self, host: &Host<'_>, request: &SqlRequest) -> Result<(), Stop> {
+    /// Notes that the request has committed writes, if it has: `its_own` if they include those of the
+    /// transaction that it names.
+    pub fn mark_commit(
+        &self,
+        host: &Host<'_>,
+        request: &SqlRequest,
+        its_own: bool,
+    ) -> Result<(), Stop> {
         let id = request.session.transaction.filter(|_| request.access == Access::ReadWrite);
         let Some(id) = id.filter(|_| host.draft.borrow().is_written()) else { return Ok(()) };
-        self.put(host, &commit_key(id), host.now().plus(self.key_life).0, &[])
+        let mark = if its_own { &[] } else { LATER_WRITES };
+        self.put(host, &commit_key(id), host.now().plus(self.key_life).0, mark)
     }
 
     /// Why a transaction is not open. A client that lost the reply to its `COMMIT` still names it.
@@ -164,6 +173,10 @@ impl Side {
             ));
         }
         Ok(match self.get(host, &commit_key(id))? {
+            Some((mark, _)) if mark == LATER_WRITES => Code::OutcomeUnknown.error(
+                "an earlier request ended this transaction with nothing of it applied, and then made \
+                 other writes. Its reply was lost: read to find out what they did",
+            ),
             Some(_) => Code::OutcomeUnknown.error(
                 "an earlier request of this transaction has committed, and its reply was lost: don't \
                  run the transaction again",

@@ -75,6 +75,8 @@ pub enum GroupCall {
     },
     /// Replies `Databases`: those that are sealed for one of these groups.
     SealedFor(Vec<GroupId>),
+    /// Replies `Moved`, with those of these databases that it has ever adopted in that epoch or a later one.
+    Adopted(Vec<(DbId, Epoch)>),
     /// Replies `Done`. Ends moves whose target has been written off, as the lake has decided.
     /// `revoked` has the catalog's word on their tokens, which the target may have taken with it.
     Unseal {
@@ -258,7 +260,7 @@ pub struct MoveSeen {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum MoveStep {
-    Sealed,
+    Sealed { target: GroupId },
     Adopted { from: GroupId, time: Timestamp },
     Released(Timestamp),
 }

@@ -64,16 +64,22 @@ static TwNeeds *twNeedsOf(sqlite3 *db, Table *pTab, Index *pOnly){
   return p;
 }
 
+void tidewater_give_stored(sqlite3 *db, int on){
+  db->twGivesStored = on!=0;
+}
+
+#define twTakesStored(db) ((db)->twIsLoading || (db)->twGivesStored)
+
 /* A load's INSERT may name a stored generated column, which then takes the value as given. */
 static int twIsGiven(Parse *pParse, Table *pTab, int iCol){
-  return pParse->db->twIsLoading && (pTab->aCol[iCol].colFlags & COLFLAG_STORED)
+  return twTakesStored(pParse->db) && (pTab->aCol[iCol].colFlags & COLFLAG_STORED)
       && pParse->twNamed && pParse->twNamed[iCol];
 }
 
 /* Marks as computed the generated columns that a load gives, and those that nothing stores. The
 ** latter hold a 0, which passes NOT NULL. They are computed after all for the sake of a CHECK. */
 static void twSkipGenerated(Parse *pParse, Table *pTab, int iRegStore){
-  TwNeeds *p = pParse->db->twIsLoading ? twNeedsOf(pParse->db, pTab, 0) : 0;
+  TwNeeds *p = twTakesStored(pParse->db) ? twNeedsOf(pParse->db, pTab, 0) : 0;
   int i;
   if( p==0 ) return;
   for(i=0; i<pTab->nCol; i++){

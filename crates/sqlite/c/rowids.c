@@ -128,3 +128,20 @@ static int twTestRowid(Parse *pParse, TwRowids t, int regRowid, int iBatch){
   sqlite3VdbeResolveLabel(v, fresh);
   return addr;
 }
+
+void tidewater_seed_rowids(sqlite3 *db, u64 seed){
+  db->twRowidSeed = seed;
+}
+
+/* For a table that has the largest rowid. A seeded connection draws by SplitMix64. */
+static void twRandomRowid(sqlite3 *db, i64 *pRowid){
+  u64 z;
+  if( db->twRowidSeed==0 ){
+    sqlite3_randomness(sizeof(*pRowid), pRowid);
+    return;
+  }
+  z = db->twRowidSeed += 0x9e3779b97f4a7c15ULL;
+  z = (z ^ z>>30) * 0xbf58476d1ce4e5b9ULL;
+  z = (z ^ z>>27) * 0x94d049bb133111ebULL;
+  *pRowid = (i64)((z ^ z>>31) >> 1);
+}

@@ -96,3 +96,4 @@ static TwRowids twOpenRowids(Parse*, int);
 static void twAddRowid(Vdbe*, TwRowids, int);
 static int twReadRowid(Vdbe*, TwRowids, int);
 static int twTestRowid(Parse*, TwRowids, int, int);
+static void twRandomRowid(sqlite3*, i64*);

@@ -66,6 +66,28 @@ pub fn reads_a_default(
     work().map(|()| take())
 }
 
+/// Runs `work`, in which an `INSERT` may give the value of a stored generated column.
+pub fn giving_stored<T>(connection: &Connection, work: impl FnOnce() -> T) -> T {
+    unsafe extern "C" {
+        fn tidewater_give_stored(db: *mut ffi::sqlite3, on: std::ffi::c_int);
+    }
+    // SAFETY: the connection is open, and only a flag of its own is set.
+    let set = |on| unsafe { tidewater_give_stored(connection.handle(), on) };
+    set(1);
+    let done = work();
+    set(0);
+    done
+}
+
+/// SQLite picks rowids at random once a table has the largest. From now on a seed that isn't zero decides them.
+pub fn seed_rowids(connection: &Connection, seed: u64) {
+    unsafe extern "C" {
+        fn tidewater_seed_rowids(db: *mut ffi::sqlite3, seed: u64);
+    }
+    // SAFETY: the connection is open, and only a number of its own is set.
+    unsafe { tidewater_seed_rowids(connection.handle(), seed) }
+}
+
 /// From now on, the rowids that a statement gathers go to a temporary file once they are many.
 pub fn spill_rowids(connection: &Connection) {
     unsafe extern "C" {

@@ -86,6 +86,7 @@ impl Home<'_> {
             }),
             GroupCall::SetClosed(closed) => self.set_closed(*closed),
             GroupCall::SetMembers(members, turn) => self.set_members(members, *turn),
+            GroupCall::Adopted(asked) => Ok(Need::Reply(self.adopted(asked))),
             GroupCall::SealedFor(lost) => Ok(Need::Reply(self.describe(self.sealed_for(lost)))),
             GroupCall::Unseal { verdicts, revoked } if self.unseal(verdicts, revoked) => DONE,
             GroupCall::Unseal { .. } => Ok(Need::Park("the group has not logged the moves' ends")),

@@ -1,10 +1,11 @@
 //! What a leader reports about its group and its databases.
 
 use super::Home;
+use crate::state::Fate;
 use tidewater_model::home::{
     AppStatus, DatabaseInfo, GroupReply, GroupStatus, MoveSeen, MoveStep, Turn,
 };
-use tidewater_model::{AppId, DbId, Version};
+use tidewater_model::{AppId, DbId, Epoch, Version};
 
 /// How many failed upgrades of one app a status lists.
 const LISTED_FAILURES: usize = 1000;
@@ -33,6 +34,19 @@ impl Home<'_> {
         GroupReply::Databases(databases.into_iter().filter_map(|db| self.info(db)).collect())
     }
 
+    pub(super) fn adopted(&self, asked: &[(DbId, Epoch)]) -> GroupReply {
+        let state = &self.replica.state;
+        let is_adopted = |&&(db, epoch): &&(DbId, Epoch)| {
+            let gone = state.gone.get(&db).filter(|_| !state.databases.contains_key(&db));
+            let is_refused =
+                gone.is_some_and(|it| it.epoch == epoch && matches!(it.fate, Fate::RefusedFrom(_)));
+            state.highest_epoch(db) >= epoch && !is_refused
+        };
+        GroupReply::Moved(
+            asked.iter().filter(is_adopted).map(|&(db, epoch)| (db, Ok(epoch))).collect(),
+        )
+    }
+
     pub(super) fn busiest(&self, count: usize) -> GroupReply {
         let mut rates: Vec<_> = self.leader.locks.rates(self.env.now.steady).collect();
         rates.sort_unstable_by(|a, b| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0)));
@@ -46,9 +60,9 @@ impl Home<'_> {
         let sealed = census.sealed.iter().filter_map(|db| {
             let database = self.replica.state.databases.get(db)?;
             let (identity, epoch) = (&database.identity, database.position.epoch.next());
-            let seen =
-                MoveSeen { db: *db, epoch, version: identity.version, step: MoveStep::Sealed };
-            (database.sealed_for.is_some() && identity.app == Some(app)).then_some(seen)
+            let target = self.replica.state.route(database.sealed_for?).group;
+            let (version, step) = (identity.version, MoveStep::Sealed { target });
+            (identity.app == Some(app)).then_some(MoveSeen { db: *db, epoch, version, step })
         });
         AppStatus {
             moves: sealed.chain(census.moves(self.replica.state.time, app)).collect(),

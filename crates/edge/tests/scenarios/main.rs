@@ -2,6 +2,8 @@
 
 mod backlog;
 mod buffer;
+#[path = "../../../control/src/counting.rs"]
+mod counting;
 mod examinations;
 mod fleet;
 mod founding;

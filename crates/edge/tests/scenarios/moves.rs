@@ -1,5 +1,6 @@
 //! Moves, with something going wrong at each step.
 
+use crate::counting;
 use crate::fleet::*;
 use crate::serving::{begin, with_app, within};
 use tidewater_edge::Reply;
@@ -393,4 +394,42 @@ fn a_move_that_comes_again_after_a_move_back_does_nothing() {
     let is_refused =
         matches!(&outcomes[..], [(DB, Err(Refusal::Failed(it)))] if it.code == Code::Conflict);
     assert!(is_refused, "{outcomes:?}");
+}
+
+/// As a rollout does, and how many of its moves were in doubt.
+fn count_of_apps_databases(fleet: &mut Fleet) -> (u64, usize) {
+    let began = fleet.now().wall;
+    let reports = Vec::from([A, B].map(|group| match fleet.call(group, GroupCall::Status) {
+        Ok(GroupReply::Status(mut status)) => {
+            (route(group), Some(status.apps.pop().unwrap_or_default()))
+        }
+        other => panic!("{other:?}"),
+    }));
+    let (doubts, mut adopted) = (counting::in_doubt(&reports), std::collections::BTreeSet::new());
+    for (target, moves) in doubts.clone() {
+        let Ok(GroupReply::Moved(taken)) = fleet.call(target, GroupCall::Adopted(moves)) else {
+            panic!()
+        };
+        adopted.extend(taken.into_iter().map(|(db, epoch)| (db, epoch.unwrap())));
+    }
+    (counting::count(&reports, began, &adopted).values().sum(), doubts.len())
+}
+
+#[test]
+fn a_rollout_counts_a_database_once_however_long_its_old_home_hears_nothing() {
+    let (mut fleet, db) = (Fleet::new(), DbId(11));
+    with_app(&mut fleet, db);
+    let session = begin(&mut fleet, db, "INSERT INTO t DEFAULT VALUES");
+    fleet.send(A, move_to(B, db));
+    fleet.wait(0.5);
+    fleet.deaf.insert(B);
+    rows(&sql_reply(fleet.run(A, db, within(session, "COMMIT")))).unwrap();
+    fleet.wait(1.0);
+    assert_eq!(count_of_apps_databases(&mut fleet), (1, 1));
+
+    fleet.deaf = [A].into();
+    fleet.until("it is adopted", |fleet| fleet.run(B, db, request("SELECT 1")).is_ok());
+    assert_eq!(count_of_apps_databases(&mut fleet), (1, 0));
+    fleet.wait(90.0);
+    assert_eq!(count_of_apps_databases(&mut fleet), (1, 1));
 }

@@ -99,6 +99,8 @@ pub struct Runner<'a, 'h> {
     pub progress: Progress,
     /// Only the first of a request's statements that is stopped at a limit is logged.
     pub has_logged: bool,
+    /// Once the first of the request's transactions has ended, whether that committed any write.
+    pub first_wrote: Option<bool>,
 }
 
 impl Runner<'_, '_> {
@@ -127,6 +129,7 @@ impl Runner<'_, '_> {
     pub fn execute(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
         let result = self.keeping_transaction_whole(call);
         if self.is_autocommit() {
+            self.first_wrote.get_or_insert_with(|| self.host.draft.borrow().is_written());
             self.rules.upgrade = self.rules.upgrade.or(self.rules.later_upgrade);
         }
         result

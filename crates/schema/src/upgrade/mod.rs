@@ -313,6 +313,7 @@ impl<'a> Upgrader<'a> {
                     Some(key) => repeatable.start_keyed(now, key, version),
                     None => repeatable.start(now, inputs.db, version),
                 }
+                tidewater_sqlite::seed_rowids(connection, version.0.into());
                 let is_replay = !inputs.is_home && from > Version(0);
                 change_counters.reset(is_replay && Plan::is_earlier(published(version)?));
                 let mut older = None;

@@ -64,6 +64,15 @@ impl Rebuild<'_> {
             let added = missed.map_or_else(|| Ok(column.added_default.clone()), |it| it.value())?;
             values.push(self.value(column, added, &mut parameters));
         }
+        // Computing one again may give another value, as JSON has a subtype only until it is stored.
+        let is_kept =
+            |it: &&StoredColumn| is_stored(it) && self.old.column(it.id).is_some_and(is_stored);
+        if self.merge.is_none() && !changes_inputs(self.old, self.new) {
+            for column in self.new.columns.iter().filter(is_kept) {
+                columns.push(self.new_name(column.id));
+                values.push(format!("old.{}", self.old_name(column.id)));
+            }
+        }
         let (columns, values) = (commas(columns), commas(values));
         // OR ABORT, as a new ON CONFLICT clause must not drop rows unseen.
         let copy = format!(
@@ -71,9 +80,10 @@ impl Rebuild<'_> {
             quote(target)
         );
         let parameters = parameters.iter().map(|value| to_sqlite(value.as_ref()));
-        self.connection.execute(&copy, params_from_iter(parameters))?;
-        // A stored column may get another value from the stored row than it got from its writer's.
-        let has_stored = self.new.columns.iter().any(|it| it.generated == Some(Generated::Stored));
+        let run = || self.connection.execute(&copy, params_from_iter(parameters));
+        tidewater_sqlite::giving_stored(self.connection, run)?;
+        // Even a value that is given passes through its column's affinity, which `STRICT` decides.
+        let has_stored = self.new.columns.iter().any(is_stored);
         if self.merge.is_some() || has_stored || computes_values(self.old, self.new) {
             self.compare(target, touched)?;
         }
@@ -330,21 +340,31 @@ fn has_computed_default(column: &StoredColumn) -> bool {
     column.first_default && column.default.as_ref().is_some_and(|default| !is_constant(default))
 }
 
-/// Whether old rows get values or keys that history can't tell from the schema alone.
-pub fn computes_values(old: &StoredTable, new: &StoredTable) -> bool {
-    let is_stored = |column: &StoredColumn| column.generated == Some(Generated::Stored);
-    // A stored column may read any other, and through a virtual one.
+fn is_stored(column: &StoredColumn) -> bool {
+    column.generated == Some(Generated::Stored)
+}
+
+fn renumbers(old: &StoredTable, new: &StoredTable) -> bool {
+    old.key != new.key && new.key != TreeKey::Rowid
+}
+
+/// Whether a stored column must be computed again. It may read any other, and through a virtual one.
+fn changes_inputs(old: &StoredTable, new: &StoredTable) -> bool {
+    let meaning = |it: &'_ StoredColumn| {
+        let kinds = [ClauseKind::Generated, ClauseKind::Collate];
+        let clauses = it.clauses.iter().filter(|clause| kinds.contains(&clause.kind));
+        (it.declared_type.clone(), Vec::from_iter(clauses.cloned()))
+    };
     let is_redefined = |column: &StoredColumn| {
-        let meaning = |it: &'_ StoredColumn| {
-            let kinds = [ClauseKind::Generated, ClauseKind::Collate];
-            let clauses = it.clauses.iter().filter(|clause| kinds.contains(&clause.kind));
-            (it.declared_type.clone(), Vec::from_iter(clauses.cloned()))
-        };
         old.column(column.id).is_some_and(|before| meaning(before) != meaning(column))
     };
-    let renumbers = old.key != new.key && new.key != TreeKey::Rowid;
-    renumbers
-        || (new.columns.iter().any(is_stored) && new.columns.iter().any(is_redefined))
+    renumbers(old, new) || new.columns.iter().any(is_redefined)
+}
+
+/// Whether old rows get values or keys that history can't tell from the schema alone.
+pub fn computes_values(old: &StoredTable, new: &StoredTable) -> bool {
+    renumbers(old, new)
+        || (new.columns.iter().any(is_stored) && changes_inputs(old, new))
         || new.columns.iter().any(|column| match (column.generated, old.column(column.id)) {
             (Some(Generated::Stored), before) => {
                 before.is_none_or(|it| it.clauses != column.clauses)

@@ -5,8 +5,10 @@ use super::change_counters::ChangeCounters;
 use super::orphans::Orphans;
 use super::{NamedStorage, Upgrader, misfit, orphans};
 use crate::plan::{Action, StatementSettings, TransactionEnd};
-use crate::sql::quote;
-use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
+use crate::sql::{Tokens, quote};
+use rusqlite::config::DbConfig::{
+    SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER, SQLITE_DBCONFIG_WRITABLE_SCHEMA,
+};
 use rusqlite::{Connection, OptionalExtension};
 use tidewater_sqlite::has_deferred_violations;
 
@@ -28,8 +30,14 @@ impl Upgrader<'_> {
             Action::Run { sql, settings } => {
                 let sql = rewritten(sql)?;
                 connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, settings.foreign_keys)?;
+                // This makes a virtual table's ALTER pass over own views that are broken already.
+                let is_alter = Tokens::new(&sql).is(0, "ALTER");
+                let was_lenient = connection.db_config(SQLITE_DBCONFIG_WRITABLE_SCHEMA)?;
+                connection
+                    .set_db_config(SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_alter || was_lenient)?;
                 let ran =
                     self.recorded(shape, |_| run(connection, &sql, *settings, change_counters));
+                connection.set_db_config(SQLITE_DBCONFIG_WRITABLE_SCHEMA, was_lenient)?;
                 connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
                 ran?;
                 let is_broken = has_deferred_violations(connection);

@@ -348,3 +348,23 @@ fn rows_that_were_copied_without_a_column_keep_its_value() {
         }
     }
 }
+
+#[test]
+fn a_copy_keeps_the_values_of_stored_columns() {
+    let schema =
+        "CREATE TABLE t(k PRIMARY KEY, body, unused, wrapped AS (json_array(body)) STORED UNIQUE,
+        shown AS (wrapped || k), longer AS (shown || '.') STORED NOT NULL)";
+    let rows = "INSERT INTO t(k, body) VALUES (1, json('[1]')), (2, '[1]')";
+    for options in ["", "WITHOUT ROWID"] {
+        for file in
+            ["ALTER TABLE t DROP unused", "ALTER TABLE t ADD more AS (length(wrapped)) STORED"]
+        {
+            let mut pair = Pair::new(&format!("{schema} {options}"), rows);
+            let select = "SELECT wrapped, shown, longer FROM t ORDER BY k";
+            pair.publish(file, true).unwrap();
+            pair.upgrade().unwrap();
+            assert_eq!(pair.read(Version(2), select), pair.stock.run(select).unwrap(), "{file}");
+            pair.assert_history_agrees();
+        }
+    }
+}
