@@ -8,7 +8,7 @@ use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
 use crate::cursor::Cursor;
 use crate::in_vain::InVain;
-use crate::mark::{Mark, drivers_sql, may_open};
+use crate::mark::{Mark, drivers_sql, may_need_mark};
 use crate::read::{self, RequestKind, malformed, required};
 use crate::salvage::salvage;
 use crate::standing::{Outline, Results, Sent, Standing};
@@ -51,7 +51,7 @@ pub struct Exchange {
     in_vain: Option<InVain>,
     /// That of the URL that the request came to.
     mark: Option<Mark>,
-    /// Whether the client needs a [`Mark`] while it is in a transaction.
+    /// Whether the client needs a [`Mark`] while it has a transaction or pragmas.
     forgets: bool,
     base_url: Option<String>,
     /// By how much stored SQL has made the request longer than its body.
@@ -89,7 +89,7 @@ pub fn parse(
     let (request, sent) = exchange.stream.standing.request(commands, exchange.close);
     // This request is still refused. Its client takes it for part of a transaction, and so has left
     // `BEGIN` out of a batch.
-    if exchange.mark.is_some_and(Mark::is_over) {
+    if exchange.mark.as_ref().is_some_and(Mark::is_over) {
         exchange.stream.standing.leave();
     }
     exchange.in_vain = exchange.close.then(|| InVain::of(&request)).flatten();
@@ -149,8 +149,11 @@ impl Exchange {
 
     fn arrive_at(&mut self, mut mark: Mark, commands: &[Command]) {
         if !self.resumed {
-            self.stream.standing = Standing::forgotten(mark.transaction);
-            mark.forgotten_at.get_or_insert_with(Timestamp::now);
+            if let Some(transaction) = mark.transaction {
+                self.stream.standing = Standing::forgotten(transaction);
+                mark.forgotten_at.get_or_insert_with(Timestamp::now);
+            }
+            self.stream.standing.session.pragmas.clone_from(&mark.pragmas);
         }
         if mark.is_left(commands) {
             self.stream.standing.leave();
@@ -163,13 +166,14 @@ impl Exchange {
         self.forgets |= matches!(request.commands[..], [Command::Batch(_), Command::GetAutocommit]);
     }
 
-    /// Whether the request may begin a transaction whose client has to be [steered](Self::steer).
+    /// Whether the request may begin a transaction or set a pragma, after which its client has to be
+    /// [steered](Self::steer).
     pub fn may_need_mark(&self, request: &SqlRequest) -> bool {
         self.forgets
             && !self.close
             && self.mark.is_none()
             && request.session.transaction.is_none()
-            && may_open(&request.commands)
+            && may_need_mark(&request.commands)
     }
 
     /// Fails each command of a request that isn't run. Some clients hide an HTTP error's message.
@@ -177,18 +181,23 @@ impl Exchange {
         self.stream.standing.refuse(take(&mut self.sent).outlines, &error.into())
     }
 
-    /// Sends a client that forgets to a URL that names its transaction, and back when that ends.
+    /// Sends a client that forgets to a URL that names its transaction and its pragmas, and back
+    /// when it has neither.
     /// `root` is the database's URL as the client knows it, with no closing slash.
     pub fn steer(&mut self, root: impl FnOnce() -> Option<String>) {
-        let open = self.stream.standing.open_transaction().filter(|_| !self.close);
-        self.base_url = match (open, self.mark) {
-            (Some(transaction), known) if known.is_some() || self.forgets => {
-                let known = known.filter(|mark| mark.transaction == transaction);
-                let mark = known.unwrap_or(Mark { transaction, forgotten_at: None });
-                root().map(|root| format!("{root}/{}/{mark}/", Mark::SEGMENT))
-            }
-            (None, Some(_)) => root().map(|root| root + "/"),
-            _ => None,
+        if self.mark.is_none() && !self.forgets {
+            return;
+        }
+        let mut mark = Mark::default();
+        if !self.close {
+            mark.transaction = self.stream.standing.open_transaction();
+            mark.pragmas.clone_from(&self.stream.standing.session.pragmas);
+            let known = self.mark.as_ref().filter(|it| it.transaction == mark.transaction);
+            mark.forgotten_at = known.and_then(|it| it.forgotten_at);
+        }
+        self.base_url = match mark == Mark::default() {
+            true => self.mark.as_ref().and_then(|_| root()).map(|root| root + "/"),
+            false => root().map(|root| format!("{root}/{}/{mark}/", Mark::SEGMENT)),
         };
     }
 
@@ -250,7 +259,7 @@ impl Exchange {
     /// it. A request with an `Idempotency-Key` is its transaction's last, and is sent again by status.
     pub fn refused(&mut self, error: Error, has_key: bool) -> Result<Results> {
         // It may be no part of the forgotten transaction, so it isn't told that one's outcome.
-        if self.mark.is_some_and(|mark| mark.forgotten_at.is_some())
+        if self.mark.as_ref().is_some_and(|mark| mark.forgotten_at.is_some())
             && self.sent.is_withheld
             && !self.sent.is_ending
         {

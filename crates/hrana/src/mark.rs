@@ -1,9 +1,9 @@
-//! Keeps a transaction in the URL of a client that would otherwise forget it.
+//! Keeps a transaction and pragmas in the URL of a client that would otherwise forget them.
 //!
 //! `@tursodatabase/serverless` drops its baton when a connection breaks or a proxy answers with an
 //! error, and sends the rest of its transaction as a new stream. But it keeps its `base_url`. So
 //! that names the transaction for as long as it is open, and a request that comes there with no
-//! baton is part of a lost one.
+//! baton is part of a lost one. It names the session's pragmas too, and such a request gets them back.
 //!
 //! No other client gets such a URL: Python's and Go's would keep it for their next streams.
 
@@ -14,10 +14,22 @@ use tidewater_model::sql::{Command, Condition, Step, TransactionId};
 use tidewater_model::{Code, Error, Timestamp, limits};
 use tidewater_schema::sql::Tokens;
 
+const OPENINGS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
+/// Those that change what a statement does.
+const PRAGMAS: [&str; 5] = [
+    "foreign_keys",
+    "case_sensitive_like",
+    "legacy_alter_table",
+    "query_only",
+    "recursive_triggers",
+];
+const ON: [&str; 4] = ["ON", "1", "TRUE", "YES"];
+
 /// What follows [`Mark::SEGMENT`] in a database's URL.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Mark {
-    pub(crate) transaction: TransactionId,
+    pub(crate) transaction: Option<TransactionId>,
+    pub(crate) pragmas: Vec<(String, i64)>,
     /// When the client first came without its baton.
     pub(crate) forgotten_at: Option<Timestamp>,
 }
@@ -26,12 +38,12 @@ impl Mark {
     pub const SEGMENT: &str = "in";
 
     /// Whether the transaction can't have lasted until now. Its client may never send `ROLLBACK`.
-    pub(crate) fn is_over(self) -> bool {
+    pub(crate) fn is_over(&self) -> bool {
         self.forgotten_at.is_some_and(|at| Timestamp::now().since(at) > limits::TRANSACTION_TIME)
     }
 
     /// Whether a client that forgot the transaction begins another.
-    pub(crate) fn is_left(self, commands: &[Command]) -> bool {
+    pub(crate) fn is_left(&self, commands: &[Command]) -> bool {
         let begins = |sql: &str| {
             let mut words = sql.trim_end().trim_end_matches(';').split_ascii_whitespace();
             words.next().is_some_and(|it| it.eq_ignore_ascii_case("BEGIN"))
@@ -55,9 +67,8 @@ pub(crate) fn drivers_sql(commands: &[Command]) -> Option<&str> {
     }
 }
 
-/// Whether one of that driver's requests may leave a transaction open.
-pub(crate) fn may_open(commands: &[Command]) -> bool {
-    const OPENINGS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
+/// Whether one of that driver's requests may leave a transaction open, or set a pragma that matters.
+pub(crate) fn may_need_mark(commands: &[Command]) -> bool {
     // An atomic batch ends so, and is over whichever of its steps fails.
     if let Some(Command::Batch(steps)) = commands.first()
         && let [.., commit, rollback] = &steps[..]
@@ -67,20 +78,29 @@ pub(crate) fn may_open(commands: &[Command]) -> bool {
     {
         return false;
     }
-    let opens = |sql: &str| {
+    let needs = |sql: &str| {
         let tokens = Tokens::new(sql);
-        tokens.statements().iter().any(|statement| tokens.is_any(statement.start, &OPENINGS))
+        tokens.statements().into_iter().any(|statement| {
+            let mut all = statement.clone();
+            let name = all.find(|at| PRAGMAS.iter().any(|name| tokens.names(*at, name)));
+            let sets = |at: usize| {
+                let keeps_keys = tokens.names(at, PRAGMAS[0]) && tokens.is_any(at + 2, &ON);
+                at + 2 < statement.end && !keeps_keys
+            };
+            tokens.is_any(statement.start, &OPENINGS)
+                || (tokens.is(statement.start, "PRAGMA") && name.is_some_and(sets))
+        })
     };
+    let has_word = |sql: &str| OPENINGS.iter().chain(&["PRAGMA"]).any(|word| has(sql, word));
     let mut texts = commands.iter().flat_map(texts);
-    texts.any(|sql| {
-        OPENINGS.iter().any(|it| has(sql, it)) && (sql.len() > LONGEST_BYTES || opens(sql))
-    })
+    texts.any(|sql| has_word(sql) && (sql.len() > LONGEST_BYTES || needs(sql)))
 }
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:x}", self.transaction.0)?;
-        self.forgotten_at.iter().try_for_each(|at| write!(f, "-{}", at.0))
+        self.transaction.iter().try_for_each(|id| write!(f, "{:x}", id.0))?;
+        self.forgotten_at.iter().try_for_each(|at| write!(f, "-{}", at.0))?;
+        self.pragmas.iter().try_for_each(|(name, value)| write!(f, "~{name}={value}"))
     }
 }
 
@@ -88,12 +108,22 @@ impl FromStr for Mark {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let (id, time) = text.split_once('-').map_or((text, None), |(id, time)| (id, Some(time)));
+        let pragma = |text: &str| {
+            let (name, value) = text.split_once('=')?;
+            let is_name = name.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'_');
+            is_name.then_some((name.into(), value.parse().ok()?))
+        };
         let read = || {
-            let transaction = TransactionId(u128::from_str_radix(id, 16).ok()?);
+            let mut parts = text.split('~');
+            let (first, pragmas) = (parts.next()?, parts.map(pragma).collect::<Option<_>>()?);
+            if first.is_empty() {
+                return Some(Self { pragmas, ..Self::default() });
+            }
+            let (id, time) = first.split_once('-').map_or((first, None), |it| (it.0, Some(it.1)));
+            let transaction = Some(TransactionId(u128::from_str_radix(id, 16).ok()?));
             let micros = time.map(str::parse::<u64>).transpose().ok()?;
             let forgotten_at = micros.map(i64::try_from).transpose().ok()?.map(Timestamp);
-            Some(Self { transaction, forgotten_at })
+            Some(Self { transaction, pragmas, forgotten_at })
         };
         read().ok_or_else(|| {
             Code::NotFound.error("this URL names no transaction: use the database's own, /db/NAME/")

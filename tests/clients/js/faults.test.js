@@ -92,6 +92,26 @@ function testFaults(added) {
       });
     }
   }
+  test("a pragma outlasts errors, in a transaction too", async (t) => {
+    const { connection, faults } = await throughProxy(t, added);
+    const keys = async () => (await connection.get("PRAGMA foreign_keys")).foreign_keys;
+    await connection.exec("PRAGMA foreign_keys = OFF");
+    for (const fault of FAULTS) {
+      faults.push(fault);
+      await assert.rejects(connection.exec("SELECT 1"));
+      assert.equal(await keys(), 0);
+    }
+    await connection.exec("BEGIN");
+    faults.push(FAULTS[0]);
+    await assert.rejects(connection.run(INSERT, ["lost"]));
+    await connection.exec("ROLLBACK");
+    await assert.rejects(connection.run(INSERT, ["\ud83d"]));
+    assert.equal(await keys(), 0);
+    await connection.pragma("foreign_keys = ON");
+    faults.push(FAULTS[0]);
+    await assert.rejects(connection.exec("SELECT 1"));
+    assert.equal(await keys(), 1);
+  });
   for (const opening of ["BEGIN", "SAVEPOINT s", "SELECT 1; /* now */ begin immediate"]) {
     test(`if the request after ${opening} is cut`, async (t) => {
       const { connection, faults, entries } = await throughProxy(t, added);
@@ -152,9 +172,11 @@ const MISLEADING = [
   ["no host", () => ({ "x-forwarded-host": "no host" }), /have the proxy pass Host on/],
 ];
 for (const [name, added, message] of MISLEADING) {
-  test(`if a proxy names ${name}, only a BEGIN fails`, async (t) => {
+  test(`if a proxy names ${name}, only a BEGIN or a pragma fails`, async (t) => {
     const { connection, entries, trusted } = await throughProxy(t, added);
     await assert.rejects(connection.exec("INSERT INTO entries VALUES (0); BEGIN"), { message });
+    await assert.rejects(connection.exec("PRAGMA foreign_keys = OFF"), { message });
+    await connection.exec("PRAGMA foreign_keys = 1; PRAGMA foreign_keys; PRAGMA page_size = 4096");
     await connection.run(INSERT, ["alone"]);
     await connection.batch([{ sql: INSERT, args: ["batch"] }], "write");
     await connection.exec("CREATE TRIGGER t AFTER DELETE ON entries BEGIN SELECT 1; END");

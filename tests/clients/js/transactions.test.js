@@ -3,6 +3,8 @@
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/serverless";
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createConnection, createServer } from "node:net";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createDatabase, manage, regions } from "./cluster.js";
@@ -150,4 +152,40 @@ test("nor is a transaction said to be open", async () => {
     await assert.rejects(client.execute(sql), /no transaction is open/);
   }
   await client.executeMultiple("SAVEPOINT a; DELETE FROM entries; RELEASE a");
+});
+
+test("nor is a BEGIN, if the close of its stream is slow to follow", async () => {
+  const db = await withEntries();
+  const home = new URL(db.url);
+  // It passes on one frame at a time, as the client's are short.
+  const proxy = createServer((near) => {
+    const far = createConnection(Number(home.port), home.hostname);
+    let sent = Promise.resolve();
+    let isOpen = false;
+    near.on("data", (/** @type {Buffer} */ bytes) => {
+      for (let rest = bytes; rest.length > 0; isOpen = true) {
+        const short = rest[1] & 127;
+        const length = short < 126 ? 6 + short : 8 + rest.readUInt16BE(2);
+        const frame = rest.subarray(0, isOpen ? length : rest.length);
+        sent = sent.then(() => sleep(30)).then(() => void far.write(frame));
+        rest = rest.subarray(frame.length);
+      }
+    });
+    far.pipe(near);
+    for (const end of [near, far]) end.on("error", () => {});
+    near.on("close", () => far.destroy());
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  const url = new URL(db.url);
+  url.port = String(/** @type {import("node:net").AddressInfo} */ (proxy.address()).port);
+  const client = createClient(overSocket({ ...db, url: url.href }));
+  try {
+    await client.execute("SELECT 1");
+    for (const sql of ["BEGIN", "SAVEPOINT a", "BEGIN IMMEDIATE"]) {
+      await assert.rejects(client.execute(sql), /no transaction is open/);
+    }
+  } finally {
+    client.close();
+    proxy.close();
+  }
 });

@@ -145,7 +145,9 @@ impl Call<'_> {
         let (request, exchange) = match body {
             Posted::Whole(body) => {
                 held.grow(body.len())?;
-                parse(self.endpoint, body, self.target.mark, &databases.batons, || self.binding())?
+                parse(self.endpoint, body, self.target.mark.clone(), &databases.batons, || {
+                    self.binding()
+                })?
             }
             Posted::Arriving(body) => {
                 Box::pin(async { self.parse(databases, body.read(held).await?).await }).await?
@@ -193,7 +195,7 @@ impl Call<'_> {
     }
 
     async fn parse(&self, databases: &Databases, body: Bytes) -> Result<(SqlRequest, Exchange)> {
-        let mark = self.target.mark;
+        let mark = self.target.mark.clone();
         if body.len() < HEAVY_BYTES {
             return parse(self.endpoint, &body, mark, &databases.batons, || self.binding());
         }

@@ -56,9 +56,9 @@ pub fn checksum(url: &str) -> String {
 
 pub fn unknown() -> Error {
     Code::BadRequest.error(
-        "no transaction was begun, as a proxy hides the URL that this driver uses, and without it \
-         an error could commit a part: have the proxy pass Host on or send X-Forwarded-Host, or use \
-         `batch()`",
+        "this was not run, as a proxy hides the URL that this driver uses, and without it an error \
+         would silently end its transaction or undo its pragma: have the proxy pass Host on or send \
+         X-Forwarded-Host, or use `batch()`",
     )
 }
 

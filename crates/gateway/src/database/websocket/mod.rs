@@ -33,7 +33,7 @@ use tidewater_hrana::InVain;
 use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use wire::{Ended, Wire};
 
@@ -48,8 +48,9 @@ const PAUSE: Duration = Duration::from_millis(50);
 const HEARING_TIME: Duration = Duration::from_secs(3);
 
 /// A client that closes its stream after one statement says so in its next message, without waiting
-/// for the reply. The reply to a pragma that this would undo waits so long for that message.
-const CLOSING_TIME: Duration = Duration::from_millis(300);
+/// for the reply. So the reply to a statement that this would undo waits for the answer to a ping,
+/// which comes after that message, but no longer than this.
+const CLOSING_TIME: Duration = Duration::from_secs(1);
 
 pub fn is_requested(headers: &HeaderMap) -> bool {
     headers.get(UPGRADE).is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
@@ -118,9 +119,6 @@ impl Route {
 
     async fn run(&self, token: Option<Arc<str>>, request: SqlRequest) -> Result<SqlReply> {
         let rights = self.rights(token.as_deref())?;
-        if InVain::of(&request) == Some(InVain::KeysOff) {
-            sleep(CLOSING_TIME).await;
-        }
         let admitted = self.databases.admission.admit(&self.target.name)?;
         let mut reply = self
             .databases
@@ -171,7 +169,7 @@ impl Conversation<'_> {
                     socket.complete(key, reply);
                 }
             };
-            let _ = tokio::time::timeout(PARTING_TIME, finish).await;
+            let _ = timeout(PARTING_TIME, finish).await;
             let rollbacks: Vec<_> = socket.rollbacks().collect();
             drop((socket, calls));
             join_all(rollbacks.into_iter().map(|it| route.run(token.clone(), it))).await;
@@ -207,6 +205,11 @@ impl Conversation<'_> {
             match action {
                 Action::Send(message) => self.send(message).await?,
                 Action::Authenticate(token) => self.greet(token).await?,
+                Action::Call(key, request) if InVain::of(&request).is_some() => {
+                    let heard = timeout(CLOSING_TIME, self.wire.catch_up().await?);
+                    let call = self.route.run(self.token.clone(), request);
+                    self.calls.push(Box::pin(async move { (key, tokio::join!(call, heard).0) }));
+                }
                 Action::Call(key, request) => {
                     let call = self.route.run(self.token.clone(), request);
                     self.calls.push(Box::pin(async move { (key, call.await) }));

@@ -14,6 +14,7 @@ use std::time::Duration;
 use tidewater_model::limits::REQUEST_BYTES;
 use tidewater_model::{Code, Error};
 use tokio::io::{AsyncRead, AsyncWriteExt, Join, ReadBuf, ReadHalf, WriteHalf};
+use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::error::ProtocolError;
@@ -80,6 +81,9 @@ pub struct Wire {
     frames: WebSocketStream<Join<Metered, WriteHalf<Io>>>,
     ticks: Interval,
     quiet_periods: u32,
+    /// The numbers of the last ping of [`Self::catch_up`], and of the last that was answered.
+    pinged: u64,
+    answered: watch::Sender<u64>,
     /// Of the largest frame in each direction. The buffers never shrink.
     largest: [usize; 2],
 }
@@ -96,7 +100,14 @@ impl Wire {
         let mut ticks = interval_at(Instant::now() + PERIOD, PERIOD);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let frames = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
-        Self { frames, ticks, quiet_periods: 0, largest: [0; 2] }
+        Self {
+            frames,
+            ticks,
+            quiet_periods: 0,
+            pinged: 0,
+            answered: watch::Sender::new(0),
+            largest: [0; 2],
+        }
     }
 
     /// Lifts the limits on a client that hasn't shown a token.
@@ -146,8 +157,22 @@ impl Wire {
                 "send Hrana's JSON in text frames".into(),
             )),
             Message::Close(_) => Err(Ended::Gone),
+            Message::Pong(payload) => {
+                if let Ok(number) = payload[..].try_into() {
+                    self.answered.send_replace(u64::from_le_bytes(number));
+                }
+                Ok(None)
+            }
             _ => Ok(None),
         }
+    }
+
+    /// The future ends once all that the client has sent until now has been received.
+    pub async fn catch_up(&mut self) -> Result<impl Future<Output = ()> + use<>, Ended> {
+        self.pinged += 1;
+        let (number, mut answered) = (self.pinged, self.answered.subscribe());
+        self.frames.feed(Message::Ping(Bytes::copy_from_slice(&number.to_le_bytes()))).await?;
+        Ok(async move { drop(answered.wait_for(|it| *it >= number).await) })
     }
 
     /// Queues a message, and waits only if the client is behind.
