@@ -8,7 +8,7 @@ use crate::dialect::kernel::computed;
 use crate::dialect::overloads::Overload;
 use crate::dialect::types::Type;
 use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
-use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::common::{Result, ScalarValue, exec_err, plan_err};
 use datafusion::functions_nested::expr_fn as own;
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Expr, cast, lit, when};
@@ -29,6 +29,11 @@ pub fn all() -> Vec<Overload> {
         "HAS ALL"(items: Array, sought: Array) -> Boolean = sought.iter().all(|it| it.is_some() && items.contains(it));
         "HAS ANY"(items: Array, sought: Array) -> Boolean = sought.iter().any(|it| it.is_some() && items.contains(it));
         "PLACE IN"(items: Array, sought: Array) -> Bigint = items.iter().position(|it| Some(it) == sought.first()).map(|at| at as i64 + 1);
+        // DataFusion takes a step with any negative field for a falling one.
+        "SERIES STEP"(step: Interval) -> Interval = match step.with_whole_days() {
+            step if [step.days, step.micros].iter().all(|it| it.signum() * step.months.signum() >= 0) => step,
+            _ => return exec_err!("a series can't step forward by months and back by days, or the reverse"),
+        };
         "ITEMS"(text: Text) -> Array = items(text).ok_or_else(|| advice::unreadable(text, "an array such as '{a,b}'"))?;
     };
     let built = built! {
@@ -58,7 +63,6 @@ pub fn all() -> Vec<Overload> {
         "||" | "array_cat"(Array, Array) = |call, values| Ok(own::array_concat(alike(call, values)?));
         "= ANY"(Any, Any) = is_among;
         "SERIES BOUND" | "SERIES STEP"(Bigint) = unchanged;
-        "SERIES STEP"(Interval) = unchanged;
         "SERIES BOUND"(Timestamp) = |_, values| Ok(cast(exprs(values).remove(0), DataType::Timestamp(TimeUnit::Nanosecond, None)));
         "SERIES BOUND"(Timestamptz) = |_, values| Ok(cast(exprs(values).remove(0), DataType::Timestamp(TimeUnit::Nanosecond, Some("UTC".into()))));
     };

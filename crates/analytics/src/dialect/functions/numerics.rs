@@ -59,6 +59,7 @@ pub fn all() -> Vec<Overload> {
             true => x,
             false => return exec_err!("numeric overflow: {} has over {digits} digits before the point", x.normalized()),
         };
+        "width_bucket"(x: Numeric, low: Numeric, high: Numeric, count: Bigint) -> Bigint = bucket(x, low, high, count)?;
         // PostgreSQL takes these only after a cast to numeric.
         "round"(x: Double, places: Bigint) -> Double = real_rounded(x, places, RoundingMode::HalfUp);
         "trunc"(x: Double, places: Bigint) -> Double = real_rounded(x, places, RoundingMode::Down);
@@ -108,6 +109,16 @@ fn divisor(y: &BigDecimal) -> Result<&BigDecimal> {
 fn cut_quotient(x: &BigDecimal, y: &BigDecimal, scale: i64) -> Result<BigDecimal> {
     let dividend = x.with_scale(x.fractional_digit_count() + scale).into_bigint_and_exponent().0;
     Ok(BigDecimal::new(dividend / divisor(y)?.as_bigint_and_exponent().0, scale))
+}
+
+fn bucket(x: BigDecimal, low: BigDecimal, high: BigDecimal, count: i64) -> Result<i64> {
+    reals::check_buckets(count, low != high)?;
+    let (part, whole) = ((x - &low) * BigDecimal::from(count), high - low);
+    if part.signum() == -whole.signum() {
+        return Ok(0);
+    }
+    let [part, whole] = [part, whole].map(|it| it.with_scale(FREE_SCALE.into()));
+    Ok(cut_quotient(&part, &whole, 0)?.to_i64().unwrap_or(count).min(count) + 1)
 }
 
 /// PostgreSQL keeps digits in groups of four, and picks a quotient's scale by the leading groups.

@@ -30,6 +30,7 @@ pub fn all() -> Vec<Overload> {
         "~*"(Text, Text) = |call, values| call.to("regexp_like", exprs(values).into_iter().chain([lit("i")]));
         "regexp_like" | "regexp_match" | "regexp_split_to_array"(Text, Text) = without_flags;
         "regexp_replace"(Text, Text, Text) = without_flags;
+        "substring"(Text, Bigint) = |call, values| call.to("substr", exprs(values));
         "regexp_count"(Text, Text, Bigint) = without_flags;
         "regexp_count" | "regexp_instr" | "regexp_substr"(Text, Text) =
             |call, values| call.to(call.name, exprs(values).into_iter().chain([lit(1i64)]));
@@ -40,7 +41,7 @@ pub fn all() -> Vec<Overload> {
         "regexp_like"(text: Text, pattern: Text, flags: Text) -> Boolean = Pattern::of(pattern, flags)?.first.is_match(text);
         "regexp_match"(text: Text, pattern: Text, flags: Text) -> Array =
             Pattern::of(pattern, flags)?.find(text, 0).map(|found| groups(&found, text));
-        "substr"(text: Text, pattern: Text) -> Text =
+        "substring"(text: Text, pattern: Text) -> Text =
             Pattern::of(pattern, "")?.find(text, 0).and_then(|found| groups(&found, text).swap_remove(0));
         "regexp_substr"(text: Text, pattern: Text, from: Bigint) -> Text =
             Pattern::of(pattern, "")?.all(text, start(text, from)?).next().map(|it| text[span(&it)].to_owned());

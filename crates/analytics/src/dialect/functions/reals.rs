@@ -72,7 +72,7 @@ pub fn all() -> Vec<Overload> {
         "atanh"(x: Double) -> Double = within(x, x.abs() <= 1.0, "atanh")?.atanh();
         "isnan"(x: Double) -> Boolean = x.is_nan();
         "width_bucket"(x: Double, low: Double, high: Double, count: Bigint) -> Bigint = {
-            within(count as f64, count > 0 && count < i64::MAX && low != high, "width_bucket")?;
+            check_buckets(count, low != high)?;
             let place = count as f64 * (x - low) / (high - low);
             (place.floor() + 1.0).clamp(0.0, count as f64 + 1.0) as i64
         };
@@ -91,6 +91,10 @@ pub fn overflow() -> DataFusionError {
 
 pub fn divisor(x: f64) -> Result<f64> {
     if x == 0.0 { exec_err!("division by zero: divide by nullif(c, 0) to get NULL") } else { Ok(x) }
+}
+
+pub fn check_buckets(count: i64, has_width: bool) -> Result<()> {
+    within(count as f64, count > 0 && count < i64::MAX && has_width, "width_bucket").map(drop)
 }
 
 fn within(x: f64, is_allowed: bool, function: &str) -> Result<f64> {

@@ -190,9 +190,11 @@ impl Lowering<'_> {
                 field: CeilFloorKind::DateTimeField(DateTimeField::NoDateTime),
             } => call("floor", [*expr]),
             Expr::Position { expr, r#in } => call("strpos", [*r#in, *expr]),
-            Expr::Substring { expr, substring_from, substring_for, special: _, shorthand: _ } => {
+            Expr::Substring { expr, substring_from, substring_for, special: _, shorthand } => {
                 let from = substring_from.map_or(number(1), |it| *it);
-                call("substr", [*expr, from].into_iter().chain(substring_for.map(|it| *it)))
+                let name =
+                    if shorthand || substring_for.is_some() { "substr" } else { "substring" };
+                call(name, [*expr, from].into_iter().chain(substring_for.map(|it| *it)))
             }
             Expr::Trim { trim_where, trim_what, expr, trim_characters } => {
                 let name = match trim_where {
