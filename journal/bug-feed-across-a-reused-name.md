@@ -6,6 +6,9 @@
 - **Cause:** History is found by name in the newest version, and a drop makes no changes.
 - **Fix:** A lower bound on `_snapshot` is refused with `PAST_RETENTION` if the table's name, or that of a column that
   is read, had another id there.
+- **The same for a formula,** found by the tester of clients as `wrong_feed_keeps_values_of_a_generated_columns_old_formula`: a virtual
+  column is in no change, so a new formula made none. The bound is now also refused if its formula, type or collation has changed,
+  or that of any column that it reads. A rename doesn't count.
 - **Data that it reached:** A consumer that passed such a release should load its copy again.
 - **Cost:** Any query of history with such a bound is refused, even one that is no feed. A bound on `_time` still works.
 - **Tests:** The cases.

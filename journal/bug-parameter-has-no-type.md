@@ -9,6 +9,11 @@
   selected alone got its value after its readers had been planned.
 - **Fix:** If such a value is spelled just as a number is, and the statement shows a number in its place, it is bound as
   one. A selected parameter is bound as early as an operand.
+- **What that left,** found by the tester of clients (`wrong_number_as_text_finds_nothing_in_an_untyped_generated_column`,
+  `wrong_untyped_parameter_finds_nothing_beside_json_extract`): `10.50` and `true` stayed text, as did any number beside a mixed value,
+  and DuckDB's text scans kept their quotes. Now any spelling counts, unless the statement names a column that was retyped to
+  text, whose old 7 must not equal `007`. A comparison with a mixed value is made twice, for its numbers with the number and for
+  the rest with the text (`postgres/untyped.rs`). Choosing one type there would lose the rows of the other.
 - **Data that it reached:** None is stored. Ask again.
 - **Cost:** A statement with such a value is planned once more.
 - **Tests:** The cases, and `test_parameters.py`.

@@ -297,7 +297,7 @@ impl Connection {
             None => {
                 let mut exact = for_app(statement)?;
                 let app = match purpose {
-                    Purpose::Query => duckdb::adapt_text_scan(engine, app, &exact).await?,
+                    Purpose::Query => duckdb::adapt_text_scan(engine, app, &mut exact).await?,
                     Purpose::Parameters(room) => app.typed(Typing::Roomy(room)),
                     Purpose::DuckDb => duckdb::adapt_scan(engine, app, &mut exact).await?,
                 };

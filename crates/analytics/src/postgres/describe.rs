@@ -6,8 +6,9 @@ use super::reading::ClientStatement;
 use super::statements::Prepared;
 use super::told::Query;
 use super::tools::{expression, last_name};
-use super::{failure, jdbc, values};
+use super::{failure, values};
 use crate::mixed::is_mixed;
+use crate::sql::AppAt;
 use crate::tables::Room;
 use arrow_pg::datatypes::into_pg_type;
 use datafusion::arrow::datatypes::DataType;
@@ -25,12 +26,25 @@ impl Connection {
         statement: &ClientStatement,
         purpose: Purpose,
     ) -> PgWireResult<Vec<Option<DataType>>> {
+        let (types, _) = self.shown_in(statement, purpose).await?;
+        Ok(types.into_iter().map(|of| of.filter(|it| !is_mixed(it))).collect())
+    }
+
+    /// Also gives the app, unless the statement is about the catalogs.
+    pub async fn shown_in(
+        &self,
+        statement: &ClientStatement,
+        purpose: Purpose,
+    ) -> PgWireResult<(Vec<Option<DataType>>, Option<AppAt>)> {
         if !matches!(statement.ast(), Some(ast::Statement::Query(_))) {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
-        let types = async { self.planner(statement, purpose).await?.0.parameter_types().await };
+        let types = async {
+            let (planner, app) = self.planner(statement, purpose).await?;
+            planner.parameter_types().await.map(|types| (types, app))
+        };
         match self.interruptible(types).await? {
-            Err(error) if error.code == Code::BadRequest => Ok(Vec::new()),
+            Err(error) if error.code == Code::BadRequest => Ok(Default::default()),
             outcome => outcome.map_err(failure),
         }
     }
@@ -138,38 +152,6 @@ impl Connection {
         }
         query.keep_numbers(&told)
     }
-
-    /// Some drivers bind numbers or times as text with no type, and never ask what they should be.
-    /// Beside a column that has no declared type, nothing else would make them what they are.
-    pub async fn find_types(
-        &self,
-        prepared: &Prepared,
-        statement: &ClientStatement,
-        values: &mut [ScalarValue],
-    ) -> PgWireResult<()> {
-        let is_jdbc = self.login.get().is_some_and(|it| it.is_jdbc);
-        let other = |(place, value)| {
-            let time = || jdbc::time_in(value).filter(|_| is_jdbc);
-            let other = values::as_number(value).or_else(time)?;
-            prepared.is_open(place).then_some((place, other))
-        };
-        let others: Vec<_> = values.iter().enumerate().filter_map(other).collect();
-        if others.is_empty() {
-            return Ok(());
-        }
-        let statement = prepared.placeholders.with_constants(statement.clone());
-        let shown = self.shown(&statement, Purpose::Query).await?;
-        for (place, other) in others {
-            let fits = |of: &DataType| match other.data_type().is_numeric() {
-                true => of.is_numeric(),
-                false => of.is_string() || is_mixed(of),
-            };
-            if matches!(shown.get(place), Some(Some(of)) if fits(of)) {
-                values[place] = other;
-            }
-        }
-        Ok(())
-    }
 }
 
 /// `None` if it has no `sum`. In PostgreSQL that of bigints is a numeric, so clients bind fractions
@@ -200,7 +182,7 @@ impl Prepared {
     }
 
     /// Whether neither the client nor a cast has given the parameter a type.
-    fn is_open(&self, place: usize) -> bool {
+    pub fn is_open(&self, place: usize) -> bool {
         self.declared.parameter_types[place].is_none()
             && self.placeholders.written_type(place).is_none()
     }

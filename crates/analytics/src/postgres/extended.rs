@@ -246,7 +246,8 @@ impl Connection {
     async fn plan_portal(&self, portal: &Portal, stage: &mut Stage) -> PgWireResult<()> {
         if let (Stage::Bound(values), Some(statement)) = (&*stage, &portal.prepared.statement) {
             let mut values = values.clone();
-            self.find_types(&portal.prepared, statement, &mut values).await?;
+            let changed = self.find_types(&portal.prepared, statement, &mut values).await?;
+            let statement = changed.as_ref().unwrap_or(statement);
             *stage = Stage::Planned(self.prepare(statement, values.into()).await?);
         }
         Ok(())

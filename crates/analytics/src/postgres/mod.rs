@@ -34,6 +34,7 @@ mod statements;
 mod told;
 mod tools;
 mod transaction;
+mod untyped;
 mod values;
 
 pub use queries::PostgresQueries;

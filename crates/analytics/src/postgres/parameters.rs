@@ -25,7 +25,7 @@ pub struct Placeholders {
     written: HashMap<usize, Type>,
 }
 
-fn place_of(expr: &Expr) -> Option<usize> {
+pub fn place_of(expr: &Expr) -> Option<usize> {
     match expr {
         Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) => {
             usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)

@@ -247,7 +247,7 @@ fn formatted(mut arguments: impl Iterator<Item = Expr>) -> Option<Expr> {
     Some(call("concat", parts))
 }
 
-fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+pub fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     let mut call = expression(&format!("{name}()")).expect("it is an expression");
     if let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = &mut call {
         list.args = arguments.into_iter().map(|it| FunctionArg::Unnamed(it.into())).collect();

@@ -125,7 +125,7 @@ fn list_of(items: &[ScalarValue], of: &DataType) -> ScalarValue {
 }
 
 /// A decimal is what the same digits are as a literal, but a small whole one stays a numeric.
-fn decimal(text: &str) -> Option<ScalarValue> {
+pub fn decimal(text: &str) -> Option<ScalarValue> {
     let text = text.trim_ascii();
     let real = text.parse::<f64>().ok()?;
     if let Some(wide) = text.parse::<i64>().ok().filter(|n| real as i128 != i128::from(*n)) {
@@ -268,13 +268,4 @@ pub fn example_of(data_type: &Type) -> ScalarValue {
         _ => item_type(data_type)
             .map_or(ScalarValue::Null, |item| ScalarValue::new_null_list(item, true, 1)),
     }
-}
-
-/// Text as the number that is spelled just so.
-pub fn as_number(value: &ScalarValue) -> Option<ScalarValue> {
-    let text = value.try_as_str()??;
-    let whole = text.parse::<i64>().ok().filter(|n| n.to_string() == text);
-    let real =
-        || text.parse::<f64>().ok().filter(|x| x.fract().abs() > 0.0 && x.to_string() == text);
-    whole.map(ScalarValue::from).or_else(|| real().and(decimal(text)))
 }

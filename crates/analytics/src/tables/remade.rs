@@ -1,9 +1,14 @@
 //! A release can give a table's or a column's name to another. No change in the feed says so, and a
-//! consumer that went on by name would keep what the old one held.
+//! consumer that went on by name would keep what the old one held. Nor does a change say that a
+//! virtual column is now computed otherwise.
 
+use std::collections::BTreeMap;
 use tidewater_lake::{App, Cut, Lake, Rows, Scan};
-use tidewater_model::schema::Table;
-use tidewater_model::{Code, Result};
+use tidewater_model::schema::{Column, Generated, Table};
+use tidewater_model::{Code, ColumnId, Result};
+use tidewater_schema::sql::Tokens;
+use tidewater_schema::sql::affinity::Affinity;
+use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 
 /// Refuses a scan of the changes since a snapshot at which a name that it reads meant another thing.
 pub async fn check_names(lake: &Lake, app: &App, table: &Table, scan: &Scan) -> Result<()> {
@@ -17,8 +22,11 @@ pub async fn check_names(lake: &Lake, app: &App, table: &Table, scan: &Scan) -> 
     let remade = match (then.version.app, old.id) == (app.version.app, table.id) {
         false => Some(format!("the table {}", table.name)),
         true => read.find_map(|new| {
-            let old = old.columns.iter().find(|old| old.name.eq_ignore_ascii_case(&new.name))?;
-            (old.id != new.id).then(|| format!("the column {} of {}", new.name, table.name))
+            let named = old.columns.iter().find(|old| old.name.eq_ignore_ascii_case(&new.name));
+            let was = named.or_else(|| old.columns.iter().find(|old| old.id == new.id))?;
+            let is_virtual = new.generated == Some(Generated::Virtual);
+            (was.id != new.id || (is_virtual && recipe(old, was) != recipe(table, new)))
+                .then(|| format!("the column {} of {}", new.name, table.name))
         }),
     };
     remade.map_or(Ok(()), |what| {
@@ -27,4 +35,37 @@ pub async fn check_names(lake: &Lake, app: &App, table: &Table, scan: &Scan) -> 
              the whole table again, and follow its changes from the snapshot of that reply"
         )))
     })
+}
+
+/// All that a generated column's values follow from: for itself and each column that it reads, the
+/// affinity, the collation and the formula. Ids stand for names, so a rename changes nothing.
+fn recipe(table: &Table, column: &Column) -> BTreeMap<ColumnId, (Affinity, Vec<String>)> {
+    let tokens = Tokens::new(&table.sql);
+    let definition = TableDefinition::new(&tokens);
+    let (mut recipe, mut left) = (BTreeMap::new(), vec![column]);
+    while let Some(column) = left.pop() {
+        if recipe.contains_key(&column.id) {
+            continue;
+        }
+        let own = definition.columns.iter().find(|it| tokens.names(it.span.start, &column.name));
+        let clause = |kind| own.and_then(|it| it.clause(kind));
+        let collation = clause(ClauseKind::Collate).map(|it| tokens.name(it.end - 1));
+        let mut words = vec![collation.unwrap_or_default().to_ascii_lowercase()];
+        let open =
+            clause(ClauseKind::Generated).and_then(|mut it| it.find(|at| tokens.is(*at, "(")));
+        for at in open.map(|open| tokens.inside(open)).unwrap_or_default() {
+            words.push(match table.columns.iter().find(|it| tokens.names(at, &it.name)) {
+                _ if tokens.is_literal(at) => tokens.word(at).into(),
+                Some(input) => {
+                    left.push(input);
+                    format!("#{}", input.id)
+                }
+                // In double quotes, what names no column is text.
+                None if tokens.word(at).starts_with('"') => tokens.word(at).into(),
+                None => tokens.word(at).to_ascii_lowercase(),
+            });
+        }
+        recipe.insert(column.id, (Affinity::of(&column.declared_type, definition.strict), words));
+    }
+    recipe
 }

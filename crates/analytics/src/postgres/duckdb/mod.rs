@@ -44,7 +44,7 @@ fn type_for(app: &AppAt, table: &Table, column: &Column, field: &Field) -> Liste
     }
 }
 
-fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+pub fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     Expr::BinaryOp { left: left.into(), op, right: right.into() }
 }
 

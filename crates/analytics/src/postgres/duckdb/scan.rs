@@ -14,7 +14,9 @@ use datafusion::arrow::datatypes::{DataType as Arrow, Schema};
 use datafusion::sql::sqlparser::ast::{self, *};
 use std::collections::HashSet;
 use std::ops::ControlFlow;
+use tidewater_model::schema::Column;
 use tidewater_model::{Code, Result};
+use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::quote;
 
 /// Where the last task of a scan ends.
@@ -76,7 +78,8 @@ pub async fn adapt_scan(engine: &Engine, app: AppAt, scan: &mut Statement) -> Re
 }
 
 /// With `pg_use_text_protocol` a scan is a plain query, in which a mixed column can't be cast.
-pub async fn adapt_text_scan(engine: &Engine, app: AppAt, scan: &Statement) -> Result<AppAt> {
+pub async fn adapt_text_scan(engine: &Engine, app: AppAt, scan: &mut Statement) -> Result<AppAt> {
+    unquote_beside_untyped(engine, &app, scan).await?;
     let Some((select, (_, kind, table))) = only_table(&scan.ast, &app) else { return Ok(app) };
     let mut cast = Vec::from_iter(cast_in(select));
     let written = if cast.is_empty() { String::new() } else { select.to_string() };
@@ -89,6 +92,28 @@ pub async fn adapt_text_scan(engine: &Engine, app: AppAt, scan: &Statement) -> R
     let names = mixed.map(|it| it.name().to_ascii_lowercase()).filter(|it| cast.contains(&&**it));
     let types = ColumnTypes::from_iter(names.map(|it| (it, Listed::Text)));
     Ok(app.typed(Typing::Listed(types.into())))
+}
+
+/// It quotes every number, and a column with no affinity would take that for text.
+async fn unquote_beside_untyped(engine: &Engine, app: &AppAt, scan: &mut Statement) -> Result<()> {
+    let Some((select, (schema, kind, table))) = only_table(&scan.ast, app) else { return Ok(()) };
+    let is_untyped = |it: &Column| Affinity::of(&it.declared_type, true) == Affinity::None;
+    let is_its = select.selection.is_some()
+        && table.columns.iter().any(is_untyped)
+        && select.from[0].to_string().starts_with(&format!("\"{schema}\".\""));
+    if !is_its {
+        return Ok(());
+    }
+    let all = engine.with_computed_types(app.clone(), &scan.words).await?.columns(table, kind);
+    let untyped = table.columns.iter().zip(all.fields()).filter(|it| is_untyped(it.0));
+    let numbers = untyped.map(|it| it.1.clone()).filter(|it| it.data_type().is_numeric());
+    let numbers = Schema::new(Vec::from_iter(numbers));
+    if let ast::Statement::Query(query) = &mut scan.ast
+        && let SetExpr::Select(select) = &mut *query.body
+    {
+        select.selection.iter_mut().for_each(|it| compare_as_listed(it, &numbers));
+    }
+    Ok(())
 }
 
 fn name_in(expr: &Expr) -> Option<&str> {
@@ -152,6 +177,7 @@ fn unquote(quoted: &mut Expr) {
     };
     *quoted = match digits.parse::<i64>() {
         Ok(_) => Expr::value(Value::Number(digits.clone(), false)),
+        Err(_) if digits.parse::<f64>().is_err() => return,
         Err(_) => Expr::Cast {
             kind: CastKind::Cast,
             expr: quoted.clone().into(),

@@ -31,10 +31,12 @@ cases! {
     wrong_duckdb_reads_computed_columns_as_raw_bytes,
     wrong_feed_keeps_rows_of_a_table_made_again,
     wrong_feed_keeps_values_of_a_column_added_again,
+    wrong_feed_keeps_values_of_a_generated_columns_old_formula,
     wrong_iceberg_files_lack_columns,
     wrong_iceberg_lacks_a_database_that_waits_for_its_name,
     wrong_iceberg_table_is_empty_at_any_earlier_time,
     wrong_json_reply_sends_nan_as_null,
+    wrong_number_as_text_finds_nothing_in_an_untyped_generated_column,
     wrong_one_fraction_turns_duckdbs_prices_into_huge_integers,
     wrong_one_snapshot_gives_a_name_to_two_databases,
     wrong_parameter_that_is_selected_alone_is_rounded,
@@ -45,4 +47,5 @@ cases! {
     wrong_repeatable_read_is_ignored_after_drivers_begin,
     wrong_sqlalchemy_adds_numbers_as_text,
     wrong_star_gains_a_column_from_another_statement,
+    wrong_untyped_parameter_finds_nothing_beside_json_extract,
 }
