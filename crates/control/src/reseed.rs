@@ -452,9 +452,13 @@ impl Control {
         self.give_all_versions(group, BTreeMap::new()).await.map(drop)
     }
 
+    pub async fn delete_in(&self, group: GroupId, db: DbId) -> Result<()> {
+        self.router().call_group(group, GroupCall::Delete(db), Timeouts::SQL).await.map(drop)
+    }
+
     /// Deletes a database whose name a later one has. It is listed all the same, for its past.
     pub async fn displace(&self, group: GroupId, info: &DatabaseInfo) -> Result<()> {
-        self.router().call_group(group, GroupCall::Delete(info.db), Timeouts::SQL).await?;
+        self.delete_in(group, info.db).await?;
         let sql = Sql::new(
             "INSERT INTO databases (id, name, app, first_home, home, state, since)
              VALUES (?1, ?2, ?3, ?4, ?4, 'deleted', ?5)

@@ -430,6 +430,7 @@ impl Reseeding {
             recoveries.iter().map(|it| (it.database.db, it.target, it.epoch)).collect();
         self.unrecovered.append(self.history.recover(recoveries).await?);
         homes.retain(|home| !self.unrecovered.has(home.0));
+        self.recovered.extend(homes.iter().map(|(db, group, _)| (*db, *group)));
         self.control().forget_lost(&[], &[], &homes).await
     }
 

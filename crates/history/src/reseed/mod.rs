@@ -99,6 +99,8 @@ struct Reseeding {
     strays: Vec<GroupId>,
     /// Those of `routes` that have been emptied for good, and take no database.
     retired: BTreeSet<GroupId>,
+    /// The databases that have been rebuilt, and where.
+    recovered: BTreeMap<DbId, GroupId>,
     /// For each name that several served databases have, those and their groups, oldest first.
     namesakes: Vec<Vec<(GroupId, DatabaseInfo)>>,
     steps: Mutex<Vec<Step>>,
@@ -144,6 +146,7 @@ async fn reseed(
         deleted: BTreeSet::new(),
         strays: Vec::new(),
         retired: BTreeSet::new(),
+        recovered: BTreeMap::new(),
         namesakes: Vec::new(),
         steps: Mutex::default(),
         unrecovered: Unrecovered::default(),
@@ -209,6 +212,7 @@ async fn reseed(
         run.recover(lost).await?;
     }
     run.see_to_the_homeless(&reseeded).await?;
+    run.delete_the_revived().await?;
     if !preview && !reseeded.is_empty() {
         run.mend_what_moved_meanwhile(&groups).await?;
     }
@@ -309,6 +313,7 @@ impl Reseeding {
                 self.reseed_group(route, &self.judge(route.group).await?).await?;
             }
             self.see_to_the_homeless(&parted).await?;
+            self.delete_the_revived().await?;
         }
         Err(Code::OutcomeUnknown
             .error("groups keep falling out of step with the lake: run this again"))

@@ -644,3 +644,30 @@ fn a_reseed_mends_a_store_that_was_emptied_of_all_but_its_head() {
     printed_json(&cluster, &["lake", "reseed"]);
     check_in_step(&client, "acme", &["notes"]);
 }
+
+/// Emptied groups serve again before their databases are rebuilt, which takes a while on a slow store.
+#[test]
+fn a_database_that_is_deleted_while_a_reseed_rebuilds_it_stays_deleted() {
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--store-latency", "50"]);
+    let names: Vec<_> = (0..30).map(|n| format!("db-{n}")).collect();
+    let client = with_databases(&cluster, "us-east", &Vec::from_iter(names.iter().map(|it| &**it)));
+    wait_for_empty_buffers(&client);
+    cluster.put_back(&["us-east"]).unwrap();
+    wait_for_problem(&cluster, "tidewater lake reseed");
+    std::thread::scope(|threads| {
+        let reseed = threads.spawn(|| printed_json(&cluster, &["lake", "reseed"]));
+        let have_rejoined = || {
+            let status = client.get("/v1/status").ok()?;
+            let groups = status["groups"].as_array()?;
+            let are_led = groups.len() > 1 && groups.iter().all(|it| !it["leader"].is_null());
+            Some(are_led && !status["problems"].to_string().contains("reseed"))
+        };
+        while have_rejoined() != Some(true) && !reseed.is_finished() {}
+        for db in &names {
+            client.persistently(|it| it.delete(&format!("/v1/databases/{db}"))).unwrap();
+            // This only spreads the deletes over the rebuild.
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+    });
+    assert_eq!(query_now(&client, "field", "SELECT DISTINCT _db FROM jobs"), json!([]));
+}
