@@ -66,7 +66,7 @@ fn running_config(dir: &Path) -> Result<ClusterConfig> {
 pub(crate) fn start(dir: &Path, name: &str) -> Result<()> {
     running_config(dir)?;
     Manifest::read(dir)?.node(name)?;
-    // A process that was killed a moment ago may still be ending when the first request is read.
+    // A process that was told to stop a moment ago may still be ending when the first request is read.
     request_start(dir, name, "").or_else(|_| request_start(dir, name, ""))
 }
 

@@ -6,6 +6,7 @@
 use crate::layout::{self, Options};
 use crate::manifest::{Manifest, Node};
 use anyhow::{Context, Result, bail};
+use rustix::process::Signal;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -34,6 +35,14 @@ struct Supervisor {
 pub(crate) fn try_lock(dir: &Path) -> Result<Option<File>> {
     let folder = File::open(dir).with_context(|| format!("can't open {}", dir.display()))?;
     Ok(folder.try_lock().is_ok().then_some(folder))
+}
+
+/// Linux lists `SIGKILL` as pending from when it is sent until the process is reaped.
+fn has_been_killed(child: &Child) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", child.id())).unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    pending.is_some_and(|mask| mask & (1 << (Signal::KILL.as_raw() - 1)) != 0)
 }
 
 pub(crate) async fn run(dir: &Path, options: &Options, end_with_parent: bool) -> Result<()> {
@@ -82,12 +91,15 @@ impl Supervisor {
         self.announce();
         loop {
             tokio::time::sleep(POLL).await;
-            let requests: Vec<_> =
+            let mut requests: Vec<_> =
                 fs::read_dir(self.dir.join(REQUESTS))?.collect::<Result<_, _>>()?;
             let ended = self.reap();
             for (name, how) in &ended {
                 eprintln!("{name} is down ({how}). Its log is {}", self.log(name).display());
             }
+            // A process that has been killed may take a while to end, and listens until then.
+            let child = |it: &fs::DirEntry| self.running.get(&*it.file_name().to_string_lossy());
+            requests.retain(|request| !child(request).is_some_and(has_been_killed));
             for request in &requests {
                 let name = request.file_name().to_string_lossy().into_owned();
                 self.start(&name, &fs::read_to_string(request.path())?)?;

@@ -41,6 +41,18 @@ fn a_lake_node_that_has_been_started_listens_unless_it_waits_for_the_store() {
 }
 
 #[test]
+fn a_node_that_is_started_just_after_it_was_killed_gets_a_new_process() {
+    let cluster = cluster(1);
+    let pid = || cluster.manifest().node("us-east-2").unwrap().pid;
+    for _ in 0..20 {
+        let killed = pid();
+        cluster.signal("us-east-2", rustix::process::Signal::KILL).unwrap();
+        cluster.start_node("us-east-2").unwrap();
+        assert!(pid().is_some() && pid() != killed);
+    }
+}
+
+#[test]
 fn a_dead_node_stays_down_until_it_is_asked_for() {
     let cluster = cluster(1);
     let dir = cluster.dir().to_str().unwrap();
