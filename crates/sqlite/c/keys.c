@@ -199,3 +199,9 @@ static void twAddNumericProbe(SrcList *pSrc, WhereClause *pWC, int iTerm){
     if( p->op!=TK_IN ) twImply(pSrc, pWC, p, isRight, 1);
   }
 }
+
+/* A child looks for its parent by its newest type, since that is how a parent looks for its children. */
+static void twConvertChild(Vdbe *v, const Column *pCol, int reg){
+  char type = pCol->twKeyAs ? twTypeOf(pCol, 1) : 0;
+  if( type>SQLITE_AFF_BLOB ) sqlite3VdbeAddOp3(v, OP_Cast, reg, type, type);
+}

@@ -62,6 +62,7 @@ static void twGiveWritten(Vdbe*, Select*, SelectDest*);
 static void twDropWritten(Parse*, Select*);
 
 /* keys.c */
+static void twConvertChild(Vdbe*, const Column*, int);
 static void twMarkKey(KeyInfo*, Index*);
 static int twCompareKeys(int, const void*, UnpackedRecord*);
 static void twJumpIfOwnKey(Parse*, Index*, int, int, int);

@@ -404,3 +404,34 @@ fn any_stays_as_written_for_a_version_whose_table_was_strict() {
     fleet.sql(2, "INSERT INTO t VALUES (2, '007')");
     assert_eq!(fleet.sql(1, "SELECT a, b FROM t"), "'007'|'007' 7|NULL");
 }
+
+#[test]
+fn a_retyped_child_has_a_parent_just_if_that_parent_has_it() {
+    let types = ["TEXT", "INTEGER", "REAL", ""];
+    let values = ["7", "7.0", "'7'", "'007'", "'7.0'", "'x'"];
+    let retypes =
+        types.iter().flat_map(|old| types.map(|new| (old, new))).filter(|it| *it.0 != it.1);
+    for ((old, new), parent) in retypes.flat_map(|it| types.map(|parent| (it, parent))) {
+        let key = "REFERENCES sites ON DELETE CASCADE";
+        let mut fleet = Fleet::new(&format!(
+            "CREATE TABLE sites(code {parent} UNIQUE PRIMARY KEY) WITHOUT ROWID; CREATE TABLE jobs(site {old} {key})"
+        ));
+        fleet.sql(1, "SELECT 1");
+        fleet.publish(&format!("ALTER TABLE jobs ALTER COLUMN site TO site {new} {key}"));
+        for (code, site) in values.iter().flat_map(|code| values.map(|site| (code, site))) {
+            let case = format!("{site} as {old}, then {new}, under {code} as {parent}");
+            fleet.sql(1, &format!("INSERT INTO sites VALUES ({code})"));
+            let insert = format!("INSERT INTO jobs VALUES ({site})");
+            let is_taken = fleet.try_sql(1, &insert).is_ok();
+            if !is_taken {
+                let unchecked =
+                    format!("PRAGMA foreign_keys = OFF; {insert}; PRAGMA foreign_keys = ON");
+                fleet.connection.execute_batch(&unchecked).unwrap();
+            }
+            let is_sound = fleet.sql(1, "PRAGMA foreign_key_check").is_empty();
+            fleet.sql(1, "DELETE FROM sites");
+            let is_gone = fleet.sql(1, "DELETE FROM jobs RETURNING 1").is_empty();
+            assert!(is_sound == is_gone && (is_sound || !is_taken), "{case}");
+        }
+    }
+}

@@ -55,6 +55,7 @@ cases! {
     wrong_own_view_returns_a_hidden_name_as_its_value,
     wrong_release_leaves_a_ghost_row_for_a_minus_zero_key,
     wrong_replay_picks_other_rowids_than_the_home,
+    wrong_retyped_child_is_orphaned_with_foreign_keys_on,
     wrong_table_info_gives_another_order_and_default,
     wrong_table_made_again_inherits_the_old_counter,
     wrong_table_xinfo_lists_hidden_generated_column,
