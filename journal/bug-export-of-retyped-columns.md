@@ -60,6 +60,7 @@ becomes a `GROUP BY`, and a conversion in a view or trigger is a subquery that h
   converted values and give the row that SQLite keeps, in its order. A trigger's assignments convert too.
 - A database's own views, triggers and indexes were left out, and are now rewritten too.
 - A trigger is tried by preparing a statement that fires it. What can't be rewritten fails with a message, and gives no wrong rows.
+  So does what would overflow the parser of SQLite before 3.46, which would then refuse the whole file.
 
 **Tried and dropped:** Storing the rows first and declaring the type through `writable_schema`. `= 7` then finds `'007'` in a scan
 and not through an index, `ORDER BY` and `DISTINCT` go by storage class, and `integrity_check` fails. Converting the table and listing

@@ -11,7 +11,9 @@ had it as a quoted string.
 writes those columns too. A release that writes such a table anew [keeps them](bug-copy-computes-a-stored-column-again.md).
 
 **Not taken:** Copying every stored column. Earlier releases left some stale in the lake, which computing them mends. So a `NUMERIC`
-column that is computed from the real -2^63 is still a real in the past.
+column that is computed from the real -2^63 is still a real in the past, and an integer at the home
+(`wrong_past_keeps_a_stored_least_real`, which is expected to fail). A load keeps that real from a
+second conversion, and the hook that does so can't tell a generated column's first.
 
 **Data that it has reached:** The past is right from now on. Repeat a fork or a restore. If an earlier release rebuilt the table, the past
 has the value from before that, as analysts do, until the row is updated.

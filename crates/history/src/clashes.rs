@@ -36,7 +36,7 @@ fn doubtful_constraints(
 ) -> rusqlite::Result<Vec<(u32, String)>> {
     let (computed, mut doubtful) = (computed_by_like(connection, table)?, Vec::new());
     for (number, index) in constraint_indexes(connection, table)? {
-        let select = "SELECT name, coll, desc FROM pragma_index_xinfo(?) WHERE key";
+        let select = "SELECT name, coll, desc FROM temp.pragma_index_xinfo(?) WHERE key";
         let columns: Vec<(String, String, bool)> = connection
             .prepare(select)?
             .query_map([index], |row| row.try_into())?

@@ -160,7 +160,8 @@ impl<'a> Export<'a> {
 
     /// For a table whose rows clash in one of its constraints.
     fn keep_keys(&mut self, out: &Connection, table: &'a Table) -> Result<bool> {
-        let select = "SELECT c.name FROM pragma_index_list(?) i, pragma_index_info(i.name) c";
+        let select =
+            "SELECT c.name FROM temp.pragma_index_list(?) i, temp.pragma_index_info(i.name) c";
         let keys = texts(out, select, &table.name).map_err(failed)?;
         Ok(self.keep_types(table, |column| keys.contains(&column.name)))
     }
@@ -169,8 +170,8 @@ impl<'a> Export<'a> {
     fn keep_parents(&mut self, out: &Connection, tables: &[&'a Table]) -> Result<bool> {
         let (mut has_kept, is_needed) = (false, !self.retyped.is_empty());
         for child in tables.iter().filter(|_| is_needed) {
-            let select = "SELECT \"table\", \"to\" FROM pragma_foreign_key_list(?1)
-                          WHERE id IN (SELECT fkid FROM pragma_foreign_key_check(?1))";
+            let select = "SELECT \"table\", \"to\" FROM temp.pragma_foreign_key_list(?1)
+                          WHERE id IN (SELECT fkid FROM temp.pragma_foreign_key_check(?1))";
             let read = || -> rusqlite::Result<Vec<(String, Option<String>)>> {
                 out.prepare(select)?.query_map([&child.name], |row| row.try_into())?.collect()
             };

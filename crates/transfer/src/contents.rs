@@ -1,4 +1,6 @@
 //! What a SQLite file holds: its objects, and its tables' rows.
+//!
+//! Pragmas are read as `temp.pragma_…`, since a table may have taken the bare name.
 
 use crate::table::WIDTH;
 use crate::{TableSql, unreadable};
@@ -101,7 +103,7 @@ impl Object {
 pub fn objects(file: &Connection) -> Result<Vec<Object>> {
     let sql = "
         SELECT iif(s.type = 'table', t.type, s.type) AS kind, s.name, s.tbl_name, s.sql
-        FROM sqlite_schema s LEFT JOIN pragma_table_list t ON t.name = s.name AND t.schema = 'main'
+        FROM sqlite_schema s LEFT JOIN temp.pragma_table_list t ON t.name = s.name AND t.schema = 'main'
         WHERE s.sql NOTNULL AND s.name NOT GLOB 'sqlite_stat*'
         ORDER BY s.name = 'sqlite_sequence', kind = 'shadow', s.rowid";
     let read = || {
@@ -117,14 +119,15 @@ pub fn objects(file: &Connection) -> Result<Vec<Object>> {
 /// The columns that hold values of their own, and then the generated ones.
 pub fn columns(file: &Connection, table: &str) -> Result<(Vec<String>, Vec<String>)> {
     let names = |filter| {
-        let sql = format!("SELECT name FROM pragma_table_xinfo(?) WHERE {filter} ORDER BY cid");
+        let sql =
+            format!("SELECT name FROM temp.pragma_table_xinfo(?) WHERE {filter} ORDER BY cid");
         file.prepare(&sql)?.query_map([table], |row| row.get(0))?.collect::<Result<_, _>>()
     };
     Ok((names("hidden < 2").map_err(unreadable)?, names("hidden >= 2").map_err(unreadable)?))
 }
 
 pub fn stored_generated_columns(file: &Connection, table: &str) -> Result<Vec<String>> {
-    let sql = "SELECT name FROM pragma_table_xinfo(?) WHERE hidden = 3";
+    let sql = "SELECT name FROM temp.pragma_table_xinfo(?) WHERE hidden = 3";
     let read =
         || file.prepare(sql)?.query_map([table], |row| row.get(0))?.collect::<Result<_, _>>();
     read().map_err(unreadable)
@@ -132,7 +135,7 @@ pub fn stored_generated_columns(file: &Connection, table: &str) -> Result<Vec<St
 
 /// Those that `SELECT *` gives.
 pub fn declared_columns(file: &Connection, table: &str) -> Result<Vec<String>> {
-    let sql = "SELECT name FROM pragma_table_info(?)";
+    let sql = "SELECT name FROM temp.pragma_table_info(?)";
     let read =
         || file.prepare(sql)?.query_map([table], |row| row.get(0))?.collect::<Result<_, _>>();
     read().map_err(unreadable)
@@ -142,7 +145,7 @@ pub fn declared_columns(file: &Connection, table: &str) -> Result<Vec<String>> {
 pub fn table_sql_with(file: &Connection, table: &str, given: &[String]) -> Result<TableSql> {
     let (mut stored, generated) = columns(file, table)?;
     stored.extend_from_slice(given);
-    let sql = "SELECT c.name FROM pragma_table_list(?1) t, pragma_table_xinfo(?1) c
+    let sql = "SELECT c.name FROM temp.pragma_table_list(?1) t, temp.pragma_table_xinfo(?1) c
                WHERE t.wr AND c.pk ORDER BY c.pk";
     let key = || file.prepare(sql)?.query_map([table], |row| row.get(0))?.collect();
     let key: rusqlite::Result<Vec<String>> = key();

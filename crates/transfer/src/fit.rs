@@ -142,7 +142,7 @@ impl<'a> Trial<'a> {
     /// parent may be one of the file's own tables.
     pub fn finish(self, file: &Connection) -> Result<()> {
         let broken =
-            "SELECT DISTINCT c.\"table\", c.parent, c.fkid FROM pragma_foreign_key_check c";
+            "SELECT DISTINCT c.\"table\", c.parent, c.fkid FROM temp.pragma_foreign_key_check c";
         let read = || self.0.prepare(broken)?.query_map([], |row| row.try_into())?.collect();
         let broken: Vec<(String, String, i64)> = match read() {
             // A key that names no unique columns is the app's fault, and holds for no database.
@@ -150,13 +150,13 @@ impl<'a> Trial<'a> {
             read => read.map_err(unreadable)?,
         };
         let keys = "SELECT id, lower(\"table\" || ' ' || group_concat(\"from\")) AS key
-                    FROM pragma_foreign_key_list(?1) GROUP BY id";
+                    FROM temp.pragma_foreign_key_list(?1) GROUP BY id";
         for (child, parent, id) in broken {
             let its_key = format!("SELECT key FROM ({keys}) WHERE id = ?2");
             let key: String =
                 self.0.query_row(&its_key, (&child, id), |row| row.get(0)).map_err(unreadable)?;
             let holds = format!(
-                "SELECT 1 FROM ({keys}) WHERE key = ?2 AND id NOT IN (SELECT fkid FROM pragma_foreign_key_check(?1))"
+                "SELECT 1 FROM ({keys}) WHERE key = ?2 AND id NOT IN (SELECT fkid FROM temp.pragma_foreign_key_check(?1))"
             );
             if !file.prepare(&holds).and_then(|mut it| it.exists([&child, &key])).unwrap_or(false) {
                 return Err(misfit(format!("a row of {child} refers to one that {parent} lacks")));

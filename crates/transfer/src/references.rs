@@ -81,7 +81,7 @@ impl Restore<'_> {
         (file, child): (&Connection, &str),
         picked: impl Fn(&str) -> bool,
     ) -> Result<Vec<Reference>> {
-        let sql = "SELECT id, \"table\", \"from\", \"to\" FROM pragma_foreign_key_list(?) ORDER BY id, seq";
+        let sql = "SELECT id, \"table\", \"from\", \"to\" FROM temp.pragma_foreign_key_list(?) ORDER BY id, seq";
         let read = |file: &Connection| -> rusqlite::Result<Vec<KeyColumn>> {
             file.prepare(sql)?.query_map([child], |row| row.try_into())?.collect()
         };

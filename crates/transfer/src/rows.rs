@@ -47,8 +47,8 @@ impl ComparedTable {
         let texts = |sql: &str| -> rusqlite::Result<Vec<String>> {
             file.prepare(sql)?.query_map([name], |row| row.get(0))?.collect()
         };
-        let key = texts("SELECT name FROM pragma_table_xinfo(?) WHERE pk ORDER BY pk");
-        let unique = texts("SELECT origin FROM pragma_index_list(?) WHERE \"unique\"");
+        let key = texts("SELECT name FROM temp.pragma_table_xinfo(?) WHERE pk ORDER BY pk");
+        let unique = texts("SELECT origin FROM temp.pragma_index_list(?) WHERE \"unique\"");
         let (key, unique) = (key.map_err(unreadable)?, unique.map_err(unreadable)?);
         let rowids = sql.width() - columns.len();
         let place = |name: &String| Some(rowids + columns.iter().position(|it| it == name)?);

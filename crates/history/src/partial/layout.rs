@@ -41,7 +41,7 @@ impl Layout {
         table: &Table,
         retyped: &[ColumnId],
     ) -> rusqlite::Result<Option<Self>> {
-        let sql = "SELECT name, hidden FROM pragma_table_xinfo(?) ORDER BY cid";
+        let sql = "SELECT name, hidden FROM temp.pragma_table_xinfo(?) ORDER BY cid";
         let declared: Vec<(String, u8)> = all(copy, sql, &table.name)?;
         let column = |name: &str| {
             table.columns.iter().find(|column| column.name.eq_ignore_ascii_case(name)).cloned()
@@ -52,7 +52,7 @@ impl Layout {
             return Ok(None);
         };
         let mut indexes = Vec::new();
-        let sql = "SELECT name FROM pragma_index_list(?) WHERE NOT partial";
+        let sql = "SELECT name FROM temp.pragma_index_list(?) WHERE NOT partial";
         for (index,) in all::<(String,)>(copy, sql, &table.name)? {
             let part = |(place, descending, collation): (i64, bool, String)| {
                 let (name, hidden) = declared.get(usize::try_from(place).ok()?)?;
@@ -67,7 +67,8 @@ impl Layout {
                 };
                 Some((column(name).filter(is_plain)?, Order { collation, descending }))
             };
-            let sql = "SELECT cid, desc, coll FROM pragma_index_xinfo(?) WHERE key ORDER BY seqno";
+            let sql =
+                "SELECT cid, desc, coll FROM temp.pragma_index_xinfo(?) WHERE key ORDER BY seqno";
             let parts: Option<_> = all(copy, sql, &index)?.into_iter().map(part).collect();
             if let Some((columns, orders)) = parts {
                 indexes.push(IndexLayout { root: root(copy, &index)?, columns, orders });

@@ -7,6 +7,7 @@ use super::triggers::Written;
 use super::values::{Field, Kind};
 use crate::tables;
 use rusqlite::Connection;
+use rusqlite::limits::Limit::SQLITE_LIMIT_PARSER_DEPTH;
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use tidewater_model::schema::{Object, ObjectKind, Schema};
@@ -16,6 +17,8 @@ use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Edits, Tokens, commas, literal, mentions, quote, target};
 
 const REFUSAL: &str = "can't be exported, as stock SQLite can't convert its retyped column";
+/// Before 3.46, SQLite opens no file in which a definition takes more of its parser's stack.
+const OLD_PARSER_DEPTH: i32 = 98;
 
 pub struct Readers<'a> {
     retyped: &'a Retyped,
@@ -67,7 +70,10 @@ impl<'a> Readers<'a> {
 
     /// The text to export. One that fails at the home too stays as it is.
     pub fn checked(&self, object: &Object) -> String {
-        match self.restated(object).filter(|sql| self.works(object, sql)) {
+        let is_sound = |sql: &String| {
+            self.works(object, sql) && (self.is_shallow(sql) || !self.is_shallow(&object.sql))
+        };
+        match self.restated(object).filter(is_sound) {
             Some(sql) => sql,
             None if self.works(object, &object.sql) => {
                 tracing::warn!(object.name, "{REFUSAL}");
@@ -75,6 +81,17 @@ impl<'a> Readers<'a> {
             }
             None => object.sql.clone(),
         }
+    }
+
+    fn is_shallow(&self, sql: &str) -> bool {
+        let limit = |depth| self.scratch.set_limit(SQLITE_LIMIT_PARSER_DEPTH, depth);
+        let Ok(before) = limit(OLD_PARSER_DEPTH) else { return false };
+        // The object exists, and so this is only parsed.
+        let tokens = Tokens::new(sql);
+        let rest = tokens.text(2..tokens.all().end);
+        let parsed =
+            self.scratch.prepare(&format!("CREATE {} IF NOT EXISTS {rest}", tokens.word(1)));
+        limit(before).is_ok() && parsed.is_ok()
     }
 
     fn refusing(&self, object: &Object) -> Option<String> {
@@ -123,7 +140,7 @@ impl<'a> Readers<'a> {
 
     /// Each column's name and type, and what SQLite calls `hidden`.
     fn declared(&self, name: &str) -> Option<Vec<(String, String, u8)>> {
-        let select = "SELECT name, type, hidden FROM pragma_table_xinfo(?)";
+        let select = "SELECT name, type, hidden FROM temp.pragma_table_xinfo(?)";
         let mut select = self.scratch.prepare_cached(select).ok()?;
         let columns = select.query_map([name], |row| row.try_into()).ok()?;
         columns.collect::<Result<Vec<_>, _>>().ok().filter(|it| !it.is_empty())

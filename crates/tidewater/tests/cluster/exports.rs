@@ -209,6 +209,8 @@ fn an_export_declares_each_type_that_converts_no_value_and_refuses_what_it_canno
     client.publish("field", 2, &second).unwrap();
     let own = "CREATE VIEW cheap AS SELECT cost FROM jobs WHERE cost < 10";
     client.sql("acme/schema/2", own).unwrap();
+    let deep = format!("{}jobs{}", "(SELECT DISTINCT cost FROM ".repeat(9), ")".repeat(9));
+    client.sql("acme", &format!("CREATE VIEW deep AS SELECT * FROM {deep}")).unwrap();
 
     let file = cluster.dir().join("acme.sqlite").to_str().unwrap().to_owned();
     printed(&cluster, &["db", "export", "acme", &file]);
@@ -220,8 +222,10 @@ fn an_export_declares_each_type_that_converts_no_value_and_refuses_what_it_canno
     assert_eq!(export.texts("SELECT sql FROM sqlite_schema WHERE name = 'long'"), [long]);
     assert_eq!(export.texts("SELECT quote(id) FROM both"), ["1"]);
     assert_eq!(export.texts("SELECT quote(cost) FROM cheap"), ["'007'"]);
-    let refusal = export.run("SELECT * FROM endless").unwrap_err().to_string();
-    assert!(refusal.contains("be exported"), "{refusal}");
+    for view in ["endless", "deep"] {
+        let refusal = export.run(&format!("SELECT * FROM {view}")).unwrap_err().to_string();
+        assert!(refusal.contains("be exported"), "{refusal}");
+    }
 
     printed(
         &cluster,
@@ -231,4 +235,27 @@ fn an_export_declares_each_type_that_converts_no_value_and_refuses_what_it_canno
         let read = format!("SELECT * FROM {view}");
         assert_eq!(client.sql("again", &read).unwrap(), client.sql("acme", &read).unwrap());
     }
+}
+
+#[test]
+fn tables_named_like_pragmas_are_copied_and_restored() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.create("acme", REGIONS[0], None).unwrap();
+    let names =
+        "table_list table_xinfo table_info index_list index_xinfo foreign_key_list page_size";
+    let tables = names.split(' ').map(|name| format!("CREATE TABLE pragma_{name}(a);"));
+    let rows = "CREATE TABLE t(id INTEGER PRIMARY KEY, a UNIQUE); INSERT INTO t VALUES (1, 2)";
+    client.script("acme", &(String::from_iter(tables) + rows)).unwrap();
+    let (moment, read, kept) = (now(), "SELECT * FROM t", serde_json::json!([[1, 2]]));
+    assert_eq!(rows_at(&client, "acme", &moment, read), kept);
+    let file = cluster.dir().join("acme.sqlite").to_str().unwrap().to_owned();
+    printed(&cluster, &["db", "export", "acme", &file]);
+    for (db, source) in [("fork", "acme"), ("import", &file)] {
+        printed(&cluster, &["db", "create", db, "--region", REGIONS[0], "--from", source]);
+        assert_eq!(client.sql(db, read).unwrap(), kept);
+    }
+    client.sql("acme", "DELETE FROM t").unwrap();
+    printed(&cluster, &["db", "restore", "acme", &moment]);
+    assert_eq!(client.sql("acme", read).unwrap(), kept);
 }
