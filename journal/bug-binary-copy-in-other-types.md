@@ -26,8 +26,10 @@
   which its queries saw different types. A `COPY` that its connection hasn't described is planned at those moments too, and
   refused if a column differs. That holds for joins, views and expressions. Noting each query's own types was not taken: it costs each
   query a write, and misses a client that wraps its query before it copies. The last types always count, and others for ten minutes,
-  or until the token reads the catalogs. Longer would keep refusing a client that has asked again. So a client can still be misled if
-  another of its token has seen the new type and it waits that long, or if the store took no note.
+  or until the token reads the catalogs. Longer would keep refusing a client that has asked again.
+- **Still open:** A client can be misled if another of its token has since read the catalogs, or has seen the new type and ten minutes
+  have passed (`wrong_binary_copy_after_another_client_of_its_token_read_the_catalogs`). The server sees just what it would of one client
+  that has asked again. Nor is a result remembered if the store takes no write then.
 - **Slow views** (`wrong_catalogs_list_a_slow_views_numbers_as_text`, found by the same review): A view that took over 10 s was listed
   with its declared types, so SQLAlchemy joined its counts as text. Its columns are now listed as `unknown`, so tools go by the
   result's types. Failing the query, or waiting, would let one view keep every tool from the catalogs.

@@ -24,6 +24,9 @@
   That request is now refused too, and its reply says that the transaction is over. The same tester found that after
   a `COMMIT` whose reply was cut, an unrelated batch was told that it had committed. Only `COMMIT` and `ROLLBACK` now hear
   the old transaction's outcome.
+- **Still open:** Without that header, a transaction that `batch(["BEGIN"])` opens has no URL of its own until the next statement has been
+  answered, or at all under a URL that is no node's. Taking every such batch for the driver's would send Python's client there too.
+  The last test in `faults.test.js` is expected to fail.
 - **Data that it reached:** Parts that were committed stay.
 - **Cost:** An app may never end a transaction that its driver forgot. Its statements then fail for a
   minute, which is as long as the transaction could have lasted, or until its next `BEGIN`. Under a URL that is no node's,

@@ -45,6 +45,7 @@ async function throughProxy(t, added = () => ({})) {
       method: asked.method,
       headers: { ...asked.headers, ...added(asked.headers.host ?? "") },
     };
+    if (options.headers["sec-fetch-mode"] === "") delete options.headers["sec-fetch-mode"];
     // The URL says when the driver forgot its transaction.
     const path = clock.isMinuteLater ? asked.url.replace(/(?<=\/in\/\w+-)\d+/, "1") : asked.url;
     const passed = request(new URL(path.slice(prefix.length), db.url), options, (reply) => {
@@ -184,3 +185,12 @@ for (const [name, added, message] of MISLEADING) {
     assert.equal(new Set(trusted).size, 1);
   });
 }
+
+test("expected to fail: a BEGIN in a batch holds if fetch doesn't name itself", async (t) => {
+  const { connection, faults, entries } = await throughProxy(t, () => ({ "sec-fetch-mode": "" }));
+  await connection.batch(["BEGIN"]);
+  faults.push(FAULTS[0]);
+  await assert.rejects(connection.run(INSERT, ["first"]));
+  await connection.run(INSERT, ["second"]).catch(() => {});
+  assert.deepEqual(await entries(), ["second"], "the bug is gone: remove this mark");
+});

@@ -342,8 +342,9 @@ impl Connection {
 
     pub fn start(&self, ready: Ready) -> PgWireResult<Outcome> {
         let run = |query: Box<Query>| {
-            let (schema, Query { planned, app, conversions }) = (query.schema(), *query);
-            if app.is_some() {
+            let (schema, Query { planned, reads_tables, conversions, .. }) =
+                (query.schema(), *query);
+            if reads_tables {
                 self.settings.lock().last_snapshot = planned.snapshot();
             }
             let (sent, batches) = (schema.clone(), self.server.engine.run(planned));

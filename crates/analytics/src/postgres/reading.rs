@@ -79,10 +79,7 @@ impl ClientStatement {
             Some(schema) => CATALOG_SCHEMAS.contains(&schema),
             None => table.starts_with("pg_") && !is_apps(app, table),
         });
-        let reads_app = reads(written, |schema, table| {
-            schema.is_none_or(|it| [LIVE_SCHEMA, HISTORY_SCHEMA].contains(&it))
-                && is_apps(app, table)
-        });
+        let reads_app = self.reads_tables_of(app);
         if reads_app && reads_catalogs {
             return Err(Code::BadRequest
                 .error("a query can't read both the catalogs and the app's tables: send two"));
@@ -93,6 +90,15 @@ impl ClientStatement {
         let ast = tools::plannable(loose.clone());
         allowed::check(&ast)?;
         Ok(Some(Statement { ast, words: Arc::default() }))
+    }
+
+    pub fn reads_tables_of(&self, app: &AppAt) -> bool {
+        self.ast().is_some_and(|written| {
+            reads(written, |schema, table| {
+                schema.is_none_or(|it| [LIVE_SCHEMA, HISTORY_SCHEMA].contains(&it))
+                    && is_apps(app, table)
+            })
+        })
     }
 }
 

@@ -42,6 +42,8 @@ pub struct Query {
     pub planned: Planned,
     /// `None` for a query of the catalogs.
     pub app: Option<AppAt>,
+    /// Whether it names any of the app's tables, as a keep-alive's `SELECT 1` doesn't.
+    pub reads_tables: bool,
     pub conversions: Conversions,
 }
 
@@ -80,7 +82,8 @@ impl Query {
         if let (Ok(exact), Some(_)) = (&statement.exact, &app) {
             planned.schema = names::as_written(exact, &planned.schema);
         }
-        Self { planned, app, conversions: Conversions::default() }
+        let reads_tables = app.as_ref().is_some_and(|app| statement.reads_tables_of(app));
+        Self { planned, app, reads_tables, conversions: Conversions::default() }
     }
 
     pub fn schema(&self) -> SchemaRef {

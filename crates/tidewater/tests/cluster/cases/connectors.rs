@@ -2,6 +2,7 @@
 
 cases! {
     loss_feed_skips_changes_after_a_read_at_a_time,
+    loss_feed_skips_changes_as_a_ping_moves_the_snapshot,
     loss_feed_skips_changes_as_current_setting_moves_the_snapshot,
     promise_bound_values_and_formats_agree,
     stop_asyncpg_cannot_bind_a_parameter_that_is_used_twice,
@@ -19,6 +20,7 @@ cases! {
     wrong_asyncpg_float_divisor_becomes_an_integer,
     wrong_asyncpg_integer_parameter_makes_division_fractional,
     wrong_asyncpg_is_told_to_cut_a_price_to_an_integer,
+    wrong_binary_copy_after_another_client_of_its_token_read_the_catalogs fails with "expected the price 10, got [(4621819117588971520,)]",
     wrong_binary_copy_by_types_from_another_connections_result,
     wrong_binary_copy_is_not_in_the_types_that_were_told,
     wrong_binary_copy_turns_prices_into_huge_integers,
