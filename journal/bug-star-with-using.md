@@ -1,7 +1,8 @@
 # The column that USING shares was not one column
 
 Found by the review of 0.3.0 (`star-with-using`), the tester of clients (`wrong_subquerys_using_column_is_taken_from_the_outer_query`,
-`wrong_star_over_a_second_left_join_loses_its_using_key`, `wrong_using_column_beside_a_star_is_null`), and the testers of the fixes
+`wrong_star_over_a_second_left_join_loses_its_using_key`, `wrong_using_column_beside_a_star_is_null`,
+`wrong_star_reorders_using_columns_beside_a_natural_join`), and the testers of the fixes
 (`wrong_star_over_three_using_joins_repeats_the_column`, `stop_star_over_three_using_joins_loses_a_tables_column`,
 `stop_star_over_an_outer_using_join_loses_a_tables_column`, `stop_column_of_three_using_joins_is_ambiguous`).
 

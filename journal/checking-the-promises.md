@@ -16,6 +16,9 @@ each record against the promises, with the checker unchanged. All runs used unop
 | After the fixes of reseeds and reused names, by their authors: all phases but the last | 20106 | 989,240 | 177 | P1 and R1, by the same fault of the check. The longest lag was 17 s |
 | `7ce5712`, by its authors: all phases but `stalled-lake` | 20107 | 729,576 | 181 | None. The longest lag was 16 s |
 | The same, `stalled-lake` with the mended check | 20108 | 51,809 | 4 | None |
+| The same, by the tester of the core: every default phase | 60417 | 527,784 | 222 | R1, once: a lake node stayed down when `dev start` came 0.2 s after its kill |
+| The same, `mixed`, `stalled-lake` and `storm` with the mended check, spare edges and a short retention | 60418 | 280,879 | 199 | None |
+| The same, `calm` | 60420 | 84,965 | 0 | None |
 
 A run with spare edges and a short retention (seed 90614), on the code of seed 90613, broke nothing.
 

@@ -41,7 +41,7 @@ const QUERY_TIME: Duration = Duration::from_secs(3600);
 /// How often a query that misses a file or runs out of memory is run again, before it is refused.
 const RERUNS: usize = 5;
 /// What each sort sets aside for merging, in the last of those runs.
-const FRUGAL_MERGE_BYTES: usize = 1 << 20;
+pub(crate) const FRUGAL_MERGE_BYTES: usize = 1 << 20;
 /// Unbounded, one merge takes all the memory that is free.
 const SPILLS_A_MERGE: usize = 8;
 /// Nice 5 on Linux: a third of the weight of an ingest thread. At the lowest priority, queries all

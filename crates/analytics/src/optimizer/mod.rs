@@ -11,6 +11,7 @@ mod held;
 mod in_parts;
 mod interrupt;
 mod lists;
+mod long_limits;
 mod loops;
 mod offsets;
 mod pause;
@@ -110,6 +111,7 @@ pub fn physical_rules(
     let covers_merge_joins = !planted("projections-into-merge-joins");
     rules.insert(after + 1, Arc::new(forget::Forgetting { covers_merge_joins }));
     rules.insert(after + 2, Arc::new(offsets::Offsets));
+    rules.push(Arc::new(long_limits::LongLimits));
     rules.push(Arc::new(loops::Looping));
     rules.push(Arc::new(pause::Pausing));
     rules.push(Arc::new(in_parts::Parting));

@@ -10,7 +10,7 @@ use super::results::{self, Sight};
 use super::settings::{Settings, is_command};
 use super::statements::Statements;
 use super::told::{Described, Query};
-use super::{Server, duckdb, error, failure, listing, names, noted, rows};
+use super::{Server, duckdb, error, failure, listing, noted, rows};
 use crate::sql::{AppAt, Planner, Statement};
 use crate::tables::{Kind, Room, Typing};
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
@@ -105,7 +105,6 @@ impl Ready {
 /// A query of the app's tables, as the dialect is to get it.
 fn for_app(statement: &ClientStatement) -> Result<Statement> {
     let mut exact = statement.exact.clone()?;
-    names::name_inner_columns(&mut exact.ast);
     super::sort_keys::sort_by_result_names(&mut exact.ast);
     Ok(exact)
 }

@@ -2,9 +2,9 @@
 //! ask about things that the lake's tables don't have: keys, indexes, defaults and comments.
 
 use super::amended::ADDED;
-use super::names::name_of;
 use crate::dialect::{label_at, selects};
 use crate::sql;
+use crate::sql::name_of;
 use datafusion::sql::sqlparser::ast::*;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;

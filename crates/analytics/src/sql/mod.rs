@@ -1,6 +1,7 @@
 //! From the text of a query to a plan whose answer never changes.
 
 mod catalog;
+mod column_names;
 mod expansion;
 mod loose;
 mod placeholders;
@@ -11,6 +12,7 @@ mod statement;
 mod using;
 
 pub use catalog::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA};
+pub use column_names::name_of;
 pub use loose::{is_within_limits, parse_as_postgres};
 pub use plan::{Planned, Planner};
 pub use session::{session, with_functions};

@@ -32,6 +32,8 @@ const PLANNED_AT_ONCE: usize = 32;
 pub struct Planner {
     app: AppAt,
     statement: Statement,
+    /// The statement with each series' column called `value`, as in SQLite, in case it means that.
+    with_values: Option<ast::Statement>,
     session: SessionState,
     /// Whether rows can come in more than one order. If not, the query is run as it is written.
     parallel: bool,
@@ -64,8 +66,14 @@ impl Planner {
     /// For a query of the app's tables.
     pub fn new(mut session: SessionState, app: AppAt, mut statement: Statement) -> Result<Self> {
         let (uses, memory) = (Uses::default(), claim_for_sql(statement.words.tokens)?);
+        let mut with_values = None;
         if matches!(statement.ast, ast::Statement::Query(_) | ast::Statement::Explain { .. }) {
-            dialect::lower(&mut statement.ast, &uses, &|word| statement.words.contains(word))?;
+            super::column_names::name_inner_columns(&mut statement.ast);
+            let has = |word| statement.words.contains(word);
+            if has("value") && (has("generate_series") || has("range")) {
+                dialect::lower(with_values.insert(statement.ast.clone()), &uses, true)?;
+            }
+            dialect::lower(&mut statement.ast, &uses, false)?;
         }
         let (catalogs, catalog) = (MemoryCatalogProviderList::new(), MemoryCatalogProvider::new());
         app.register(&catalog, |name| statement.words.contains(name)).map_err(for_user)?;
@@ -77,7 +85,12 @@ impl Planner {
         let is_table =
             |name: &TableReference| !session.table_functions().contains_key(name.table());
         let parallel = tables.iter().any(is_table);
-        Ok(Self { uses: Some(uses), memory, ..Self::in_session(session, app, statement, parallel) })
+        Ok(Self {
+            uses: Some(uses),
+            memory,
+            with_values,
+            ..Self::in_session(session, app, statement, parallel)
+        })
     }
 
     /// For a session that has its tables already.
@@ -96,7 +109,7 @@ impl Planner {
         session.mark_start_execution();
         let now = UNIX_EPOCH + Duration::from_micros(app.view.time.0.max(0) as u64);
         session.execution_props_mut().query_execution_start_time = Some(now.into());
-        Self { app, statement, session, parallel, uses: None, memory: None }
+        Self { app, statement, session, parallel, uses: None, memory: None, with_values: None }
     }
 
     /// The types of `$1`, `$2`…, where the statement shows them.
@@ -152,7 +165,18 @@ impl Planner {
     }
 
     async fn unbound(&self, parameters: Option<ParamValues>) -> Result<LogicalPlan> {
-        let query = match &self.statement.ast {
+        match (self.read_as(&self.statement.ast, parameters.clone()).await, &self.with_values) {
+            (Err(error), Some(other)) => self.read_as(other, parameters).await.map_err(|_| error),
+            (plan, _) => plan,
+        }
+    }
+
+    async fn read_as(
+        &self,
+        statement: &ast::Statement,
+        parameters: Option<ParamValues>,
+    ) -> Result<LogicalPlan> {
+        let query = match statement {
             ast::Statement::Explain { statement, .. } => statement,
             other => other,
         };

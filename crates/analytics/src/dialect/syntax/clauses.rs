@@ -283,8 +283,7 @@ impl Lowering<'_> {
             };
             *expr = call(if place < 2 { "SERIES BOUND" } else { "SERIES STEP" }, [expr.clone()]);
         }
-        // `value` is DataFusion's name for the column.
-        if !(self.is_named)("value") || alias.as_ref().is_some_and(|it| it.name.value == "value") {
+        if !self.keeps_value {
             name_column(alias, name);
         }
         self.accept(name)

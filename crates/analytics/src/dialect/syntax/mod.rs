@@ -25,13 +25,9 @@ use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 use tidewater_model::{Code, Error, Result};
 
-/// `is_named` says whether a word is anywhere in the statement.
-pub fn lower(
-    statement: &mut Statement,
-    uses: &Uses,
-    is_named: &dyn Fn(&str) -> bool,
-) -> Result<()> {
-    let mut lowering = Lowering { uses, is_named, frames: Vec::new(), depth: 0, tables: 0 };
+/// With `keeps_value`, a series' column is called `value`, and not as its table is.
+pub fn lower(statement: &mut Statement, uses: &Uses, keeps_value: bool) -> Result<()> {
+    let mut lowering = Lowering { uses, keeps_value, frames: Vec::new(), depth: 0, tables: 0 };
     VisitMut::visit(statement, &mut lowering).break_value().map_or(Ok(()), Err)?;
     namesakes::tell_apart(statement);
     let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut outer::OuterTables::default());
@@ -40,7 +36,7 @@ pub fn lower(
 
 struct Lowering<'a> {
     uses: &'a Uses,
-    is_named: &'a dyn Fn(&str) -> bool,
+    keeps_value: bool,
     /// The frames of the calls that are being visited. DataFusion reads those as they are written.
     frames: Vec<Option<WindowFrame>>,
     /// How many queries are being visited.
