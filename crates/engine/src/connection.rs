@@ -73,6 +73,8 @@ impl Connection {
         };
         connection.fit(host, Settings::default())?;
         key.settings.apply(&connection.handle, Settings::default())?;
+        // A fitting that was cut short may have passed over objects, and must not reach the pool.
+        host.meter.carry_on(0)?;
         metrics::counter!("tidewater_engine_connections_opened_total").increment(1);
         Ok(connection)
     }

@@ -189,3 +189,28 @@ fn deep_nesting_does_not_overflow_the_stack() {
         }
     }
 }
+
+#[test]
+fn a_lens_that_ran_out_of_budget_is_not_kept() {
+    bound_statement_memory();
+    let tables =
+        (0..400).map(|n| format!("CREATE TABLE t{n}(a UNIQUE, b, c);")).collect::<String>();
+    let first = tables
+        + "CREATE TABLE jobs(title); CREATE VIEW titles AS SELECT title FROM jobs;
+           CREATE TRIGGER noted AFTER INSERT ON jobs BEGIN INSERT INTO t0(a) SELECT count(*) FROM titles; END";
+    let mut app = App::default();
+    for sql in [first, "ALTER TABLE jobs RENAME title TO name".into()] {
+        let migration = tidewater_schema::Migration { sql, ..Default::default() };
+        app.push(Arc::new(tidewater_schema::publish(app.versions(), &migration).unwrap()));
+    }
+    let (engine, mut pages) = (Engine::new(), MemoryPages::default());
+    let created = engine.create(Context::new(&mut pages, Some(&app))).unwrap();
+    pages.apply(&created.delta);
+    let insert = SqlRequest::single(Statement::new("INSERT INTO jobs VALUES ('a')", Vec::new()));
+    let insert = SqlRequest { version: Some(tidewater_model::Version(1)), ..insert };
+    let mut run =
+        |budget| engine.run(&insert, Context { budget, ..Context::new(&mut pages, Some(&app)) });
+    assert!(matches!(run(Budget::Inline), Outcome::OverBudget));
+    let Outcome::Done(done) = run(Budget::Full) else { panic!("the insert was refused") };
+    done.results[0].as_ref().unwrap();
+}

@@ -244,6 +244,7 @@ impl App {
             return Ok(lens.clone());
         }
         let lens = Arc::new(self.unpacked_from(client.min(stored)).build_lens(stored, client)?);
+        crate::sql::effort::end_if_stopped();
         let mut lenses = self.0.lenses.lock();
         if lenses.len() >= CACHED_LENSES {
             lenses.pop_first();

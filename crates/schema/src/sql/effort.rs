@@ -48,6 +48,11 @@ impl Tally {
     }
 }
 
+/// Comes before a result is kept. SQLite fails work that has been stopped, which may pass for an answer.
+pub(crate) fn end_if_stopped() {
+    report(Effort::Looks(0));
+}
+
 #[cold]
 fn report(effort: Effort) {
     if let Some(listener) = LISTENER.get() {
