@@ -21,4 +21,7 @@ has the value from before that, as analysts do, until the row is updated.
 **Cost:** A release that rewrites a table with a stored column compares its rows. An import refuses a file with such a nested value, an
 export too, as it can't tell that from a value that another SQLite computed otherwise.
 
+**The first fix** made such a release quadratic if the table's key has another collation than its column, as the tester of fixes found
+(`stop_release_compares_a_stored_column_row_by_row`). Rows are now paired in the key's collation too.
+
 **Test:** `wrong_past_recomputes_a_stored_json_column`.

@@ -284,7 +284,19 @@ impl Rebuild<'_> {
         let (old_key, new_key) = (self.from.key(self.old, "old"), self.to.key(self.new, "new"));
         let mut same = match (&self.old.key, &self.new.key) {
             (TreeKey::WithoutRowid(old), TreeKey::WithoutRowid(new)) if old == new => {
-                old_key.iter().zip(&new_key).skip(1).map(|(a, b)| format!("{a} = {b}")).collect()
+                // A key may have another collation than its column, and serves only that one.
+                let mut select = self.connection.prepare(
+                    "SELECT coll FROM temp.pragma_index_xinfo(?1, 'main') WHERE key
+                     UNION SELECT coll FROM temp.pragma_index_xinfo(?2, 'main') WHERE key",
+                )?;
+                let mut endings = vec![String::new()];
+                for collation in select.query_map([&*before.name, target], |row| row.get(0))? {
+                    let collation: String = collation?;
+                    endings.push(format!(" COLLATE {}", quote(&collation)));
+                }
+                let keys = old_key.iter().zip(&new_key).skip(1);
+                keys.flat_map(|(a, b)| endings.iter().map(move |it| format!("{a} = {b}{it}")))
+                    .collect()
             }
             (TreeKey::WithoutRowid(_), _) | (_, TreeKey::WithoutRowid(_)) => vec!["0".to_owned()],
             _ => vec![format!("{} = {}", old_key[0], new_key[0])],

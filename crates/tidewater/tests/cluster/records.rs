@@ -183,7 +183,7 @@ fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copie
         client.create(&db, REGIONS[0], None).unwrap();
         let rows = "INSERT INTO t VALUES (1, 'pump', 'open'), (2, 'hose', 'open')";
         let steps = [[create, rows, "ALTER TABLE t RENAME TO old"].map(String::from).into(), steps];
-        steps.concat().iter().for_each(|sql| _ = client.script(&db, sql).unwrap());
+        steps.concat().iter().for_each(|sql| client.script(&db, sql).unwrap());
         let path = format!("/v1/history/{db}/row?to=now&table=t&key=[2]");
         let reply = client.patiently(|it| it.get(&path)).unwrap();
         let ops = reply["changes"].as_array().unwrap().iter().map(|it| &it["op"]);

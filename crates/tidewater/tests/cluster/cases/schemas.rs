@@ -35,6 +35,7 @@ cases! {
     stop_own_table_unwritable_after_parent_is_dropped,
     stop_own_view_is_ruined_by_a_rename,
     stop_refused_publish_has_retired_the_version_in_use,
+    stop_release_compares_a_stored_column_row_by_row,
     stop_release_that_mends_is_never_tried_while_clients_ask,
     stop_retirement_in_a_short_cut_strands_a_listed_database,
     stop_search_index_makes_a_table_unwritable,
