@@ -15,3 +15,6 @@
   `folders_that_are_moved_need_an_operators_word_only_if_most_move_at_once`, and the seeded
   `a_group_rests_on_copies_if_they_and_empty_disks_are_a_majority`. Earlier tests' copies now lack `origin`, so that they still stand
   for a disk's image, and test the other witnesses.
+
+The tester of this fix found that a member which began empty beside a copy forgot so when it restarted, and a lake node then vouched. Such a
+member now notes its log as a copy too: `loss_restart_forgets_that_a_group_rests_on_a_copy_and_an_empty_folder`.

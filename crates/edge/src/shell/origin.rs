@@ -86,11 +86,10 @@ pub fn keep_noting(folder: PathBuf, node: Arc<Node>) -> io::Result<()> {
     let note = move || {
         let (mut noted, mut due) = (None::<Vec<GroupId>>, Instant::now());
         loop {
-            let mut copied = Vec::new();
-            if noted.as_ref().is_none_or(|groups| !groups.is_empty()) {
+            let copied: Vec<_> = {
                 let raft = &node.state.lock().core.env.raft;
-                copied.extend(raft.groups().into_iter().filter(|group| raft.is_copied(*group)));
-            }
+                raft.groups().into_iter().filter(|group| raft.is_copied(*group)).collect()
+            };
             let is_news = noted.as_ref() != Some(&copied);
             if is_news || due <= Instant::now() {
                 due = Instant::now() + REPLACE_EVERY;

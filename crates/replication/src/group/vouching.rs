@@ -103,8 +103,12 @@ impl RaftGroup {
         self.vouching.origin = Origin::Copied;
     }
 
+    /// A member that began empty beside a copy may have filled its log from that.
     pub fn is_copied(&self) -> bool {
-        self.vouching.origin == Origin::Copied && !self.is_written_off()
+        let Vouching { origin, origins, .. } = &self.vouching;
+        let is_beside_a_copy = || origins.values().any(|it| *it == Origin::Copied);
+        (*origin == Origin::Copied || *origin == Origin::Empty && is_beside_a_copy())
+            && !self.is_written_off()
     }
 
     /// Whether some majority of the voters has only copies and empty disks, and so may have lost

@@ -626,6 +626,8 @@ fn a_group_rests_on_copies_if_they_and_empty_disks_are_a_majority() {
         let leader = cluster.leader(G).unwrap();
         let expected = copied + usize::from(is_one_emptied) >= 2;
         assert_eq!(cluster.raft(leader).unwrap().rests_on_copies(G), expected, "seed {seed}");
+        let must_remember = copied == 3 || is_one_emptied && copied > 0;
+        assert_eq!(cluster.raft(nodes[2]).unwrap().is_copied(G), must_remember, "seed {seed}");
         cluster.raft(leader).unwrap().vouch(G);
         request(&mut cluster);
         cluster.run_for(ms(1000));
