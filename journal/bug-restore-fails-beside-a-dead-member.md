@@ -7,3 +7,6 @@
 - **Data that it reached:** None.
 - **Cost:** None.
 - **Test:** `stop_restore_from_backup_fails_if_the_dead_edge_has_seats`.
+
+The tester of this fix found that, with no spare, the driver gave the dead edge its seat again. When that edge returned, it took its old log
+for the new group's, and panicked. Placement now drops a dead member that is no voter: `stop_rebuilt_group_seats_its_dead_member_again`.

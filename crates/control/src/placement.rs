@@ -71,7 +71,13 @@ impl Placement<'_> {
             if is_stuck || self.is_sound(route, hosts) {
                 continue;
             }
-            let to = self.step(route, self.fill(route, &counts));
+            let mut to = self.step(route, self.fill(route, &counts));
+            // A group that was founded again without a dead member must not call it: the log that
+            // it has is of another history.
+            let voters = &self.led[&route.group];
+            if voters.iter().all(|voter| to.contains(voter)) {
+                to.retain(|member| voters.contains(member) || !self.layout.is_dead(*member));
+            }
             if to != route.members {
                 counts.take(to.iter().filter(|member| !route.members.contains(member)));
                 busy.insert(&route.region);

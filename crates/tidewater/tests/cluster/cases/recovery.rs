@@ -32,6 +32,7 @@ cases! {
     stop_newest_folders_are_refused_for_the_idle_groups,
     stop_one_schema_blocks_write_off_of_region,
     stop_only_deleted_leaves_out_children_of_a_row_that_is_not_in_doubt,
+    stop_rebuilt_group_seats_its_dead_member_again,
     stop_region_lost_in_two_steps_cannot_be_written_off,
     stop_release_given_to_a_stopped_old_copy_never_reaches_the_newest,
     stop_reseed_never_ends_if_catalog_lacks_a_version,
