@@ -125,6 +125,11 @@ impl Control {
         self.listings_where("?1 = '' AND tokens_revoked_before > 0", "").await
     }
 
+    pub async fn unfinished_deletes(&self) -> Result<Vec<DbId>> {
+        let listings = self.listings_where("state = ?1", "deleting").await?;
+        Ok(listings.iter().map(|it| it.db).collect())
+    }
+
     pub async fn listings_of(&self, databases: &[DbId]) -> Result<Vec<Listing>> {
         self.listings_where("id IN (SELECT value FROM json_each(?1))", &json(&databases)).await
     }

@@ -89,6 +89,17 @@ impl Reseeding {
         Ok(())
     }
 
+    /// A delete finds no home for a database that a reseed has ended, and old pointers may lead it
+    /// in a circle.
+    pub(super) async fn finish_deletes(&mut self) -> Result<()> {
+        let mut ended = self.lake.newest_of(&self.control().unfinished_deletes().await?).await?;
+        ended.retain(|_, it| it.is_deleted());
+        let mut ended = Vec::from_iter(ended.into_keys());
+        self.look_again(&ended).await?;
+        ended.retain(|db| !self.owners.contains_key(db));
+        self.control().forget_lost(&[], &ended, &[]).await
+    }
+
     /// A database that is served keeps its name. One that the catalog has given it to, and that no
     /// group holds, ends.
     pub(super) async fn free_names(&mut self, mut held: Vec<&DatabaseInfo>) -> Result<()> {

@@ -217,6 +217,7 @@ async fn reseed(
         run.mend_what_moved_meanwhile(&groups).await?;
     }
     if !preview {
+        run.finish_deletes().await?;
         run.end_namesakes().await?;
         run.end_strays().await?;
         run.control().list_ended_groups(&fenced).await?;

@@ -24,6 +24,7 @@ cases! {
     loss_written_off_group_is_moved_and_erased,
     promise_command_gives_no_code_for_unknown_outcome,
     promise_refused_reseed_is_applied_and_not_audited,
+    stop_delete_never_ends_after_a_reseed_of_two_former_homes,
     stop_drained_edge_hides_emptied_groups_from_reseed,
     stop_emptied_catalog_cannot_be_reseeded,
     stop_emptied_catalog_is_not_rebuilt_after_its_members_changed,
