@@ -14,3 +14,6 @@
 - **Cost:** Those rows are written once more. Each sweep reads the first page of such an app's databases.
 - **Test:** The case, and the engine's `earlier::history_has_the_default_that_follows_set_default` and
   `earlier::a_later_copy_of_that_table_keeps_the_default`.
+- **The repair's first form** updated the rows, which changed a stored JSON column, as the tester of the fixes found. A
+  table with stored columns now has its rows only logged:
+  `earlier::logging_a_missed_default_computes_no_stored_column_again`.

@@ -31,3 +31,6 @@ Found by the tester of operations and the tester of the manual's caveats. Both c
 - **Tests:** `swallowed::an_index_that_has_lost_a_root_…`, `swallowed::one_that_has_lost_words_in_a_merge_…`,
   `earlier::an_index_whose_lost_root_was_merged_away_misses_no_row`, two tests there of sound indexes, and the edge's
   `examinations`. `an_index_with_neither_its_text_nor_its_sizes_misses_no_row_after_a_merge` is expected to fail.
+- **The count's first form** broke a sound index with a `languageid` near 2^31, as the tester of the fixes found, since
+  `fts4aux` takes 32 bits. Such an index is now left unchecked, so damage to it would go unseen:
+  `loss_check_breaks_a_sound_full_text_index`.

@@ -13,3 +13,7 @@
 - **Where only SQLite can expand a `*`,** as in a `NATURAL JOIN`, the table first became a subquery. That had no rowid, no
   schema name and no `INDEXED BY`. The table's name now carries the order to SQLite (`sqlite/c/stars.c`). The test is
   `views::an_older_client_reads_a_rowid_beside_the_star_of_a_natural_join`.
+- **That fix's first form leaked,** as the tester of the fixes found. A client could type such a name, and so read an
+  index's own tables unseen by their guard, or have a table of that name read another. It now leads only to an ordinary
+  table that is behind no index, and only if no table has the name itself. The cases are
+  `leak_mark_of_an_order_shows_deleted_rows` and `wrong_table_with_the_mark_of_an_order_reads_another_table`.

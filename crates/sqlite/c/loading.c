@@ -122,6 +122,32 @@ static int twLoadsDefault(sqlite3 *db, Table *pTab, Column *pCol, Mem *pValue){
   return isDefault;
 }
 
+static int twFindSubtypeReader(Walker *pWalker, Expr *pExpr){
+  FuncDef *pDef;
+  int nArg;
+  if( pExpr->op!=TK_FUNCTION ) return WRC_Continue;
+  nArg = pExpr->x.pList ? pExpr->x.pList->nExpr : 0;
+  pDef = sqlite3FindFunction((sqlite3*)pWalker->u.aiCol, pExpr->u.zToken, nArg, SQLITE_UTF8, 0);
+  return pDef && (pDef->funcFlags & SQLITE_SUBTYPE) ? WRC_Abort : WRC_Continue;
+}
+
+/* An UPDATE computes every stored column again, and the row's values have lost their JSON subtypes
+** by then. So one may change though its inputs don't, and its indexes must follow. */
+static int twMayComeOutOtherwise(sqlite3 *db, Table *pTab, int iCol){
+  Walker w;
+  int i;
+  if( (pTab->aCol[iCol].colFlags & COLFLAG_STORED)==0 ) return 0;
+  memset(&w, 0, sizeof(w));
+  w.xExprCallback = twFindSubtypeReader;
+  w.u.aiCol = (int*)db;
+  for(i=0; i<pTab->nCol; i++){
+    Column *pCol = &pTab->aCol[i];
+    if( (i==iCol || (pCol->colFlags & COLFLAG_VIRTUAL))
+     && sqlite3WalkExpr(&w, sqlite3ColumnExpr(pTab, pCol))==WRC_Abort ) return 1;
+  }
+  return 0;
+}
+
 /* Every other connection would compute other values and index entries for the same rows. */
 static void twRefuseOtherLike(Parse *pParse, Table *pTab, Index *pFilled){
   sqlite3 *db = pParse->db;

@@ -1,4 +1,4 @@
-/* What loading.patch and earlier.patch call, from loading.c. */
+/* What loading.patch, earlier.patch and stored.patch call, from loading.c. */
 
 static int twIsGiven(Parse*, Table*, int);
 static void twSkipGenerated(Parse*, Table*, int);
@@ -6,3 +6,4 @@ static int twSkipsConstructor(sqlite3*, Table*);
 static void twRefuseOtherLike(Parse*, Table*, Index*);
 static int twStaysReal(Mem*);
 static int twLoadsDefault(sqlite3*, Table*, Column*, Mem*);
+static int twMayComeOutOtherwise(sqlite3*, Table*, int);

@@ -1,7 +1,8 @@
 /*
 ** Lets SQLite expand a `*` in the order that a client's version declared, where the stored table has
 ** another. The statement then names the table as TW_ORDERED, its real name and its columns in order,
-** with each of those after its length and a colon.
+** with each of those after its length and a colon. A client can type that too, so it leads only to
+** tables that any client may read.
 */
 
 static int twIsOrdered(const SrcItem *pItem){
@@ -22,7 +23,7 @@ static char *twNextName(sqlite3 *db, const char **pz){
 static const char *twTakeOrder(Parse *pParse, SrcItem *pItem){
   char *zMarked = pItem->zName, *zName;
   const char *z;
-  if( !twIsOrdered(pItem) ) return 0;
+  if( !twIsOrdered(pItem) || sqlite3FindTable(pParse->db, zMarked, 0) ) return 0;
   z = zMarked+sizeof(TW_ORDERED)-1;
   if( (zName = twNextName(pParse->db, &z))==0 ) return 0;
   pItem->zName = zName;
@@ -35,7 +36,11 @@ static void twSetOrder(Parse *pParse, SrcItem *pItem, const char *zOrder){
   Table *pTab = pItem->pSTab;
   int *aOrder, *aListed, nListed = 0, i;
   char *zName;
-  if( zOrder==0 || pTab->nCol<=0 ) return;
+  if( zOrder==0 ) return;
+  if( !IsOrdinaryTable(pTab) || sqlite3ShadowTableName(db, pTab->zName, 0) ){
+    sqlite3ErrorMsg(pParse, "names that start with " TW_RETYPED " are reserved");
+    return;
+  }
   aOrder = sqlite3DbMallocZero(db, 2*sizeof(int)*pTab->nCol);
   if( aOrder==0 || sqlite3ParserAddCleanup(pParse, sqlite3DbFree, aOrder)==0 ) return;
   aListed = aOrder+pTab->nCol;

@@ -226,3 +226,16 @@ fn so_is_one_that_its_app_has_not_kept_like_its_content() {
         assert_eq!((home.log.len(), home.last_logged()), (records + 1, Vec::new()), "seed {seed}");
     }
 }
+
+#[test]
+fn logging_a_missed_default_computes_no_stored_column_again() {
+    let mut home = at_first_version("default", &[]);
+    crate::large::release(&mut home, "ALTER TABLE jobs ADD doc AS (json_array(tag)) STORED", false);
+    home = home.upgraded_earlier();
+    let insert =
+        SqlRequest { access: Access::Load, ..single("INSERT INTO jobs(tag) VALUES (json('[1]'))") };
+    home.request(insert).unwrap().remove(0).unwrap();
+    let records = home.log.len();
+    assert_eq!(home.value("SELECT doc FROM jobs"), "[[1]]".into());
+    assert_eq!((home.log.len(), home.last_logged()), (records + 1, vec!["[[1]]".into()]));
+}

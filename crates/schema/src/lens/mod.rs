@@ -13,7 +13,7 @@ pub(crate) mod trigger_views;
 
 pub use captured::{Captured, CapturedColumn};
 
-use crate::names::{HIDDEN, Names};
+use crate::names::{HIDDEN, Names, ORDERED};
 use crate::own::OwnRows;
 use crate::retyping::may_lack_marks;
 use crate::sql::Tokens;
@@ -224,8 +224,9 @@ impl Lens {
         // In some places SQLite takes a string for a name.
         let is_hidden = |at: &usize| {
             let name = tokens.name(*at).to_ascii_lowercase();
-            name.strip_prefix(HIDDEN)
-                .is_some_and(|rest| !tokens.is_literal(*at) || rest.starts_with('t'))
+            name.strip_prefix(HIDDEN).is_some_and(|rest| {
+                !tokens.is_literal(*at) || rest.starts_with('t') || name.starts_with(ORDERED)
+            })
         };
         let Some(name) = tokens.all().find(is_hidden).map(|at| tokens.name(at)) else {
             return Ok(());

@@ -85,6 +85,10 @@ fn refusing(connection: &Connection, name: &str, create: &str) -> rusqlite::Resu
     let select = format!("SELECT level / {LEVELS} FROM main.{segments} UNION SELECT 0");
     let trees: Vec<i64> =
         connection.prepare(&select)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+    // What counts the words takes a tree's number in 32 bits.
+    if trees.iter().any(|tree| i32::try_from(*tree).is_err()) {
+        return Ok(String::new());
+    }
     let words = quote(&format!("__tw_words_of_{name}"));
     connection.execute(
         &format!("CREATE VIRTUAL TABLE temp.{words} USING fts4aux(main, {})", quote(name)),

@@ -1,10 +1,12 @@
 //! The cases in `tests/cases/schemas`.
 
 cases! {
+    leak_mark_of_an_order_shows_deleted_rows,
     leak_migration_randomblob_follows_from_database_id,
     leak_new_databases_share_their_random_secret,
     leak_reindex_indexes_rows_kept_out_of_search,
     loss_alter_column_to_integer_key_splits_home_and_lake,
+    loss_check_breaks_a_sound_full_text_index,
     loss_column_retyped_through_a_spare_sends_old_writes_astray,
     loss_comment_cuts_off_the_rest_of_a_migration,
     loss_copied_rows_take_a_later_default,
@@ -40,6 +42,7 @@ cases! {
     stop_retirement_in_a_short_cut_strands_a_listed_database,
     stop_search_index_makes_a_table_unwritable,
     stop_strict_column_with_misfit_default_breaks_the_past,
+    stop_update_corrupts_the_index_of_a_stored_json_column,
     wrong_cascade_stores_a_retyped_key_unconverted,
     wrong_drop_table_hands_children_to_later_rows,
     wrong_feed_keeps_deleted_rows_after_a_change_of_key,
@@ -59,6 +62,7 @@ cases! {
     wrong_retyped_child_is_orphaned_with_foreign_keys_on,
     wrong_table_info_gives_another_order_and_default,
     wrong_table_made_again_inherits_the_old_counter,
+    wrong_table_with_the_mark_of_an_order_reads_another_table,
     wrong_table_xinfo_lists_hidden_generated_column,
     wrong_tables_that_trade_names_share_a_counter,
     wrong_trigger_reads_the_writers_old_view,
