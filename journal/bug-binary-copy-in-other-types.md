@@ -26,7 +26,8 @@
   which its queries saw different types. A `COPY` that its connection hasn't described is planned at those moments too, and
   refused if a column differs. That holds for joins, views and expressions. Noting each query's own types was not taken: it costs each
   query a write, and misses a client that wraps its query before it copies. The last types always count, and others for ten minutes,
-  or until the token reads the catalogs. Longer would keep refusing a client that has asked again.
+  or until the token reads the catalogs. Longer would keep refusing a client that has asked again, as ConnectorX's partitioned read does.
+  The tester of the fixes showed that it is refused for those ten minutes. That is kept, as the server can't tell it from a client with the old types.
 - **Still open:** A client can be misled if another of its token has since read the catalogs, or has seen the new type and ten minutes
   have passed (`wrong_binary_copy_after_another_client_of_its_token_read_the_catalogs`). The server sees just what it would of one client
   that has asked again. Nor is a result remembered if the store takes no write then.

@@ -12,7 +12,11 @@
 - **Tried:**
   - Moving on when a token repeats a table. That split a statement that followed another on partly the same tables.
   - Moving a client on at once when it repeats its only table. That split a statement which it ran at the same time.
-  - On paper, never moving such a client on. A poller would be a minute behind, even after `compact`.
+  - Making DuckDB wait too. The tester of the fixes ran two threads on one `ATTACH`, and half of their queries failed: DuckDB refuses a
+    snapshot that is younger than its statement. Keeping the oldest awaited snapshot for the next series didn't help, most likely
+    because one thread's load is only sent once the other's has returned. So DuckDB never waits, and stays in its series
+    (`duckdb_stays_at_its_iceberg_snapshot_and_never_waits_for_the_next`).
+  - On paper, never moving any such client on. A poller would be a minute behind, even after `compact`.
   - Taking a read of a manifest or a data file for the end of a statement's loads. DuckDB reads one table's manifests before
     it loads the next, and caches the files, so a repeated statement sends nothing but its loads.
 - **Still open:** The server sees only loads and their times.

@@ -19,6 +19,8 @@
   - Noting each such transaction durably at its home, and refusing new streams' writes after one was dropped. A new connection
     looks just like one that forgot. So one fault would stop all new connections' writes for as long as the note lasted, and a
     client that paused for longer would still commit.
+- **Failed attempt at the redirect:** nginx, as it comes, turns a redirect to its backend into one to itself. So a wrong guess passed, and
+  stranded the connection, as the tester of the fixes showed. The redirect's URL now has an empty user, which such a proxy doesn't match.
 - **Failed attempt:** The first request after the minute was run. But the refusals had told the driver that it was in a
   transaction, so it had left `BEGIN` out of an atomic batch, and part of that committed. The tester of fixes found it.
   That request is now refused too, and its reply says that the transaction is over. The same tester found that after

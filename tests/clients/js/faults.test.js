@@ -50,6 +50,9 @@ async function throughProxy(t, added = () => ({})) {
     const path = clock.isMinuteLater ? asked.url.replace(/(?<=\/in\/\w+-)\d+/, "1") : asked.url;
     const passed = request(new URL(path.slice(prefix.length), db.url), options, (reply) => {
       if (fault) return reply.resume().on("end", () => asked.socket.destroy());
+      // As nginx mends a redirect to its backend.
+      const { location } = reply.headers;
+      if (location) reply.headers.location = location.replace("//localhost:", "//127.0.0.1:");
       reply.pipe(answer.writeHead(reply.statusCode ?? 502, reply.headers));
     });
     asked.pipe(passed);

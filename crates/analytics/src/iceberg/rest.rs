@@ -125,7 +125,11 @@ pub async fn table(
 ) -> Reply {
     let newest = catalog.app_of_table(&grant, &app).await?;
     let id = table_named(&newest, &table)?.id;
-    let load = catalog.join_series(&grant, client.as_deref(), &newest, id).await?;
+    let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let is_duckdb = agent.to_ascii_lowercase().contains("duckdb");
+    // DuckDB takes no snapshot that is younger than its statement, and its threads' statements would
+    // age behind a load that waits.
+    let load = catalog.join_series(&grant, client.as_deref(), &newest, id, !is_duckdb).await?;
     let app = &load.app;
     let table = app.app.version.schema.table(id).expect("a series is joined where the table is");
     let key = (app.app.version.app, table.id, app.view.cut.snapshot);
@@ -133,8 +137,7 @@ pub async fn table(
     let published =
         catalog.during_load(&load, catalog.published.try_get_with(key, publishing)).await?;
     let published = published.map_err(Arc::unwrap_or_clone)?;
-    let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
-    let metadata = match agent.to_ascii_lowercase().contains("duckdb") {
+    let metadata = match is_duckdb {
         true => published.metadata_for_duckdb(),
         false => published.metadata.clone(),
     };

@@ -79,13 +79,15 @@ pub struct Load {
 }
 
 impl Catalog {
-    /// The app as a load of `table` should see it. `newest` has that table.
+    /// The app as a load of `table` should see it. `newest` has that table. A load that mayn't
+    /// wait stays in its series.
     pub async fn join_series(
         &self,
         grant: &Grant,
         client: Option<&str>,
         newest: &AppAt,
         table: TableId,
+        may_wait: bool,
     ) -> Result<Load> {
         let path =
             Folder(format!("{}/{FOLDER}", newest.name())).path(&notes::name_of(grant, client));
@@ -99,7 +101,9 @@ impl Catalog {
                 Some(series) if series.snapshot >= snapshot => series.began = now,
                 // A client that polls one table never pauses, so the pause is made for it.
                 // Statements that are under way finish their loads meanwhile.
-                Some(series) if series.is_repeated_by(table, now) && waits < MOST_WAITS => {
+                Some(series)
+                    if may_wait && series.is_repeated_by(table, now) && waits < MOST_WAITS =>
+                {
                     tokio::time::sleep(PAUSE).await;
                     waits += 1;
                     continue;

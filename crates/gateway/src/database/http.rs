@@ -131,6 +131,9 @@ impl Call<'_> {
     fn redirect(&self, url: &str) -> Reply {
         let endpoint = if self.endpoint == Endpoint::Cursor { "cursor" } else { "pipeline" };
         let location = format!("{url}/{}/{}/v3/{endpoint}", root::TRIAL, root::checksum(url));
+        // A proxy may mend a redirect to its backend's URL, and so make a wrong guess pass. With an
+        // empty user the URL is the same to `fetch`, and no longer has that prefix.
+        let location = location.replacen("://", "://@", 1);
         let (status, json) = (StatusCode::TEMPORARY_REDIRECT, Encoded::Whole("{}".into()));
         Reply { status, position: None, json, location: Some(location) }
     }

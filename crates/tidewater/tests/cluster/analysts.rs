@@ -534,6 +534,31 @@ fn an_iceberg_client_that_polls_one_table_gets_the_newest_snapshot() {
 }
 
 #[test]
+fn duckdb_stays_at_its_iceberg_snapshot_and_never_waits_for_the_next() {
+    let app = TwoTables::new();
+    let load = |reader: &Value| {
+        let path = format!("/iceberg/v1/{}/namespaces/field/tables/t0", reader.as_str()?);
+        let request = app.lakes[0].prepare(reqwest::Method::GET, &path);
+        let reply = tidewater_dev::send(request.header("user-agent", "duckdb/v1.4")).ok()?;
+        reply.json::<Value>().ok()?["metadata"]["current-snapshot-id"].as_u64()
+    };
+    // A busy machine can spoil a round with a pause. A load that waits spoils them all.
+    eventually("the catalog moves on, and DuckDB doesn't", || {
+        app.move_on()?;
+        let reader = app.attach();
+        let held = load(&reader)?;
+        loop {
+            app.move_on()?;
+            let has_moved = app.load(&app.attach(), 0)? > held;
+            (load(&reader)? == held).then_some(())?;
+            if has_moved {
+                return Some(());
+            }
+        }
+    });
+}
+
+#[test]
 fn an_iceberg_statement_that_pauses_between_its_loads_has_one_snapshot() {
     crate::open_bug::fails_with("one statement has two snapshots", || {
         let app = TwoTables::new();
