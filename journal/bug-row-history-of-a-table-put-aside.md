@@ -15,11 +15,13 @@ a value. That joined strangers (`wrong_row_history_joins_a_dropped_archive`), an
 rebuild changed (`wrong_row_history_ends_at_a_rebuild_that_changes_its_only_value`), as the testers of fixes found.
 
 No rule on values can part those, so the home now records what it sees. A rename leaves a note in the own schema, and each
-`INSERT … SELECT` from that table into its namesake raises a count there. A row is joined if its record raised the count, or if it
-is unchanged. A program that reads rows and inserts them changed looks just like one that inserts new rows, and reads as that.
+`INSERT … SELECT` into its namesake raises a count there. A row is joined if its record copied the whole table under its keys, or if it
+is unchanged. Taking any query of the old table for a copy joined strangers again, as the tester of fixes found
+(`wrong_row_history_joins_a_stranger_if_its_write_read_the_archive`). A program that reads rows and inserts them changed looks just like one that inserts new rows, and reads as that.
 
 **Data.** Where there is no count, rows are joined by a shared value as before: in earlier releases' history, for rows that came
-through a third table or under another name, and after 100 copies.
+from any other query or under another name, and after 100 copies. That stays open
+(`wrong_row_history_joins_a_stranger_that_a_query_gave`, which is expected to fail).
 
 **Cost.** Up to 100 such statements each log the own schema again. While both tables exist, each insert's text is read once more.
 

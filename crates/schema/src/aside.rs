@@ -6,14 +6,17 @@
 
 use crate::sql::Tokens;
 use crate::sql::insert::Insert;
+use crate::sql::tokens::Span;
 use std::collections::HashMap;
 use tidewater_model::TableId;
-use tidewater_model::schema::{Object, ObjectKind, Schema};
+use tidewater_model::schema::{Object, ObjectKind, Schema, Table};
 
 /// How a note's SQL begins. It is a comment, with the table's id and the count.
 const MARK: &str = "-- put aside: ";
 /// A count stops here, and then says nothing more.
 const UNKNOWN: u32 = 100;
+/// It ends at this instead, once a statement has copied every row under its key.
+const WHOLE: u32 = 101;
 const MOST_NOTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -45,11 +48,18 @@ impl PutAside {
         schema.objects.iter().filter_map(Self::read)
     }
 
-    /// How many statements have copied from a table to the one that took `name`, if that is known.
+    /// How many statements may have copied from a table to the one that took `name`, if it is noted.
     pub fn copies(schema: &Schema, table: TableId, name: &str) -> Option<u32> {
-        let note =
-            Self::all(schema).find(|it| it.table == table && it.name.eq_ignore_ascii_case(name));
-        note.map(|it| it.copies).filter(|copies| *copies < UNKNOWN)
+        let is_it = |it: &Self| it.table == table && it.name.eq_ignore_ascii_case(name);
+        Self::all(schema).find(is_it).map(|it| it.copies)
+    }
+
+    /// Whether the rows that a record inserted are copies, if its change of the count says so.
+    pub fn are_copies(before: u32, after: u32) -> Option<bool> {
+        match after {
+            WHOLE if before != WHOLE => Some(true),
+            _ => (after == before && after < UNKNOWN).then_some(false),
+        }
     }
 
     /// Gives the schema after a DDL statement its notes.
@@ -91,17 +101,43 @@ impl PutAside {
         let tokens = Tokens::new(sql);
         let insert = Insert::of(&tokens)?;
         let [name, old] = watched.iter().find(|it| it[0].eq_ignore_ascii_case(&insert.table))?;
-        let mut source = insert.source;
-        source.start = if tokens.is(0, "WITH") { 0 } else { source.start };
-        source.clone().find(|at| tokens.is(*at, "FROM"))?;
-        let is_old = |at| tokens.names(at, old) && tokens.follows(at, &["FROM", "JOIN", ",", "."]);
-        // Otherwise its rows may have come from there through a view or another table. A list of
-        // values may only have looked something up.
-        let is_copy = !tokens.is(source.start, "VALUES") && source.any(is_old);
+        tokens.all().find(|at| tokens.is(*at, "FROM"))?;
+        let is_whole =
+            copies_all(&tokens, &insert, [schema.table_named(old)?, schema.table_named(name)?]);
         let mut schema = schema.clone();
         let object = schema.objects.iter_mut().find(|it| Self::is_note(it) && it.name == *name)?;
         let note = Self::read(object)?;
-        *object = Self { copies: if is_copy { note.copies + 1 } else { UNKNOWN }, ..note }.object();
+        *object = Self { copies: if is_whole { WHOLE } else { note.copies + 1 }, ..note }.object();
         Some(schema)
     }
+}
+
+/// Whether an insert selects each row of `old`, and keeps its key. No other row can then have that key.
+fn copies_all(tokens: &Tokens, insert: &Insert, [old, new]: [&Table; 2]) -> bool {
+    let Span { start, end } = insert.source;
+    let Some(from) = tokens.level(start..end).find(|at| tokens.is(*at, "FROM")) else {
+        return false;
+    };
+    let rest = from + 2..tokens.until(from, |at| at >= end || tokens.is(at, "ORDER")).end;
+    let has_limit = tokens.level(from..end).any(|at| tokens.is(at, "LIMIT"));
+    let is_alone = rest.len() <= 1 + usize::from(tokens.is(rest.start, "AS")) && !has_limit;
+    let names = |table: &Table| {
+        let stored = table.columns.iter().filter(|it| it.generated.is_none());
+        Vec::from_iter(stored.map(|it| it.name.clone()))
+    };
+    let given =
+        |item: Span| match item.len() == 1 || (item.len() == 3 && tokens.is(item.start + 1, ".")) {
+            true if tokens.is(item.end - 1, "*") => {
+                old.columns.iter().map(|it| it.name.clone()).collect()
+            }
+            true => vec![tokens.name(item.end - 1)],
+            false => vec![String::new()],
+        };
+    let given = Vec::from_iter(tokens.list(start + 1..from).into_iter().flat_map(given));
+    let filled = insert.columns(tokens).unwrap_or_else(|| names(new));
+    let keeps_key = new.columns.iter().filter(|it| new.primary_key.contains(&it.id)).all(|key| {
+        let is_key = |name: &String| name.eq_ignore_ascii_case(&key.name);
+        filled.iter().zip(&given).any(|(to, from)| is_key(to) && is_key(from))
+    });
+    tokens.is(start, "SELECT") && tokens.names(from + 1, &old.name) && is_alone && keeps_key
 }

@@ -18,15 +18,15 @@ pub struct Rebuild<'a> {
     pub put_aside: Option<Copies>,
 }
 
-/// From each record on, how many statements had copied from the old table, if the home could tell.
+/// From each record on, the count of statements that may have copied from the old table, if any.
 pub struct Copies(Vec<(Lsn, Option<u32>)>);
 
 impl Copies {
-    /// Whether a record had such a statement, if that is known.
-    pub fn has_one_in(&self, lsn: Lsn) -> Option<bool> {
+    /// Whether the rows that a record inserted are copies, if that is known.
+    pub fn are_in(&self, lsn: Lsn) -> Option<bool> {
         let until = |end: usize| self.0[..end].last().and_then(|it| it.1);
-        let after = until(self.0.partition_point(|it| it.0 <= lsn))?;
-        Some(after > until(self.0.partition_point(|it| it.0 < lsn)).unwrap_or_default())
+        let before = until(self.0.partition_point(|it| it.0 < lsn)).unwrap_or_default();
+        PutAside::are_copies(before, until(self.0.partition_point(|it| it.0 <= lsn))?)
     }
 }
 

@@ -318,7 +318,7 @@ fn join<'a>(earlier: &mut Vec<Change<'a>>, later: &mut Vec<Change>, rebuilt: &St
             && !copy.of.key.contains(&columns[place])
     };
     let is_unrelated = copy.of.put_aside.as_ref().is_some_and(|copies| {
-        !copies.has_one_in(copy.row.lsn).unwrap_or_else(|| (0..values.len()).any(is_carried))
+        !copies.are_in(copy.row.lsn).unwrap_or_else(|| (0..values.len()).any(is_carried))
     });
     if old_key != new_key || ((is_by_rowid || is_unrelated) && differs) {
         return false;

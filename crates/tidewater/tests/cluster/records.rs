@@ -150,7 +150,15 @@ fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copie
     let first = format!("{copy} WHERE id = 1");
     let scripts = [
         (vec![create.into(), copy.into(), drop.into()], &joined),
-        (vec![create.into(), first.clone(), format!("{copy} WHERE id = 2"), drop.into()], &joined),
+        (
+            vec![
+                create.into(),
+                first.clone(),
+                "INSERT INTO t SELECT id, upper(item), state FROM old WHERE id = 2".into(),
+                drop.into(),
+            ],
+            &joined,
+        ),
         (vec![create.into(), format!("BEGIN; {copy}; {drop}; COMMIT")], &joined),
         (vec![format!("BEGIN; {create}; {copy}; COMMIT"), drop.into()], &joined),
         (vec![create.into(), fresh.into(), drop.into()], &apart),

@@ -7,5 +7,7 @@ cases! {
     wrong_diff_misses_changes,
     wrong_row_history_ends_at_a_rebuild_that_changes_its_only_value,
     wrong_row_history_joins_a_dropped_archive,
+    wrong_row_history_joins_a_stranger_if_its_write_read_the_archive,
+    wrong_row_history_joins_a_stranger_that_a_query_gave fails with "got ['insert', 'update']",
     wrong_timeline_merges_null_keys,
 }
