@@ -22,6 +22,9 @@ has the value from before that, as analysts do, until the row is updated.
 export too, as it can't tell that from a value that another SQLite computed otherwise.
 
 **The first fix** made such a release quadratic if the table's key has another collation than its column, as the tester of fixes found
-(`stop_release_compares_a_stored_column_row_by_row`). Rows are now paired in the key's collation too.
+(`stop_release_compares_a_stored_column_row_by_row`). Rows are now paired in the key's collation too, and by each table's type if the
+key is retyped (`stop_retyping_a_key_without_rowid_runs_out_of_time`).
+It also copied values that earlier releases had left stale. A row that holds no JSON has its columns computed again, as that can't
+differ (`the_past_computes_a_stale_json_value_again_if_its_row_has_no_json`). One that holds some keeps a stale value until it is updated.
 
 **Test:** `wrong_past_recomputes_a_stored_json_column`.

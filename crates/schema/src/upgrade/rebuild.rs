@@ -294,8 +294,20 @@ impl Rebuild<'_> {
                     let collation: String = collation?;
                     endings.push(format!(" COLLATE {}", quote(&collation)));
                 }
-                let keys = old_key.iter().zip(&new_key).skip(1);
-                keys.flat_map(|(a, b)| endings.iter().map(move |it| format!("{a} = {b}{it}")))
+                let mut terms = Vec::new();
+                for ((a, b), id) in old_key.iter().zip(&new_key).skip(1).zip(old) {
+                    terms.push(format!("{a} = {b}"));
+                    // If it is retyped, each table's key serves only values of its own type.
+                    let [was, is] =
+                        [self.old, self.new].map(|it| Some(it.affinity(it.column(*id)?, None)));
+                    if let Some((was, is)) = was.zip(is).filter(|(was, is)| was != is) {
+                        terms.push(format!("{a} = {}", was.stored(b)));
+                        terms.push(format!("{b} = {}", is.stored(a)));
+                    }
+                }
+                terms
+                    .iter()
+                    .flat_map(|term| endings.iter().map(move |it| format!("{term}{it}")))
                     .collect()
             }
             (TreeKey::WithoutRowid(_), _) | (_, TreeKey::WithoutRowid(_)) => vec!["0".to_owned()],

@@ -165,6 +165,22 @@ fn a_copy_keeps_what_like_gave_and_computes_other_stored_values_again() {
     }
 }
 
+#[test]
+fn the_past_computes_a_stale_json_value_again_if_its_row_has_no_json() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE t(a, doc AS (json_array(a)) STORED)").unwrap();
+    // As an earlier release has left the first row in the lake, and as `json()` wrote the second.
+    let import = begin_import(&client, "acme");
+    let rows = "INSERT INTO t(a, doc) VALUES (120, '[110]'), ('[1]', '[[1]]')";
+    assert_eq!(add(&client, &import, 1, rows), json!({}));
+    client.patiently(|client| client.put(&import, json!({}))).unwrap();
+    assert_eq!(
+        rows_at(&client, "acme", &now(), "SELECT doc FROM t"),
+        json!([["[120]"], ["[[1]]"]])
+    );
+}
+
 fn begin_plain_import(lake: &Client, db: &str, region: &str) -> String {
     let path = format!("/v1/history/{db}/import");
     let begun = lake.patiently(|it| it.post(&path, json!({"region": region}))).unwrap();

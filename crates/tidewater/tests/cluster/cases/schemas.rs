@@ -40,6 +40,7 @@ cases! {
     stop_release_compares_a_stored_column_row_by_row,
     stop_release_that_mends_is_never_tried_while_clients_ask,
     stop_retirement_in_a_short_cut_strands_a_listed_database,
+    stop_retyping_a_key_without_rowid_runs_out_of_time,
     stop_search_index_makes_a_table_unwritable,
     stop_strict_column_with_misfit_default_breaks_the_past,
     stop_update_corrupts_the_index_of_a_stored_json_column,
