@@ -20,6 +20,9 @@ no checksum. The manifest has only sizes and ranges of keys. Pages have no CRC, 
 damaged files were read with PyArrow, with its checks on, and gave 2.625 with no complaint. So they are files that 0.2.0 could have
 written for that value, and no reader of the lake alone can be right for both. Refusing all such files would take away retained moments.
 
+**Not built:** homes now examine a database once after an upgrade, and can log rows with no stop. Having that log every row of a database
+that 0.2.0 or earlier wrote would mend its live rows from then on, at the cost of shipping them all again.
+
 **What can't:** a value that has been overwritten or deleted since is in that file alone, and either value is one that
 a client could have written.
 

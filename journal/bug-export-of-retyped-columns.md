@@ -66,7 +66,10 @@ becomes a `GROUP BY`, and a conversion in a view or trigger is a subquery that h
 and not through an index, `ORDER BY` and `DISTINCT` go by storage class, and `integrity_check` fails. Converting the table and listing
 the old spellings would need no rewriting, but every `LIKE` and result would differ from the home's.
 
-**Left:** A `DISTINCT` that is sorted by something it doesn't give may keep another spelling, as it may with another index. A function
+The tester of fixes then found four forms that this broke (`wrong_export_breaks_views_and_triggers_that_it_had_right`): a `RAISE` that
+names a column, a join in brackets with an alias, and JSON or an aggregate beside a window in the subquery that confines a collation.
+
+**Left:** A view that is refused stays open (`stop_export_refuses_a_deeply_nested_view`, which is expected to fail). A `DISTINCT` that is sorted by something it doesn't give may keep another spelling, as it may with another index. A function
 such as `group_concat(DISTINCT c)` goes through JSON, so it fails on a blob.
 
 **Cost:** An export scans its copy of each retyped column once more. A rewritten view needs SQLite 3.25, and no index serves its

@@ -21,6 +21,10 @@ below a live row does come back.
 
 **Tests:** That case, and `wrong_only_deleted_doubles_rows_after_a_reseed`.
 
+**Still open,** from the tester of fixes: if the table was emptied and filled again, and a higher row came out just as it was, a stranger
+below it gets the old row's children (`wrong_only_deleted_gives_children_to_a_stranger_below_a_refilled_row`, which is expected to fail).
+The lake and the home then hold just what an update leaves. Doubting every row would leave out the children of each that was updated.
+
 **The first fix doubted too much,** as its tester found. It asked for a higher row that was unchanged until now, so any later update
 left children out, or had `--table` refused. A higher row that the reseed itself left alone is now enough
 (`stop_only_deleted_leaves_out_children_of_a_row_that_is_not_in_doubt`).

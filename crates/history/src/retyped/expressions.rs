@@ -94,14 +94,21 @@ impl Scope<'_> {
             parts.texts.iter().for_each(|(span, texts)| edits.replace(span.clone(), &texts[form]));
             let sql = edits.apply(span.clone());
             // A stated collation would spread to all that is made of the whole, but not out of a
-            // subquery. That would take a window or a count of rows for its own.
-            let is_confined = parts.states_more
-                && parts.collation.is_none()
-                && !["OVER", "count", "sum", "total"].iter().any(|word| mentions(&sql, word));
+            // subquery.
+            let is_confined = parts.states_more && parts.collation.is_none() && self.may_nest(&sql);
             if is_confined { format!("(SELECT {sql})") } else { sql }
         });
         let collation = parts.collation.unwrap_or_default();
         Value { written, collation, ..Value::fixed(converted) }
+    }
+
+    /// Whether an expression means the same in a subquery. That would take a window or a count of rows
+    /// for its own, and make JSON plain text. Some versions refuse an aggregate there beside a window.
+    fn may_nest(&self, sql: &str) -> bool {
+        let has = |words: &[&str]| words.iter().any(|word| mentions(sql, word));
+        let is_json = sql.to_ascii_lowercase().contains("json") || has(&["->"]);
+        let is_beside_window = has(&["min", "max", "avg"]) && mentions(self.tokens.sql, "OVER");
+        !(has(&["OVER", "count", "sum", "total"]) || is_json || is_beside_window)
     }
 
     fn binding(&self, at: usize) -> Binding {
@@ -227,7 +234,12 @@ impl Scope<'_> {
                 parts.collation = Some(inner.1.collation);
             }
             "CASE" => self.case(at, &mut parts)?,
-            "RAISE" if is_call => *at = tokens.after(*at),
+            "RAISE" if is_call => {
+                if let Some(message) = tokens.list(tokens.inside(*at)).get(1) {
+                    parts.written(&(message.clone(), self.expression(message.clone())?));
+                }
+                *at = tokens.after(*at);
+            }
             "EXISTS" => {
                 let query = self.query(tokens.inside(*at))?.written();
                 parts.add(&(tokens.inside(*at), Value::default()), query);

@@ -221,11 +221,24 @@ impl<'a> Scope<'a> {
         if tokens.is(start, "(") {
             let inside = tokens.inside(start);
             *at = tokens.after(start);
-            let query = match self.is_query(inside.start) {
-                true => outer.query(inside.clone())?,
-                false if *at < end && tokens.is_alias(*at) => outer.all_of(inside.clone())?,
-                false => return self.join(outer, inside, joined),
-            };
+            if !self.is_query(inside.start) {
+                let first = self.columns.len();
+                self.join(outer, inside, joined)?;
+                if *at < end && tokens.is_alias(*at) {
+                    // Its columns go by the alias too.
+                    let named = *at;
+                    tokens.eat(at, &["AS"]);
+                    let table = tokens.eat_name(at);
+                    joined.texts.push((named..*at, String::new()));
+                    let again = Vec::from_iter(self.columns[first..].iter().filter_map(|it| {
+                        let (table, field) = (table.clone(), it.field.clone());
+                        Some(Column { table, field, value: it.alone.clone()?, alone: None })
+                    }));
+                    self.columns.extend(again);
+                }
+                return Some(());
+            }
+            let query = outer.query(inside.clone())?;
             (name, fields) = (String::new(), query.fields());
             joined.texts.push((inside, query.as_table()));
         } else {

@@ -53,6 +53,7 @@ cases! {
     wrong_one_of_many_keys_runs_twice_after_reseed_and_recovery,
     wrong_only_deleted_doubles_rows_after_a_reseed,
     wrong_only_deleted_gives_children_to_a_stranger_across_a_reseed,
+    wrong_only_deleted_gives_children_to_a_stranger_below_a_refilled_row fails with "expected no part on the newer job",
     wrong_put_back_database_gives_out_lost_records_again,
     wrong_put_back_group_serves_without_lake,
     wrong_put_back_group_unnoticed_after_outage,
