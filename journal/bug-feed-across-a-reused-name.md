@@ -9,6 +9,9 @@
 - **The same for a formula,** found by the tester of clients as `wrong_feed_keeps_values_of_a_generated_columns_old_formula`: a virtual
   column is in no change, so a new formula made none. The bound is now also refused if its formula, type or collation has changed,
   or that of any column that it reads. A rename doesn't count.
+- **Still open:** An added column's default is in no change either (`wrong_feed_lacks_an_added_columns_default`, from a lead of the same
+  tester). Refusing the bound would mend it, and would make every consumer of `SELECT *` read the whole table at each such release.
+  That has not been tried.
 - **Data that it reached:** A consumer that passed such a release should load its copy again.
 - **Cost:** Any query of history with such a bound is refused, even one that is no feed. A bound on `_time` still works.
 - **Tests:** The cases.

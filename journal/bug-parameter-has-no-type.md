@@ -14,6 +14,8 @@
   and DuckDB's text scans kept their quotes. Now any spelling counts, unless the statement names a column that was retyped to
   text, whose old 7 must not equal `007`. A comparison with a mixed value is made twice, for its numbers with the number and for
   the rest with the text (`postgres/untyped.rs`). Choosing one type there would lose the rows of the other.
+- **Still open:** Beside a mixed value, `CASE x WHEN $1` and `x = ANY($1)` keep the text
+  (`wrong_untyped_list_finds_nothing_beside_a_mixed_value`). No fix has been tried.
 - **Data that it reached:** None is stored. Ask again.
 - **Cost:** A statement with such a value is planned once more.
 - **Tests:** The cases, and `test_parameters.py`.

@@ -6,4 +6,4 @@
 - **Cause:** `substr` and `substring` were one function, whose form for a pattern won.
 - **Fix:** Only `substring` has that form, as in PostgreSQL.
 - **Data that it reached:** None is stored. Ask again.
-- **Test:** The form `substr({text}, '2')`, which the dialect's tests compare with PostgreSQL.
+- **Tests:** The case, and the form `substr({text}, '2')`, which the dialect's tests compare with PostgreSQL.

@@ -34,6 +34,7 @@ cases! {
     wrong_feed_keeps_rows_of_a_table_made_again,
     wrong_feed_keeps_values_of_a_column_added_again,
     wrong_feed_keeps_values_of_a_generated_columns_old_formula,
+    wrong_feed_lacks_an_added_columns_default fails with "the older row's default is in no change",
     wrong_iceberg_files_lack_columns,
     wrong_iceberg_lacks_a_database_that_waits_for_its_name,
     wrong_iceberg_table_is_empty_at_any_earlier_time,
@@ -49,5 +50,7 @@ cases! {
     wrong_repeatable_read_is_ignored_after_drivers_begin,
     wrong_sqlalchemy_adds_numbers_as_text,
     wrong_star_gains_a_column_from_another_statement,
+    wrong_substr_takes_a_bound_position_for_a_pattern,
+    wrong_untyped_list_finds_nothing_beside_a_mixed_value fails with "a bound number finds no row",
     wrong_untyped_parameter_finds_nothing_beside_json_extract,
 }
