@@ -11,3 +11,6 @@
   them, as after a rebuild in SQLite with foreign keys off.
 - **Cost:** None.
 - **Test:** The case, and `retypes::a_retyped_child_has_a_parent_just_if_that_parent_has_it`.
+- **Still open:** An upgrade that orphans rows in this way should fail, and doesn't. No fix has been tried. It would have to
+  count orphans before and after, at a home only, and spare files that turn foreign keys off.
+  `retypes::a_retype_orphans_no_child_that_is_there_already` is expected to fail.

@@ -435,3 +435,18 @@ fn a_retyped_child_has_a_parent_just_if_that_parent_has_it() {
         }
     }
 }
+
+#[test]
+fn a_retype_orphans_no_child_that_is_there_already() {
+    crate::open_bug::fails_with("the retype has orphaned a child", || {
+        let mut fleet = Fleet::new(
+            "CREATE TABLE sites(code TEXT PRIMARY KEY); CREATE TABLE jobs(site TEXT REFERENCES sites)",
+        );
+        fleet.sql(1, "INSERT INTO sites VALUES ('007')");
+        fleet.sql(1, "INSERT INTO jobs VALUES ('007')");
+        fleet.publish("ALTER TABLE jobs ALTER COLUMN site TO site INTEGER REFERENCES sites");
+        let is_sound =
+            fleet.upgrade().is_err() || fleet.sql(2, "PRAGMA foreign_key_check").is_empty();
+        assert!(is_sound, "the retype has orphaned a child");
+    });
+}
