@@ -13,3 +13,5 @@ order, or else by value.
 **Data and cost.** Nothing stored was wrong. Such a list or window sorts by those rows' columns as well.
 
 **Tests.** The case, and `lists_and_row_numbers_follow_the_order_of_items`.
+
+**Mended since.** The tester of the fix found that a `LIMIT` still went by value (`wrong_limit_takes_unnested_items_by_value`). It now follows the items too.

@@ -24,3 +24,6 @@ the `ON`, the `*` and the bare names written out (`dialect/shared`).
 
 **Tests.** The cases, `a_star_begins_with_the_columns_that_are_joined_by_name` and `a_shared_column_is_one_column_wherever_it_is_named`.
 That test replaces the check that a division is refused.
+
+**Mended since.** The tester of that fix found that a subquery's shared real lost its name if the outer query shared that name too
+(`wrong_nested_using_column_is_taken_from_the_outer_query`). It is now recognised after the outer select has been written out.

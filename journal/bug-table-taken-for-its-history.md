@@ -14,3 +14,6 @@ Found by the author of [the fix of `USING`](bug-star-with-using.md), and by the 
 **Data and cost.** Nothing stored was wrong, and it costs nothing.
 
 **Tests.** The case, and `a_table_is_told_from_its_history`.
+
+**Mended since.** The tester of the fix found that `public.jobs.c` passed over a nearer plain `jobs`
+(`wrong_public_table_in_a_subquery_is_taken_for_the_outer_one`). It no longer does.

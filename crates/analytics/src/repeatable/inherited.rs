@@ -1,7 +1,7 @@
 //! Keeps the order of a sorted subquery for what reads it, as PostgreSQL does: a limit or a result
 //! above a filter, a list, a `DISTINCT ON`, or a window with no order of its own.
 //!
-//! A list and such a window also follow the [order of items](super::items).
+//! A limit, a list and such a window also follow the [order of items](super::items).
 //!
 //! The sort's keys are carried up as hidden columns, so nothing depends on how rows arrive.
 
@@ -19,7 +19,7 @@ use std::sync::Arc;
 /// Unless the plan `is_parallel`, items keep their order by themselves.
 pub fn inherit_order(plan: LogicalPlan, is_parallel: bool) -> Result<LogicalPlan> {
     let mut carrier = Carrier { hidden: 0, is_parallel };
-    let plan = carrier.sorted_again(plan)?;
+    let plan = if order_in(&plan) == Some(true) { carrier.sorted_again(plan)? } else { plan };
     plan.transform_down_with_subqueries(|node| carrier.reader(node).map(Transformed::yes)).data()
 }
 
@@ -92,7 +92,9 @@ impl Carrier {
             _ => false,
         };
         match node {
-            LogicalPlan::Limit(Limit { skip, fetch, input }) => {
+            LogicalPlan::Limit(Limit { skip, fetch, input })
+                if order_in(&input).unwrap_or(self.is_parallel && has_order(&input)) =>
+            {
                 let input = self.sorted_again(Arc::unwrap_or_clone(input))?.into();
                 Ok(LogicalPlan::Limit(Limit { skip, fetch, input }))
             }
@@ -122,9 +124,6 @@ impl Carrier {
     }
 
     fn sorted_again(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        if order_in(&plan) != Some(true) {
-            return Ok(plan);
-        }
         let columns = columns_of(&plan);
         let (input, expr) = self.carry(plan)?;
         only(columns, LogicalPlan::Sort(Sort { expr, input: input.into(), fetch: None }))

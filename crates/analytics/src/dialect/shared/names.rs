@@ -1,7 +1,7 @@
 //! Writes out a select's `*`, and the bare names of the columns that its joins share.
 
 use super::joins::{Shown, plain_name};
-use crate::dialect::syntax::{call, label_at, name_of, tables_of};
+use crate::dialect::syntax::{call, first_argument, label_at, name_of, tables_of};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::Expr as Planned;
 use datafusion::sql::sqlparser::ast::*;
@@ -32,7 +32,8 @@ pub fn write_out(
 ) -> Result<()> {
     let mut items = Vec::new();
     for mut item in select.projection.drain(..) {
-        if let SelectItem::UnnamedExpr(Expr::Identifier(name)) = &item
+        if let SelectItem::UnnamedExpr(expr) = &item
+            && let Some(name) = bare_name(expr)
             && let Some(column) = shared(columns, name)
         {
             items.push(column.item());
@@ -61,6 +62,14 @@ pub fn write_out(
     qualify(&mut select.named_window, columns);
     qualify(&mut select.qualify, columns);
     Ok(())
+}
+
+/// A select around this one may have put it in a [`NEAREST`].
+fn bare_name(expr: &Expr) -> Option<&Ident> {
+    match expr {
+        Expr::Identifier(name) => Some(name),
+        other => bare_name(first_argument(other, NEAREST)?),
+    }
 }
 
 fn sort_keys<'a>(

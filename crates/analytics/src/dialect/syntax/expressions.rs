@@ -18,6 +18,18 @@ pub fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     Expr::BinaryOp { left, op, right: Expr::value(Value::Null).into() }
 }
 
+/// That of a [`call`] of this name.
+pub fn first_argument<'a>(expr: &'a Expr, name: &str) -> Option<&'a Expr> {
+    if let Expr::BinaryOp { left, op: BinaryOperator::Custom(called), .. } = expr
+        && called == name
+        && let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = &**left
+        && let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = list.args.first()?
+    {
+        return Some(first);
+    }
+    None
+}
+
 fn function_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     let args =
         arguments.into_iter().map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it))).collect();

@@ -11,7 +11,7 @@ mod outer;
 mod windows;
 
 pub use clauses::{all_of, clauses, derived, table_alias};
-pub use expressions::call;
+pub use expressions::{call, first_argument};
 pub(crate) use grammar::supports;
 pub use grammar::{Grammar, is_isnull};
 pub use meter::Meter;

@@ -5,6 +5,7 @@
 
 use super::clauses::table_alias;
 use super::outer::{ANY_SCHEMA, tables_of};
+use crate::sql::LIVE_SCHEMA;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -47,9 +48,11 @@ impl Namesakes {
     fn meant_by(&self, name: &[Ident]) -> Option<Ident> {
         let (table, schemas) = name.split_last()?;
         let schema = self.scopes.iter().rev().find_map(|scope| {
-            let mut all = scope.iter().filter(|it| it.0 == table.value).map(|it| &it.1);
+            let all = scope.iter().filter(|it| it.0 == table.value).map(|it| &it.1);
             match schemas.last() {
-                Some(written) => all.find(|it| it.value == written.value),
+                Some(written) => all.clone().find(|it| it.value == written.value).or(all
+                    .into_iter()
+                    .find(|it| it.value == ANY_SCHEMA && written.value == LIVE_SCHEMA)),
                 None => all.min_by_key(|it| it.value != ANY_SCHEMA),
             }
         })?;
