@@ -12,3 +12,6 @@ whenever `HAVING`, `QUALIFY` or a computed group key names one.
 **Data and cost.** Nothing stored was wrong. It costs nothing.
 
 **Tests.** The case, and `an_outer_column_comes_before_an_alias_but_for_a_group`.
+
+**Mended since.** The tester of the fixes found three queries that had come to be refused (`stop_queries_that_were_answered_are_refused`).
+A key in brackets or in a `ROLLUP` now counts as bare, brackets around a sorted select are dropped, and an `ON` sees no later table.

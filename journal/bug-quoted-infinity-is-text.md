@@ -6,9 +6,12 @@ Found by the tester of clients. Case: `wrong_quoted_infinity_turns_numbers_into_
 
 **Cause.** Only a finite number counted as a quoted number.
 
-**Fix.** Infinity and NaN are doubles when compared with numbers, and among the results of reals or numerics. Among integers they
+**Fix.** Infinity and NaN are doubles when compared with numbers, and among the results of reals. Among integers they
 stay words, where PostgreSQL has an error.
 
 **Data and cost.** Nothing stored was wrong. It costs nothing.
 
 **Tests.** The case.
+
+**Mended since.** The tester of the fix found that it made reals of exact numerics (`wrong_quoted_infinity_turns_exact_numerics_into_reals`).
+Among those it is now refused.

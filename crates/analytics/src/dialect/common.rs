@@ -63,6 +63,11 @@ pub fn type_for(what: &str, values: &[Value]) -> Result<Option<DataType>> {
             if words.clone().any(|it| non_finite(it).is_some())
                 && words.clone().all(|it| it.trim_ascii().parse::<f64>().is_ok()) =>
         {
+            if of == Type::Numeric {
+                return plan_err!(
+                    "a numeric can't be infinite or NaN: cast it to double precision"
+                );
+            }
             Type::Double.data_type()
         }
         _ if of.is_number() && words.any(|it| numerics::parse(it).is_err()) => {

@@ -342,6 +342,18 @@ fn lower_joins(from: &mut TableWithJoins) {
     }
 }
 
+/// `(SELECT …) ORDER BY` sorts as if it had no brackets.
+pub fn unbracket_sorted(query: &mut Query) {
+    while let (SetExpr::Query(inner), Some(_)) = (&mut *query.body, &query.order_by) {
+        let body = std::mem::replace(&mut *inner.body, no_rows());
+        if **inner != query_of(no_rows()) {
+            *inner.body = body;
+            return;
+        }
+        *query.body = body;
+    }
+}
+
 pub fn lower_query(query: &mut Query) {
     into_table(&mut query.body);
     // DataFusion knows a recursive query by the `UNION` at its top.

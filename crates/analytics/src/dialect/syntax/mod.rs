@@ -71,6 +71,7 @@ impl VisitorMut for Lowering<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         self.depth += 1;
+        clauses::unbracket_sorted(query);
         flow(
             self.check_query(query)
                 .and_then(|()| windows::spell_out(query))

@@ -158,6 +158,17 @@ pub fn label(query: &mut Query) {
     }
 }
 
+/// What one item of `GROUP BY` groups by.
+fn group_keys(item: &mut Expr) -> Vec<&mut Expr> {
+    match item {
+        Expr::Nested(key) => group_keys(key),
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {
+            sets.iter_mut().flatten().flat_map(group_keys).collect()
+        }
+        key => vec![key],
+    }
+}
+
 /// Applies PostgreSQL's rules for a name that is an alias. Alone in `ORDER BY` or `DISTINCT ON` it
 /// means the alias. Anywhere else it means a table's column, if there is one.
 pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
@@ -220,7 +231,7 @@ pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
         }
     }
     if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
-        for key in keys {
+        for key in keys.iter_mut().flat_map(group_keys) {
             match alias_for(key) {
                 Some(alias) => *key = call(OWN_COLUMN_OR_ALIAS, [key.clone(), alias]),
                 None => each_own_expr(key, either),

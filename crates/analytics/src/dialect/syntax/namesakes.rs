@@ -4,7 +4,8 @@
 //! gets an alias, and each name that means it is given that.
 
 use super::clauses::table_alias;
-use super::outer::{ANY_SCHEMA, tables_of};
+use super::names::each_own_expr;
+use super::outer::{ANY_SCHEMA, add_table, tables_of};
 use crate::sql::LIVE_SCHEMA;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashSet;
@@ -44,6 +45,27 @@ impl Namesakes {
         is_needed.then(|| table_alias(&format!("{} {table}", schema.value.to_uppercase())))
     }
 
+    fn rename(&self, expr: &mut Expr) {
+        if let Expr::CompoundIdentifier(parts) = expr
+            && let Some((column, table)) = parts.split_last()
+            && let Some(alias) = self.meant_by(table)
+        {
+            *parts = vec![alias, column.clone()];
+        }
+    }
+
+    /// An `ON` sees only the tables up to its own.
+    fn rename_in_joins(&mut self, from: &mut TableWithJoins) {
+        let mut seen = Vec::new();
+        add_table(&from.relation, &mut seen);
+        for join in &mut from.joins {
+            add_table(&join.relation, &mut seen);
+            self.scopes.push(seen.clone());
+            each_own_expr(&mut join.join_operator, |expr| self.rename(expr));
+            self.scopes.pop();
+        }
+    }
+
     /// The alias of the nearest table that `name` means. A plain name prefers a plain table.
     fn meant_by(&self, name: &[Ident]) -> Option<Ident> {
         let (table, schemas) = name.split_last()?;
@@ -74,6 +96,7 @@ impl VisitorMut for Namesakes {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        select.from.iter_mut().for_each(|from| self.rename_in_joins(from));
         self.scopes.push(tables_of(select));
         for item in &mut select.projection {
             if let SelectItem::QualifiedWildcard(
@@ -108,12 +131,7 @@ impl VisitorMut for Namesakes {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Infallible> {
-        if let Expr::CompoundIdentifier(parts) = expr
-            && let Some((column, table)) = parts.split_last()
-            && let Some(alias) = self.meant_by(table)
-        {
-            *parts = vec![alias, column.clone()];
-        }
+        self.rename(expr);
         ControlFlow::Continue(())
     }
 }

@@ -20,23 +20,26 @@ pub fn tables_of(select: &Select) -> Vec<(String, Ident)> {
 }
 
 fn add_tables(from: &TableWithJoins, names: &mut Vec<(String, Ident)>) {
+    add_table(&from.relation, names);
+    from.joins.iter().for_each(|it| add_table(&it.relation, names));
+}
+
+pub fn add_table(table: &TableFactor, names: &mut Vec<(String, Ident)>) {
     let any = || Ident::with_quote('"', ANY_SCHEMA);
-    for table in [&from.relation].into_iter().chain(from.joins.iter().map(|it| &it.relation)) {
-        match table {
-            TableFactor::Table { alias: Some(alias), .. }
-            | TableFactor::Derived { alias: Some(alias), .. }
-            | TableFactor::UNNEST { alias: Some(alias), .. }
-            | TableFactor::NestedJoin { alias: Some(alias), .. } => {
-                names.push((alias.name.value.clone(), any()));
-            }
-            TableFactor::Table { name, .. } => {
-                let mut parts = name.0.iter().rev().filter_map(ObjectNamePart::as_ident).cloned();
-                let (table, schema) = (parts.next(), parts.next().unwrap_or_else(any));
-                names.extend(table.map(|it| (it.value, schema)));
-            }
-            TableFactor::NestedJoin { table_with_joins, .. } => add_tables(table_with_joins, names),
-            _ => {}
+    match table {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::UNNEST { alias: Some(alias), .. }
+        | TableFactor::NestedJoin { alias: Some(alias), .. } => {
+            names.push((alias.name.value.clone(), any()));
         }
+        TableFactor::Table { name, .. } => {
+            let mut parts = name.0.iter().rev().filter_map(ObjectNamePart::as_ident).cloned();
+            let (table, schema) = (parts.next(), parts.next().unwrap_or_else(any));
+            names.extend(table.map(|it| (it.value, schema)));
+        }
+        TableFactor::NestedJoin { table_with_joins, .. } => add_tables(table_with_joins, names),
+        _ => {}
     }
 }
 
