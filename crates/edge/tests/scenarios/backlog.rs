@@ -135,6 +135,17 @@ fn p8_holds_once_a_lake_has_proved_too_slow_for_the_floor() {
 }
 
 #[test]
+fn p9_a_lake_whose_rounds_are_long_at_any_size_gets_its_floor_back() {
+    let mut fleet = fleet(Speed { least: Duration::from_millis(8500), ..IDLE }, 1);
+    let mut writers = [writer(0, "REPLACE INTO t VALUES (1, randomblob(5000))", 0)];
+    let [before, after] = [(); 2].map(|()| {
+        (0..100).for_each(|_| Lag::default().run(&mut fleet, &mut writers, 1));
+        writers[0].taken
+    });
+    assert!(after - before >= 20, "only {} writes were taken in 100 s", after - before);
+}
+
+#[test]
 fn p9_a_lake_that_is_busy_for_ever_holds_up_large_writes_for_two_minutes_and_small_ones_never() {
     let mut fleet = fleet(Speed { least: Duration::from_secs(6000), ..SLOW }, 2);
     fleet.wait(1.0);

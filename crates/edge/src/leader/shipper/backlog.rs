@@ -52,6 +52,10 @@ pub fn cost(changes: &Changes, weight: u64) -> u64 {
 pub struct Backlog {
     flows: Vec<Flow>,
     floor: u64,
+    /// The round at which the floor began to shrink, and what was held then.
+    shrunk_after: Option<(Duration, u64)>,
+    /// What a round takes however little it holds, once that is known.
+    least_round: Duration,
     /// When the shipments began to fail, unless one has got through since.
     failing_since: Option<Duration>,
     is_away: bool,
@@ -189,6 +193,7 @@ impl Backlog {
         now: Duration,
     ) {
         let (was_in_use, mut slowest_round) = (self.is_floor_in_use(), None);
+        let held = self.flows.iter().map(|flow| flow.held.cost).sum();
         let is_busy = self.busy_at.is_some_and(|time| now < time + STUCK_AFTER);
         if self.is_away || self.excess() == 0 {
             (self.grace, self.for_reads) = (GRACE_FLOORS * floor, GRACE_FLOORS * floor);
@@ -221,13 +226,26 @@ impl Backlog {
         }
         self.floor = match slowest_round {
             _ if self.floor == 0 => floor,
-            Some(round) if round > CREDIT_TIME && was_in_use => {
+            Some(round) if round < PROMPT_ROUND => {
+                (self.shrunk_after, self.least_round) = Default::default();
+                2 * self.floor
+            }
+            Some(round) if self.has_shrunk_in_vain(round, held) => {
+                (self.shrunk_after, self.least_round) = (None, round);
+                floor
+            }
+            Some(round) if round > CREDIT_TIME.max(self.least_round * 3 / 2) && was_in_use => {
+                self.shrunk_after.get_or_insert((round, held));
                 self.floor.min(self.flows.iter().map(|flow| flow.credit).sum::<u64>() / 2)
             }
-            Some(round) if round < PROMPT_ROUND => 2 * self.floor,
             _ => self.floor,
         }
         .clamp(floor.div_ceil(FLOOR_PARTS), floor);
+    }
+
+    /// Rounds that stay as long with less to take are slow for another reason, such as a distant store.
+    fn has_shrunk_in_vain(&self, round: Duration, held: u64) -> bool {
+        self.shrunk_after.is_some_and(|(was, had)| held <= had / 2 && round >= was * 3 / 4)
     }
 
     /// A slow round that had little to take says nothing of how much the lake can.
