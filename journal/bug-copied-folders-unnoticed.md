@@ -18,3 +18,4 @@
 
 The tester of this fix found that a member which began empty beside a copy forgot so when it restarted, and a lake node then vouched. Such a
 member now notes its log as a copy too: `loss_restart_forgets_that_a_group_rests_on_a_copy_and_an_empty_folder`.
+So does a spare that takes a seat meanwhile: `loss_spare_ends_the_wait_of_a_group_on_copied_folders`.

@@ -70,6 +70,10 @@ impl Vouching {
         if self.word != Word::Vouched {
             self.met.insert(node, trust.run);
             self.origins.insert(node, trust.origin);
+            // A member that begins empty beside a copy may fill its log from that.
+            if (self.origin, trust.origin) == (Origin::Empty, Origin::Copied) {
+                self.origin = Origin::Copied;
+            }
         }
     }
 
@@ -103,12 +107,8 @@ impl RaftGroup {
         self.vouching.origin = Origin::Copied;
     }
 
-    /// A member that began empty beside a copy may have filled its log from that.
     pub fn is_copied(&self) -> bool {
-        let Vouching { origin, origins, .. } = &self.vouching;
-        let is_beside_a_copy = || origins.values().any(|it| *it == Origin::Copied);
-        (*origin == Origin::Copied || *origin == Origin::Empty && is_beside_a_copy())
-            && !self.is_written_off()
+        self.vouching.origin == Origin::Copied && !self.is_written_off()
     }
 
     /// Whether some majority of the voters has only copies and empty disks, and so may have lost

@@ -16,6 +16,7 @@ cases! {
     loss_reseed_prefers_copy_that_had_moved_away,
     loss_reseed_takes_record_whose_parts_are_gone,
     loss_restart_forgets_that_a_group_rests_on_a_copy_and_an_empty_folder,
+    loss_spare_ends_the_wait_of_a_group_on_copied_folders,
     loss_upgrade_during_a_reseed_never_reaches_the_lake,
     loss_write_off_in_script_deletes_unasked,
     loss_write_off_reports_too_late_a_time,
