@@ -41,7 +41,7 @@ with site({"us-east": 1, A: 3, B: 3}) as s:
         shutil.copytree(s.data(edge), f"{s.data(edge)}.old")
         (s.folder / f"{s.data(edge)}.old" / "origin").unlink(missing_ok=True)  # as a disk's image
     s.send(signal.SIGCONT, *edges)
-    print("back in a former home:", move(B) in former_homes)
+    assert until(lambda: move(A) and (move(B) in former_homes or CONTROL), 60)
     for name in others:
         s.rows(name, "INSERT INTO jobs(id) VALUES (2)")
     s.rows("acme", "INSERT INTO jobs(id) VALUES (2)")

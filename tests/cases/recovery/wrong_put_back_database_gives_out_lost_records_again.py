@@ -19,6 +19,7 @@ with site({"us-east": 3, "eu-west": 3}) as s:
     backup = s.back_up()
     for name in s.named("eu-west"):
         shutil.copytree(s.data(name), s.folder / f"old-{name}")
+        (s.folder / f"old-{name}" / "origin").unlink(missing_ok=True)  # as a disk's image
     s.start()
     s.settle()
     s.rows("acme", "INSERT INTO jobs(id) VALUES (2)")

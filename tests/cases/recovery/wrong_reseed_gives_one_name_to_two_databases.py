@@ -24,6 +24,7 @@ with site({"us-east": 3, "eu-west": 3, "ap-south": 3}) as s:
     time.sleep(0.2)
     for name in members:
         shutil.copytree(s.data(name), f"{s.data(name)}.old")
+        (s.folder / f"{s.data(name)}.old" / "origin").unlink(missing_ok=True)  # as a disk's image
     s.send(signal.SIGCONT, *members)
     s.settle()
 
