@@ -7,3 +7,6 @@
 - **Data that it reached:** Such a copy goes when its group is next reseeded. So does one whose reseed died just before that step.
 - **Cost:** None.
 - **Test:** `a_database_that_is_deleted_while_a_reseed_rebuilds_it_stays_deleted`.
+
+The tester of this fix showed the interrupted reseed with `wrong_delete_is_undone_if_the_reseed_is_interrupted`, which rests on timing, and so is
+not in CI. That part is open.
