@@ -12,8 +12,7 @@
 taken its id (`wrong_only_deleted_gives_children_to_a_stranger_across_a_reseed`).
 
 **What the case asked too much of:** It wanted back the child of an updated last row. The lake holds the same for that
-as for a stranger, so the child is left out and counted. The case now checks the counts, and that the child of a parent
-below a live row does come back.
+as for a stranger, so the child is left out and counted. The case now checks the counts.
 
 **Data that it has reached:** Each restore is in the history, and can be undone.
 
@@ -21,10 +20,10 @@ below a live row does come back.
 
 **Tests:** That case, and `wrong_only_deleted_doubles_rows_after_a_reseed`.
 
-**Still open,** from the tester of fixes: if the table was emptied and filled again, and a higher row came out just as it was, a stranger
-below it gets the old row's children (`wrong_only_deleted_gives_children_to_a_stranger_below_a_refilled_row`, which is expected to fail).
-The lake and the home then hold just what an update leaves. Doubting every row would leave out the children of each that was updated.
+**Two fixes that trusted too much.** The first took a higher row that was unchanged until now as proof that an id had not been given
+out again. Its tester found that this left children out after any later update, so the second asked only that the reseed had left it alone.
+The next tester emptied and refilled the table so that the higher row came out as it was. With either fix, a stranger then got the old row's
+children (`wrong_only_deleted_gives_children_to_a_stranger_below_a_refilled_row`). Only `AUTOINCREMENT` counts as proof now.
 
-**The first fix doubted too much,** as its tester found. It asked for a higher row that was unchanged until now, so any later update
-left children out, or had `--table` refused. A higher row that the reseed itself left alone is now enough
-(`stop_only_deleted_leaves_out_children_of_a_row_that_is_not_in_doubt`).
+**Still open, with no fix possible.** The lake and the home hold the same after that refill as after an update, so one of the two cases must
+fail. A counted omission is better than a wrong parent: `stop_only_deleted_leaves_out_children_of_a_row_that_is_not_in_doubt` is expected to fail.

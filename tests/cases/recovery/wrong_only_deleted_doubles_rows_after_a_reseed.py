@@ -39,9 +39,9 @@ with site({"us-east": 3}) as s:
     reply = s.manage("POST", "history/acme/restore", {"at": moment, "only_deleted": True})
     left_out = {table["table"]: table.get("left_out") for table in reply["tables"]}
     got = [s.rows("acme", sql) for sql in ("SELECT body FROM notes", "SELECT name FROM parts")]
-    # Job 3 is the last, so a newer one may have taken its id. None can have taken job 1's.
-    expected = [[["final"]], [["valve"], ["hose"]] if CONTROL else [["valve"]]]
-    is_counted = CONTROL or (left_out.get("notes"), left_out.get("parts")) == (1, 1)
+    # Newer jobs may have taken both ids, if the table was emptied and filled again.
+    expected = [[["final"]], [["valve"], ["hose"]] if CONTROL else []]
+    is_counted = CONTROL or (left_out.get("notes"), left_out.get("parts")) == (1, 2)
     finish(
         got == expected and is_counted, f"expected {expected}, got {got} and {left_out} left out"
     )

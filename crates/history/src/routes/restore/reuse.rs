@@ -89,8 +89,8 @@ pub fn note_reused(
     } else if is_by_id {
         unchanged = highest_unchanged((shared, past), table, &later, [lowest, highest])?;
     }
+    let named = below_a_live_row(if is_by_id { &later } else { &[] }, unchanged);
     let reseeds = records_of(shared, [past, current], |event| matches!(event, Event::Reseed(_)))?;
-    let named = below_a_live_row(if is_by_id { &later } else { &[] }, unchanged, &reseeds);
     for steps in doubtful {
         let rowid = steps[0].rowid;
         let mut images = BTreeSet::from_iter(then.get(&rowid).copied());
@@ -102,7 +102,8 @@ pub fn note_reused(
                 Op::Insert => {
                     let is_next = step.at == (deleted_at.0, deleted_at.1 + 1);
                     let is_named = match is_by_id {
-                        true if has_counter && reseeds.contains(&step.at.0) => true,
+                        // A reseed doesn't show whether the table was emptied and filled again.
+                        true if reseeds.contains(&step.at.0) => has_counter,
                         true => (has_counter && is_next) || named.contains(&step.at),
                         // A change of a key that is not the rowid is logged like this.
                         false => is_next && !table.primary_key.is_empty(),
@@ -157,31 +158,21 @@ fn highest_unchanged(
 }
 
 /// When each insert was made that had a live row above it.
-fn below_a_live_row(
-    steps: &[Step],
-    unchanged: Option<i64>,
-    reseeds: &BTreeSet<Lsn>,
-) -> BTreeSet<(Lsn, u32)> {
+fn below_a_live_row(steps: &[Step], unchanged: Option<i64>) -> BTreeSet<(Lsn, u32)> {
     let firsts = steps.chunk_by(|a, b| a.rowid == b.rowid).map(|steps| &steps[0]);
     let mut live = BTreeSet::from_iter(
         firsts.filter(|it| it.op != Op::Insert).map(|it| it.rowid).chain(unchanged),
     );
     let (mut in_time, mut found) = (Vec::from_iter(steps), BTreeSet::new());
     in_time.sort_unstable_by_key(|step| step.at);
-    for record in in_time.chunk_by(|a, b| a.at.0 == b.at.0) {
-        // A reseed's changes are in order of key, and not of time. So only a row that it left alone
-        // is known to have been there throughout.
-        let throughout = reseeds.contains(&record[0].at.0).then(|| {
-            record.iter().for_each(|step| _ = live.remove(&step.rowid));
-            live.last().copied()
-        });
-        for step in record {
-            let highest = throughout.unwrap_or(live.last().copied());
-            found.extend((step.op == Op::Insert && highest > Some(step.rowid)).then_some(step.at));
-            match step.op {
-                Op::Delete => live.remove(&step.rowid),
-                Op::Insert | Op::Update => live.insert(step.rowid),
-            };
+    for step in in_time {
+        match step.op {
+            Op::Delete => _ = live.remove(&step.rowid),
+            Op::Insert => {
+                found.extend((live.last() > Some(&step.rowid)).then_some(step.at));
+                live.insert(step.rowid);
+            }
+            Op::Update => {}
         }
     }
     found
