@@ -50,7 +50,10 @@ impl Connection {
             } else if keeps_spelling && !is_spelled_plainly(&values[place]) {
                 continue;
             } else if of.is_numeric() {
-                values[place] = other;
+                // Another of its uses may be beside a mixed value, whose text it must still find.
+                if !prepared.placeholders.is_repeated(place) || is_spelled_plainly(&values[place]) {
+                    values[place] = other;
+                }
             } else if is_mixed(of) {
                 twins.insert(place, values.len());
                 values.push(other);
@@ -101,6 +104,14 @@ fn compared_by_class(
     let twin_of = |expr: &Expr| twins.get(&place_of(expr)?);
     let _: ControlFlow<()> = ast::visit_expressions_mut(&mut exact.ast, |comparison| {
         if !operands(comparison).into_iter().any(|it| twin_of(it).is_some()) {
+            return ControlFlow::Continue(());
+        }
+        // One value's class can't choose for another's.
+        let is_constant = |it: &&mut Expr| {
+            let inner = if let Expr::UnaryOp { expr, .. } = &**it { &**expr } else { &**it };
+            matches!(inner, Expr::Value(_)) || place_of(inner).is_some()
+        };
+        if operands(comparison).iter().filter(|it| !is_constant(it)).count() > 1 {
             return ControlFlow::Continue(());
         }
         let (mut of_numbers, mut mixed) = (comparison.clone(), None);

@@ -32,7 +32,8 @@ pub fn all() -> Vec<Overload> {
         // DataFusion takes a step with any negative field for a falling one.
         "SERIES STEP"(step: Interval) -> Interval = match step.with_whole_days() {
             step if [step.days, step.micros].iter().all(|it| it.signum() * step.months.signum() >= 0) => step,
-            _ => return exec_err!("a series can't step forward by months and back by days, or the reverse"),
+            step if step.months < 0 && step.days < -28 * step.months => step,
+            _ => return exec_err!("a series can't take this step, whose months and days go different ways"),
         };
         "ITEMS"(text: Text) -> Array = items(text).ok_or_else(|| advice::unreadable(text, "an array such as '{a,b}'"))?;
     };

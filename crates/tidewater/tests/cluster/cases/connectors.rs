@@ -15,6 +15,7 @@ cases! {
     stop_one_odd_value_makes_a_table_unreadable_for_duckdb,
     stop_parameter_beside_a_decimal_is_no_whole_argument,
     stop_parquet_reply_cannot_hold_an_interval,
+    stop_series_that_steps_back_a_month_less_a_day_gets_a_debug_dump,
     stop_slow_view_blocks_the_catalogs,
     stop_with_query_of_two_sums_cannot_be_selected_beside_a_sum,
     wrong_asyncpg_float_divisor_becomes_an_integer,
@@ -53,4 +54,6 @@ cases! {
     wrong_substr_takes_a_bound_position_for_a_pattern,
     wrong_untyped_list_finds_nothing_beside_a_mixed_value fails with "a bound number finds no row",
     wrong_untyped_parameter_finds_nothing_beside_json_extract,
+    wrong_untyped_parameter_misses_old_values_of_a_retyped_column fails with "expected rows 1 and 3 each time",
+    wrong_untyped_parameter_that_is_used_twice_loses_its_text,
 }
