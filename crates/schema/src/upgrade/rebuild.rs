@@ -6,12 +6,13 @@ use super::touched::Touched;
 use super::{FOR_OLDER_VERSIONS, NamedStorage, misfit};
 use crate::describe::to_sqlite;
 use crate::lens::Captured;
+use crate::names::column_mark;
 use crate::passing::{origin, written, written_for};
 use crate::plan::{Merge, Pairing};
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, is_constant};
 use crate::sql::{commas, quote, same_value};
-use crate::storage::{StoredColumn, StoredTable, TreeKey};
+use crate::storage::{Clause, StoredColumn, StoredTable, TreeKey};
 use rusqlite::{Connection, params_from_iter};
 use tidewater_model::schema::Generated;
 use tidewater_model::{ColumnId, Value};
@@ -65,9 +66,13 @@ impl Rebuild<'_> {
             values.push(self.value(column, added, &mut parameters));
         }
         // Computing one again may give another value, as JSON has a subtype only until it is stored.
-        let is_kept =
-            |it: &&StoredColumn| is_stored(it) && self.old.column(it.id).is_some_and(is_stored);
-        if self.merge.is_none() && !changes_inputs(self.old, self.new) {
+        let changed = changed_columns(self.old, self.new);
+        let is_kept = |it: &&StoredColumn| {
+            is_stored(it)
+                && self.old.column(it.id).is_some_and(is_stored)
+                && !changed.contains(&it.id)
+        };
+        if self.merge.is_none() && !renumbers(self.old, self.new) {
             for column in self.new.columns.iter().filter(is_kept) {
                 columns.push(self.new_name(column.id));
                 values.push(format!("old.{}", self.old_name(column.id)));
@@ -372,8 +377,8 @@ fn renumbers(old: &StoredTable, new: &StoredTable) -> bool {
     old.key != new.key && new.key != TreeKey::Rowid
 }
 
-/// Whether a stored column must be computed again. It may read any other, and through a virtual one.
-fn changes_inputs(old: &StoredTable, new: &StoredTable) -> bool {
+/// The columns that are redefined, and those that are generated from one of these.
+fn changed_columns(old: &StoredTable, new: &StoredTable) -> Vec<ColumnId> {
     let meaning = |it: &'_ StoredColumn| {
         let kinds = [ClauseKind::Generated, ClauseKind::Collate];
         let clauses = it.clauses.iter().filter(|clause| kinds.contains(&clause.kind));
@@ -382,13 +387,21 @@ fn changes_inputs(old: &StoredTable, new: &StoredTable) -> bool {
     let is_redefined = |column: &StoredColumn| {
         old.column(column.id).is_some_and(|before| meaning(before) != meaning(column))
     };
-    renumbers(old, new) || new.columns.iter().any(is_redefined)
+    let (mut changed, mut rest): (Vec<_>, Vec<_>) =
+        new.columns.iter().partition(|it| is_redefined(it));
+    let mut next = 0;
+    while let Some(mark) = changed.get(next).map(|it| column_mark(new.id, it.id)) {
+        let reads = |it: &Clause| it.kind == ClauseKind::Generated && it.template.contains(&mark);
+        changed.extend(rest.extract_if(.., |it| it.clauses.iter().any(reads)));
+        next += 1;
+    }
+    changed.into_iter().map(|it| it.id).collect()
 }
 
 /// Whether old rows get values or keys that history can't tell from the schema alone.
 pub fn computes_values(old: &StoredTable, new: &StoredTable) -> bool {
     renumbers(old, new)
-        || (new.columns.iter().any(is_stored) && changes_inputs(old, new))
+        || (new.columns.iter().any(is_stored) && !changed_columns(old, new).is_empty())
         || new.columns.iter().any(|column| match (column.generated, old.column(column.id)) {
             (Some(Generated::Stored), before) => {
                 before.is_none_or(|it| it.clauses != column.clauses)

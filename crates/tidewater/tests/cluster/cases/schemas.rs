@@ -7,6 +7,7 @@ cases! {
     leak_reindex_indexes_rows_kept_out_of_search,
     loss_alter_column_to_integer_key_splits_home_and_lake,
     loss_check_breaks_a_sound_full_text_index,
+    loss_collating_another_column_rewrites_a_stored_json_column,
     loss_column_retyped_through_a_spare_sends_old_writes_astray,
     loss_comment_cuts_off_the_rest_of_a_migration,
     loss_copied_rows_take_a_later_default,

@@ -1,0 +1,14 @@
+# What the fixes cost against 0.3.0
+
+`tidewater bench --databases 30000 --rate 8000 --seconds 30 --seed 1`, with release builds of `646f7a6` and `af91fb1` on a 32-core EPYC.
+The two ran alternately, three times each. No answer was wrong.
+
+| Runs in order | 0.3.0 | With the fixes |
+| --- | --- | --- |
+| Loading, s | 12.6, 10.3, 10.6 | 13.0, 12.8, 13.1 |
+| Writes for each core-second | 1,184, 1,459, 1,467 | 1,341, 1,347, 1,413 |
+| Write p99, ms | 25.3, 6.0, 6.1 | 6.6, 6.4, 6.0 |
+| Read p99, ms | 17.9, 4.0, 4.0 | 4.4, 4.3, 4.1 |
+| The worst second's p99, ms | 49.9, 18.3, 9.8 | 9.4, 33.8, 7.6 |
+
+The first run of 0.3.0 waited 145 s for its host's CPU. The rate was fixed, so peak throughput was not measured, nor was any single fix.
