@@ -1,11 +1,9 @@
-# An import called a file with a partial FTS4 index damaged
+# An import calls a file with a partial FTS4 index damaged (open)
 
-**Found by:** the tester of the operator's tools.
+Found by the tester of the operator's tools. Case: `stop_export_with_a_partial_fts4_index_cannot_be_imported`, which is expected
+to fail.
 
-**Cause:** SQLite's `quick_check` compares an FTS4 index with its `content` table, of which it may rightly hold only some rows.
+**Cause.** SQLite's `quick_check` compares an FTS4 index with its `content` table, of which it may rightly hold only some rows.
 
-**Fix:** That one verdict is passed over for such an index. Its tables are still checked, and copied as they are.
-
-**Data that it has reached:** None. **Cost:** The import no longer notices if such an index has wrong words.
-
-**Test:** `stop_export_with_a_partial_fts4_index_cannot_be_imported`.
+**Tried and undone.** Passing over that verdict. The tester of that fix found that SQLite gives the same for an index that is
+really damaged, which was then imported (`wrong_import_takes_a_file_with_a_damaged_fts4_index`). A refusal is the lesser harm.

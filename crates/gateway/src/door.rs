@@ -9,9 +9,10 @@ use crate::proxy::Proxy;
 use crate::seats::Seat;
 use crate::top::Top;
 use crate::{access, origin, respond};
-use axum::body::Body;
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::DefaultBodyLimit;
 use axum::response::Response;
+use futures::{StreamExt, stream};
 use hyper::{Method, Request};
 use std::io;
 use std::sync::Arc;
@@ -124,11 +125,27 @@ impl Door {
             let Ok(response) = self.routes.clone().oneshot(request).await;
             respond::with_json_errors(response, &method, uri.path()).await
         };
+        // The token may have been revoked by the time that its body has come.
+        let token = need.map(|_| access::token(uri.path(), request.headers()).map(String::from));
+        let authority = self.authority.clone();
+        let verify_again =
+            move || token.map_or(Ok(()), |it| authority.verify(it.as_deref()).map(drop));
         let Some(audited) = Audited::of(&request) else {
-            return route(request.map(|body| Body::new(TimeoutBody::new(STALL_TIME, body)))).await;
+            return route(request.map(|body| ending_with(verify_again, body))).await;
         };
         let ((head, mut body), mut held) = (request.into_parts(), self.admission.hold(NO_DATABASE));
         let body = body.read(&mut held).await?;
+        verify_again()?;
         audited.run(&self.audit, &body, route(Request::from_parts(head, body.clone().into()))).await
     }
+}
+
+/// A body whose end is an error unless `check` passes then.
+fn ending_with(check: impl FnOnce() -> Result<()> + Send + 'static, body: RequestBody) -> Body {
+    let body = Body::new(TimeoutBody::new(STALL_TIME, body));
+    if body.is_end_stream() {
+        return body;
+    }
+    let end = stream::once(async { check().map(|()| Bytes::new()).map_err(axum::Error::new) });
+    Body::from_stream(body.into_data_stream().chain(end))
 }

@@ -112,35 +112,14 @@ fn open_database(path: &Path, takes_no_lock: bool) -> Result<Connection> {
         "it is over the limit of {} GiB",
         most >> 30
     );
-    match first_fault(&connection) {
-        Ok(None) => Ok(connection),
-        Ok(Some(verdict)) => Err(damaged(verdict.replace('\n', " "))),
+    match connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0)) {
+        Ok(verdict) if verdict == "ok" => Ok(connection),
+        Ok(verdict) => Err(damaged(verdict.replace('\n', " "))),
         Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseCorrupt) => {
             Err(damaged(cause(&error)))
         }
         Err(error) => bail!("it needs something that plain SQLite lacks: {}", cause(&error)),
     }
-}
-
-/// SQLite also calls an FTS4 index malformed if it holds only some rows of its `content` table, as
-/// it rightly may.
-fn first_fault(file: &Connection) -> rusqlite::Result<Option<String>> {
-    let mut excused = vec!["ok".to_owned()];
-    let mut select =
-        file.prepare("SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0")?;
-    for table in select.query_map([], |row| <(String, String)>::try_from(row))? {
-        let (name, sql) = table?;
-        let tokens = Tokens::new(&sql);
-        let names_content = |at| {
-            tokens.is(at, "content") && tokens.is(at + 1, "=") && !tokens.name(at + 2).is_empty()
-        };
-        if tokens.all().any(names_content) {
-            excused.push(format!("malformed inverted index for FTS4 table main.{name}"));
-        }
-    }
-    let mut check = file.prepare(&format!("PRAGMA quick_check({})", excused.len()))?;
-    let mut verdicts = check.query_map([], |row| row.get::<_, String>(0))?;
-    verdicts.find(|it| !it.as_ref().is_ok_and(|it| excused.contains(it))).transpose()
 }
 
 fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {

@@ -14,7 +14,7 @@ cases! {
     leak_revocation_at_slow_clock_voids_nothing,
     leak_revoke_misses_spanning_group,
     leak_revoked_admin_keeps_a_token_that_no_entry_names,
-    leak_revoked_token_acts_through_a_slow_body fails with "expected revoked tokens to do nothing 20 s later",
+    leak_revoked_token_acts_through_a_slow_body,
     leak_revoked_token_fetches_rows,
     loss_audit_entry_goes_with_one_disk,
     loss_audit_entry_goes_with_the_catalogs_copy,

@@ -23,6 +23,7 @@ cases! {
     wrong_pragma_that_turns_foreign_keys_on_turns_them_off,
     wrong_read_after_a_commit_misses_the_release,
     wrong_rolled_back_transaction_is_told_it_committed,
+    wrong_rowid_child_key_is_converted_by_stray_heap_bytes,
     wrong_transaction_commits_its_rest_after_a_limit,
     wrong_transaction_commits_its_rest_after_an_oversize_row,
     wrong_write_after_a_commit_escapes_the_newest_release,

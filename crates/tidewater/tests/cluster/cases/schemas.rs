@@ -40,6 +40,7 @@ cases! {
     stop_refused_publish_has_retired_the_version_in_use,
     stop_release_compares_a_stored_column_row_by_row,
     stop_release_that_mends_is_never_tried_while_clients_ask,
+    stop_renaming_a_virtual_table_breaks_sound_own_views_and_triggers fails with "the upgrade passed, and the view and the insert give",
     stop_retirement_in_a_short_cut_strands_a_listed_database,
     stop_retyping_a_key_without_rowid_runs_out_of_time,
     stop_search_index_makes_a_table_unwritable,
