@@ -139,11 +139,11 @@ fn a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes() {
     assert_eq!(history("orders"), json!([["insert", "new"]]));
 }
 
+const CREATE_T: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, item, state)";
+
 #[test]
 fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copied_it() {
-    let cluster = cluster(1);
-    let client = cluster.client();
-    let create = "CREATE TABLE t(id INTEGER PRIMARY KEY, item, state)";
+    let create = CREATE_T;
     let copy = "INSERT INTO t SELECT id, upper(item), NULL FROM old";
     let (fresh, drop) = ("INSERT INTO t VALUES (2, 'valve', 'open')", "DROP TABLE old");
     let [joined, apart] = [json!(["insert", "update"]), json!(["insert"])];
@@ -186,6 +186,24 @@ fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copie
             &joined,
         ),
     ];
+    assert_histories_after_a_rename(scripts);
+}
+
+#[test]
+fn a_row_is_followed_through_a_copy_in_parts_that_changes_all_its_values() {
+    let copy = |id| format!("INSERT INTO t SELECT id, upper(item), NULL FROM old WHERE id = {id}");
+    let steps = vec![CREATE_T.into(), copy(1), copy(2), "DROP TABLE old".into()];
+    crate::open_bug::fails_with("FROM old WHERE id = 2", || {
+        assert_histories_after_a_rename([(steps.clone(), &json!(["insert", "update"]))]);
+    });
+}
+
+/// Runs each script once `t` has been renamed to `old`, and checks what row 2's history then has.
+fn assert_histories_after_a_rename<const N: usize>(
+    scripts: [(Vec<String>, &serde_json::Value); N],
+) {
+    let (cluster, create) = (cluster(1), CREATE_T);
+    let client = cluster.client();
     for (number, (steps, expected)) in scripts.into_iter().enumerate() {
         let db = format!("db{number}");
         client.create(&db, REGIONS[0], None).unwrap();

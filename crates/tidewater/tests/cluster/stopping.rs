@@ -48,7 +48,8 @@ fn a_stopping_edge_answers_all_that_it_has_begun_to_receive() {
     let (mut socket, _) = connect(format!("{}/db/a/", edge.url.replacen("http", "ws", 1))).unwrap();
     let mut ask = |message: Value| {
         socket.send(Message::text(message.to_string())).unwrap();
-        let reply = socket.read().unwrap().to_string();
+        let mut frames = std::iter::repeat_with(|| socket.read().unwrap());
+        let reply = frames.find(|frame| !frame.is_ping()).unwrap().to_string();
         assert!(reply.contains("_ok"), "{message}: {reply}");
     };
     let request = |request| json!({"type": "request", "request_id": 0, "request": request});
