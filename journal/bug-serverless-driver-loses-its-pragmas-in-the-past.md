@@ -1,10 +1,15 @@
-# Serverless driver loses its pragmas in the past (open)
+# The serverless driver lost its pragmas in the past
 
-Found by the tester of the fixes of clients and SQL. Case: `wrong_serverless_driver_loses_its_pragmas_in_the_past`, which CI does
-not run yet.
+Found by the tester of the fixes of clients and SQL. Case: `wrong_serverless_driver_loses_its_pragmas_in_the_past`.
 
-**How it shows.** In the past, an error in transport makes the serverless driver lose a pragma such as `case_sensitive_like`.
+**How it showed.** In the past, an error in transport made the driver lose `case_sensitive_like`, and `LIKE` then found other rows.
 
-**Cause.** The gateway keeps such a stream's errors in band only at a home.
+**Cause.** The gateway put a session's pragmas in the driver's URL only at a home. The same mistake was beside it: under a URL that no node
+has, it did so only for a token that may write.
 
-**Tried.** Nothing yet.
+**Fix.** It does so for every reader. Of a reader's statements only that pragma needs the URL, so a proxy that hides it costs no other.
+
+**Cost.** Behind such a proxy, a reader's `PRAGMA case_sensitive_like` is refused. After an error in transport, a transaction in the past
+must be ended, as at a home.
+
+**Test.** "a reader's pragma outlasts errors", in `tests/clients/js/faults.test.js`.

@@ -22,6 +22,7 @@ use tidewater_model::Result;
 use tidewater_model::config::Role;
 use tidewater_model::limits::REQUEST_BYTES;
 use tidewater_net::Net;
+use tokio::sync::oneshot;
 use tower::ServiceExt;
 use tower_http::timeout::TimeoutBody;
 
@@ -131,7 +132,11 @@ impl Door {
         let verify_again =
             move || token.map_or(Ok(()), |it| authority.verify(it.as_deref()).map(drop));
         let Some(audited) = Audited::of(&request) else {
-            return route(request.map(|body| ending_with(verify_again, body))).await;
+            // A route takes any error of its body for a bad body.
+            let (refuse, mut refusal) = oneshot::channel();
+            let check = || verify_again().inspect_err(|error| drop(refuse.send(error.clone())));
+            let response = route(request.map(|body| ending_with(check, body))).await;
+            return refusal.try_recv().map_or(response, Err);
         };
         let ((head, mut body), mut held) = (request.into_parts(), self.admission.hold(NO_DATABASE));
         let body = body.read(&mut held).await?;

@@ -8,14 +8,14 @@
 //! No other client gets such a URL: Python's and Go's would keep it for their next streams.
 
 use crate::Ending;
-use crate::in_vain::{LONGEST_BYTES, has, texts};
+use crate::in_vain::{has, texts};
 use std::{fmt, str::FromStr};
 use tidewater_model::sql::{Command, Condition, Step, TransactionId};
 use tidewater_model::{Code, Error, Timestamp, limits};
 use tidewater_schema::sql::Tokens;
 
 const OPENINGS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
-/// Those that change what a statement does.
+/// Those that change what a statement does. Only the second changes what a read gives.
 const PRAGMAS: [&str; 5] = [
     "foreign_keys",
     "case_sensitive_like",
@@ -24,6 +24,8 @@ const PRAGMAS: [&str; 5] = [
     "recursive_triggers",
 ];
 const ON: [&str; 4] = ["ON", "1", "TRUE", "YES"];
+/// As many as `PRAGMA main.foreign_keys = ON` has.
+const PRAGMA_TOKENS: usize = 6;
 
 /// What follows [`Mark::SEGMENT`] in a database's URL.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -68,7 +70,7 @@ pub(crate) fn drivers_sql(commands: &[Command]) -> Option<&str> {
 }
 
 /// Whether one of that driver's requests may leave a transaction open, or set a pragma that matters.
-pub(crate) fn may_need_mark(commands: &[Command]) -> bool {
+pub(crate) fn may_need_mark(commands: &[Command], may_write: bool) -> bool {
     // An atomic batch ends so, and is over whichever of its steps fails.
     if let Some(Command::Batch(steps)) = commands.first()
         && let [.., commit, rollback] = &steps[..]
@@ -78,22 +80,20 @@ pub(crate) fn may_need_mark(commands: &[Command]) -> bool {
     {
         return false;
     }
-    let needs = |sql: &str| {
-        let tokens = Tokens::new(sql);
-        tokens.statements().into_iter().any(|statement| {
-            let mut all = statement.clone();
-            let name = all.find(|at| PRAGMAS.iter().any(|name| tokens.names(*at, name)));
-            let sets = |at: usize| {
-                let keeps_keys = tokens.names(at, PRAGMAS[0]) && tokens.is_any(at + 2, &ON);
-                at + 2 < statement.end && !keeps_keys
-            };
-            tokens.is_any(statement.start, &OPENINGS)
-                || (tokens.is(statement.start, "PRAGMA") && name.is_some_and(sets))
-        })
+    let (openings, pragmas) =
+        if may_write { (&OPENINGS[..], &PRAGMAS[..]) } else { (&[][..], &PRAGMAS[1..2]) };
+    let needs = |start: &str| {
+        let tokens = Tokens::new(start);
+        let name = tokens.all().find(|at| pragmas.iter().any(|name| tokens.names(*at, name)));
+        let sets = |at: usize| {
+            let keeps_keys = tokens.names(at, PRAGMAS[0]) && tokens.is_any(at + 2, &ON);
+            at + 2 < tokens.all().end && !keeps_keys
+        };
+        tokens.is_any(0, openings) || (tokens.is(0, "PRAGMA") && name.is_some_and(sets))
     };
-    let has_word = |sql: &str| OPENINGS.iter().chain(&["PRAGMA"]).any(|word| has(sql, word));
-    let mut texts = commands.iter().flat_map(texts);
-    texts.any(|sql| has_word(sql) && (sql.len() > LONGEST_BYTES || needs(sql)))
+    let has_word = |sql: &&str| openings.iter().chain(&["PRAGMA"]).any(|word| has(sql, word));
+    let texts = commands.iter().flat_map(texts).filter(has_word);
+    texts.flat_map(|sql| Tokens::starts(sql, PRAGMA_TOKENS)).filter(has_word).any(needs)
 }
 
 impl fmt::Display for Mark {

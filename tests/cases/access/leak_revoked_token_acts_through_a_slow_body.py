@@ -1,9 +1,7 @@
 """A request whose headers came before a revocation runs long after it, and makes a new admin token."""
 
-# A1. security.md: "From the moment it returns, those tokens fail on every node." A token is checked when
-# the headers come, and not again when the body has (gateway/src/door.rs:113). SQL under /db/ is
-# checked again, and is refused. An audited call's body may take 120 s, and any other's for ever.
-# In the control the headers are sent after the revocation.
+# A1. security.md: "From the moment it returns, those tokens fail on every node." A token must be checked when
+# the body has come, and not only with the headers. In the control the headers are sent after the revocation.
 
 import json
 import time
@@ -29,6 +27,7 @@ with site({"us-east": 3}) as s:
         "makes a token": (admin, "POST", "/v1/tokens", {"admin": True, "expires": "never"}),
         "reads": (user, "POST", "/db/acme/v2/pipeline", sql("SELECT note FROM jobs WHERE id = 2")),
         "writes": (user, "POST", "/db/acme/v2/pipeline", sql("DELETE FROM jobs WHERE id = 1")),
+        "tries": (admin, "POST", "/v1/apps/field/dry-run", {"sql": "CREATE TABLE more(a)"}),
         "creates": (app, "PUT", "/v1/databases/late", {"region": "us-east", "app": "field"}),
     }
 
@@ -47,7 +46,7 @@ with site({"us-east": 3}) as s:
         connection.putheader("Content-Type", "application/json")
         connection.putheader("Content-Length", str(len(json.dumps(body)) + pauses))
         connection.endheaders()
-    time.sleep(0.5)
+    time.sleep(3)  # A node looks at the headers of a small request once it has waited 1 s for the rest.
     if not CONTROL:
         revoke()
     s.rows("acme", "INSERT INTO jobs VALUES (2, 'written after the revocation')")
@@ -56,7 +55,7 @@ with site({"us-east": 3}) as s:
         for connection in begun.values():
             with suppress(OSError):
                 connection.send(b" ")
-    worked = {}
+    worked, statuses = {}, {}
     for what, connection in begun.items():
         with suppress(OSError):
             connection.send(json.dumps(calls[what][3]).encode())
@@ -66,6 +65,7 @@ with site({"us-east": 3}) as s:
             print(what, response.status, reply[:60] * (response.status >= 300))
             if response.status < 300:
                 worked[what] = reply
+            statuses[what] = response.status
     if "makes a token" in worked:
         try:
             s.call("GET", "/v1/status", token=json.loads(worked["makes a token"])["token"])
@@ -73,4 +73,7 @@ with site({"us-east": 3}) as s:
         except Failure as failure:
             print("the new admin token gets", failure.code)
     print("read the later row:", "after the" in worked.get("reads", ""), "; rows:", s.ids("acme"))
-    finish(not worked, f"expected revoked tokens to do nothing 20 s later, got {list(worked)}")
+    finish(
+        not worked and set(statuses.values()) <= {401},
+        f"expected revoked tokens to get 401 and do nothing 20 s later, got {statuses}",
+    )

@@ -6,7 +6,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, request } from "node:http";
 import { describe, test } from "node:test";
-import { createDatabase } from "./cluster.js";
+import { createDatabase, manage, now } from "./cluster.js";
 
 const INSERT = "INSERT INTO entries VALUES (?)";
 const FAULTS = ["a request is cut", "a reply is cut", "a proxy answers 502"];
@@ -63,9 +63,16 @@ async function throughProxy(t, added = () => ({})) {
   url.port = String(/** @type {import("node:net").AddressInfo} */ (proxy.address()).port);
   url.pathname = prefix + url.pathname;
   const connection = connect({ ...db, url: url.href });
+  const readers = {
+    "in the past": async () => connect({ ...db, url: `${url.href}at/${await now()}/` }),
+    "with a read-only token": async () => {
+      const { token } = await manage("POST", "/v1/tokens", { db: db.name, read_only: true });
+      return connect({ url: url.href, authToken: token });
+    },
+  };
   const entries = async () =>
     (await direct.execute("SELECT what FROM entries")).rows.map((row) => row.what);
-  return { connection, faults, clock, entries, trusted };
+  return { connection, readers, faults, clock, entries, trusted };
 }
 
 /** @param {Added} added */
@@ -115,6 +122,25 @@ function testFaults(added) {
     faults.push(FAULTS[0]);
     await assert.rejects(connection.exec("SELECT 1"));
     assert.equal(await keys(), 1);
+  });
+  test("a reader's pragma outlasts errors", async (t) => {
+    const { connection, readers, faults } = await throughProxy(t, added);
+    await connection.exec("INSERT INTO entries VALUES ('x'), ('X')");
+    for (const [how, open] of Object.entries(readers)) {
+      const reader = await open();
+      const found = () => reader.all("SELECT what FROM entries WHERE what LIKE 'x'");
+      await reader.exec("PRAGMA case_sensitive_like = ON");
+      for (const fault of FAULTS) {
+        faults.push(fault);
+        await assert.rejects(found());
+        assert.equal((await found()).length, 1, how);
+      }
+      await reader.exec("BEGIN");
+      faults.push(FAULTS[0]);
+      await assert.rejects(found());
+      await reader.exec("ROLLBACK");
+      assert.equal((await found()).length, 1, how);
+    }
   });
   for (const opening of ["BEGIN", "SAVEPOINT s", "SELECT 1; /* now */ begin immediate"]) {
     test(`if the request after ${opening} is cut`, async (t) => {
@@ -184,7 +210,10 @@ for (const [name, added, message] of MISLEADING) {
     await connection.run(INSERT, ["alone"]);
     await connection.batch([{ sql: INSERT, args: ["batch"] }], "write");
     await connection.exec("CREATE TRIGGER t AFTER DELETE ON entries BEGIN SELECT 1; END");
-    assert.deepEqual(await entries(), ["alone", "batch"]);
+    const long = "x; BEGIN; a pragmatic fix".padEnd(70000);
+    await connection.exec(`PRAGMA foreign_keys=ON; INSERT INTO entries VALUES ('${long}')`);
+    await assert.rejects(connection.exec(`SELECT '${long}';; BEGIN`), { message });
+    assert.deepEqual(await entries(), ["alone", "batch", long]);
     assert.equal(new Set(trusted).size, 1);
   });
 }

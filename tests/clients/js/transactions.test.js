@@ -189,3 +189,17 @@ test("nor is a BEGIN, if the close of its stream is slow to follow", async () =>
     proxy.close();
   }
 });
+
+test("a burst of lone BEGINs is refused, and costs the socket's writes nothing", async (t) => {
+  const client = createClient({ ...overSocket(await withEntries()), concurrency: 500 });
+  t.after(() => client.close());
+  await client.execute("DELETE FROM entries");
+  for (let round = 0; round < 3; round++) {
+    const pair = () => [
+      client.execute(INSERT, ["kept"]),
+      assert.rejects(client.execute("BEGIN"), /no transaction is open/),
+    ];
+    await Promise.all(Array.from({ length: 250 }, pair).flat());
+  }
+  assert.equal((await client.execute("SELECT * FROM entries")).rows.length, 750);
+});

@@ -73,6 +73,10 @@ impl Call<'_> {
                     return Box::pin(self.refuse_unread(databases, headers, body, error)).await;
                 }
             };
+        if let Posted::Arriving(_) = body {
+            // The token may have been revoked by the time that its body has come.
+            databases.authority.verify(headers.bearer())?;
+        }
         drop(body);
         request.idempotency_key = idempotency_key(headers)?;
         if self.rights.db.zip(exchange.database()).is_some_and(|(token, baton)| token != baton) {
@@ -87,7 +91,7 @@ impl Call<'_> {
             exchange.note_fetch(&request);
         }
         let may_write = self.rights.access != Access::ReadOnly;
-        if self.is_version_3 && may_write && exchange.may_need_mark(&request) {
+        if self.is_version_3 && exchange.may_need_mark(&request, may_write) {
             match (self.root(databases, headers), &self.target.tried) {
                 (Some(Root::Known(_)), None) => {}
                 (Some(Root::Guessed(url)), None) => return Ok(self.redirect(&url)),
@@ -111,10 +115,8 @@ impl Call<'_> {
                 Err(error) => exchange.refused(error, headers.idempotency_key.is_some())?,
             }
         };
-        if self.target.moment.is_none() {
-            let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.was_sent_here();
-            exchange.steer(|| self.root(databases, headers).filter(is_sure).map(Root::into_url));
-        }
+        let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.was_sent_here();
+        exchange.steer(|| self.root(databases, headers).filter(is_sure).map(Root::into_url));
         Ok(self.reply(databases, exchange, results, position))
     }
 

@@ -49,6 +49,19 @@ impl<'a> Tokens<'a> {
         text::tokens(sql).count() * (size_of::<Token>() + size_of::<usize>())
     }
 
+    /// The first `count` tokens of `sql`, and of what follows each of its semicolons. Finding them
+    /// takes only a copy of the text.
+    pub fn starts(sql: &str, count: usize) -> impl Iterator<Item = &str> {
+        let mut tokens = text::tokens(sql).map(|(_, bytes)| bytes);
+        let is_inside = move |bytes: &Range<usize>| &sql[bytes.clone()] != ";";
+        std::iter::from_fn(move || {
+            let first = tokens.find(is_inside)?;
+            let rest = tokens.by_ref().take_while(is_inside).zip(1..);
+            let last = rest.filter(|(_, at)| *at < count).last();
+            Some(&sql[first.start..last.map_or(first.end, |(bytes, _)| bytes.end)])
+        })
+    }
+
     pub fn all(&self) -> Span {
         0..self.tokens.len()
     }

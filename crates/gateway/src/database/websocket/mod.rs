@@ -206,7 +206,7 @@ impl Conversation<'_> {
                 Action::Send(message) => self.send(message).await?,
                 Action::Authenticate(token) => self.greet(token).await?,
                 Action::Call(key, request) if InVain::of(&request).is_some() => {
-                    let heard = timeout(CLOSING_TIME, self.wire.catch_up().await?);
+                    let heard = timeout(CLOSING_TIME, self.wire.catch_up()?);
                     let call = self.route.run(self.token.clone(), request);
                     self.calls.push(Box::pin(async move { (key, tokio::join!(call, heard).0) }));
                 }

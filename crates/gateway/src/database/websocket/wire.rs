@@ -81,8 +81,9 @@ pub struct Wire {
     frames: WebSocketStream<Join<Metered, WriteHalf<Io>>>,
     ticks: Interval,
     quiet_periods: u32,
-    /// The numbers of the last ping of [`Self::catch_up`], and of the last that was answered.
+    /// The numbers of the last ping, of the last that is waited for, and of the last that was answered.
     pinged: u64,
+    awaited: u64,
     answered: watch::Sender<u64>,
     /// Of the largest frame in each direction. The buffers never shrink.
     largest: [usize; 2],
@@ -105,6 +106,7 @@ impl Wire {
             ticks,
             quiet_periods: 0,
             pinged: 0,
+            awaited: 0,
             answered: watch::Sender::new(0),
             largest: [0; 2],
         }
@@ -137,7 +139,7 @@ impl Wire {
                     return Poll::Ready(Err(Ended::Gone));
                 }
                 if self.quiet_periods > 1 {
-                    self.frames.start_send_unpin(Message::Ping(Bytes::new()))?;
+                    self.ping()?;
                 }
             }
         })
@@ -160,6 +162,7 @@ impl Wire {
             Message::Pong(payload) => {
                 if let Ok(number) = payload[..].try_into() {
                     self.answered.send_replace(u64::from_le_bytes(number));
+                    self.ping_if_due()?;
                 }
                 Ok(None)
             }
@@ -168,11 +171,23 @@ impl Wire {
     }
 
     /// The future ends once all that the client has sent until now has been received.
-    pub async fn catch_up(&mut self) -> Result<impl Future<Output = ()> + use<>, Ended> {
-        self.pinged += 1;
-        let (number, mut answered) = (self.pinged, self.answered.subscribe());
-        self.frames.feed(Message::Ping(Bytes::copy_from_slice(&number.to_le_bytes()))).await?;
+    pub fn catch_up(&mut self) -> Result<impl Future<Output = ()> + use<>, Ended> {
+        self.awaited = self.pinged + 1;
+        let (number, mut answered) = (self.awaited, self.answered.subscribe());
+        self.ping_if_due()?;
         Ok(async move { drop(answered.wait_for(|it| *it >= number).await) })
+    }
+
+    /// One at a time, since Node's client drops a connection on which many are unanswered.
+    fn ping_if_due(&mut self) -> Result<(), Ended> {
+        let is_due = self.awaited > self.pinged && *self.answered.borrow() >= self.pinged;
+        if is_due { self.ping() } else { Ok(()) }
+    }
+
+    fn ping(&mut self) -> Result<(), Ended> {
+        self.pinged += 1;
+        let number = Bytes::copy_from_slice(&self.pinged.to_le_bytes());
+        Ok(self.frames.start_send_unpin(Message::Ping(number))?)
     }
 
     /// Queues a message, and waits only if the client is behind.
