@@ -46,7 +46,8 @@ with site({"us-east": 3}) as s:
         connection.putheader("Content-Type", "application/json")
         connection.putheader("Content-Length", str(len(json.dumps(body)) + pauses))
         connection.endheaders()
-    time.sleep(3)  # A node looks at the headers of a small request once it has waited 1 s for the rest.
+    # A node looks at the headers of a small request once it has waited 1 s for the rest.
+    time.sleep(3)
     if not CONTROL:
         revoke()
     s.rows("acme", "INSERT INTO jobs VALUES (2, 'written after the revocation')")
