@@ -9,7 +9,7 @@ use super::Home;
 use super::commit::{Place, Prepared};
 use crate::entry::Item;
 use crate::env::CallId;
-use crate::leader::{Call, SWEEP_QUOTA, UpgradeFailure, UpgradeTry, Want};
+use crate::leader::{Call, SWEEP_QUOTA, UpgradeFailure, UpgradeTry, Want, is_put_off};
 use crate::pages::{Fault, View};
 use crate::upgrade_memory::Share;
 use std::{sync::Arc, time::Duration};
@@ -23,9 +23,6 @@ const SWEEP_LOOKS: usize = 4096;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An upgrade that takes longer than this to fail doesn't get the lock for its next try.
 const QUICK_FAILURE: Duration = Duration::from_secs(1);
-
-/// Begins the cause that is listed for an upgrade which only has to wait.
-pub(super) const PUT_OFF: &str = "the upgrade is large, and starts again by itself";
 
 /// An upgrade that runs on another thread, and has its database's lock.
 struct SlowUpgrade {
@@ -160,12 +157,13 @@ impl Home<'_> {
     /// Refuses a request for a version that its database will reach once a large upgrade has its turn.
     pub(super) fn awaited_upgrade(&mut self, db: DbId, asked: Option<Version>) -> Option<Error> {
         let latest = *self.latest(db);
+        // No version means the newest. But a stopped group never upgrades, and its rows must be read.
+        let means_newest = latest.is_put_off && self.stopped().is_none();
+        let asked = asked.or_else(|| means_newest.then(|| self.begin_work(db).newest));
         let version = asked.filter(|asked| latest.failed_upgrade && *asked > latest.version)?;
-        let listed = self.replica.state.databases[&db].identity.failed_upgrade.as_ref();
         // An earlier leader may have put it off. Then this request may be the one to try it again.
-        let was_put_off = listed.is_some_and(|it| it.1.starts_with(PUT_OFF));
-        let is_put_off =
-            self.leader.rewrites.is_put_off(db) || (was_put_off && !self.should_retry_upgrade(db));
+        let is_put_off = self.leader.rewrites.is_put_off(db)
+            || (latest.is_put_off && !self.should_retry_upgrade(db));
         let is_due = is_put_off && version <= self.begin_work(db).newest;
         is_due.then(|| {
             Code::Unavailable.error(format!(
@@ -319,6 +317,7 @@ impl Home<'_> {
         let (at, newest) = (self.env.now.steady, Some(self.begin_work(db).newest));
         let latest = self.latest(db);
         latest.upgrade_tried = Some(UpgradeTry { lsn: latest.position.lsn, newest, at });
+        latest.is_put_off = is_put_off(failure.as_ref());
         let had_failed = std::mem::replace(&mut latest.failed_upgrade, failure.is_some());
         if had_failed || failure.is_some() {
             self.latest(db).ticket = self.log(&Item::UpgradeFailure { db, failure });

@@ -9,6 +9,7 @@ use super::call::{Call, LONGEST_WAIT};
 use super::log::{Log, Ticket};
 use super::open::{Open, Snapshot};
 use super::rates::{Requests, Windows};
+use super::rewrites::is_put_off;
 use crate::env::{CallId, Env};
 use crate::state::State;
 use rustc_hash::FxHashMap;
@@ -34,6 +35,8 @@ pub struct Latest {
     pub position: Position,
     pub version: Version,
     pub failed_upgrade: bool,
+    /// The upgrade is listed as failed only because it has to wait.
+    pub is_put_off: bool,
     /// This leader's last try at upgrading it.
     pub upgrade_tried: Option<UpgradeTry>,
     /// The proposal that has its last write.
@@ -84,6 +87,7 @@ impl Active {
             position: database.position,
             version: database.identity.version,
             failed_upgrade: database.identity.failed_upgrade.is_some(),
+            is_put_off: is_put_off(database.identity.failed_upgrade.as_deref()),
             upgrade_tried: None,
             written: Ticket::default(),
             ticket: Ticket::default(),

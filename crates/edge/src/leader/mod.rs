@@ -34,7 +34,7 @@ pub use log::{Log, Ticket};
 pub use open::{Open, Snapshot};
 pub use parked::{Deferred, Parked};
 pub use quota::Quota;
-pub use rewrites::{LargeWrite, NextTry, Rewrites, Try};
+pub use rewrites::{LargeWrite, NextTry, PUT_OFF, Rewrites, Try, is_put_off};
 pub use rifts::{Rifts, Screened};
 pub use shipper::{Gathered, Shipper, cost};
 pub use staging::{CommitKind, Ready, Staging};

@@ -205,6 +205,16 @@ fn a_failure_at_the_last_row_leaves_the_database_serving_until_it_is_mended() {
     check_backfilled(&mut fleet, A, LARGE);
 }
 
+fn check_old_writers_are_not_held(fleet: &mut Fleet) {
+    for _ in 0..60 {
+        let write = request("UPDATE t SET body = random() WHERE id = 1");
+        let write = fleet.send_sql(A, LARGE, SqlRequest { version: Some(Version(2)), ..write });
+        fleet.wait(0.5);
+        assert!(fleet.is_answered(write));
+        rows(&sql_reply(fleet.reply(write))).unwrap();
+    }
+}
+
 #[test]
 fn p9_without_the_lake_a_backfill_is_put_off_and_an_index_is_not() {
     let (mut fleet, mut versions) = large();
@@ -215,11 +225,7 @@ fn p9_without_the_lake_a_backfill_is_put_off_and_an_index_is_not() {
     rows(&sql_reply(as_version(&mut fleet, 2, "UPDATE t SET body = 'x' WHERE id = 1"))).unwrap();
     // Once the outage is plain, it no longer holds the writers to try.
     fleet.wait(40.0);
-    for _ in 0..60 {
-        let write = fleet.send_sql(A, LARGE, request("UPDATE t SET body = random() WHERE id = 1"));
-        fleet.wait(0.5);
-        assert!(fleet.is_answered(write));
-    }
+    check_old_writers_are_not_held(&mut fleet);
     fleet.lake.down = false;
     check_backfilled(&mut fleet, A, LARGE);
 
@@ -337,11 +343,7 @@ fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writ
         assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Unavailable));
         fleet.wait(0.5);
     }
-    for _ in 0..60 {
-        let write = fleet.send_sql(A, LARGE, request("UPDATE t SET body = random() WHERE id = 1"));
-        fleet.wait(0.5);
-        assert!(fleet.is_answered(write));
-    }
+    check_old_writers_are_not_held(&mut fleet);
     fleet.lake.down = false;
     check_backfilled(&mut fleet, A, LARGE);
     assert!(fleet.lake.buffered_parts.is_empty());
@@ -524,6 +526,37 @@ fn p9_nor_is_it_while_the_next_leader_finds_out_that_it_is_large() {
     assert_eq!(read_newest(&mut fleet), ROWS.into());
 }
 
+/// Sets a row's `n` while the backfill is put off, and gives it as it is afterwards.
+fn written_while_put_off(version: Option<Version>, has_new_leader: bool) -> Value {
+    let (mut fleet, mut versions) = large();
+    fleet.lake.down = true;
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    fleet.until("it is put off", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
+    if has_new_leader {
+        crash(&mut fleet, false);
+    }
+    let write = SqlRequest { version, ..request("UPDATE t SET n = 500 WHERE id = 1") };
+    fleet.until("the write is taken", |fleet| code(&fleet.run(A, LARGE, write.clone())).is_none());
+    fleet.lake.down = false;
+    fleet.until("it is upgraded", |fleet| describe(fleet, A, LARGE).version == Version(3));
+    value(as_version(&mut fleet, 3, "SELECT n FROM t WHERE id = 1"))
+}
+
+#[test]
+fn a_write_that_names_no_version_comes_after_an_upgrade_that_is_put_off() {
+    for has_new_leader in [false, true] {
+        assert_eq!(written_while_put_off(None, has_new_leader), 500.into());
+    }
+}
+
+#[test]
+fn an_older_clients_write_comes_after_an_upgrade_that_is_put_off() {
+    crate::open_bug::fails_with("the backfill ran over it", || {
+        let n = written_while_put_off(Some(Version(2)), false);
+        assert!(n == 500.into(), "the backfill ran over it");
+    });
+}
+
 #[test]
 fn a_disk_without_room_puts_it_off_and_costs_nobody_a_write() {
     let (mut fleet, mut versions) = large();
@@ -550,7 +583,9 @@ fn large_databases_of_one_group_take_turns() {
     fill(&mut fleet, db);
     publish(&mut fleet, &mut versions, BACKFILL, false);
     fleet.until("the second waits", |fleet| describe(fleet, A, db).failed_upgrade.is_some());
-    fleet.sql(A, db, "UPDATE t SET body = 'meanwhile' WHERE id = 1");
+    let write = request("UPDATE t SET body = 'meanwhile' WHERE id = 1");
+    assert_eq!(code(&fleet.run(A, db, write.clone())), Some(Code::Unavailable));
+    rows(&sql_reply(fleet.run(A, db, SqlRequest { version: Some(Version(2)), ..write }))).unwrap();
     assert_eq!(describe(&mut fleet, A, LARGE).version, Version(2));
     fleet.until("both are done", |fleet| describe(fleet, A, db).version == Version(3));
     check_backfilled(&mut fleet, A, LARGE);

@@ -1,16 +1,16 @@
 //! Decides when the upgrades that are too large for memory run.
 //!
 //! One that has to wait, for another, the disk or the lake, is listed as failed, so its database
-//! serves at the version that it has. Once a request needs it, it does without the lake if it can. One that fails on the rows is from then on only rehearsed,
-//! on a snapshot and without the lock, until a rehearsal gets further. So is an upgrade of any size
-//! that took long to fail.
+//! serves the clients that name a version that it has. Once a request needs it, it does without the
+//! lake if it can. One that fails on the rows is from then on only rehearsed, on a snapshot and without
+//! the lock, until a rehearsal gets further. So is an upgrade of any size that took long to fail.
 
 mod delivery;
 mod writes;
 
 use super::Home;
 use crate::env::JobKind;
-use crate::leader::{Call, Delivery, NextTry, Try, UpgradeFailure};
+use crate::leader::{Call, Delivery, NextTry, PUT_OFF, Try, UpgradeFailure};
 use crate::pages::Fault;
 use crate::scratch::ScratchFolder;
 use std::sync::Arc;
@@ -192,8 +192,11 @@ impl Home<'_> {
             Ending::Failed(failure) => {
                 if self.find(db).is_ok() && !self.lock(db).is_held() {
                     self.note_outcome(db, failure);
+                    (until, failed_at)
+                } else {
+                    // It may still be listed as put off, and the lock's holder may write nothing.
+                    (until, NextTry::Rehearse(None))
                 }
-                (until, failed_at)
             }
             // The database changes too fast for a snapshot to last.
             Ending::Faulted(Fault::Overtaken) => (until, NextTry::Run),
@@ -234,7 +237,7 @@ impl Home<'_> {
     fn put_off(&mut self, db: DbId, until: Duration, why: &str) {
         metrics::counter!("tidewater_large_upgrades_total", "outcome" => "put off").increment(1);
         self.leader.rewrites.wait(db, until, NextTry::Run);
-        let cause = format!("{}: {why}", super::upgrades::PUT_OFF);
+        let cause = format!("{PUT_OFF}: {why}");
         let next = self.latest(db).version.next();
         self.note_outcome(db, Some((next, cause)));
     }

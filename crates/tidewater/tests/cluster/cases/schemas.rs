@@ -22,6 +22,8 @@ cases! {
     loss_own_table_takes_a_live_versions_name,
     loss_rebuild_from_a_kept_backup_sends_old_writes_astray,
     loss_rebuild_with_backup_sends_old_writes_astray,
+    loss_write_gets_ahead_of_an_upgrade_that_waits_its_turn,
+    promise_lock_is_not_in_force_while_an_upgrade_waits_its_turn,
     loss_table_taken_for_a_search_shadow_is_dropped,
     promise_every_reader_agrees_after_each_release,
     promise_every_reader_agrees_after_random_releases,

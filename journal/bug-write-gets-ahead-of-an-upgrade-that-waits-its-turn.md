@@ -1,0 +1,28 @@
+# A write got ahead of an upgrade that waited its turn
+
+Found by the tester of the core. Cases: `loss_write_gets_ahead_of_an_upgrade_that_waits_its_turn` and
+`promise_lock_is_not_in_force_while_an_upgrade_waits_its_turn`.
+
+**How it showed.** With no fault, a database's large upgrade waited for a neighbour's. A client that named no version read the old rows, and
+wrote beneath the migration, which then multiplied its price by 100 and deleted its draft. Under a new lock it wrote text to an `INTEGER`
+column, and a duplicate that stranded the database on a retired version.
+
+**Cause.** An upgrade that is put off is listed as failed, and in a failed database no version means the one that it has.
+
+**Fix.** While it is only put off, no version means the newest. Such a request gets `UNAVAILABLE`, and makes the upgrade one that a request needs,
+which does without the lake. A stopped group is excepted, as it takes no writes and must be exported. A rehearsal whose failure could not be
+listed is now repeated, or else the database could have stayed listed as put off.
+
+**Data that it reached.** The migration's changes to such rows stand. The past has the rows as they were written.
+
+**Cost.** Clients that name no version wait, even to read, for as long as the upgrade is put off: behind the large upgrades of the group's other
+databases, or through an outage whose buffer can't hold it.
+
+**Still open: clients that name an older version.** Their writes come before the migration. In an outage whose buffer can't hold the upgrade, refusing them
+would break P9, which `p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again` checks, so no fix keeps both. Behind a neighbour they could be refused, but
+every large database of a group would then take no write until its turn had come. That was not tried. Such writes are of the old version, and the
+migration treats them as it does that client's earlier ones.
+
+**Tests.** Both cases, and in the edge's scenarios `a_write_that_names_no_version_comes_after_an_upgrade_that_is_put_off`. The open part has
+`an_older_clients_write_comes_after_an_upgrade_that_is_put_off`. Three scenarios wrote with no version to show that writers are not held. They now name the old version,
+and also require that the write succeeds.
