@@ -168,12 +168,12 @@ impl Exchange {
 
     /// Whether the request may begin a transaction or set a pragma, after which its client has to be
     /// [steered](Self::steer).
-    pub fn may_need_mark(&self, request: &SqlRequest, may_write: bool) -> bool {
+    pub fn may_need_mark(&self, request: &SqlRequest) -> bool {
         self.forgets
             && !self.close
             && self.mark.is_none()
             && request.session.transaction.is_none()
-            && may_need_mark(&request.commands, may_write)
+            && may_need_mark(&request.commands)
     }
 
     /// Fails each command of a request that isn't run. Some clients hide an HTTP error's message.

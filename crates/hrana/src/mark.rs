@@ -15,7 +15,7 @@ use tidewater_model::{Code, Error, Timestamp, limits};
 use tidewater_schema::sql::Tokens;
 
 const OPENINGS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
-/// Those that change what a statement does. Only the second changes what a read gives.
+/// Those that change what a statement does.
 const PRAGMAS: [&str; 5] = [
     "foreign_keys",
     "case_sensitive_like",
@@ -70,7 +70,7 @@ pub(crate) fn drivers_sql(commands: &[Command]) -> Option<&str> {
 }
 
 /// Whether one of that driver's requests may leave a transaction open, or set a pragma that matters.
-pub(crate) fn may_need_mark(commands: &[Command], may_write: bool) -> bool {
+pub(crate) fn may_need_mark(commands: &[Command]) -> bool {
     // An atomic batch ends so, and is over whichever of its steps fails.
     if let Some(Command::Batch(steps)) = commands.first()
         && let [.., commit, rollback] = &steps[..]
@@ -80,18 +80,16 @@ pub(crate) fn may_need_mark(commands: &[Command], may_write: bool) -> bool {
     {
         return false;
     }
-    let (openings, pragmas) =
-        if may_write { (&OPENINGS[..], &PRAGMAS[..]) } else { (&[][..], &PRAGMAS[1..2]) };
     let needs = |start: &str| {
         let tokens = Tokens::new(start);
-        let name = tokens.all().find(|at| pragmas.iter().any(|name| tokens.names(*at, name)));
+        let name = tokens.all().find(|at| PRAGMAS.iter().any(|name| tokens.names(*at, name)));
         let sets = |at: usize| {
             let keeps_keys = tokens.names(at, PRAGMAS[0]) && tokens.is_any(at + 2, &ON);
             at + 2 < tokens.all().end && !keeps_keys
         };
-        tokens.is_any(0, openings) || (tokens.is(0, "PRAGMA") && name.is_some_and(sets))
+        tokens.is_any(0, &OPENINGS) || (tokens.is(0, "PRAGMA") && name.is_some_and(sets))
     };
-    let has_word = |sql: &&str| openings.iter().chain(&["PRAGMA"]).any(|word| has(sql, word));
+    let has_word = |sql: &&str| OPENINGS.iter().chain(&["PRAGMA"]).any(|word| has(sql, word));
     let texts = commands.iter().flat_map(texts).filter(has_word);
     texts.flat_map(|sql| Tokens::starts(sql, PRAGMA_TOKENS)).filter(has_word).any(needs)
 }

@@ -123,23 +123,24 @@ function testFaults(added) {
     await assert.rejects(connection.exec("SELECT 1"));
     assert.equal(await keys(), 1);
   });
-  test("a reader's pragma outlasts errors", async (t) => {
+  test("a reader's pragma and transaction outlast errors", async (t) => {
     const { connection, readers, faults } = await throughProxy(t, added);
     await connection.exec("INSERT INTO entries VALUES ('x'), ('X')");
     for (const [how, open] of Object.entries(readers)) {
       const reader = await open();
       const found = () => reader.all("SELECT what FROM entries WHERE what LIKE 'x'");
+      await reader.exec("BEGIN");
+      faults.push(FAULTS[2]);
+      await assert.rejects(found());
+      await assert.rejects(found(), { code: "CONFLICT" }, how);
+      await reader.exec("ROLLBACK");
+
       await reader.exec("PRAGMA case_sensitive_like = ON");
       for (const fault of FAULTS) {
         faults.push(fault);
         await assert.rejects(found());
         assert.equal((await found()).length, 1, how);
       }
-      await reader.exec("BEGIN");
-      faults.push(FAULTS[0]);
-      await assert.rejects(found());
-      await reader.exec("ROLLBACK");
-      assert.equal((await found()).length, 1, how);
     }
   });
   for (const opening of ["BEGIN", "SAVEPOINT s", "SELECT 1; /* now */ begin immediate"]) {

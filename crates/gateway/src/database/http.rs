@@ -16,7 +16,7 @@ use hyper::StatusCode;
 use hyper::header::{HeaderName, HeaderValue, LOCATION};
 use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
-use tidewater_model::sql::{Access, Output, SqlError, SqlRequest};
+use tidewater_model::sql::{Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, Position, Result};
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
@@ -90,8 +90,7 @@ impl Call<'_> {
         if self.is_version_3 && headers.fetch_mode.is_some() {
             exchange.note_fetch(&request);
         }
-        let may_write = self.rights.access != Access::ReadOnly;
-        if self.is_version_3 && exchange.may_need_mark(&request, may_write) {
+        if self.is_version_3 && exchange.may_need_mark(&request) {
             match (self.root(databases, headers), &self.target.tried) {
                 (Some(Root::Known(_)), None) => {}
                 (Some(Root::Guessed(url)), None) => return Ok(self.redirect(&url)),
