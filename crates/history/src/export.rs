@@ -59,7 +59,9 @@ pub fn open(shared: &Shared) -> Result<(NamedTempFile, Connection)> {
     let file = NamedTempFile::new_in(&shared.folder).map_err(failed)?;
     let connection = Connection::open(&file).map_err(failed)?;
     start_loading(&connection).map_err(failed)?;
-    let begin = "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; BEGIN";
+    // The last pragma writes a header, so that a file with no tables isn't empty.
+    let begin =
+        "PRAGMA journal_mode = MEMORY; PRAGMA synchronous = OFF; BEGIN; PRAGMA user_version = 0";
     connection.execute_batch(begin).map_err(failed)?;
     Ok((file, connection))
 }

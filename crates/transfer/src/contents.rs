@@ -2,7 +2,7 @@
 //!
 //! Pragmas are read as `temp.pragma_…`, since a table may have taken the bare name.
 
-use crate::table::WIDTH;
+use crate::table::is_halved;
 use crate::{TableSql, unreadable};
 use rusqlite::{Connection, Row, Rows, params_from_iter};
 use tidewater_model::{Result, Value};
@@ -69,6 +69,13 @@ impl Object {
         }
     }
 
+    /// Whether it is a full-text table's `content`, which SQLite takes for a part of that by its name.
+    pub fn is_false_shadow(&self, all: &[Self]) -> bool {
+        let owner = all.iter().find(|it| it.name.eq_ignore_ascii_case(self.owner()));
+        let content = owner.filter(|_| self.kind == "shadow").and_then(|it| it.option("content"));
+        content.is_some_and(|it| it.eq_ignore_ascii_case(&self.name))
+    }
+
     /// The table that it belongs to, or itself.
     pub fn owner(&self) -> &str {
         match self.kind.as_str() {
@@ -105,7 +112,8 @@ pub fn objects(file: &Connection) -> Result<Vec<Object>> {
         SELECT iif(s.type = 'table', t.type, s.type) AS kind, s.name, s.tbl_name, s.sql
         FROM sqlite_schema s LEFT JOIN temp.pragma_table_list t ON t.name = s.name AND t.schema = 'main'
         WHERE s.sql NOTNULL AND s.name NOT GLOB 'sqlite_stat*'
-        ORDER BY s.name = 'sqlite_sequence', kind = 'shadow', s.rowid";
+        ORDER BY s.name = 'sqlite_sequence',
+            s.tbl_name COLLATE NOCASE IN (SELECT name FROM temp.pragma_table_list WHERE type = 'shadow'), s.rowid";
     let read = || {
         let object = |row: &Row| {
             let (kind, name, table, sql) = row.try_into()?;
@@ -160,7 +168,7 @@ pub fn table_sql_with(file: &Connection, table: &str, given: &[String]) -> Resul
 pub fn first_row(file: &Connection, sql: &str, by: &[Value]) -> Result<Option<Vec<Value>>> {
     let by = params_from_iter(by.iter().map(|value| to_sqlite(value.as_ref())));
     let mut select = file.prepare_cached(sql).map_err(unreadable)?;
-    select.query(by).and_then(|mut rows| next_row(&mut rows)).map_err(unreadable)
+    select.query(by).and_then(|mut rows| next_row(&mut rows, is_halved(sql))).map_err(unreadable)
 }
 
 pub fn pragma(file: &Connection, name: &str) -> Result<i32> {
@@ -172,18 +180,19 @@ pub fn each_row(
     select: &str,
     mut take: impl FnMut(Vec<Value>) -> Result<()>,
 ) -> Result<()> {
+    let is_halved = is_halved(select);
     let mut select = file.prepare(select).map_err(unreadable)?;
     let mut rows = select.raw_query();
-    while let Some(row) = next_row(&mut rows).map_err(unreadable)? {
+    while let Some(row) = next_row(&mut rows, is_halved).map_err(unreadable)? {
         take(row)?;
     }
     Ok(())
 }
 
-fn next_row(rows: &mut Rows<'_>) -> rusqlite::Result<Option<Vec<Value>>> {
+fn next_row(rows: &mut Rows<'_>, is_halved: bool) -> rusqlite::Result<Option<Vec<Value>>> {
     let Some(row) = rows.next()? else { return Ok(None) };
     let mut whole = values(row);
-    if row.as_ref().column_name(0) == Ok(WIDTH) {
+    if is_halved {
         let width: u32 = row.get(0)?;
         whole.remove(0);
         whole.extend(rows.next()?.into_iter().flat_map(values).skip(1));

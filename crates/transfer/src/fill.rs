@@ -28,6 +28,14 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
     let trial = match origin {
         Origin::Stored => None,
         Origin::Foreign { declared } => {
+            if let Some(table) = objects.iter().find(|it| it.is_false_shadow(&objects)) {
+                return Err(Code::BadRequest.error(format!(
+                    "SQLite would take {} for part of the virtual table {}, and let no client write \
+                     to it: give one of them another name",
+                    table.name,
+                    table.owner()
+                )));
+            }
             check_objects((file, &objects), (app, &made), declared)?;
             Some(Trial::begin(app)?)
         }

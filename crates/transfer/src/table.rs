@@ -6,8 +6,13 @@ use tidewater_schema::sql::{commas, quote, same_value};
 /// SQLite's limit for a table, and for a query too. So the widest tables leave no room for the rowid.
 const MOST_COLUMNS: usize = 2000;
 /// The first column of a query that gives each row in two halves. It has the width of the whole.
-pub(crate) const WIDTH: &str = "__tw_width";
+const WIDTH: &str = "__tw_width";
 const HALF: &str = "__tw_half";
+
+/// Whether a query gives each row in two halves. A result's names can't tell, as a column may have any.
+pub(crate) fn is_halved(select: &str) -> bool {
+    matches!(select.splitn(5, [' ', ',']).collect::<Vec<_>>()[..], ["SELECT", width, "AS", WIDTH, _] if width.parse::<u32>().is_ok())
+}
 
 /// A row is its rowid, if the table hides one, and then every column that is not generated.
 #[derive(Clone, Debug, PartialEq)]

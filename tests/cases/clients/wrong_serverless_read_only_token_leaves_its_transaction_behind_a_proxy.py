@@ -47,4 +47,6 @@ with cluster("--lakes", 1, "--auth") as c:
     words = ["node", "--input-type=module", "-e", APP, c.url, token["token"], str(c.token)]
     said = subprocess.run(words, cwd=FOLDER, capture_output=True, text=True, timeout=40)
     got = said.stdout.strip()
-    finish(got in ("total 100", "CONFLICT"), f"expected total 100 or CONFLICT, got {got}{said.stderr}")
+    finish(
+        got in ("total 100", "CONFLICT"), f"expected total 100 or CONFLICT, got {got}{said.stderr}"
+    )

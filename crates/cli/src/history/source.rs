@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 use tidewater_model::limits;
 use tidewater_schema::sql::{Tokens, cause};
+use tidewater_schema::{COUNTERS, making_counters};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 /// The place in the header that has a 2 in WAL mode.
@@ -152,6 +153,7 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
                 "line {first_line} says that the dump failed, so rows are missing from it: make it \
                  again, or use `sqlite3 FILE .recover` if the file is damaged"
             );
+            make_counters_for(&connection, sql)?;
             connection
                 .execute_batch(sql)
                 .map_err(|error| anyhow!("line {first_line}: {}", cause(&error)))?;
@@ -162,6 +164,15 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
         }
     }
     ensure!(connection.is_autocommit(), "it is cut short, before its COMMIT: make the dump again");
+    Ok(())
+}
+
+/// A dump empties `sqlite_sequence` even if none of its tables has made one.
+fn make_counters_for(connection: &Connection, sql: &str) -> Result<()> {
+    let empties = |start| Tokens::new(start).eat(&mut 0, &["DELETE", "FROM", COUNTERS]);
+    if Tokens::starts(sql, 3).any(empties) && !connection.table_exists(None, COUNTERS)? {
+        connection.execute_batch(&making_counters("tidewater is loading").join(";"))?;
+    }
     Ok(())
 }
 

@@ -1,0 +1,32 @@
+"""A sound file can't be imported if its FTS5 index `notes` is over an indexed table `notes_content`."""
+
+# C4, C1, E2. transfer/src/contents.rs:108 takes the table for a shadow table and makes it last, after its
+# own index or trigger, so the import fails with "no such table: main.notes_content". A fork of such a
+# database fails likewise. With no index or trigger the import succeeds, and then nobody can write the
+# table ("may not be modified"). The control calls the table `notes_text`.
+
+import sqlite3
+import sys
+from contextlib import closing
+
+from harness import Failure, cluster, finish
+
+TABLE = "notes_text" if "--control" in sys.argv else "notes_content"
+
+with cluster() as c:
+    file = c.folder / "app.sqlite"
+    with closing(sqlite3.connect(file)) as app:
+        app.executescript(f"""
+            CREATE TABLE {TABLE}(id INTEGER PRIMARY KEY, body TEXT);
+            CREATE INDEX by_body ON {TABLE}(body);
+            CREATE VIRTUAL TABLE notes USING fts5(body, content='{TABLE}', content_rowid='id');
+            INSERT INTO {TABLE} VALUES (1, 'boiler');
+            INSERT INTO notes(notes) VALUES ('rebuild');""")
+    done = c.cli("db", "create", "acme", "--region", c.region, "--from", file)
+    if done.returncode:
+        finish(False, done.stderr.strip())
+    try:
+        c.rows("acme", f"INSERT INTO {TABLE} VALUES (2, 'roof')")
+    except Failure as failure:
+        finish(False, f"it was imported, but a write gets {failure}")
+    finish(True, "it was imported, and takes writes")
