@@ -152,6 +152,11 @@ impl<'a> Trial<'a> {
         let keys = "SELECT id, lower(\"table\" || ' ' || group_concat(\"from\")) AS key
                     FROM temp.pragma_foreign_key_list(?1) GROUP BY id";
         for (child, parent, id) in broken {
+            // A key whose parent a release has dropped constrains nothing.
+            let has_parent = |it: &Connection| it.table_exists(None, parent.as_str());
+            if !(has_parent(self.0).map_err(unreadable)? || has_parent(file).map_err(unreadable)?) {
+                continue;
+            }
             let its_key = format!("SELECT key FROM ({keys}) WHERE id = ?2");
             let key: String =
                 self.0.query_row(&its_key, (&child, id), |row| row.get(0)).map_err(unreadable)?;

@@ -75,7 +75,7 @@ impl Home<'_> {
             engine: self.env.engine.clone(),
             db,
             app: self.app_of(db).cloned(),
-            now: self.env.now.wall,
+            now: self.leader.log.trusted_time(self.env),
             seed: self.env.random.random(),
             next: self.next_place(db, false).position,
             failed_upgrade: self.latest(db).failed_upgrade || self.is_being_filled(db),
@@ -107,7 +107,7 @@ impl Home<'_> {
             return self.enqueue(db, call);
         }
         if let Some(app) = identity.app {
-            self.leader.apps.note_use(app, request.version, self.env.now.wall);
+            self.leader.apps.note_use(app, request.version, self.leader.log.trusted_time(self.env));
         }
         if call.speculation.is_none() {
             self.leader.locks.count_request(&self.replica.state, db);

@@ -108,6 +108,11 @@ impl Log {
         }
     }
 
+    /// The time by this node's clock, or the last that was right if that has gone wrong.
+    pub fn trusted_time(&self, env: &Env) -> Timestamp {
+        if env.raft.clock_agrees(self.group) { env.now.wall } else { self.time }
+    }
+
     /// Proposes the next entry, if it has any items.
     pub fn flush(&mut self, env: &mut Env) {
         if !self.next_items.is_empty() {

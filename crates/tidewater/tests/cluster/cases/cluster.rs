@@ -23,4 +23,5 @@ cases! {
     stop_third_region_of_one_edge_blocks_write_off,
     stop_two_drains_at_once_are_accepted_and_never_end,
     wrong_refused_move_happens_later,
+    wrong_transaction_commits_under_a_clock_known_to_be_wrong,
 }

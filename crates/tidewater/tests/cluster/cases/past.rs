@@ -28,6 +28,7 @@ cases! {
     promise_deleted_database_outlasts_retention,
     promise_import_into_app_skips_its_constraints,
     stop_dump_with_counters_of_a_dropped_table_cannot_be_imported,
+    stop_export_cannot_be_imported_once_a_release_dropped_a_parent,
     stop_export_of_an_empty_database_cannot_be_imported,
     stop_fork_fails_if_a_table_is_named_as_part_of_an_index,
     stop_import_fails_if_a_content_table_is_named_after_its_index fails with "give one of them another name",
