@@ -5,15 +5,16 @@ import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { createRequire } from "node:module";
-import { test } from "node:test";
+import { describe, test } from "node:test";
 import { createDatabase, manage, now, runTool } from "./cluster.js";
+import { holdOpen, testFailures } from "./failures.js";
+
+// Generating a client never runs the schema engine. Naming one stops Prisma from downloading it.
+const offline = { PRISMA_SCHEMA_ENGINE_BINARY: process.execPath, CHECKPOINT_DISABLE: "1" };
+await runTool("prisma", ["prisma", "generate", "--schema", "schema.prisma"], offline);
+const { PrismaClient } = createRequire(import.meta.url)("@prisma/client");
 
 test("nested writes, transactions, errors and the past", async () => {
-  // Generating a client never runs the schema engine. Naming one stops Prisma from downloading it.
-  const offline = { PRISMA_SCHEMA_ENGINE_BINARY: process.execPath, CHECKPOINT_DISABLE: "1" };
-  await runTool("prisma", ["prisma", "generate", "--schema", "schema.prisma"], offline);
-  const { PrismaClient } = createRequire(import.meta.url)("@prisma/client");
-
   const app = `app-${randomUUID()}`;
   const sql = await readFile(new URL("prisma/migration.sql", import.meta.url), "utf8");
   await manage("PUT", `/v1/apps/${app}/versions/1`, { sql });
@@ -38,4 +39,21 @@ test("nested writes, transactions, errors and the past", async () => {
   await prisma.customer.delete({ where: { name: "Ada" } });
   assert.equal(await prisma.job.count(), 0);
   assert.deepEqual(await past.customer.findMany({ include: { jobs: true } }), [ada]);
+});
+
+describe("no part of a transaction commits", { concurrency: 2 }, () => {
+  testFailures("Prisma", ({ url, authToken }) => {
+    const prisma = new PrismaClient({ adapter: new PrismaLibSql({ url, authToken }) });
+    // Prisma's own time limits are not to end it first.
+    const patience = { maxWait: 60000, timeout: 60000 };
+    return holdOpen(
+      (work) =>
+        prisma.$transaction(
+          (/** @type {any} */ tx) =>
+            work(async (sql, args = []) => tx.$executeRawUnsafe(sql, ...args)),
+          patience,
+        ),
+      () => prisma.$disconnect(),
+    );
+  });
 });

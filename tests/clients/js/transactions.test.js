@@ -1,21 +1,17 @@
-// Each client meets each way in which a transaction can fail, and carries on as a careless app would.
+// A transaction stays whole through each client, and what would silently not be one is refused.
 
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/serverless";
+import { sql } from "drizzle-orm";
+import { drizzle } from "drizzle-orm/libsql";
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createConnection, createServer } from "node:net";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createDatabase, manage, regions } from "./cluster.js";
+import { INSERT, entries, holdOpen, testFailures, withEntries } from "./failures.js";
 
-/**
- * @typedef {{name: string, url: string, authToken: string}} Database
- * @typedef {(sql: string, args?: string[]) => Promise<unknown>} Run
- * @typedef {{run: Run, commit: () => Promise<unknown>, close: () => unknown}} Open
- */
-
-const INSERT = "INSERT INTO entries VALUES (?)";
+/** @import { Database, Open } from "./failures.js" */
 
 /** @param {Database} db */
 const overSocket = (db) => ({ ...db, url: db.url.replace("http", "ws") });
@@ -49,49 +45,20 @@ const CLIENTS = {
   },
 };
 
-/** @type {Record<string, (run: Run, db: Database) => Promise<unknown>>} */
-const FAILURES = {
-  "it idles": () => sleep(7000),
-  "its database moves": async (_, db) =>
-    manage("POST", `/v1/databases/${db.name}/move`, { region: (await regions())[1] }),
-  "an argument is half a surrogate pair": (run) => assert.rejects(run(INSERT, ["\ud83d"])),
-  "a request is too large": (run) => assert.rejects(run(INSERT, ["x".repeat(33 << 20)])),
-  "a statement passes a limit": (run) =>
-    assert.rejects(
-      run(`WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 40)
-        INSERT INTO entries SELECT zeroblob(7000000) FROM n`),
-    ),
-};
-
-/** @param {Database} db */
-async function entries(db) {
-  return (await createClient(db).execute("SELECT what FROM entries")).rows.map((row) => row.what);
-}
-
-async function withEntries() {
-  const db = await createDatabase();
-  await createClient(db).execute("CREATE TABLE entries (what)");
-  return db;
-}
-
 describe("no part of a transaction commits", { concurrency: 4 }, () => {
-  for (const [client, begin] of Object.entries(CLIENTS)) {
-    for (const [failure, cause] of Object.entries(FAILURES)) {
-      test(`with ${client}, if ${failure}`, async () => {
-        const db = await withEntries();
-        const { run, commit, close } = await begin(db);
-        try {
-          await run(INSERT, ["first"]);
-          await cause(run, db);
-          for (const what of ["second", "third"]) await assert.rejects(run(INSERT, [what]));
-          await assert.rejects(commit());
-        } finally {
-          await close();
-        }
-        assert.deepEqual(await entries(db), []);
-      });
-    }
-  }
+  for (const [client, begin] of Object.entries(CLIENTS)) testFailures(client, begin);
+  testFailures("Drizzle", (connection) => {
+    const orm = drizzle({ connection });
+    const statement = (/** @type {string} */ text, /** @type {string[]} */ args) => {
+      const [before, after] = text.split("?");
+      return args.length ? sql`${sql.raw(before)}${args[0]}${sql.raw(after)}` : sql.raw(text);
+    };
+    return holdOpen(
+      (work) =>
+        orm.transaction((tx) => work(async (text, args = []) => tx.run(statement(text, args)))),
+      () => orm.$client.close(),
+    );
+  });
 });
 
 test("a row that is over the limit fails only its statement", async () => {
