@@ -23,7 +23,8 @@ as for a stranger, so the child is left out and counted. The case now checks the
 **Two fixes that trusted too much.** The first took a higher row that was unchanged until now as proof that an id had not been given
 out again. Its tester found that this left children out after any later update, so the second asked only that the reseed had left it alone.
 The next tester emptied and refilled the table so that the higher row came out as it was. With either fix, a stranger then got the old row's
-children (`wrong_only_deleted_gives_children_to_a_stranger_below_a_refilled_row`). Only `AUTOINCREMENT` counts as proof now.
+children (`wrong_only_deleted_gives_children_to_a_stranger_below_a_refilled_row`). A third trusted only `AUTOINCREMENT`, which is
+[no proof either](bug-only-deleted-trusts-autoincrement.md).
 
 **Still open, with no fix possible.** The lake and the home hold the same after that refill as after an update, so one of the two cases must
 fail. A counted omission is better than a wrong parent: `stop_only_deleted_leaves_out_children_of_a_row_that_is_not_in_doubt` is expected to fail.

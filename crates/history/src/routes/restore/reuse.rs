@@ -4,8 +4,9 @@
 //! in a restore or a copy of its table, or if a `REPLACE` both deleted and inserted it.
 //!
 //! The log doesn't say which statement made a change. But SQLite gives out only ids above all that
-//! are in use, so an insert below a live row named its id. Any other may be a stranger's. A reseed
-//! logs each row that differs as a delete and an insert, which may stand for an update too.
+//! are in use, so an insert below a live row named its id. Any other may be a stranger's, even
+//! under `AUTOINCREMENT`, whose counter can be put back. A reseed logs each row that differs as a
+//! delete and an insert, which may stand for an update too.
 
 use crate::load::RowStream;
 use crate::routes::json;
@@ -19,7 +20,6 @@ use tidewater_model::changes::Op;
 use tidewater_model::record::Event;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Lsn, Result, ValueRef};
-use tidewater_schema::sql::mentions;
 use tidewater_transfer::Since;
 
 /// One change, without its values.
@@ -81,8 +81,7 @@ pub fn note_reused(
     let then = rows.map(|row| row.map(|row| (rowid_of(&row), image(&row, &old_columns))));
     let then = then.collect::<Result<HashMap<_, _>>>()?;
 
-    let (is_by_id, has_counter) =
-        (json::is_keyed_by_rowid(table), mentions(&table.sql, "AUTOINCREMENT"));
+    let is_by_id = json::is_keyed_by_rowid(table);
     let (mut earlier, mut unchanged) = (Vec::new(), None);
     if is_replaced {
         earlier = steps(shared.lake.changes(past, current, was.id), &old_columns)?;
@@ -103,8 +102,7 @@ pub fn note_reused(
                     let is_next = step.at == (deleted_at.0, deleted_at.1 + 1);
                     let is_named = match is_by_id {
                         // A reseed doesn't show whether the table was emptied and filled again.
-                        true if reseeds.contains(&step.at.0) => has_counter,
-                        true => (has_counter && is_next) || named.contains(&step.at),
+                        true => !reseeds.contains(&step.at.0) && named.contains(&step.at),
                         // A change of a key that is not the rowid is logged like this.
                         false => is_next && !table.primary_key.is_empty(),
                     };

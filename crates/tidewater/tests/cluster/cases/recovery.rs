@@ -55,6 +55,7 @@ cases! {
     wrong_only_deleted_doubles_rows_after_a_reseed,
     wrong_only_deleted_gives_children_to_a_stranger_across_a_reseed,
     wrong_only_deleted_gives_children_to_a_stranger_below_a_refilled_row,
+    wrong_only_deleted_trusts_a_counter_that_was_reset,
     wrong_put_back_database_gives_out_lost_records_again,
     wrong_put_back_group_serves_without_lake,
     wrong_put_back_group_unnoticed_after_outage,
