@@ -14,3 +14,7 @@ when it is given a real.
 **Cost:** None.
 
 **Test:** `wrong_past_turns_one_real_into_an_integer`.
+
+**What that fix got wrong:** It also spared the values that a load computes, which have had no conversion yet. So a stored `NUMERIC` or
+`INTEGER` column that is computed from that real was a real in the past and in copies, and an integer at the home. A load now converts a generated
+column's value wherever a home does (`wrong_past_keeps_a_stored_least_real`). No release had this.

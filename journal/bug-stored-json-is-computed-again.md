@@ -10,10 +10,8 @@ had it as a quoted string.
 **Fix:** A load copies each stored column that depends on a function which builds JSON, as it did for `LIKE`. A restore now
 writes those columns too. A release that writes such a table anew [keeps them](bug-copy-computes-a-stored-column-again.md).
 
-**Not taken:** Copying every stored column. Earlier releases left some stale in the lake, which computing them mends. So a `NUMERIC`
-column that is computed from the real -2^63 is still a real in the past, and an integer at the home
-(`wrong_past_keeps_a_stored_least_real`, which is expected to fail). A load keeps that real from a
-second conversion, and the hook that does so can't tell a generated column's first.
+**Not taken:** Copying every stored column. Earlier releases left some stale in the lake, which computing them mends. For a
+column that is computed from the real -2^63, see [that bug](bug-load-converts-a-real.md).
 
 **Data that it has reached:** The past is right from now on. Repeat a fork or a restore. If an earlier release rebuilt the table, the past
 has the value from before that, as analysts do, until the row is updated.

@@ -110,6 +110,29 @@ static int twStaysReal(Mem *pValue){
       && pValue->db && pValue->db->twIsLoading;
 }
 
+/* A value that a load computes has had no conversion yet, so that real becomes an integer after all. */
+static void twConvertComputed(Parse *pParse, Column *pCol, int reg){
+  Vdbe *v = pParse->pVdbe;
+  int regLeast, addrOther;
+  if( !pParse->db->twIsLoading ) return;
+  if( pCol->affinity!=SQLITE_AFF_NUMERIC && pCol->affinity!=SQLITE_AFF_INTEGER ) return;
+  regLeast = ++pParse->nMem;
+  sqlite3VdbeAddInt64(v, regLeast, SMALLEST_INT64);
+  addrOther = sqlite3VdbeAddOp3(v, OP_Ne, regLeast, 0, reg);
+  sqlite3VdbeChangeP5(v, SQLITE_AFF_BLOB|SQLITE_JUMPIFNULL);
+  sqlite3VdbeAddInt64(v, reg, SMALLEST_INT64);
+  sqlite3VdbeJumpHere(v, addrOther);
+}
+
+/* SQLite converts a computed value once more as it stores it. */
+static void twConvertStored(Parse *pParse, Table *pTab, int iRegStore){
+  int i;
+  for(i=0; pParse->db->twIsLoading && i<pTab->nCol; i++){
+    if( (pTab->aCol[i].colFlags & COLFLAG_STORED)==0 || twIsGiven(pParse, pTab, i) ) continue;
+    twConvertComputed(pParse, &pTab->aCol[i], iRegStore + sqlite3TableColumnToStorage(pTab, i));
+  }
+}
+
 /* Up to 0.3.0, a STRICT table's rows could be given a new column's default of another type. */
 static int twLoadsDefault(sqlite3 *db, Table *pTab, Column *pCol, Mem *pValue){
   sqlite3_value *pDefault = 0;
