@@ -9,9 +9,12 @@
 - **The same for a formula,** found by the tester of clients as `wrong_feed_keeps_values_of_a_generated_columns_old_formula`: a virtual
   column is in no change, so a new formula made none. The bound is now also refused if its formula, type or collation has changed,
   or that of any column that it reads. A rename doesn't count.
-- **Still open:** An added column's default is in no change either (`wrong_feed_lacks_an_added_columns_default`, from a lead of the same
-  tester). Refusing the bound would mend it, and would make every consumer of `SELECT *` read the whole table at each such release.
-  That has not been tried.
+- **The same for an added column,** from a lead of the same tester (`wrong_feed_lacks_an_added_columns_default`): older rows have its
+  default or its formula's value, and no change says so. The bound is refused if the query names such a column. A table that had been
+  renamed passed all these checks, and is now found by its id (`wrong_feed_lacks_values_that_a_release_gave_older_rows`).
+- **Still open:** A consumer of `SELECT *` lacks the default (`wrong_feed_of_every_column_lacks_an_added_default`, which is expected to fail).
+  Refusing that too would stop programs that follow 0.3.0's manual at the commonest kind of release, the fault run's reader among them. A change
+  for each older row would have no record to belong to, as a database may sleep through the release.
 - **Data that it reached:** A consumer that passed such a release should load its copy again.
 - **Cost:** Any query of history with such a bound is refused, even one that is no feed. A bound on `_time` still works.
 - **Tests:** The cases.

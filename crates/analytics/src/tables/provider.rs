@@ -50,6 +50,8 @@ pub struct LakeTable {
     pub kind: Kind,
     columns: Vec<Column>,
     in_stored_order: bool,
+    /// The columns whose names are in the query.
+    named: Vec<ColumnId>,
 }
 
 impl LakeTable {
@@ -62,7 +64,13 @@ impl LakeTable {
         columns: Vec<Column>,
     ) -> Self {
         let table = table.clone().into();
-        Self { reader, view, app, table, kind, columns, in_stored_order: false }
+        Self { reader, view, app, table, kind, columns, in_stored_order: false, named: Vec::new() }
+    }
+
+    /// For a query that has these words, in lower case.
+    pub fn for_words(self, has: impl Fn(&str) -> bool) -> Self {
+        let named = self.table.columns.iter().filter(|it| has(&it.name.to_ascii_lowercase()));
+        Self { named: named.map(|it| it.id).collect(), ..self }
     }
 
     /// How a home would compare each column, under the newest version at the table's moment.
@@ -271,7 +279,8 @@ impl TableProvider for LakeTable {
         };
         let bounds = Bounds::of(filters);
         let mut scan = self.lake_scan(&columns, &bounds);
-        check_names(&self.reader.lake, &self.app, &self.table, &scan).await.map_err(from_lake)?;
+        let names = check_names(&self.reader.lake, (&self.app, &self.table), &self.named, &scan);
+        names.await.map_err(from_lake)?;
         let feed_key = FeedKey::of(&self.reader.lake, &self.app, &self.table, &mut scan).await;
         let feed_key = feed_key.map_err(from_lake)?;
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();

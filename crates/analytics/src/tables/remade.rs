@@ -1,37 +1,51 @@
 //! A release can give a table's or a column's name to another. No change in the feed says so, and a
 //! consumer that went on by name would keep what the old one held. Nor does a change say that a
-//! virtual column is now computed otherwise.
+//! virtual column is now computed otherwise, or that older rows have a value in a new column.
 
 use std::collections::BTreeMap;
 use tidewater_lake::{App, Cut, Lake, Rows, Scan};
 use tidewater_model::schema::{Column, Generated, Table};
-use tidewater_model::{Code, ColumnId, Result};
+use tidewater_model::{Code, ColumnId, Result, Value};
 use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 
 /// Refuses a scan of the changes since a snapshot at which a name that it reads meant another thing.
-pub async fn check_names(lake: &Lake, app: &App, table: &Table, scan: &Scan) -> Result<()> {
+/// A new column counts only if the query has `named` it, so that adding one stops no consumer.
+pub async fn check_names(
+    lake: &Lake,
+    (app, table): (&App, &Table),
+    named: &[ColumnId],
+    scan: &Scan,
+) -> Result<()> {
     let Rows::Changes { after_snapshot: Some(after), .. } = scan.rows else { return Ok(()) };
     if after.0 == 0 || after >= scan.cut.snapshot {
         return Ok(());
     }
     let Some(then) = lake.app(&app.version.app_name, Cut::at(after)).await? else { return Ok(()) };
-    let Some(old) = then.version.schema.table_named(&table.name) else { return Ok(()) };
+    let schema = &then.version.schema;
+    let renamed = || schema.table(table.id).filter(|_| then.version.app == app.version.app);
+    let Some(old) = schema.table_named(&table.name).or_else(renamed) else { return Ok(()) };
     let mut read = table.columns.iter().filter(|it| scan.shreds.iter().any(|s| s.column == it.id));
     let remade = match (then.version.app, old.id) == (app.version.app, table.id) {
-        false => Some(format!("the table {}", table.name)),
+        false => Some(format!("replaced the table {}", table.name)),
         true => read.find_map(|new| {
-            let named = old.columns.iter().find(|old| old.name.eq_ignore_ascii_case(&new.name));
-            let was = named.or_else(|| old.columns.iter().find(|old| old.id == new.id))?;
+            let namesake = old.columns.iter().find(|old| old.name.eq_ignore_ascii_case(&new.name));
             let is_virtual = new.generated == Some(Generated::Virtual);
-            (was.id != new.id || (is_virtual && recipe(old, was) != recipe(table, new)))
-                .then(|| format!("the column {} of {}", new.name, table.name))
+            let verb = match namesake.or_else(|| old.columns.iter().find(|old| old.id == new.id)) {
+                Some(was) => (was.id != new.id
+                    || (is_virtual && recipe(old, was) != recipe(table, new)))
+                .then_some("replaced"),
+                None => (named.contains(&new.id)
+                    && (is_virtual || new.added_default != Value::Null))
+                    .then_some("given older rows a value in"),
+            };
+            Some(format!("{} the column {} of {}", verb?, new.name, table.name))
         }),
     };
     remade.map_or(Ok(()), |what| {
         Err(Code::PastRetention.error(format!(
-            "a release has replaced {what} since snapshot {after}, and no change says so: read \
+            "a release has {what} since snapshot {after}, and no change says so: read \
              the whole table again, and follow its changes from the snapshot of that reply"
         )))
     })
@@ -54,7 +68,8 @@ fn recipe(table: &Table, column: &Column) -> BTreeMap<ColumnId, (Affinity, Vec<S
         let open =
             clause(ClauseKind::Generated).and_then(|mut it| it.find(|at| tokens.is(*at, "(")));
         for at in open.map(|open| tokens.inside(open)).unwrap_or_default() {
-            words.push(match table.columns.iter().find(|it| tokens.names(at, &it.name)) {
+            let input = table.columns.iter().find(|it| tokens.names(at, &it.name));
+            words.push(match input.filter(|_| may_be_column(&tokens, at)) {
                 _ if tokens.is_literal(at) => tokens.word(at).into(),
                 Some(input) => {
                     left.push(input);
@@ -68,4 +83,10 @@ fn recipe(table: &Table, column: &Column) -> BTreeMap<ColumnId, (Affinity, Vec<S
         recipe.insert(column.id, (Affinity::of(&column.declared_type, definition.strict), words));
     }
     recipe
+}
+
+/// A formula's word is no column if it names a function, a type or a collation, or follows an operand.
+fn may_be_column(tokens: &Tokens, at: usize) -> bool {
+    let follows_operand = tokens.is_identifier(at - 1) || tokens.is_literal(at - 1);
+    !(tokens.is(at + 1, "(") || tokens.follows(at, &["AS", "COLLATE", ")"]) || follows_operand)
 }
