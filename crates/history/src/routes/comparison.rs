@@ -8,7 +8,7 @@ use super::pairing::{Pairing, Row, Side};
 use crate::{Shared, items};
 use tidewater_lake::Database;
 use tidewater_model::changes::Op;
-use tidewater_model::schema::{Column, Object};
+use tidewater_model::schema::{Column, Generated, Object};
 use tidewater_model::{ColumnId, Result, Value};
 
 /// One table at both moments. It exists at one of them at least.
@@ -18,6 +18,8 @@ pub struct Pair<'a> {
     pub new: Option<&'a Held>,
     /// Whether ids mean the same at both.
     pub same: bool,
+    /// What `new` was called at the first moment, if it has taken the place of `old` since.
+    pub stand_in: Option<&'a str>,
 }
 
 /// The columns that a table has at either moment: first those that users see at the second, then
@@ -51,14 +53,19 @@ pub fn pair_up<'a>(from: &'a Holdings, to: &'a Holdings) -> Vec<Pair<'a>> {
             continue;
         }
         let namesake = gone.iter().position(|gone| gone.name().eq_ignore_ascii_case(&new.name()));
-        let old = same.or_else(|| namesake.map(|place| gone.remove(place)));
-        pairs.push(Pair { states, old, new: Some(new), same: same.is_some() });
+        // The first moment may lie within a rebuild of an own table.
+        let namesake = namesake.filter(|_| same.is_none() || !new.table.id.belongs_to_app());
+        let stand_in = same.filter(|_| namesake.is_some()).map(|it| it.table.name.as_str());
+        let old = namesake.map(|place| gone.remove(place)).or(same);
+        let same = same.is_some() && stand_in.is_none();
+        pairs.push(Pair { states, old, new: Some(new), same, stand_in });
     }
     pairs.extend(gone.into_iter().map(|old| Pair {
         states,
         old: Some(old),
         new: None,
         same: false,
+        stand_in: None,
     }));
     pairs
 }
@@ -81,11 +88,13 @@ impl<'a> Pair<'a> {
         self.new.or(self.old).expect("a table at one moment")
     }
 
+    /// The lake has no values of a virtual column, so one that is stored at the other moment is another.
     fn counterpart<'c>(&self, column: &Column, among: &'c [Column]) -> Option<&'c Column> {
-        among.iter().find(|other| match self.same {
+        let found = among.iter().find(|other| match self.same {
             true => other.id == column.id,
             false => other.name.eq_ignore_ascii_case(&column.name),
-        })
+        });
+        found.filter(|other| is_virtual(other) == is_virtual(column))
     }
 
     pub fn line_up(&self) -> Lineup {
@@ -99,8 +108,9 @@ impl<'a> Pair<'a> {
         let (mut old, mut was_seen) = (Vec::new(), Vec::new());
         for (place, column) in new.iter().enumerate() {
             let is_itself = self.same || self.new.is_none();
-            let by_id =
-                |among: &'a [Column]| among.iter().find(|it| is_itself && it.id == column.id);
+            let by_id = |among: &'a [Column]| {
+                among.iter().find(|it| is_itself && it.id == column.id && !is_virtual(it))
+            };
             let by_name = || self.counterpart(column, seen).filter(|_| place < current);
             let (as_seen, as_remnant) = (by_id(seen).or_else(by_name), by_id(remnants));
             was_seen.push(as_seen.map(|_| true).or(as_remnant.map(|_| false)));
@@ -147,9 +157,16 @@ impl<'a> Pair<'a> {
         with_rows((shared, self.states[0]), self.old, |old| {
             with_rows((shared, self.states[1]), self.new, |new| {
                 let columns = lineup.columns.each_ref().map(Vec::as_slice);
-                pairing.run(shared, [old, new], columns, show)
+                match pairing.key.is_empty() || self.keeps_key(lineup) {
+                    true => pairing.run(shared, [old, new], columns, show),
+                    false => pairing.run_alike_first(shared, [old, new], columns, show),
+                }
             })
         })
+    }
+
+    fn keeps_key(&self, lineup: &Lineup) -> bool {
+        self.old.is_some_and(|old| key_places(&old.table, &lineup.columns[0]) == lineup.key)
     }
 
     fn pairing(&self, shared: &Shared, lineup: &Lineup) -> Result<Pairing> {
@@ -189,7 +206,9 @@ impl<'a> Pair<'a> {
             }
         };
         let (table, mut sentences) = (&new.name, Vec::new());
-        if old.name != new.name {
+        if let Some(stand_in) = self.stand_in {
+            sentences.push(format!("Table {table} was replaced by {stand_in}"));
+        } else if old.name != new.name {
             sentences.push(format!("Table {} was renamed to {table}", old.name));
         }
         for was in old.columns.iter().filter(|was| self.counterpart(was, &new.columns).is_none()) {
@@ -209,6 +228,10 @@ impl<'a> Pair<'a> {
         }
         sentences
     }
+}
+
+fn is_virtual(column: &Column) -> bool {
+    column.generated == Some(Generated::Virtual)
 }
 
 fn with_rows(

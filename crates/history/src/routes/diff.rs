@@ -101,6 +101,7 @@ fn all(shared: &Shared, [from, to]: [Database; 2], options: &Options) -> Result<
             let held = pair.old.iter().chain(&pair.new);
             let mut names = held.flat_map(|held| [held.name(), held.table.name.clone()]);
             names.any(|it| it.eq_ignore_ascii_case(name))
+                || pair.stand_in.is_some_and(|it| it.eq_ignore_ascii_case(name))
         });
         if pairs.is_empty() {
             return Err(Code::NotFound.error(format!("there is no table {name} at either moment")));

@@ -115,6 +115,29 @@ impl Pairing {
         }
     }
 
+    /// The same, for a key that many rows may share at one of the moments. Rows that are alike are
+    /// paired first, and the others only if no third has their key.
+    pub fn run_alike_first(
+        &self,
+        shared: &Shared,
+        rows: [&mut dyn Iterator<Item = Result<Row>>; 2],
+        columns: [&[Column]; 2],
+        mut show: impl FnMut([Option<Side<'_>>; 2]),
+    ) -> Result<()> {
+        let alike = Self { key: Vec::new(), values: [&self.key[..], &self.values].concat() };
+        let (mut others, mut added) = (Strays::new(shared), Ok(()));
+        alike.run(shared, rows, columns, |sides| match &sides {
+            [Some(side), None] | [None, Some(side)] if added.is_ok() => {
+                let key = self.key_of(side).unwrap_or_default();
+                added = others.add(&key, usize::from(sides[0].is_none()), side);
+            }
+            _ => show(sides),
+        })?;
+        added?;
+        others.part_rivals().map_err(failed)?;
+        others.show(|_, sides| show(sides))
+    }
+
     /// Of two rows that are stored in one place, puts aside those whose counterparts may be
     /// elsewhere. Their keys there begin with `prefix`.
     pub fn without_strays<'a>(
@@ -172,6 +195,17 @@ impl<'a> Strays<'a> {
             run(&add).map_err(failed)?;
         }
         Ok(())
+    }
+
+    /// Parts each pair whose key another row has too.
+    fn part_rivals(&self) -> rusqlite::Result<()> {
+        let Some((scratch, _)) = &self.scratch else { return Ok(()) };
+        let has_rival =
+            "lacks ISNULL AND key IN (SELECT key FROM pairs GROUP BY key HAVING count(*) > 1)";
+        scratch.execute_batch(&format!(
+            "INSERT INTO pairs(key, lacks, new) SELECT key, 0, new FROM pairs WHERE {has_rival};
+             UPDATE pairs SET lacks = 1, new = NULL WHERE {has_rival}"
+        ))
     }
 
     /// With their keys, in the order of their coming.

@@ -164,6 +164,53 @@ fn rows_with_no_key_are_known_by_their_values_across_a_rebuild() {
 }
 
 #[test]
+fn a_row_that_is_as_it_was_is_no_change_though_its_key_is_shared_across_a_rebuild() {
+    let mut acme = Workspace::new("CREATE TABLE tags(id INTEGER PRIMARY KEY, tag)", false);
+    let before =
+        acme.write("INSERT INTO tags VALUES (1, 'a'), (2, 'a'), (3, 'b'), (5, 'c'), (6, 'c')");
+    acme.write("DELETE FROM tags WHERE id IN (1, 5); UPDATE tags SET id = id + 1 WHERE id > 2");
+    acme.migrate(
+        "CREATE TABLE new(id, tag PRIMARY KEY); INSERT INTO new SELECT * FROM tags;
+         DROP TABLE tags; ALTER TABLE new RENAME TO tags",
+    );
+    let rows = acme.diff(&before)["tables"][0]["rows"].take();
+    let rows = rows.as_array().unwrap().iter().map(|it| json!([it["before"], it["after"]]));
+    let expected = json!([
+        [[1, "a"], null],
+        [[3, "b"], [4, "b"]],
+        [[5, "c"], null],
+        [[6, "c"], null],
+        [null, [7, "c"]]
+    ]);
+    assert_eq!(Value::from_iter(rows), expected);
+}
+
+#[test]
+fn a_virtual_column_that_a_rebuild_stores_is_a_new_one() {
+    let mut acme = Workspace::new("CREATE TABLE sums(n, twice AS (2 * n))", false);
+    let before = acme.write("INSERT INTO sums VALUES (1), (2)");
+    acme.migrate(
+        "CREATE TABLE new(n, twice); INSERT INTO new SELECT * FROM sums;
+         DROP TABLE sums; ALTER TABLE new RENAME TO sums",
+    );
+    let diff = acme.diff(&before);
+    assert_eq!(counts(&diff), json!({"sums": [0, 2, 0]}));
+    let said = ["Column sums.twice was dropped", "Column sums.twice was added"];
+    assert_eq!(diff["schema"], json!(said));
+}
+
+#[test]
+fn a_diff_from_within_a_rebuild_deletes_no_row_that_the_table_still_has() {
+    let mut acme = Workspace::new("CREATE TABLE words(word)", false);
+    acme.write("INSERT INTO words VALUES ('one'), ('two'), ('three')");
+    let within =
+        acme.write("CREATE TABLE new(word); INSERT INTO new SELECT word FROM words LIMIT 2");
+    acme.migrate("DROP TABLE words; ALTER TABLE new RENAME TO words");
+    assert_eq!(acme.effects(), json!({"words": [0, 0, 1]}));
+    assert_eq!(acme.diff(&within)["schema"], json!(["Table words was replaced by new"]));
+}
+
+#[test]
 fn a_tree_and_a_contentless_index_have_rows_like_any_table() {
     let schema = "CREATE VIRTUAL TABLE boxes USING rtree(id, low, high, +label);
         CREATE VIRTUAL TABLE found USING fts5(body, content='')";

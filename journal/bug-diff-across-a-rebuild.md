@@ -1,0 +1,14 @@
+# A diff across a rebuild said untrue things of rows
+
+**Found by:** the tester of fixes, whose two scripts were lost. These three came from comparing diffs with stock SQLite's rows at both
+moments, over random renames, copies and rebuilds of an own table.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After a rebuild with another key, a row that was as before read as deleted, and another as updated into it | Many rows may share the key at one moment, and the first to come was paired | Rows that are alike are paired first, and the others only if no third has their key | `a_row_that_is_as_it_was_is_no_change_though_its_key_is_shared_across_a_rebuild` |
+| A virtual column that a rebuild stored read as NULL before, and rows with no key as deleted and inserted | The lake has no values of a virtual column, and its NULL was compared | It reads as dropped and added | `a_virtual_column_that_a_rebuild_stores_is_a_new_one` |
+| From a moment within a rebuild, all the table's rows read as deleted, and two tables had its name | The copy was paired with its former self | It is paired with the table whose name it took | `a_diff_from_within_a_rebuild_deletes_no_row_that_the_table_still_has` |
+
+**Data that it has reached:** None. Diffs are computed when they are asked for.
+
+**Cost:** Across a change of key, the rows that differ pass through a second scratch file.
