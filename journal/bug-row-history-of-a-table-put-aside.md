@@ -19,11 +19,29 @@ No rule on values can part those, so the home now records what it sees. A rename
 is unchanged. Taking any query of the old table for a copy joined strangers again, as the tester of fixes found
 (`wrong_row_history_joins_a_stranger_if_its_write_read_the_archive`). A program that reads rows and inserts them changed looks just like one that inserts new rows, and reads as that.
 
-**Data.** Where there is no count, rows are joined by a shared value as before: in earlier releases' history, for rows that came
-from any other query or under another name, and after 100 copies. That stays open
-(`wrong_row_history_joins_a_stranger_that_a_query_gave`, which is expected to fail).
+The third fix still joined rows by a shared value wherever the count said nothing (`wrong_row_history_joins_a_stranger_that_a_query_gave`).
+It also judged a whole copy by its text, though `OR IGNORE`, a trigger or an upsert can pass over a row, and a `WITH` can stand for the table
+(`wrong_row_history_joins_a_stranger_that_a_whole_copy_ignored`, from the tester of fixes).
 
-**Cost.** Up to 100 such statements each log the own schema again. While both tables exist, each insert's text is read once more.
+So nothing is guessed now, and nothing counted. The note says only whether one statement has copied the whole table, which needs it to have inserted
+as many rows as the table has. Any other row that differs begins its history in the new table, and the reply's `start` says that it may be a copy.
+
+A reading of the code found that an archived row got its namesake's history, if that had more changes than the limit or
+came first (`wrong_row_history_of_an_archived_row_is_its_namesakes`).
+
+A comparison with stock SQLite over random rebuilds found that a table which was put aside under a name that had served before passed for
+a rebuild of that name's last holder (`wrong_row_history_joins_tables_that_were_put_aside_under_one_name`). A table that takes a name by a
+rename must now have been made beside the one that had it. Repeated rebuilds through `new` and through `old` have the same sequence of names,
+so from the second on, both follow the stricter rule.
+
+**Still open.** A row that a copy in parts changed begins its history there (`a_row_is_followed_through_a_copy_in_parts_that_changes_all_its_values`,
+which is expected to fail). The log doesn't say which statement of a record inserted a row.
+
+**Data.** Earlier releases' history has no notes, so only unchanged rows are joined there.
+
+**Cost.** A whole copy counts the old table's rows, and logs the own schema again. While both tables exist, each insert's text is read once more.
+Rows that a shared value used to join rightly now begin at their copy. A history that is longer than its limit reads each earlier table too.
 
 **Tests.** The cases, `a_table_that_is_put_aside_keeps_its_rows_history_apart_from_its_namesakes` and
-`a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copied_it`.
+`a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copied_it`. Three of the latter's scripts expected a join by a
+shared value. They now expect a history that begins at the copy, and says so.

@@ -67,7 +67,7 @@ pub struct Shape {
     /// Whether it has a full-text index that an examination would check.
     pub may_have_lost_words: bool,
     pub remnants: Remnants,
-    /// The tables whose copies from their elders are [counted](PutAside).
+    /// The tables whose copies from their elders are [noted](PutAside).
     pub namesakes: Vec<[String; 2]>,
     own_tables: FxHashMap<String, Captured>,
     /// The FTS5 tables.

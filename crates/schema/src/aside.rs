@@ -2,7 +2,7 @@
 //!
 //! Once such a table is dropped, its rows and its namesake's look the same whether it was an archive or
 //! the first step of a slow rebuild. Only the home sees the statements that copy from one to the other,
-//! so it counts them. Each count is a new own schema, which marks the record that made the copy.
+//! so it notes a whole copy. That makes a new own schema, which marks the record that made the copy.
 
 use crate::sql::Tokens;
 use crate::sql::insert::Insert;
@@ -11,12 +11,8 @@ use std::collections::HashMap;
 use tidewater_model::TableId;
 use tidewater_model::schema::{Object, ObjectKind, Schema, Table};
 
-/// How a note's SQL begins. It is a comment, with the table's id and the count.
+/// How a note's SQL begins. It is a comment, with the table's id and whether it has been copied.
 const MARK: &str = "-- put aside: ";
-/// A count stops here, and then says nothing more.
-const UNKNOWN: u32 = 100;
-/// It ends at this instead, once a statement has copied every row under its key.
-const WHOLE: u32 = 101;
 const MOST_NOTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -24,7 +20,7 @@ pub struct PutAside {
     /// The name that it gave up.
     name: String,
     table: TableId,
-    copies: u32,
+    is_copied: bool,
 }
 
 impl PutAside {
@@ -34,13 +30,13 @@ impl PutAside {
 
     fn read(object: &Object) -> Option<Self> {
         let words = object.sql.strip_prefix(MARK).filter(|_| Self::is_note(object))?;
-        let (table, copies) = words.split_once(' ')?;
-        let (table, copies) = (TableId(table.parse().ok()?), copies.parse().ok()?);
-        Some(Self { name: object.name.clone(), table, copies })
+        let (table, is_copied) = words.split_once(' ')?;
+        let (table, is_copied) = (TableId(table.parse().ok()?), is_copied.parse().ok()?);
+        Some(Self { name: object.name.clone(), table, is_copied })
     }
 
     fn object(self) -> Object {
-        let sql = format!("{MARK}{} {}", self.table.0, self.copies);
+        let sql = format!("{MARK}{} {}", self.table.0, self.is_copied);
         Object { kind: ObjectKind::Pragma, name: self.name, sql }
     }
 
@@ -48,71 +44,60 @@ impl PutAside {
         schema.objects.iter().filter_map(Self::read)
     }
 
-    /// How many statements may have copied from a table to the one that took `name`, if it is noted.
-    pub fn copies(schema: &Schema, table: TableId, name: &str) -> Option<u32> {
-        let is_it = |it: &Self| it.table == table && it.name.eq_ignore_ascii_case(name);
-        Self::all(schema).find(is_it).map(|it| it.copies)
-    }
-
-    /// Whether the rows that a record inserted are copies, if its change of the count says so.
-    pub fn are_copies(before: u32, after: u32) -> Option<bool> {
-        match after {
-            WHOLE if before != WHOLE => Some(true),
-            _ => (after == before && after < UNKNOWN).then_some(false),
-        }
+    /// Whether a statement has copied each row of a table, under its key, to the one that took `name`.
+    pub fn is_copied(schema: &Schema, table: TableId, name: &str) -> bool {
+        Self::all(schema)
+            .any(|it| it.is_copied && it.table == table && it.name.eq_ignore_ascii_case(name))
     }
 
     /// Gives the schema after a DDL statement its notes.
-    pub(crate) fn follow(before: &Schema, ddl: &str, after: &mut Schema) {
+    pub(crate) fn follow(before: &Schema, after: &mut Schema) {
         let mut notes = Vec::from_iter(Self::all(before));
         let names: HashMap<_, _> = after.tables.iter().map(|it| (it.id, &it.name)).collect();
         for old in before.tables.iter().filter(|it| !it.shadow) {
             if names.get(&old.id).is_some_and(|name| **name != old.name) {
                 notes.retain(|it| !it.name.eq_ignore_ascii_case(&old.name));
-                notes.push(Self { name: old.name.clone(), table: old.id, copies: 0 });
+                notes.push(Self { name: old.name.clone(), table: old.id, is_copied: false });
             }
         }
         notes.retain(|it| after.table(it.table).is_some() || after.table_named(&it.name).is_some());
-        // A table that takes the name by a rename, or from a query, comes with rows of unknown origin.
         for note in &mut notes {
             let [was, is] = [before, &*after].map(|it| it.table_named(&note.name).map(|it| it.id));
-            if is.is_some() && is != was {
-                let tokens = Tokens::new(ddl);
-                if tokens.level(tokens.all()).any(|at| tokens.is_any(at, &["RENAME", "AS"])) {
-                    note.copies = UNKNOWN;
-                }
-            }
+            note.is_copied &= is == was;
         }
         let excess = notes.len().saturating_sub(MOST_NOTES);
         after.objects.extend(notes.into_iter().skip(excess).map(Self::object));
     }
 
-    /// The names of each namesake and of its elder, while copies between them are counted.
+    /// The names of each namesake and of its elder, until the one has been copied from the other.
     pub fn watched(schema: &Schema) -> Vec<[String; 2]> {
         let names = |note: Self| {
             let (new, old) = (schema.table_named(&note.name)?, schema.table(note.table)?);
-            (new.id > old.id && note.copies < UNKNOWN).then(|| [note.name, old.name.clone()])
+            (new.id > old.id && !note.is_copied).then(|| [note.name, old.name.clone()])
         };
         Self::all(schema).filter_map(names).collect()
     }
 
-    /// The schema after an insert, if that may have copied between tables that are `watched`.
-    pub fn after_insert(schema: &Schema, watched: &[[String; 2]], sql: &str) -> Option<Schema> {
+    /// If an insert selects all of a table that is `watched`, that table's name, and the schema that
+    /// holds if the insert has skipped none of its rows.
+    pub fn after_insert<'a>(
+        schema: &Schema,
+        watched: &'a [[String; 2]],
+        sql: &str,
+    ) -> Option<(&'a str, Schema)> {
         let tokens = Tokens::new(sql);
-        let insert = Insert::of(&tokens)?;
+        // A `WITH` may give the table's name to a query.
+        let insert = Insert::at(&tokens, 0)?;
         let [name, old] = watched.iter().find(|it| it[0].eq_ignore_ascii_case(&insert.table))?;
-        tokens.all().find(|at| tokens.is(*at, "FROM"))?;
-        let is_whole =
-            copies_all(&tokens, &insert, [schema.table_named(old)?, schema.table_named(name)?]);
-        let mut schema = schema.clone();
+        let tables = [schema.table_named(old)?, schema.table_named(name)?];
+        let mut schema = copies_all(&tokens, &insert, tables).then(|| schema.clone())?;
         let object = schema.objects.iter_mut().find(|it| Self::is_note(it) && it.name == *name)?;
-        let note = Self::read(object)?;
-        *object = Self { copies: if is_whole { WHOLE } else { note.copies + 1 }, ..note }.object();
-        Some(schema)
+        *object = Self { is_copied: true, ..Self::read(object)? }.object();
+        Some((old, schema))
     }
 }
 
-/// Whether an insert selects each row of `old`, and keeps its key. No other row can then have that key.
+/// Whether an insert selects each row of `old`, and keeps its key. An upsert may keep another row.
 fn copies_all(tokens: &Tokens, insert: &Insert, [old, new]: [&Table; 2]) -> bool {
     let Span { start, end } = insert.source;
     let Some(from) = tokens.level(start..end).find(|at| tokens.is(*at, "FROM")) else {
@@ -139,5 +124,6 @@ fn copies_all(tokens: &Tokens, insert: &Insert, [old, new]: [&Table; 2]) -> bool
         let is_key = |name: &String| name.eq_ignore_ascii_case(&key.name);
         filled.iter().zip(&given).any(|(to, from)| is_key(to) && is_key(from))
     });
-    tokens.is(start, "SELECT") && tokens.names(from + 1, &old.name) && is_alone && keeps_key
+    let is_of_old = tokens.is(start, "SELECT") && tokens.names(from + 1, &old.name);
+    is_of_old && is_alone && keeps_key && !tokens.is(end, "ON")
 }

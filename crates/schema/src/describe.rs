@@ -92,7 +92,7 @@ impl OwnSchema {
     ) -> rusqlite::Result<Self> {
         let mut ids = self.ids.clone();
         let mut schema = follow(connection, &self.schema, ddl, &mut ids, Version(0), is_own)?;
-        PutAside::follow(&self.schema, ddl, &mut schema);
+        PutAside::follow(&self.schema, &mut schema);
         ids.trim(&schema);
         let mut own = Self { schema: Arc::new(schema), ids };
         own.note_counters(connection).map(|()| own)

@@ -207,6 +207,11 @@ pub fn row(reply: &Value) -> String {
         (_, true) => {
             draw(&headings, &lines) + "\nEarlier changes are left out: see them with --at."
         }
+        (_, false) if reply["start"] == "replaced" => {
+            draw(&headings, &lines)
+                + "\nThis row may be a copy from an earlier table, in which it can't be told apart: \
+                   see that table's with --at."
+        }
         (_, false) => draw(&headings, &lines),
     }
 }

@@ -15,6 +15,7 @@ use crate::unreported::{self, Sequences};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tidewater_model::sql::{Rows, SqlError};
 use tidewater_model::{Code, Error};
+use tidewater_schema::sql::quote;
 use tidewater_schema::{HIDDEN, PutAside};
 
 /// Whether a savepoint of ours is around the statement, to undo it if it breaks a lock.
@@ -132,8 +133,8 @@ impl Runner<'_, '_> {
         if is_ddl && result.is_ok() {
             self.follow_ddl(sql)?;
         }
-        if statement.inserts && result.as_ref().is_ok_and(|rows| rows.affected > 0) {
-            self.count_copy(sql)?;
+        if let Some(rows) = result.as_ref().ok().filter(|it| statement.inserts && it.affected > 0) {
+            self.note_copy(sql, rows.affected)?;
         }
         if self.is_autocommit() {
             self.end_transaction()?;
@@ -179,13 +180,16 @@ impl Runner<'_, '_> {
         Ok(())
     }
 
-    fn count_copy(&mut self, sql: &str) -> Result<(), Stop> {
+    fn note_copy(&mut self, sql: &str, inserted: u64) -> Result<(), Stop> {
         if self.host.capture.borrow().now.shape.namesakes.is_empty() {
             return Ok(());
         }
         let before = self.shape();
         let (schema, watched) = (&before.own.followed.schema, &before.namesakes);
-        if let Some(schema) = self.parsing(sql, || PutAside::after_insert(schema, watched, sql))? {
+        let copy = self.parsing(sql, || PutAside::after_insert(schema, watched, sql))?;
+        let Some((old, schema)) = copy else { return Ok(()) };
+        let count = format!("SELECT count(*) FROM main.{}", quote(old));
+        if self.connection.handle.query_row(&count, [], |row| row.get(0)) == Ok(inserted as i64) {
             let mut own = before.own.clone();
             own.followed.schema = Arc::new(schema);
             let shape = Shape::read(&self.connection.handle, own)?;

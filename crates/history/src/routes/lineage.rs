@@ -5,7 +5,7 @@
 //! rebuild, and so has several generations.
 
 use super::json;
-use super::rebuilds::{Copies, Rebuild};
+use super::rebuilds::{Aside, Rebuild};
 use crate::{Shared, wait};
 use tidewater_lake::{Database, OwnSchemaRecord, StoredRow};
 use tidewater_model::schema::{Column, Table};
@@ -23,7 +23,7 @@ pub struct Generation {
     /// The log's row for the record that replaced the generation before it.
     pub rebuilt: Option<StoredRow>,
     /// If that generation lived on beside it for a while.
-    pub put_aside: Option<Copies>,
+    pub put_aside: Option<Aside>,
     /// Whether the database no longer had it in the end.
     pub is_dropped: bool,
     /// The version from which its rows have another key.

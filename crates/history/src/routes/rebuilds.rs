@@ -15,19 +15,12 @@ pub struct Rebuild<'a> {
     /// By which the new table had the old one's name, and the old one was dropped.
     pub record: &'a OwnSchemaRecord,
     /// If the old one lived on for a while under another name. It may then be no rebuild at all.
-    pub put_aside: Option<Copies>,
+    pub put_aside: Option<Aside>,
 }
 
-/// From each record on, the count of statements that may have copied from the old table, if any.
-pub struct Copies(Vec<(Lsn, Option<u32>)>);
-
-impl Copies {
-    /// Whether the rows that a record inserted are copies, if that is known.
-    pub fn are_in(&self, lsn: Lsn) -> Option<bool> {
-        let until = |end: usize| self.0[..end].last().and_then(|it| it.1);
-        let before = until(self.0.partition_point(|it| it.0 < lsn)).unwrap_or_default();
-        PutAside::are_copies(before, until(self.0.partition_point(|it| it.0 <= lsn))?)
-    }
+pub struct Aside {
+    /// The record in which one statement copied all the old table's rows under their keys.
+    pub copied_in: Option<Lsn>,
 }
 
 impl<'a> Rebuild<'a> {
@@ -35,10 +28,22 @@ impl<'a> Rebuild<'a> {
     pub fn of(schemas: &'a [OwnSchemaRecord], table: TableId) -> Option<Self> {
         let defined = |id| schemas.iter().filter_map(move |record| record.schema.table(id));
         let (new, last) = (defined(table).next()?, defined(table).next_back()?);
+        let born = schemas.iter().position(|record| record.schema.table(table).is_some())?;
         let taken_at = |(at, record): (usize, &'a OwnSchemaRecord)| {
             let name = &record.schema.table(table)?.name;
             let old = schemas[..at].iter().rev().find_map(|it| it.schema.table_named(name))?;
             let old = (old.id < table).then(|| defined(old.id).next_back())??;
+            // A name such as `old` may serve many tables. A copy is made beside its original.
+            let of_old = |it: &'a OwnSchemaRecord| it.schema.table(old.id);
+            let had_name = || {
+                schemas[..=born]
+                    .iter()
+                    .filter_map(of_old)
+                    .any(|it| it.name.eq_ignore_ascii_case(name))
+            };
+            let was_there =
+                schemas[born.saturating_sub(1)..=born].iter().any(|it| of_old(it).is_some());
+            (at == born || was_there && had_name()).then_some(())?;
             // One that lives on under another name has a history of its own.
             let dropped = schemas[at..].iter().position(|it| it.schema.table(old.id).is_none())?;
             let has_name = |it: &&OwnSchemaRecord| {
@@ -47,17 +52,19 @@ impl<'a> Rebuild<'a> {
             // A passing name, such as `new`, may have served to rebuild another table before.
             let named_for = schemas[at..].iter().take_while(has_name).count();
             let is_replaced = *name == last.name || dropped <= named_for;
-            let counted =
-                |it: &OwnSchemaRecord| (it.row.lsn, PutAside::copies(&it.schema, old.id, name));
+            let is_copied = |it: &&OwnSchemaRecord| PutAside::is_copied(&it.schema, old.id, name);
+            let copied_in = schemas[at..=at + dropped].iter().find(is_copied).map(|it| it.row.lsn);
             is_replaced.then(|| Self {
                 old,
                 new,
                 record: &schemas[at + dropped],
-                put_aside: (dropped > 0)
-                    .then(|| Copies(schemas[at..=at + dropped].iter().map(counted).collect())),
+                put_aside: (dropped > 0).then_some(Aside { copied_in }),
             })
         };
-        schemas.iter().enumerate().rev().find_map(taken_at)
+        let mut rebuilds = schemas.iter().enumerate().rev().filter_map(taken_at);
+        let latest = rebuilds.next()?;
+        // If it had two of the old one's names, it may have been put aside in its turn.
+        rebuilds.find(|it| it.old.id == latest.old.id && it.put_aside.is_some()).or(Some(latest))
     }
 
     /// The old table's namesake for each of the new one's columns, or else a column that is NULL.

@@ -7,11 +7,11 @@
 //! on through renames and rebuilds of its table. Many rows may have a key with a NULL in it, so such a
 //! key needs `rowid` beside it.
 //!
-//! The reply is `{"to", "table", "columns", "dropped", "key_columns", "changes", "truncated", "end"}`,
-//! with the last `limit` changes, oldest first, under the last names that the table and its columns
-//! had. `dropped` has the places of the columns that were gone by then. `end` says why no later
+//! The reply is `{"to", "table", "columns", "dropped", "key_columns", "changes", "truncated", "start",
+//! "end"}`, with the last `limit` changes, oldest first, under the last names that the table and its
+//! columns had. `dropped` has the places of the columns that were gone by then. `end` says why no later
 //! change could be followed: the table was `dropped`, or `replaced` by one in which the row can't be
-//! told. Otherwise it is null.
+//! told. `start` is `replaced` if the row may be a copy from such an earlier table. Otherwise they are null.
 //!
 //! A change is `{"op", "moment", "lsn", "time", "snapshot", "writer_version", "values", "changed",
 //! "absent"}`. `values` line up with `columns`, or are null for a delete. `changed` has the places
@@ -87,7 +87,7 @@ fn answer(
     let generations = lineage::of(shared, at, to, table)?;
     let limit = options.limit.unwrap_or(200).clamp(1, MOST_CHANGES);
     let search = Search { shared, to, key, rowid: options.rowid, limit };
-    let Followed { last, changes, truncated, is_lost } = search
+    let Followed { last, changes, truncated, is_lost, may_be_copy } = search
         .follow_renumbered(&generations[0], at)?
         .map_or_else(|| search.follow(&generations, table.id), Ok)?;
 
@@ -117,6 +117,7 @@ fn answer(
         "key_columns": json::key_names(&last.key),
         "truncated": truncated || listed.len() < changes.len(),
         "changes": listed,
+        "start": may_be_copy.then_some("replaced"),
         "end": is_replaced.then_some("replaced").or(last.is_dropped.then_some("dropped")),
     }))
 }
@@ -162,6 +163,8 @@ struct Followed<'a> {
     truncated: bool,
     /// Whether a release made it a row that can't be told.
     is_lost: bool,
+    /// Whether it may have come from an earlier generation, in which it can't be told.
+    may_be_copy: bool,
 }
 
 impl Search<'_> {
@@ -194,34 +197,43 @@ impl Search<'_> {
             if is_before_asked && followed.truncated {
                 break;
             }
+            // The changes that are listed may not reach back to where the two meet.
             let rebuilt = later.rebuilt.as_ref().expect("it has a generation before it");
-            let first = followed.changes.first().filter(|_| !followed.truncated);
+            let mut beginning = None;
+            if followed.truncated {
+                let search = Search { key: self.key.clone(), limit: MOST_CHANGES, ..*self };
+                beginning = Some(search.in_generation(later, Some(rebuilt.lsn))?);
+            }
+            let joining = beginning.as_mut().unwrap_or(&mut followed);
+            let first = joining.changes.first().filter(|_| !joining.truncated);
             let until = first.map_or(rebuilt.lsn, |first| first.row.lsn);
             let mut earlier = self.in_generation(older, Some(until))?;
             let was_copied = first.is_some_and(|first| first.row.lsn <= rebuilt.lsn);
             let keeps_key = later.key.iter().map(|it| &it.id).eq(&later.table().primary_key);
             let is_by_rowid = later.key.is_empty() || (self.key.is_some() && self.rowid.is_some());
             let can_be_told = if is_by_rowid { was_copied } else { keeps_key };
-            if followed.truncated && !is_by_rowid && keeps_key {
-                continue;
-            }
-            // The copy gave a deleted row's rowid to another.
-            let is_taken = is_by_rowid
+            // The key of a row that wasn't there to be copied went to another.
+            let is_taken = (is_by_rowid || later.put_aside.is_some())
                 && was_copied
                 && earlier.changes.last().is_none_or(|it| it.row.op == Op::Delete);
             let is_joined = (can_be_told || is_before_asked)
                 && !is_taken
-                && join(&mut earlier.changes, &mut followed.changes, rebuilt);
-            if is_joined {
+                && !joining.truncated
+                && join(&mut earlier.changes, &mut joining.changes, rebuilt);
+            if is_joined && !followed.truncated {
                 let all = earlier.changes.len() + followed.changes.len();
                 let excess = all.saturating_sub(self.limit);
                 followed.changes =
                     earlier.changes.into_iter().chain(followed.changes).skip(excess).collect();
                 followed.truncated = earlier.truncated || excess > 0;
             } else if is_before_asked {
+                followed.may_be_copy = is_by_rowid || !is_taken;
                 break;
-            } else {
-                followed = self.in_generation(older, None)?;
+            } else if !is_joined {
+                let own = self.in_generation(older, None)?;
+                if is_by_rowid || !is_taken || !own.changes.is_empty() {
+                    followed = own;
+                }
             }
         }
         Ok(followed)
@@ -273,7 +285,8 @@ impl Search<'_> {
         let rows = paired(rows);
         let excess = rows.len().saturating_sub(self.limit);
         let changes = rows.into_iter().skip(excess).map(|row| Change { row, of }).collect();
-        Followed { last: of, changes, truncated: truncated || excess > 0, is_lost: false }
+        let truncated = truncated || excess > 0;
+        Followed { last: of, changes, truncated, is_lost: false, may_be_copy: false }
     }
 }
 
@@ -307,20 +320,19 @@ fn join<'a>(earlier: &mut Vec<Change<'a>>, later: &mut Vec<Change>, rebuilt: &St
         earlier.push(Change { row, of });
         return true;
     };
-    let changed = copy.changed(Some(last));
+    let (changed, absent) = (copy.changed(Some(last)), copy.absent());
     let (old_key, new_key) = (last.row.values(&last.of.key), copy.row.values(&copy.of.key));
     let differs = changed.iter().any(|place| last.of.ever_had(*place));
     let is_by_rowid = new_key.is_empty() || new_key.contains(&ValueRef::Null);
-    let (values, columns) = (copy.row.values(&copy.of.columns), &copy.of.columns);
-    let is_carried = |place: usize| {
-        !changed.contains(&place)
-            && values[place] != ValueRef::Null
-            && !copy.of.key.contains(&columns[place])
+    let is_kept = |place: usize| {
+        let is_value = !copy.of.key.contains(&copy.of.columns[place]);
+        is_value && last.of.ever_had(place) && !absent.contains(&place)
     };
-    let is_unrelated = copy.of.put_aside.as_ref().is_some_and(|copies| {
-        !copies.are_in(copy.row.lsn).unwrap_or_else(|| (0..values.len()).any(is_carried))
-    });
-    if old_key != new_key || ((is_by_rowid || is_unrelated) && differs) {
+    let is_alike = !differs && (0..copy.of.columns.len()).any(is_kept);
+    let is_known_copy =
+        copy.of.put_aside.as_ref().is_none_or(|it| it.copied_in == Some(copy.row.lsn));
+    let is_unchanged = changed.is_empty() && absent == last.absent();
+    if old_key != new_key || !(is_alike || is_unchanged || is_known_copy && !is_by_rowid) {
         return false;
     }
     match changed.is_empty() {

@@ -157,7 +157,7 @@ fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copie
                 "INSERT INTO t SELECT id, upper(item), state FROM old WHERE id = 2".into(),
                 drop.into(),
             ],
-            &joined,
+            &apart,
         ),
         (vec![create.into(), format!("BEGIN; {copy}; {drop}; COMMIT")], &joined),
         (vec![format!("BEGIN; {create}; {copy}; COMMIT"), drop.into()], &joined),
@@ -165,7 +165,7 @@ fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copie
         (vec![create.into(), first, fresh.into(), drop.into()], &apart),
         (vec![create.into(), format!("BEGIN; {copy}; ROLLBACK; {fresh}"), drop.into()], &apart),
         (vec![create.into(), format!("BEGIN; {fresh}; {drop}; COMMIT")], &apart),
-        // The home can't tell where these come from, so they are known by the value that they share.
+        // The home can't tell where these come from, and a value that they share proves nothing.
         (
             vec![
                 "CREATE TABLE spare AS SELECT * FROM old".into(),
@@ -173,7 +173,7 @@ fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copie
                 "INSERT INTO t SELECT id, upper(item), state FROM spare".into(),
                 drop.into(),
             ],
-            &joined,
+            &apart,
         ),
         (
             vec![
@@ -183,7 +183,7 @@ fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copie
                     .into(),
                 drop.into(),
             ],
-            &joined,
+            &apart,
         ),
     ];
     assert_histories_after_a_rename(scripts);
@@ -193,7 +193,7 @@ fn a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copie
 fn a_row_is_followed_through_a_copy_in_parts_that_changes_all_its_values() {
     let copy = |id| format!("INSERT INTO t SELECT id, upper(item), NULL FROM old WHERE id = {id}");
     let steps = vec![CREATE_T.into(), copy(1), copy(2), "DROP TABLE old".into()];
-    crate::open_bug::fails_with("FROM old WHERE id = 2", || {
+    crate::open_bug::fails_with(r#"it has ["insert"] after"#, || {
         assert_histories_after_a_rename([(steps.clone(), &json!(["insert", "update"]))]);
     });
 }
@@ -213,7 +213,11 @@ fn assert_histories_after_a_rename<const N: usize>(
         let path = format!("/v1/history/{db}/row?to=now&table=t&key=[2]");
         let reply = client.patiently(|it| it.get(&path)).unwrap();
         let ops = reply["changes"].as_array().unwrap().iter().map(|it| &it["op"]);
-        assert_eq!(&json!(Vec::from_iter(ops)), expected, "{steps:?}");
+        let ops = json!(Vec::from_iter(ops));
+        assert!(ops == *expected, "expected {expected}, but it has {ops} after {steps:?}");
+        // Row 2 of `old` was never changed, so a history of one change has left it out.
+        let said = printed(&cluster, &["db", "row", &db, "t", "2"]);
+        assert_eq!(said.contains("may be a copy"), ops == json!(["insert"]), "{steps:?}: {said}");
 
         assert!(!printed(&cluster, &["db", "timeline", &db]).contains("aside"));
         let fork = format!("{db}-fork");

@@ -18,6 +18,7 @@ const ENDINGS = {
   dropped: "The table was later dropped.",
   replaced: "This ends where the table was replaced by one in which this row can't be told apart.",
 };
+const START = "This row may be a copy from an earlier table, in which it can't be told apart.";
 
 /** @param {Page} page */
 export async function rowHistory({ past, log }) {
@@ -67,7 +68,8 @@ export async function rowHistory({ past, log }) {
     linkButton("Back to the table", here({ tab: null, key: null, rowid: null, of: null })),
   ];
   const entries = h("ol", "history", changes.map(entry).reverse());
-  return card(heading, reply.end && h("div", "notice warn", ENDINGS[reply.end]), entries);
+  const end = reply.end && h("div", "notice warn", ENDINGS[reply.end]);
+  return card(heading, end, entries, reply.start && h("div", "notice warn", START));
 }
 
 /** @type {(change: {lsn: number, writer_version: number}, log: any) => HTMLElement | false} */

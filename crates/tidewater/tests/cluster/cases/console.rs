@@ -8,6 +8,9 @@ cases! {
     wrong_row_history_ends_at_a_rebuild_that_changes_its_only_value,
     wrong_row_history_joins_a_dropped_archive,
     wrong_row_history_joins_a_stranger_if_its_write_read_the_archive,
-    wrong_row_history_joins_a_stranger_that_a_query_gave fails with "got ['insert', 'update']",
+    wrong_row_history_joins_a_stranger_that_a_query_gave,
+    wrong_row_history_joins_a_stranger_that_a_whole_copy_ignored,
+    wrong_row_history_joins_tables_that_were_put_aside_under_one_name,
+    wrong_row_history_of_an_archived_row_is_its_namesakes,
     wrong_timeline_merges_null_keys,
 }
