@@ -15,3 +15,6 @@ renames.
 
 **Test:** `wrong_restore_turns_autoincrement_back`, `wrong_restore_of_renamed_table_reuses_ids` and
 `a_counter_outlasts_its_table`.
+
+**The same across a change of case,** from the tester of the operator's tools: a counter was looked up by its table's exact name, so a rebuild
+from `Jobs` to `jobs` lost it. Names are now compared as SQLite does (`wrong_restore_turns_a_counter_back_if_the_names_case_changed`).

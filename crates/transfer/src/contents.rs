@@ -149,6 +149,12 @@ pub fn declared_columns(file: &Connection, table: &str) -> Result<Vec<String>> {
     read().map_err(unreadable)
 }
 
+/// It may be a hidden one.
+pub fn last_column(file: &Connection, table: &str) -> Result<String> {
+    let sql = "SELECT name FROM temp.pragma_table_xinfo(?) ORDER BY cid DESC";
+    file.query_row(sql, [table], |row| row.get(0)).map_err(unreadable)
+}
+
 /// Its rows end with the values of the `given` generated columns.
 pub fn table_sql_with(file: &Connection, table: &str, given: &[String]) -> Result<TableSql> {
     let (mut stored, generated) = columns(file, table)?;

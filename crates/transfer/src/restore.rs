@@ -234,10 +234,21 @@ impl Restore<'_> {
         if !shadow.name.ends_with("_content") {
             return Ok(None);
         }
-        let columns = contents::declared_columns(self.current, shadow.owner())?;
+        let mut columns = contents::declared_columns(self.current, shadow.owner())?;
+        let Some(rest) = rows.columns.get(columns.len() + 1..) else { return Ok(None) };
+        // FTS4 keeps a document's language beside it, and FTS5 each indexed column's locale.
+        let count = columns.len();
+        let place = |name: &String| (1..=count).find(|at| *name == format!("l{}", at - 1));
+        let localized = match rest {
+            [name] if name == "langid" => {
+                columns.push(contents::last_column(self.current, shadow.owner())?);
+                Some(Vec::new())
+            }
+            _ => rest.iter().map(place).collect(),
+        };
         let columns: Vec<_> = columns.iter().map(String::as_str).collect();
-        let fits = columns.len() + 1 == rows.columns.len();
-        fits.then(|| TableSql::new(shadow.owner(), &columns, &[], None)).transpose()
+        let sql = TableSql::new(shadow.owner(), &columns, &[], None)?;
+        Ok(localized.map(|places| sql.with_locales(places)))
     }
 
     /// No id is ever handed out twice, though a table that is made anew has lost its counter.
@@ -257,7 +268,7 @@ impl Restore<'_> {
         };
         contents::each_row(self.wanted, "SELECT name, seq FROM sqlite_sequence", &mut raise)?;
         for table in then.iter().filter(|it| !self.since.counters.is_empty() && it.has_counter()) {
-            if let Some(highest) = self.since.counters.get(&table.name) {
+            if let Some(highest) = self.since.counters.get(&table.name.to_ascii_lowercase()) {
                 raise(vec![Value::Text(table.name.clone().into()), Value::Integer(*highest)])?;
             }
         }

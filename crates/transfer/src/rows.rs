@@ -50,6 +50,10 @@ impl ComparedTable {
         let key = texts("SELECT name FROM temp.pragma_table_xinfo(?) WHERE pk ORDER BY pk");
         let unique = texts("SELECT origin FROM temp.pragma_index_list(?) WHERE \"unique\"");
         let (key, unique) = (key.map_err(unreadable)?, unique.map_err(unreadable)?);
+        let collations = texts(
+            "SELECT c.coll FROM temp.pragma_index_list(?) i, temp.pragma_index_xinfo(i.name) c
+             WHERE i.origin = 'pk' AND c.key GROUP BY c.cid ORDER BY min(c.seqno)",
+        );
         let rowids = sql.width() - columns.len();
         let place = |name: &String| Some(rowids + columns.iter().position(|it| it == name)?);
         let primary_key: Vec<_> = key.iter().filter_map(place).collect();
@@ -63,7 +67,7 @@ impl ComparedTable {
             name: name.into(),
             has_unique_values: unique.iter().any(|origin| origin != "pk"),
             by_key: sql.select(),
-            by_primary_key: sql.select_by(&primary_key),
+            by_primary_key: sql.select_by(&primary_key, &collations.map_err(unreadable)?),
             sql,
             copied,
             columns,

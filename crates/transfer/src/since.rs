@@ -13,7 +13,7 @@ pub struct Since {
     pub in_doubt: Keys,
     /// The tables that were made again or numbered anew, so that any rowid may be another row's.
     pub renumbered: BTreeSet<String>,
-    /// The highest that each `AUTOINCREMENT` counter has been, by the name that its table had then.
+    /// The highest that each `AUTOINCREMENT` counter has been, by the name that its table had then, in lower case.
     pub counters: BTreeMap<String, i64>,
 }
 

@@ -21,6 +21,8 @@ pub struct TableSql {
     columns: Vec<String>,
     /// Places in a row.
     key: Vec<usize>,
+    /// For an FTS5 table that keeps locales, the places whose locales follow a row's columns.
+    localized: Vec<usize>,
 }
 
 impl TableSql {
@@ -38,7 +40,13 @@ impl TableSql {
                 format!("the columns of {name} hide its rowid: rename rowid, _rowid_ or oid");
             quoted.insert(0, rowid.ok_or_else(|| Code::BadRequest.error(hidden))?.into());
         }
-        Ok(Self { name: quote(name), columns: quoted, key: primary_key.unwrap_or(vec![0]) })
+        let key = primary_key.unwrap_or(vec![0]);
+        Ok(Self { name: quote(name), columns: quoted, key, localized: Vec::new() })
+    }
+
+    /// Only for inserts.
+    pub(crate) fn with_locales(self, localized: Vec<usize>) -> Self {
+        Self { localized, ..self }
     }
 
     /// Every other name is quoted.
@@ -47,7 +55,7 @@ impl TableSql {
     }
 
     pub fn width(&self) -> usize {
-        self.columns.len()
+        self.columns.len() + self.localized.len()
     }
 
     pub fn key_of<T: Clone>(&self, row: &[T]) -> Vec<T> {
@@ -101,12 +109,17 @@ impl TableSql {
         &self.columns
     }
 
-    /// Takes a value for each of these places, and compares as the columns do.
-    pub(crate) fn select_by(&self, places: &[usize]) -> String {
-        self.select_where(places.iter().map(|at| self.columns[*at].clone()))
+    /// Takes a value for each of these places, and compares them in these collations, if there are any.
+    pub(crate) fn select_by(&self, places: &[usize], collations: &[String]) -> String {
+        let test = |(n, at): (usize, &usize)| {
+            let collate = collations.get(n).map(|it| format!(" COLLATE {}", quote(it)));
+            format!("{} = ?{}", self.columns[*at], collate.unwrap_or_default())
+        };
+        let tests = Vec::from_iter(places.iter().enumerate().map(test));
+        format!("{} WHERE {}", self.select_all(), tests.join(" AND "))
     }
 
-    /// The same, for columns that may be generated.
+    /// Takes a value for each of these columns, which may be generated, and compares as they do.
     pub(crate) fn select_where(&self, columns: impl Iterator<Item = String>) -> String {
         let tests: Vec<_> = columns.map(|column| format!("{column} = ?")).collect();
         format!("{} WHERE {}", self.select_all(), tests.join(" AND "))
@@ -129,7 +142,16 @@ impl TableSql {
     /// Takes this many rows. `on_conflict` is `ABORT`, `IGNORE` or `REPLACE`.
     pub fn insert(&self, rows: usize, on_conflict: &str) -> String {
         let row = format!("({})", self.placeholders());
-        format!("{} VALUES {}", self.insert_into(on_conflict), commas(vec![row; rows]))
+        let (into, rows) = (self.insert_into(on_conflict), commas(vec![row; rows]));
+        if self.localized.is_empty() {
+            return format!("{into} VALUES {rows}");
+        }
+        let mut values = Vec::from_iter((1..=self.columns.len()).map(|n| format!("column{n}")));
+        for (at, n) in self.localized.iter().zip(self.columns.len() + 1..) {
+            values[*at] =
+                format!("iif(column{n} ISNULL, {0}, fts5_locale(column{n}, {0}))", values[*at]);
+        }
+        format!("{into} SELECT {} FROM (VALUES {rows})", commas(values))
     }
 
     /// Takes a row, and replaces any others that stand in its way.

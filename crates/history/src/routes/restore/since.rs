@@ -106,7 +106,7 @@ fn counters(
         for name in
             [by_row.get(&rowid_of(&row)).cloned(), by_id(&name), Some(name)].into_iter().flatten()
         {
-            let highest = highest.entry(name).or_insert(count);
+            let highest = highest.entry(name.to_ascii_lowercase()).or_insert(count);
             *highest = count.max(*highest);
         }
     }
