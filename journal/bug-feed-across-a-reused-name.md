@@ -15,6 +15,9 @@
 - **Still open:** A consumer of `SELECT *` lacks the default (`wrong_feed_of_every_column_lacks_an_added_default`, which is expected to fail).
   Refusing that too would stop programs that follow 0.3.0's manual at the commonest kind of release, the fault run's reader among them. A change
   for each older row would have no record to belong to, as a database may sleep through the release.
+- **Also open,** from the tester of clients: a bound that a subquery or a join gives is not checked
+  (`wrong_feed_with_its_bound_in_a_subquery_keeps_rows_of_a_replaced_table`, which is expected to fail). Its value is known only as the query
+  runs, above the scan. Refusing every scan with no constant bound would refuse the whole history of such a table.
 - **Data that it reached:** A consumer that passed such a release should load its copy again.
 - **Cost:** Any query of history with such a bound is refused, even one that is no feed. A bound on `_time` still works.
 - **Tests:** The cases.

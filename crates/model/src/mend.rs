@@ -132,6 +132,11 @@ impl Epoch {
         Self((self.0 + EPOCH_JUMP / 2).next_multiple_of(EPOCH_JUMP))
     }
 
+    /// That of the last reseed or recovery, or zero.
+    pub fn last_outranking(self) -> Self {
+        Self(self.0 - self.0 % EPOCH_JUMP)
+    }
+
     pub fn is_outranking(self) -> bool {
         self.0.is_multiple_of(EPOCH_JUMP)
     }

@@ -74,12 +74,20 @@ impl OwnSchema {
                 || PutAside::is_note(object)
         });
         let tables = schema.tables.iter().map(|table| table.id);
-        let last_table = tables.fold(TableId(TableId::SEQUENCE.0 + used), Ord::max);
+        let last_table = tables.fold(TableId::SEQUENCE, Ord::max);
         let last_column = |table: &Table| {
-            (table.id, table.columns.iter().map(|column| column.id).fold(ColumnId(used), Ord::max))
+            (table.id, table.columns.iter().map(|column| column.id).fold(ColumnId(0), Ord::max))
         };
         let ids = Ids { last_table, last_column: schema.tables.iter().map(last_column).collect() };
-        Self { schema: Arc::new(schema), ids }
+        Self { schema: Arc::new(schema), ids }.past_ids(used)
+    }
+
+    /// Has new ids start past the first `used`, which a history that was lost may have given out.
+    pub fn past_ids(mut self, used: u32) -> Self {
+        let Ids { last_table, last_column } = &mut self.ids;
+        *last_table = TableId(TableId::SEQUENCE.0 + used).max(*last_table);
+        last_column.values_mut().for_each(|last| *last = ColumnId(used).max(*last));
+        self
     }
 
     /// The schema after the one statement `ddl` has run on `connection`. `is_own` is asked about

@@ -202,7 +202,9 @@ impl Runner<'_, '_> {
     fn follow_schema(&mut self, sql: &str) -> Result<(), Stop> {
         let (handle, before) = (&self.connection.handle, self.shape());
         let lens = self.host.capture.borrow().lens.clone();
-        let shape = Shape::read(handle, before.own.follow(handle, sql, lens.as_deref())?)?;
+        let mut own = before.own.clone();
+        own.followed = own.followed.past_ids(self.host.next.epoch.last_outranking().0);
+        let shape = Shape::read(handle, own.follow(handle, sql, lens.as_deref())?)?;
         for table in &shape.own.followed.schema.tables {
             let is_reserved = |name: &str| name.to_ascii_lowercase().starts_with(HIDDEN);
             if table.columns.iter().any(|column| is_reserved(&column.name)) {

@@ -155,7 +155,23 @@ impl Job<'_> {
                 let summary = self.plan(&files, None, &mut |_| Ok(()))?;
                 (Attempt { summary, current: files.state.clone() }, None)
             }
-            false => self.insist(&mut files).map(|(attempt, lsn)| (attempt, Some(lsn)))?,
+            false => match self.insist(&mut files) {
+                Ok((attempt, lsn)) => (attempt, Some(lsn)),
+                Err(error)
+                    if error.code == Code::BadRequest && past.version > files.state.version =>
+                {
+                    return Err(Code::Conflict.error(format!(
+                        "{} had version {} then, and has been put back to version {}, so nothing \
+                         was changed. Mend the rows that keep it from upgrading and restore again, \
+                         or take the rows from a copy, made with {}",
+                        past.name,
+                        past.version,
+                        files.state.version,
+                        fork_command(past)
+                    )));
+                }
+                Err(error) => return Err(error),
+            },
         };
         reply::name_dropped_tables(self.source.shared, &current, &mut summary.tables)?;
         let is_listed = self.options.limit.is_some();
