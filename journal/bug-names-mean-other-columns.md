@@ -5,7 +5,7 @@ Found by the tester of clients. Cases: `wrong_order_by_a_cast_columns_name_sorts
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| Over the Postgres protocol, `SELECT cost::int … ORDER BY cost` sorted the text, and `ORDER BY count` was refused | PostgreSQL's names were given only after planning | Such a key becomes its column's place first (`postgres/sort_keys.rs`). Over HTTP that column is named by its text, so `cost` is still the table's |
+| Over the Postgres protocol, `SELECT cost::int … ORDER BY cost` sorted the text, and `ORDER BY count` was refused | PostgreSQL's names were given only after planning | Such a key becomes its column's place first (`sql/sort_keys.rs`), [over HTTP too](bug-order-by-a-cast-column-differs-over-http.md) |
 | `ORDER BY (a)` took the column, not the alias | Only a bare name was looked up | Brackets around a key are dropped |
 | `job.customer = customer.id` failed in a subquery | DataFusion reads it as a field of the inner column first | An outer table's column gets a name of three parts (`dialect/syntax/outer.rs`) |
 | After `USING (a)` of an integer and a real, `a / 2` divided integers | DataFusion takes the left column, and doesn't merge the two | At first it was refused. It is [now one real](bug-star-with-using.md) |

@@ -18,3 +18,6 @@ a `FULL JOIN` with no equality at any size.
 **Cost.** Such a query is started up to four times. Spread tasks have format 6.
 
 **Tests.** `wrong_join_with_no_equality_loses_rows`, and `a_join_with_no_equality_keeps_its_rows_when_memory_is_short`.
+
+**Still open.** That refusal of a `FULL JOIN` (`stop_full_join_with_no_equality_does_not_spill`). Running it as a left join and an anti
+join would compute each side twice. That has not been tried.

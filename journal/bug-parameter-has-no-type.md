@@ -16,10 +16,7 @@
   the rest with the text (`postgres/untyped.rs`). Choosing one type there would lose the rows of the other.
 - **What that broke,** found by the tester of the fixes: a parameter that was also compared with a number lost its text, as did `$1 IN (a, b)`
   (`wrong_untyped_parameter_that_is_used_twice_loses_its_text`). Those forms now keep a text such as `007`.
-- **Still open:** After a retype to a number, `max(cost) > $1` misses old text, whose class as written picks the text
-  (`wrong_untyped_parameter_misses_old_values_of_a_retyped_column`).
-  Beside a mixed value, `CASE x WHEN $1` and `x = ANY($1)` keep the text
-  (`wrong_untyped_list_finds_nothing_beside_a_mixed_value`). No fix has been tried.
+- **Replaced since:** Those special cases missed other forms. [Each comparison now decides](bug-untyped-parameter-in-comparisons.md).
 - **Data that it reached:** None is stored. Ask again.
 - **Cost:** A statement with such a value is planned once more.
 - **Tests:** The cases, and `test_parameters.py`.

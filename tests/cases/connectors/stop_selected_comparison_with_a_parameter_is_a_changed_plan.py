@@ -1,27 +1,33 @@
 """With pg8000 or asyncpg, `SELECT id, hours = $1 FROM jobs` always fails: "cached plan must not change result type"."""
 
-# H4, E2. postgres/untyped.rs:96 rewrites a comparison with a mixed value into typeof(…) IN … OR …. With no alias, that
-# text becomes the column's name, which then differs from the one described. psycopg and node-postgres get that name.
+# H4, E2. A column with no alias is named by its text, which must be the one that was described.
 # The control has an alias.
 
+import asyncio
 import sys
-from urllib.parse import urlparse
 
 from connectors_kit import need, postgres_url, settle
 from harness import cluster, finish
 
-native = need("pg8000.native")
+asyncpg = need("asyncpg")
 ALIAS = "AS is_full" if "--control" in sys.argv else ""
+
+
+async def ask(url: str) -> object:
+    db = await asyncpg.connect(url)
+    try:
+        rows = await db.fetch(f"SELECT id, hours = $1 {ALIAS} FROM jobs ORDER BY 1", "8")
+        return [list(row) for row in rows]
+    except asyncpg.PostgresError as error:
+        return str(error)
+    finally:
+        await db.close()
+
 
 with cluster("--lakes", 1) as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours INT);")
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (1, 8), (2, 'n/a')")
     settle(c, "field")
-    url = urlparse(postgres_url(c, "field"))
-    db = native.Connection("tidewater", host=url.hostname, port=url.port, database="field")
-    try:
-        got = db.run(f"SELECT id, hours = :hours {ALIAS} FROM jobs ORDER BY 1", hours=8)
-    except native.Error as error:
-        got = str(error)
+    got = asyncio.run(ask(postgres_url(c, "field")))
     finish(got == [[1, True], [2, False]], f"expected two rows, got {got}")

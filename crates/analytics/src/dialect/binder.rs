@@ -6,6 +6,7 @@
 use super::overloads::{self, Body};
 use super::types::{Role, Type};
 use super::{Uses, advice, sets, syntax, totals};
+use crate::mixed::Spelling;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ParamValues, Result, ScalarValue, internal_err, plan_err};
@@ -135,12 +136,24 @@ pub struct Value {
     pub expr: Expr,
     pub of: Type,
     pub data_type: DataType,
+    /// If it is a parameter with no type, that spells a number.
+    pub spelling: Option<Spelling>,
 }
 
 impl Value {
     /// Its text, if it is a quoted literal.
     pub fn text(&self) -> Option<&str> {
         self.expr.as_literal()?.try_as_str()?
+    }
+
+    /// Its expression, which still shows its spelling.
+    pub fn marked(self) -> Expr {
+        match (self.expr, self.spelling) {
+            (Expr::Literal(value, _), Some(spelling)) => {
+                Expr::Literal(value, Some(spelling.mark()))
+            }
+            (expr, _) => expr,
+        }
     }
 }
 
@@ -184,11 +197,16 @@ impl Call<'_> {
 
     pub fn value(&self, mut expr: Expr) -> Result<Value> {
         if let (Expr::Placeholder(it), Some(values)) = (&expr, &self.binder.parameters) {
-            expr = lit(values.get_placeholders_with_values(&it.id)?.value);
+            let (value, mark) = values.get_placeholders_with_values(&it.id)?.into_inner();
+            expr = Expr::Literal(value, mark);
         }
+        let spelling = match &mut expr {
+            Expr::Literal(_, mark) => Spelling::in_mark(mark.take().as_ref()),
+            _ => None,
+        };
         // Asking DataFusion would go through the whole chain again, for each link.
         if matches!(&expr, Expr::BinaryExpr(it) if it.op.is_logic_operator()) {
-            return Ok(Value { expr, of: Type::Boolean, data_type: DataType::Boolean });
+            return Ok(Value { expr, of: Type::Boolean, data_type: DataType::Boolean, spelling });
         }
         let (_, field) = expr.to_field(self.schema)?;
         let of = match (&expr, Role::of(&field)) {
@@ -200,7 +218,7 @@ impl Call<'_> {
             (_, Some(Role::Real)) => Type::Double,
             _ => Type::of(field.data_type()),
         };
-        Ok(Value { expr, of, data_type: field.data_type().clone() })
+        Ok(Value { expr, of, data_type: field.data_type().clone(), spelling })
     }
 }
 

@@ -214,7 +214,7 @@ impl Call<'_> {
                 Cast::function(to.clone(), mode).call(vec![expr])
             }
         };
-        Ok(Value { expr, of: wanted, data_type: to.clone() })
+        Ok(Value { expr, of: wanted, data_type: to.clone(), spelling: None })
     }
 }
 

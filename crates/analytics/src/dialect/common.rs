@@ -92,14 +92,39 @@ impl Call<'_> {
     pub fn fitted(&self, value: Value, to: &DataType) -> Result<Value> {
         match (value.of, Type::of(to)) {
             (Type::Text, Type::Timestamp) => self.passed_as(value, Type::Timestamp),
+            (Type::Unknown, Type::Mixed) => self.value(mixed::to_mixed(value.marked())),
             (has, Type::Mixed) if has != Type::Mixed => self.value(mixed::to_mixed(value.expr)),
             _ => self.cast(value, to, Mode::Implicit),
         }
     }
 
+    /// Marks each parameter that has a spelling, so that [`crate::mixed`] can read it as the value
+    /// beside it is compared. Until then it is a number among numbers, and otherwise text.
+    fn mark_untyped(&self, values: &mut [Value]) -> Result<()> {
+        let others = || values.iter().filter(|it| it.spelling.is_none() && it.of != Type::Unknown);
+        let is_stored = |of: Type| of.is_number() || matches!(of, Type::Text | Type::Mixed);
+        if others().all(|it| it.expr.as_literal().is_some()) || !others().all(|it| is_stored(it.of))
+        {
+            return Ok(());
+        }
+        let are_numbers = others().all(|it| it.of.is_number());
+        for value in values {
+            let Some(spelling) = value.spelling.clone() else { continue };
+            let Some(number) = spelling.number() else { continue };
+            if !are_numbers {
+                *value = self.value(spelling.text())?;
+            } else if !value.of.is_number() {
+                *value = self.value(lit(number))?;
+            }
+            value.expr = Value { spelling: Some(spelling), ..value.clone() }.marked();
+        }
+        Ok(())
+    }
+
     /// Prepares the operands of a comparison. SQLite's own types are left as they are, since
     /// [`crate::mixed`] compares those as a home would.
     pub fn comparable(&self, mut values: Vec<Value>) -> Result<Vec<Value>> {
+        self.mark_untyped(&mut values)?;
         if values.iter().any(|it| it.of.is_number())
             && values.iter().all(|it| it.of.is_number() || it.of == Type::Unknown)
         {

@@ -2,7 +2,7 @@
 //! unchanged.
 
 use super::functions::Function;
-use super::{Collation, Conversion, is_mixed};
+use super::{Collation, Conversion, Spelling, is_mixed};
 use crate::dialect::{self, written_cast};
 use crate::rewrite::columns_of;
 use datafusion::arrow::datatypes::DataType;
@@ -29,6 +29,8 @@ pub struct Declared {
     pub unconverted: Option<Conversion>,
     /// Whether it has such values among others that must not be converted. It can't be compared.
     pub is_blurred: bool,
+    /// Whether it may give a parameter that could be a number or text. It can't be compared either.
+    pub is_undetermined: bool,
     /// Whether it may give numbers, and text, if its type has hidden that.
     pub gives: Option<(bool, bool)>,
     /// Whether it gives only text that no column would take for a number, such as `'none'`.
@@ -47,6 +49,8 @@ pub struct Scope<'a> {
     pub outer: Option<&'a Scope<'a>>,
     /// Set once a value that [`Declared::is_blurred`] is compared.
     pub compares_blurred: Rc<Cell<bool>>,
+    /// The same for [`Declared::is_undetermined`].
+    pub compares_undetermined: Rc<Cell<bool>>,
 }
 
 impl Scope<'_> {
@@ -58,10 +62,11 @@ impl Scope<'_> {
                 found.copied().unwrap_or_default()
             }
             Expr::Alias(alias) => self.of(&alias.expr),
-            Expr::Literal(value, _) => {
+            Expr::Literal(value, mark) => {
                 let is_word = |text: &str| !text.contains(|it: char| it.is_ascii_digit());
                 Declared {
                     is_word: value.try_as_str().flatten().is_some_and(is_word),
+                    is_undetermined: Spelling::in_mark(mark.as_ref()).is_some(),
                     ..Declared::default()
                 }
             }
@@ -70,6 +75,7 @@ impl Scope<'_> {
                     affinity: Some(Affinity::Text),
                     unconverted: None,
                     is_blurred: false,
+                    is_undetermined: false,
                     ..self.of(operand)
                 },
                 _ => Declared {
@@ -118,6 +124,7 @@ impl Scope<'_> {
             unconverted: unconverted.filter(is_safe),
             is_blurred: all.iter().any(|it| it.is_blurred)
                 || unconverted.is_some_and(|by| !is_safe(&by)),
+            is_undetermined: all.iter().any(|it| it.is_undetermined),
             ..Declared::default()
         }
     }
@@ -202,6 +209,7 @@ fn united(arms: &[(&DataType, Declared)]) -> Declared {
         is_blurred: arms
             .iter()
             .any(|arm| arm.1.is_blurred || (arm.1.unconverted.is_some() && !converts)),
+        is_undetermined: arms.iter().any(|arm| arm.1.is_undetermined),
         is_word: arms.iter().all(|arm| arm.1.is_word),
         gives: None,
     }

@@ -84,6 +84,10 @@ pub fn comparison_key(value: ValueRef<'_>, out: &mut Vec<u8>) {
     out.extend(((remainder + REMAINDER_BIAS) as u16).to_be_bytes());
 }
 
+pub fn is_numbers_key(key: &[u8]) -> bool {
+    key.first() == Some(&NUMBER)
+}
+
 /// SQL can build a struct of this shape from any bytes, so those that make no sense are a blob.
 fn decode(bytes: &[u8]) -> ValueRef<'_> {
     match *bytes {

@@ -35,7 +35,8 @@ pub fn functions() -> impl Iterator<Item = ScalarUDF> {
     let folded = [Collation::NoCase, Collation::RTrim].map(Function::Folded);
     let converted = [Conversion::ToNumber, Conversion::ToText].map(Function::Converted);
     let picked = StorageClass::ALL.map(Function::As);
-    picked.into_iter().chain(others).chain(folded).chain(converted).map(Function::udf)
+    let all = picked.into_iter().chain(others).chain(folded).chain(converted);
+    all.map(Function::udf).chain([super::untyped::order_by_class()])
 }
 
 pub fn comparison_key_of(value: Expr) -> Expr {

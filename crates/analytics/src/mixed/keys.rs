@@ -1,8 +1,8 @@
 //! Finds each place where a plan compares, sorts or groups, and makes it do so as a home would.
 
 use super::declared::{Declared, Scope};
-use super::is_mixed;
 use super::operands::{By, Operands};
+use super::{Spelling, UNDETERMINED, is_mixed};
 use crate::rewrite;
 use crate::subqueries::is_lateral;
 use datafusion::arrow::datatypes::Schema;
@@ -55,6 +55,7 @@ fn rewrite_plan(
     })?;
     scope.schema = Some(merge_schema(&plan.data.inputs()));
     let mut outputs = match &plan.data {
+        LogicalPlan::TableScan(scan) if scan.table_name.schema().is_some() => of_scan(scan)?,
         LogicalPlan::TableScan(scan) => match scope.of_recursive(scan.table_name.table()) {
             Some(declared) => declared,
             None => of_scan(scan)?,
@@ -85,6 +86,12 @@ fn rewrite_plan(
              it beside values of another type: CAST it there"
         );
     }
+    if scope.compares_undetermined.get() {
+        return plan_err!(
+            "{UNDETERMINED} that stands in for a mixed value, and is then compared, sorted or \
+             grouped: cast it, as in $1::bigint or $1::text"
+        );
+    }
     Ok((plan, outputs))
 }
 
@@ -99,8 +106,13 @@ impl Node<'_> {
                 left,
                 op: Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom,
                 right,
-            }) => operands.compare(vec![left, right], By::Both),
+            }) => operands.compare_pair(left, right)?,
+            Expr::InList(it) if Spelling::in_operand(&it.expr).is_some() => {
+                let any = self.any_equals(&it.expr, &it.list)?;
+                expr = if it.negated { not(any) } else { any };
+            }
             Expr::InList(it) => {
+                it.list = operands.items_beside(&it.expr, std::mem::take(&mut it.list))?;
                 let all = [&mut *it.expr].into_iter().chain(&mut it.list);
                 operands.compare(all.collect(), By::First);
             }
@@ -167,9 +179,23 @@ impl Node<'_> {
         Ok(self.expr(binary_expr(left.clone(), operator, right.clone()))?.data)
     }
 
+    /// As a balanced tree, so that a long list isn't a deep one.
+    fn any_equals(&self, value: &Expr, items: &[Expr]) -> Result<Expr> {
+        match items.split_at(items.len() / 2) {
+            ([], [only]) => self.comparison(value, Operator::Eq, only),
+            (these, those) => Ok(self.any_equals(value, these)?.or(self.any_equals(value, those)?)),
+        }
+    }
+
+    /// Whether the operands mean the same in each of their pairs.
+    fn are_plain(&self, operands: &[&Expr]) -> bool {
+        operands.iter().all(|it| Spelling::in_operand(it).is_none())
+            && self.0.key_to_compare(operands).is_none()
+    }
+
     /// Each bound may have an affinity of its own.
     fn between(&self, it: &mut Between) -> Result<Expr> {
-        if self.0.key_to_compare(&[&it.expr, &it.low, &it.high]).is_none() {
+        if self.are_plain(&[&it.expr, &it.low, &it.high]) {
             self.0.compare(vec![&mut it.expr, &mut it.low, &mut it.high], By::Neither);
             return Ok(Expr::Between(it.clone()));
         }
@@ -182,7 +208,7 @@ impl Node<'_> {
         let Some(base) = &mut case.expr else { return Ok(()) };
         let whens = case.when_then_expr.iter_mut().map(|(when, _)| &mut **when);
         let mut all: Vec<_> = [&mut **base].into_iter().chain(whens).collect();
-        if self.0.key_to_compare(&all.iter().map(|it| &**it).collect::<Vec<_>>()).is_none() {
+        if self.are_plain(&all.iter().map(|it| &**it).collect::<Vec<_>>()) {
             self.0.compare(all, By::Neither);
             return Ok(());
         }
@@ -272,7 +298,7 @@ impl Node<'_> {
         let mut wider = scope.clone();
         wider.columns.insert(member.clone(), scope.of_rows(rows));
         let mut row = Expr::Column(member);
-        Operands { scope: &wider, schema: &both }.compare(vec![value, &mut row], By::Both);
+        Operands { scope: &wider, schema: &both }.compare_pair(value, &mut row)?;
         if matches!(row, Expr::Column(_)) {
             return Ok(());
         }

@@ -10,6 +10,7 @@ mod encoding;
 mod functions;
 mod keys;
 mod operands;
+mod untyped;
 mod widened;
 
 pub use collation::Collation;
@@ -20,6 +21,7 @@ pub use functions::{
     CLASS_FUNCTIONS, comparison_key_of, functions, of_class, split_by_class, to_mixed,
 };
 pub use keys::compare_by_keys;
+pub use untyped::{Spelling, UNDETERMINED, take_spellings, without_spellings};
 pub use widened::{recover_classes, twin_name};
 
 /// Added to the error of a query that misuses a mixed column.

@@ -104,6 +104,9 @@ impl Operands<'_> {
         if values.iter().any(|it| it.is_blurred) {
             self.scope.compares_blurred.set(true);
         }
+        if values.iter().any(|it| it.is_undetermined) {
+            self.scope.compares_undetermined.set(true);
+        }
         values.iter().any(|it| it.unconverted.is_some())
     }
 
@@ -150,7 +153,7 @@ fn has_key(data_type: &DataType) -> bool {
 }
 
 /// What a comparison of a mixed column has already been given a key for.
-fn unkeyed(operand: &Expr) -> &Expr {
+pub fn unkeyed(operand: &Expr) -> &Expr {
     match operand {
         Expr::ScalarFunction(call) if call.name() == Function::ComparisonKey.name() => {
             &call.args[0]

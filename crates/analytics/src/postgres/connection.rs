@@ -11,7 +11,7 @@ use super::settings::{Settings, is_command};
 use super::statements::Statements;
 use super::told::{Described, Query};
 use super::{Server, duckdb, error, failure, listing, noted, rows};
-use crate::sql::{AppAt, Planner, Statement};
+use crate::sql::{AppAt, Planner};
 use crate::tables::{Kind, Room, Typing};
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
 use datafusion::common::ParamValues;
@@ -100,13 +100,6 @@ impl Ready {
     pub fn is_binary(&self) -> bool {
         matches!(self, Self::Fetch(cursor, _) if cursor.is_binary)
     }
-}
-
-/// A query of the app's tables, as the dialect is to get it.
-fn for_app(statement: &ClientStatement) -> Result<Statement> {
-    let mut exact = statement.exact.clone()?;
-    super::sort_keys::sort_by_result_names(&mut exact.ast);
-    Ok(exact)
 }
 
 impl Connection {
@@ -238,7 +231,7 @@ impl Connection {
         for moment in sight.other_moments(engine).await.map_err(failure)? {
             let planning = async {
                 let app = AppAt::resolve(engine.reader(), &self.login()?.app, Some(moment)).await?;
-                engine.planner(app, for_app(statement)?).await?.plan(parameters.clone()).await
+                engine.planner(app, statement.exact.clone()?).await?.plan(parameters.clone()).await
             };
             match self.interruptible(planning).await? {
                 Ok(then) => {
@@ -294,7 +287,7 @@ impl Connection {
                 Ok((catalog.planner(app, &relations, statement).await?, None))
             }
             None => {
-                let mut exact = for_app(statement)?;
+                let mut exact = statement.exact.clone()?;
                 let app = match purpose {
                     Purpose::Query => duckdb::adapt_text_scan(engine, app, &mut exact).await?,
                     Purpose::Parameters(room) => app.typed(Typing::Roomy(room)),

@@ -52,7 +52,7 @@ impl ExtendedQueryHandler for Connection {
         C: Sink<Message> + Unpin + Send,
         PgWireError: From<C::Error>,
     {
-        self.bind(message)?;
+        self.outside_cycle(self.bind(message)).await?;
         Ok(client.feed(Message::BindComplete(BindComplete::new())).await?)
     }
 
@@ -137,12 +137,8 @@ impl Connection {
         let known = |oid: &u32| Type::from_oid(*oid).filter(|it| *it != Type::UNKNOWN);
         let mut declared: Vec<_> = message.type_oids.iter().map(known).collect();
         declared.resize(declared.len().max(placeholders.count), None);
-        let or_default = |(place, of): (usize, &Option<Type>)| {
-            of.clone().unwrap_or_else(|| placeholders.default_type(place))
-        };
-        let types: Vec<_> = declared.iter().enumerate().map(or_default).collect();
         let exact = statement.as_ref().and_then(|it| it.exact.as_ref().ok());
-        let tokens = exact.map_or(message.query.len() / 2, |it| it.words.tokens) + types.len();
+        let tokens = exact.map_or(message.query.len() / 2, |it| it.words.tokens) + declared.len();
         let bytes = 2 * message.query.len() + tokens * KEPT_BYTES_A_TOKEN;
         let name = message.name.unwrap_or_default();
         let prepared = Prepared {
@@ -150,20 +146,19 @@ impl Connection {
             statement,
             placeholders,
             declared: StoredStatement::new(String::new(), (), declared).into(),
-            parameter_types: types.into(),
+            parameter_types: None.into(),
             beside_fractions: Default::default(),
             columns: None.into(),
         };
         self.statements.lock().add(name, prepared)
     }
 
-    fn bind(&self, message: Bind) -> PgWireResult<()> {
+    async fn bind(&self, message: Bind) -> PgWireResult<()> {
         let name = message.statement_name.as_deref().unwrap_or_default();
         let prepared = self.statements.lock().get(name)?;
-        let types = prepared.parameter_types.lock().clone();
+        let needed = prepared.declared.parameter_types.len();
         let (given, formats) = (message.parameters.len(), message.parameter_format_codes.len());
-        if given != types.len() || (formats > 1 && formats != given) {
-            let needed = types.len();
+        if given != needed || (formats > 1 && formats != given) {
             return Err(error(
                 "08P01",
                 format!("the statement has {needed} parameters, not {given} in {formats} formats"),
@@ -173,21 +168,60 @@ impl Connection {
         let bytes = bytes + message.portal_name.as_ref().map_or(0, String::len);
         let _memory = Some(claim_bytes(2 * bytes + given * KEPT_BYTES_A_TOKEN).map_err(failure)?);
         let bound = portal::Portal::try_new(&message, prepared.declared.clone())?;
+        let types = self.bound_types(&prepared, &bound.parameter_format).await?;
         let stage = Stage::Bound(values::of(&bound, &types, &prepared)?).into();
         let portal = Portal { prepared, format: bound.result_column_format, stage, _memory };
         self.statements.lock().add_portal(message.portal_name.unwrap_or_default(), portal)
+    }
+
+    /// A binary value doesn't show its type. A client that declares none goes by a description, which
+    /// may have been of an earlier `Parse`, even on another connection.
+    async fn bound_types(&self, prepared: &Prepared, format: &Format) -> PgWireResult<Vec<Type>> {
+        if let Some(told) = prepared.parameter_types.lock().clone() {
+            return Ok(told);
+        }
+        let or_default = |(place, of): (usize, &Option<Type>)| {
+            of.clone().unwrap_or_else(|| prepared.placeholders.default_type(place))
+        };
+        let declared = &prepared.declared.parameter_types;
+        let mut types = Vec::from_iter(declared.iter().enumerate().map(or_default));
+        let is_unread = |place: &usize| declared[*place].is_none() && format.is_binary(*place);
+        let unread = Vec::from_iter((0..types.len()).filter(is_unread));
+        let Some(statement) = prepared.statement.as_ref().filter(|_| !unread.is_empty()) else {
+            return Ok(types);
+        };
+        let described = self.parameter_types(prepared, statement).await?;
+        unread.into_iter().for_each(|place| types[place] = described[place].clone());
+        // If it can't be planned, running it will say why.
+        if prepared.columns.lock().is_none()
+            && let Ok(ready) = self.with_examples(prepared, statement, &described).await
+        {
+            prepared.tell(&ready, &Format::UnifiedText)?;
+        }
+        Ok(types)
+    }
+
+    /// Plans the statement before it has its values.
+    async fn with_examples(
+        &self,
+        prepared: &Prepared,
+        statement: &ClientStatement,
+        types: &[Type],
+    ) -> PgWireResult<Ready> {
+        let examples = prepared.examples(types);
+        let mut ready = self.prepare(statement, examples.clone().into()).await?;
+        if let Ready::Query(query) = &mut ready {
+            self.widen_results(statement, query, types, examples).await?;
+        }
+        Ok(ready)
     }
 
     async fn describe_statement(&self, name: &str) -> PgWireResult<(Vec<Type>, Vec<FieldInfo>)> {
         let prepared = self.statements.lock().get(name)?;
         let Some(statement) = &prepared.statement else { return Ok(Default::default()) };
         let types = self.parameter_types(&prepared, statement).await?;
-        prepared.parameter_types.lock().clone_from(&types);
-        let examples = prepared.examples(&types);
-        let mut ready = self.prepare(statement, examples.clone().into()).await?;
-        if let Ready::Query(query) = &mut ready {
-            self.widen_results(statement, query, &types, examples).await?;
-        }
+        *prepared.parameter_types.lock() = Some(types.clone());
+        let ready = self.with_examples(&prepared, statement, &types).await?;
         let fields = prepared.tell(&ready, &Format::UnifiedText)?;
         self.note_described(&prepared, &fields);
         Ok((types, fields))
@@ -245,10 +279,8 @@ impl Connection {
 
     async fn plan_portal(&self, portal: &Portal, stage: &mut Stage) -> PgWireResult<()> {
         if let (Stage::Bound(values), Some(statement)) = (&*stage, &portal.prepared.statement) {
-            let mut values = values.clone();
-            let changed = self.find_types(&portal.prepared, statement, &mut values).await?;
-            let statement = changed.as_ref().unwrap_or(statement);
-            *stage = Stage::Planned(self.prepare(statement, values.into()).await?);
+            let values = self.with_types(&portal.prepared, statement, values).await?;
+            *stage = Stage::Planned(self.prepare(statement, values).await?);
         }
         Ok(())
     }

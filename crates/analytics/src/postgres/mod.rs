@@ -28,7 +28,6 @@ mod results;
 mod rows;
 mod settings;
 mod simple;
-mod sort_keys;
 mod startup;
 mod statements;
 mod told;
@@ -129,6 +128,7 @@ fn failure(error: Error) -> PgWireError {
         Code::TooLarge => ("54000", false),
         Code::PastRetention => ("72000", true),
         code if code.is_transient() => ("40001", true),
+        _ if error.message.starts_with(crate::mixed::UNDETERMINED) => ("42P18", false),
         _ => ("42000", false),
     };
     let message = if own { format!("{}: {error}", error.code.name()) } else { error.message };

@@ -25,8 +25,8 @@ pub struct Prepared {
     pub placeholders: Placeholders,
     /// The parameters' types, as the client declared them.
     pub declared: Arc<StoredStatement<()>>,
-    /// What the client was last told.
-    pub parameter_types: Mutex<Vec<Type>>,
+    /// What the client was last told, if it has asked.
+    pub parameter_types: Mutex<Option<Vec<Type>>>,
     /// For each parameter, whether a whole value that is sent for it is still a numeric.
     pub beside_fractions: Mutex<Vec<bool>>,
     pub columns: Mutex<Option<Columns>>,

@@ -7,7 +7,9 @@ mod loose;
 mod placeholders;
 mod plan;
 mod rows;
+mod series;
 mod session;
+mod sort_keys;
 mod statement;
 mod using;
 

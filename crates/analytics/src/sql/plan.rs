@@ -68,6 +68,7 @@ impl Planner {
         let (uses, memory) = (Uses::default(), claim_for_sql(statement.words.tokens)?);
         let mut with_values = None;
         if matches!(statement.ast, ast::Statement::Query(_) | ast::Statement::Explain { .. }) {
+            super::sort_keys::sort_by_result_names(&mut statement.ast);
             super::column_names::name_inner_columns(&mut statement.ast);
             let has = |word| statement.words.contains(word);
             if has("value") && (has("generate_series") || has("range")) {
@@ -210,16 +211,20 @@ impl Planner {
     fn settle(
         &self,
         plan: LogicalPlan,
-        parameters: ParamValues,
+        mut parameters: ParamValues,
     ) -> datafusion::common::Result<LogicalPlan> {
         let tokens = self.statement.words.tokens;
         let checked = |plan| optimizer::check_growth(&plan, tokens).map(|()| plan);
         let plan = checked(plan)?;
         dialect::check_recursion(&plan)?;
+        let has_spellings = mixed::take_spellings(&mut parameters);
         let plan = plan.with_param_values(parameters)?;
         let mut plan = mixed::compare_by_keys(plan, &|scan| {
             lake_table(scan).map_or(Ok(Vec::new()), |table| table.declared().map_err(from_lake))
         })?;
+        if has_spellings {
+            plan = mixed::without_spellings(checked(plan)?)?;
+        }
         if mixed::CLASS_FUNCTIONS.iter().any(|name| self.statement.words.contains(name)) {
             let with_twins = |scan: &TableScan| {
                 Some(provider_as_source(Arc::new(lake_table(scan)?.with_twins()?)))

@@ -36,6 +36,8 @@ pub fn session(runtime: Arc<RuntimeEnv>, cores: usize) -> SessionState {
         .with_analyzer_rule(Arc::new(optimizer::Distinctness))
         .with_analyzer_rule(Arc::new(repeatable::ExactFunctions));
     (*builder.table_factories(), *builder.file_formats()) = (None, None);
+    let series = builder.table_functions().iter_mut().flat_map(|all| all.values_mut());
+    series.for_each(super::series::Checked::around);
     with_functions(builder).build()
 }
 

@@ -7,6 +7,7 @@ use crate::dialect::casts::Mode;
 use crate::dialect::kernel::computed;
 use crate::dialect::overloads::Overload;
 use crate::dialect::types::Type;
+use crate::mixed::Spelling;
 use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::common::{Result, ScalarValue, exec_err, plan_err};
 use datafusion::functions_nested::expr_fn as own;
@@ -130,16 +131,16 @@ fn is_among(call: &Call, values: Vec<Value>) -> Result<Expr> {
     match listed {
         Some(none) if none.is_empty() => return Ok(lit(false)),
         Some(all) => {
-            let item = |it: Value| match it.of == Type::Unknown && value.of.is_number() {
-                true => call.cast(it, &value.of.data_type(), Mode::Written),
-                false => Ok(it),
+            let item = |item: ScalarValue| {
+                let spelling = array.spelling.as_ref().and_then(|_| Spelling::of(&item));
+                let it = Value { spelling, ..call.value(lit(item))? };
+                match it.of == Type::Unknown && it.spelling.is_none() && value.of.is_number() {
+                    true => Ok(call.cast(it, &value.of.data_type(), Mode::Written)?.expr),
+                    false => Ok(it.marked()),
+                }
             };
-            let items = call
-                .values(all.into_iter().map(lit))?
-                .into_iter()
-                .map(item)
-                .collect::<Result<_>>()?;
-            return call.to("IN", [value.expr].into_iter().chain(exprs(items)));
+            let items = all.into_iter().map(item).collect::<Result<Vec<_>>>()?;
+            return call.to("IN", [value.marked()].into_iter().chain(items));
         }
         None => {}
     }

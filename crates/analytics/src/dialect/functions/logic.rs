@@ -32,6 +32,7 @@ const SAFE: &[&str] = &[
     "numeric_affinity",
     "text_affinity",
     "one_nan",
+    "order_by_class",
     "to_mixed",
     "typeof",
 ];
@@ -243,11 +244,11 @@ fn nullif(call: &Call, values: Vec<Value>) -> Result<Expr> {
     let [first, second] = &values[..] else { return internal_err!("nullif takes two values") };
     let is_stored_class = matches!(first.of, Type::Bigint | Type::Double | Type::Text | Type::Blob);
     let is_word = first.of == Type::Text && second.of == Type::Unknown;
-    if first.of == Type::Mixed
+    let are_alike = first.of == Type::Mixed
         || is_word
         || (first.of, second.of) == (Type::Double, Type::Numeric)
-        || (is_stored_class && first.data_type == second.data_type)
-    {
+        || (is_stored_class && first.data_type == second.data_type);
+    if are_alike && second.spelling.is_none() {
         return Ok(own::nullif().call(exprs(call.alike(values)?)));
     }
     // As in SQLite, no column's type turns text into a number here.
@@ -265,7 +266,7 @@ fn nullif(call: &Call, values: Vec<Value>) -> Result<Expr> {
         }
         _ => first.clone(),
     };
-    when(call.to("=", exprs(values))?.is_not_true(), kept.expr).end()
+    when(call.to("=", values.into_iter().map(Value::marked))?.is_not_true(), kept.expr).end()
 }
 
 fn extreme(call: &Call, values: Vec<Value>) -> Result<Expr> {

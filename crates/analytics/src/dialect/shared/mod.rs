@@ -9,7 +9,9 @@ mod names;
 
 use super::binder::ARGUMENTS;
 use super::syntax::{all_of, derived, selects, table_alias};
-use datafusion::common::{DFSchema, DFSchemaRef, Result, internal_err};
+use datafusion::common::{
+    DFSchema, DFSchemaRef, DataFusionError, Result, SchemaError, internal_err, plan_datafusion_err,
+};
 use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::planner::*;
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -52,13 +54,37 @@ pub async fn plan_statement(
         let plan = session.statement_to_plan(wrapped(trial)).await;
         let mut found = std::mem::take(&mut *seen.0.lock());
         if found.is_empty() {
-            return plan;
+            return plan.map_err(|error| with_advice(error, &mut statement));
         }
         each_joining_by_name(&mut statement, |number, select, keys| {
             let Some(tables) = found.remove(&number) else { return Ok(()) };
             let columns = joins::write_out(&mut select.from, tables, has_binder)?;
             names::write_out(select, keys, &columns)
         })?;
+    }
+}
+
+/// A `LATERAL` subquery is planned to learn its columns, before it is known which ones are shared.
+fn with_advice(error: DataFusionError, statement: &mut Statement) -> DataFusionError {
+    let mut has_lateral = false;
+    let _ = each_joining_by_name(statement, |_, select, _| {
+        let mut tables = select.from.iter_mut().flat_map(tables_of);
+        has_lateral |= tables.any(|it| matches!(it, TableFactor::Derived { lateral: true, .. }));
+        Ok(())
+    });
+    match error.find_root() {
+        DataFusionError::SchemaError(cause, _)
+            if let SchemaError::FieldNotFound { field, .. } = &**cause
+                && field.relation.is_none()
+                && has_lateral =>
+        {
+            let name = &field.name;
+            plan_datafusion_err!(
+                "no column {name} was found. In a LATERAL subquery, a column that USING or NATURAL \
+                 shares needs its table's name, as in t.{name}"
+            )
+        }
+        _ => error,
     }
 }
 
@@ -87,7 +113,7 @@ fn each_joining_by_name(
     struct Each<F>(usize, F);
 
     impl<F: FnMut(usize, &mut Select, Option<&mut OrderBy>) -> Result<()>> VisitorMut for Each<F> {
-        type Break = datafusion::error::DataFusionError;
+        type Break = DataFusionError;
 
         /// A join with a name of its own shows only what `*` gives.
         fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Self::Break> {

@@ -1,7 +1,9 @@
 //! Tells `history.jobs` from `jobs` in a statement that reads both.
 //!
 //! To DataFusion, a table that was written without a schema is in every schema. So the other one
-//! gets an alias, and each name that means it is given that.
+//! gets an alias, and each name that means it is given that. A table with no schema gets its own
+//! first, if a name such as `public.jobs.id` could mean it. No such name means an alias or a `WITH`
+//! query.
 
 use super::clauses::table_alias;
 use super::names::each_own_expr;
@@ -15,20 +17,94 @@ use std::ops::ControlFlow;
 pub fn tell_apart(statement: &mut Statement) {
     let mut plain = PlainNames::default();
     let ControlFlow::Continue(()) = Visit::visit(statement, &mut plain);
-    let mut namesakes = Namesakes { plain: plain.0, scopes: Vec::new() };
+    let mut live = LiveTables { names: plain.with_live_schema, queries: Vec::new() };
+    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut live);
+    let mut namesakes = Namesakes { plain: plain.tables, scopes: Vec::new() };
     let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut namesakes);
 }
 
-/// The names of the tables that have no schema.
 #[derive(Default)]
-struct PlainNames(HashSet<String>);
+struct PlainNames {
+    /// The names of the tables that have no schema.
+    tables: HashSet<String>,
+    /// Those that follow `public.` in the name of a column, or before a star.
+    with_live_schema: HashSet<String>,
+}
+
+impl PlainNames {
+    fn note(&mut self, table: &[Ident]) {
+        if let [.., schema, table] = table
+            && schema.value == LIVE_SCHEMA
+        {
+            self.with_live_schema.insert(table.value.clone());
+        }
+    }
+}
 
 impl Visitor for PlainNames {
     type Break = Infallible;
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Infallible> {
         let plain = tables_of(select).into_iter().filter(|it| it.1.value == ANY_SCHEMA);
-        self.0.extend(plain.map(|it| it.0));
+        self.tables.extend(plain.map(|it| it.0));
+        for item in &select.projection {
+            if let SelectItem::QualifiedWildcard(
+                SelectItemQualifiedWildcardKind::ObjectName(name),
+                _,
+            ) = item
+            {
+                self.note(&parts(name));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Infallible> {
+        if let Expr::CompoundIdentifier(parts) = expr
+            && let Some((_, table)) = parts.split_last()
+        {
+            self.note(table);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+/// Writes the schema before each of the app's tables that has one of these names, and no alias.
+struct LiveTables {
+    names: HashSet<String>,
+    /// For each query that is being visited, its `WITH` queries and how many can be seen so far.
+    queries: Vec<(Vec<String>, usize)>,
+}
+
+impl VisitorMut for LiveTables {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        let named = query.with.iter().flat_map(|it| &it.cte_tables);
+        let sees_itself = query.with.as_ref().is_some_and(|it| it.recursive);
+        self.queries
+            .push((named.map(|it| it.alias.name.value.clone()).collect(), sees_itself.into()));
+        ControlFlow::Continue(())
+    }
+
+    /// The `WITH` queries are the first to be visited.
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.queries.pop();
+        if let Some((_, seen)) = self.queries.last_mut() {
+            *seen += 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
+        let mut named = self.queries.iter().flat_map(|(names, seen)| names.iter().take(*seen));
+        if let TableFactor::Table { name, alias: None, args: None, .. } = table
+            && let [plain] = &parts(name)[..]
+            && self.names.contains(&plain.value)
+            && named.all(|it| *it != plain.value)
+        {
+            *name = vec![Ident::new(LIVE_SCHEMA), plain.clone()].into();
+        }
         ControlFlow::Continue(())
     }
 }
@@ -70,12 +146,10 @@ impl Namesakes {
     fn meant_by(&self, name: &[Ident]) -> Option<Ident> {
         let (table, schemas) = name.split_last()?;
         let schema = self.scopes.iter().rev().find_map(|scope| {
-            let all = scope.iter().filter(|it| it.0 == table.value).map(|it| &it.1);
+            let mut all = scope.iter().filter(|it| it.0 == table.value).map(|it| &it.1);
             match schemas.last() {
-                Some(written) => all.clone().find(|it| it.value == written.value).or(all
-                    .into_iter()
-                    .find(|it| it.value == ANY_SCHEMA && written.value == LIVE_SCHEMA)),
-                None => all.min_by_key(|it| it.value != ANY_SCHEMA),
+                Some(written) => all.find(|it| it.value == written.value),
+                None => all.min_by_key(|it| (it.value != ANY_SCHEMA, it.value != LIVE_SCHEMA)),
             }
         })?;
         Some(self.alias(schema, &table.value)?.name)

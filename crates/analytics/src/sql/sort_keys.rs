@@ -1,8 +1,8 @@
 //! Lets `ORDER BY` and `DISTINCT ON` mean a result column by the name that PostgreSQL gives it, as
 //! `cost` in `SELECT cost::int … ORDER BY cost`.
 
+use super::name_of;
 use crate::dialect::unbracket;
-use crate::sql::name_of;
 use datafusion::sql::sqlparser::ast::*;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
