@@ -2,8 +2,8 @@
 //!
 //! A [retyped](crate::retyped) column declares no type there if that would convert any of its values,
 //! so they are exact. That won't do for a key whose values, as written, clash or are not found by the
-//! rows that refer to them. Such a column keeps its type, and what that converts is listed as it was
-//! written, in one more table.
+//! rows that refer to them, nor where converting it would nest a definition too deeply. Such a column
+//! keeps its type, and what that converts is listed as it was written, in one more table.
 
 use crate::clashes::{is_clash, not_unique};
 use crate::retyped::Retyped;
@@ -95,6 +95,13 @@ impl<'a> Export<'a> {
         }
         for table in tables.iter().filter(|table| table.id.belongs_to_app()) {
             self.declare_types(&out, table).map_err(failed)?;
+        }
+        let too_deep = self.retyped.too_deep(&self.all, &self.schemas)?;
+        for (table, column) in &too_deep {
+            self.keep_types(table, |it| it.id == column.id);
+        }
+        if !too_deep.is_empty() {
+            return Ok(None);
         }
         let portable = self.retyped.portable(&self.all, &self.schemas)?;
         for sql in portable.iter().flat_map(|schema| tables::definitions(schema).1) {

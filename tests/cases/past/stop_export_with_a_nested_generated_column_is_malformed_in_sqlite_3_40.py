@@ -1,27 +1,34 @@
-"""A generated column of 16 nested iif() on a retyped column makes the whole export unreadable before SQLite 3.46."""
+"""16 nested iif() on a retyped column, in a generated column, a check or an index, make a whole export unreadable before SQLite 3.46."""
 
-# C3. history/src/retyped/readers.rs:73 tries only views and triggers against the old parser's depth, not the rewritten
-# generated columns, checks and indexes. SQLite 3.40 takes the schema as it was published. The control isn't retyped.
+# C3. SQLite 3.40 takes each schema as it was published. A later version takes the export too.
 
 import sqlite3
-import sys
 
-from harness import SKIPPED, cluster, finish
+from harness import cluster, finish
 from schemas_kit import Workspace
 
-if sqlite3.sqlite_version_info >= (3, 46):
-    sys.exit(SKIPPED)
 BAND = "0"
 for step in range(16):
     BAND = f"iif(cost > {step * 10}, {step + 1}, {BAND})"
-SCHEMA = f"CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT, band AS ({BAND}));"
-sqlite3.connect(":memory:").executescript(SCHEMA)
+TABLE = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost TEXT, hours TEXT{});"
+SCHEMAS = {
+    "generated": TABLE.format(f", band AS ({BAND})"),
+    "checked": TABLE.format(f", CHECK ({BAND} >= 0)"),
+    "indexed": TABLE.format("") + f"CREATE INDEX bands ON jobs({BAND})",
+}
+RETYPE = "ALTER TABLE jobs ALTER COLUMN {0} TO {0} INTEGER;"
 
 with cluster("--lakes", 1) as c:
-    w = Workspace(c, SCHEMA)
-    w.write("INSERT INTO jobs VALUES (1, '007')")
-    if "--control" not in sys.argv:
-        w.publish("ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER")
-    w.write("INSERT INTO jobs VALUES (2, 40)")
-    got = w.exported("SELECT count(*) FROM jobs")
-    finish(got == [[2]], f"expected 2 rows in the export, got {got}")
+    for name, schema in SCHEMAS.items():
+        sqlite3.connect(":memory:").executescript(schema)
+        w = Workspace(c, schema, name)
+        w.write("INSERT INTO jobs VALUES (1, '007', '08')")
+        w.publish(RETYPE.format("cost") + RETYPE.format("hours"))
+        w.write("INSERT INTO jobs VALUES (2, 40, 1)")
+        got = w.exported("SELECT count(*) FROM jobs")
+        if got != [[2]]:
+            finish(False, f"expected 2 rows in the export of {name}, got {got}")
+        assert w.exported("PRAGMA integrity_check") == [["ok"]]
+        assert w.exported("SELECT cost, hours FROM jobs WHERE id = 1") == [[7, "08"]]
+        assert w.exported("SELECT * FROM tidewater_as_written") == [["jobs", "cost", 1, "007"]]
+    finish(True, "each export can be read")

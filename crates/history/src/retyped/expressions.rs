@@ -4,13 +4,15 @@ use super::sources::Scope;
 use super::values::{Collation, Kind, Value, collated, converted};
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::tokens::Span;
-use tidewater_schema::sql::{Edits, commas, mentions};
+use tidewater_schema::sql::{Edits, Tokens, commas, mentions};
 
 /// The functions whose result may be one of their arguments, untouched.
 const PASSING: &str = "coalesce ifnull iif if lag lead first_value last_value nth_value likely \
                        unlikely likelihood";
-/// Those that compare their arguments, or calculate with them.
-const RECKONING: &str = "min max nullif sum total avg abs sign round ceil ceiling floor trunc sqrt \
+/// Those that compare their arguments.
+const COMPARING: &str = "min max nullif";
+/// Those that calculate with them.
+const RECKONING: &str = "sum total avg abs sign round ceil ceiling floor trunc sqrt \
                          exp ln log log2 log10 pow power mod degrees radians sin cos tan asin acos \
                          atan atan2 sinh cosh tanh asinh acosh atanh";
 
@@ -40,8 +42,13 @@ struct Parts {
 }
 
 impl Parts {
+    fn inherit(&mut self, part: &Value) {
+        self.collation = self.collation.take().or(part.collation.stated());
+        self.states_more |= part.collation == Collation::Masked;
+    }
+
     fn add(&mut self, (span, value): &(Span, Value), sql: String) {
-        self.collation = self.collation.take().or(value.collation.stated());
+        self.inherit(value);
         let forms = [&value.written, &value.converted, &value.compared];
         self.states_more |= !value.written.is_empty() && !forms.contains(&&sql);
         self.texts.push((span.clone(), [sql.clone(), sql]));
@@ -57,7 +64,7 @@ impl Parts {
 
     /// For one whose value the whole may have.
     fn passed(&mut self, (span, value): &(Span, Value)) {
-        self.collation = self.collation.take().or(value.collation.stated());
+        self.inherit(value);
         self.texts.push((span.clone(), [value.written.clone(), value.converted.clone()]));
     }
 }
@@ -89,26 +96,39 @@ impl Scope<'_> {
     }
 
     fn whole(&self, span: Span, parts: Parts) -> Value {
-        let [written, converted] = [0, 1].map(|form| {
+        let mut forms = [0, 1].map(|form| {
             let mut edits = Edits::new(self.tokens);
             parts.texts.iter().for_each(|(span, texts)| edits.replace(span.clone(), &texts[form]));
-            let sql = edits.apply(span.clone());
-            // A stated collation would spread to all that is made of the whole, but not out of a
-            // subquery.
-            let is_confined = parts.states_more && parts.collation.is_none() && self.may_nest(&sql);
-            if is_confined { format!("(SELECT {sql})") } else { sql }
+            edits.apply(span.clone())
         });
-        let collation = parts.collation.unwrap_or_default();
+        let mut collation = parts.collation.unwrap_or_default();
+        // A stated collation would spread to all that is made of the whole, but not out of a subquery,
+        // nor past another.
+        if parts.states_more {
+            let is_nested = collation == Collation::None && self.may_nest(&forms[1]);
+            if collation == Collation::None && !is_nested {
+                collation = Collation::Masked;
+            }
+            forms = forms.map(|sql| match is_nested {
+                true => format!("(SELECT {sql})"),
+                false => collated(&format!("({sql})"), collation.name().unwrap_or("BINARY")),
+            });
+        }
+        let [written, converted] = forms;
         Value { written, collation, ..Value::fixed(converted) }
     }
 
     /// Whether an expression means the same in a subquery. That would take a window or a count of rows
     /// for its own, and make JSON plain text. Some versions refuse an aggregate there beside a window.
     fn may_nest(&self, sql: &str) -> bool {
-        let has = |words: &[&str]| words.iter().any(|word| mentions(sql, word));
-        let is_json = sql.to_ascii_lowercase().contains("json") || has(&["->"]);
-        let is_beside_window = has(&["min", "max", "avg"]) && mentions(self.tokens.sql, "OVER");
-        !(has(&["OVER", "count", "sum", "total"]) || is_json || is_beside_window)
+        let tokens = Tokens::new(sql);
+        let called = tokens.all().filter(|at| tokens.is(at + 1, "("));
+        let called = Vec::from_iter(called.map(|at| tokens.name(at).to_ascii_lowercase()));
+        let calls = |names: &[&str]| called.iter().any(|it| names.contains(&it.as_str()));
+        let has = |word| tokens.all().any(|at| tokens.is(at, word));
+        let is_json = called.iter().any(|it| it.starts_with("json")) || has("->");
+        let is_beside_window = calls(&["min", "max", "avg"]) && mentions(self.tokens.sql, "OVER");
+        !(has("OVER") || calls(&["count", "sum", "total"]) || is_json || is_beside_window)
     }
 
     fn binding(&self, at: usize) -> Binding {
@@ -163,10 +183,9 @@ impl Scope<'_> {
             ("BETWEEN", _) => {
                 let low = self.operand(at, Binding::And)?;
                 tokens.eat(at, &["AND"]).then_some(())?;
-                parts.add(&left, left.1.compared.clone());
-                for bound in [low, self.operand(at, binding)?] {
-                    parts.add(&bound, bound.1.against(&left.1));
-                }
+                let bounds = [low, self.operand(at, binding)?];
+                parts.add(&left, left.1.before(&bounds));
+                bounds.iter().for_each(|bound| parts.add(bound, bound.1.against(&left.1)));
             }
             (_, Binding::Equality | Binding::Order) => {
                 if operator == "IS" {
@@ -175,7 +194,10 @@ impl Scope<'_> {
                 }
                 let right = self.operand(at, binding)?;
                 let is_null = right.1.written.eq_ignore_ascii_case("NULL");
-                parts.add(&left, if is_null { &left.1.written } else { &left.1.compared }.clone());
+                parts.add(
+                    &left,
+                    if is_null { left.1.written.clone() } else { left.1.before([&right]) },
+                );
                 parts.add(&right, right.1.against(&left.1));
             }
             _ => {
@@ -289,14 +311,18 @@ impl Scope<'_> {
             true => None,
             false => Some(self.operand(at, Binding::Least)?),
         };
-        base.iter().for_each(|base| parts.add(base, base.1.compared.clone()));
+        let mut rest = Vec::new();
         while tokens.is_any(*at, &["WHEN", "THEN", "ELSE"]) {
-            let base = base.as_ref().filter(|_| tokens.is(*at, "WHEN"));
+            let is_tested = tokens.is(*at, "WHEN");
             *at += 1;
-            let part = self.operand(at, Binding::Least)?;
-            match base {
-                Some((_, base)) => parts.add(&part, part.1.against(base)),
-                None => parts.passed(&part),
+            rest.push((is_tested, self.operand(at, Binding::Least)?));
+        }
+        let tested = || rest.iter().filter(|it| it.0).map(|it| &it.1);
+        base.iter().for_each(|base| parts.add(base, base.1.before(tested())));
+        for (is_tested, part) in &rest {
+            match base.as_ref().filter(|_| *is_tested) {
+                Some((_, base)) => parts.add(part, part.1.against(base)),
+                None => parts.passed(part),
             }
         }
         tokens.eat(at, &["END"]).then_some(())
@@ -333,8 +359,15 @@ impl Scope<'_> {
         for argument in &arguments {
             let value = &argument.1;
             let is_kept = is_distinct && value.retyped().is_some() && name != "count";
-            if is_among(RECKONING) || (is_distinct && !is_kept) {
+            if is_among(COMPARING) && value.collation == Collation::Masked {
+                parts.add(argument, value.before(&arguments));
+            } else if is_among(COMPARING) || (is_distinct && !is_kept) {
                 parts.add(argument, value.sorted());
+            } else if is_among(RECKONING) {
+                parts.add(
+                    argument,
+                    if is_distinct { value.sorted() } else { value.converted.clone() },
+                );
             } else if is_among(PASSING) {
                 parts.passed(argument);
             } else {

@@ -13,7 +13,7 @@ mod triggers;
 mod values;
 
 use crate::failed;
-use readers::Readers;
+use readers::{Readers, gets_too_deep};
 use std::collections::BTreeMap;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId};
@@ -73,10 +73,14 @@ impl Retyped {
             return Ok(portable);
         }
         portable[0].tables.iter_mut().for_each(|table| table.sql = self.table(table));
+        let declared = readers::scratch(schemas.iter().copied()).map_err(failed)?;
         let objects = portable.iter_mut().flat_map(|it| &mut it.objects);
         for index in objects.filter(|it| it.kind == ObjectKind::Index) {
             if let Some(table) = schemas[0].table_named(&target(&index.sql)) {
-                index.sql = all.index(table, &index.sql);
+                let sql = all.index(table, &index.sql);
+                if !gets_too_deep(&declared, &index.sql, &sql) {
+                    index.sql = sql;
+                }
             }
         }
         let (scratch, none) = (readers::scratch(&portable).map_err(failed)?, Self::default());
@@ -96,6 +100,39 @@ impl Retyped {
             }
         }
         Ok(portable)
+    }
+
+    /// The columns that must keep their type, as converting them would make the definition of their
+    /// table or of an index too deep. These are the ones to lose it, of `all` that are retyped.
+    pub fn too_deep<'a>(
+        &self,
+        all: &Self,
+        schemas: &[&'a Schema],
+    ) -> Result<Vec<(&'a Table, &'a Column)>> {
+        let mut found = Vec::new();
+        if self.is_empty() {
+            return Ok(found);
+        }
+        let scratch = readers::scratch(schemas.iter().copied()).map_err(failed)?;
+        let objects = schemas.iter().flat_map(|it| &it.objects);
+        let indexes = Vec::from_iter(objects.filter(|it| it.kind == ObjectKind::Index));
+        for table in schemas[0].tables.iter().filter(|it| self.has_any(it)) {
+            let on_it =
+                indexes.iter().filter(|it| target(&it.sql).eq_ignore_ascii_case(&table.name));
+            let deep =
+                on_it.filter(|it| gets_too_deep(&scratch, &it.sql, &all.index(table, &it.sql)));
+            let deep = Vec::from_iter(deep);
+            for column in &table.columns {
+                let Some(affinity) = self.affinity(table, column) else { continue };
+                let alone = Self([((table.id, column.id), affinity)].into());
+                if deep.iter().any(|it| alone.index(table, &it.sql) != it.sql)
+                    || gets_too_deep(&scratch, &table.sql, &alone.table(table))
+                {
+                    found.push((table, column));
+                }
+            }
+        }
+        Ok(found)
     }
 
     pub fn table(&self, table: &Table) -> String {

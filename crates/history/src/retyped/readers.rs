@@ -29,11 +29,26 @@ pub struct Readers<'a> {
     views: RefCell<HashMap<String, Option<Vec<Field>>>>,
 }
 
-pub fn scratch(schemas: &[Schema]) -> rusqlite::Result<Connection> {
+pub fn scratch<'a>(schemas: impl IntoIterator<Item = &'a Schema>) -> rusqlite::Result<Connection> {
     let scratch = Connection::open_in_memory()?;
-    let (first, rest): (Vec<_>, Vec<_>) = schemas.iter().map(tables::definitions).unzip();
+    let (first, rest): (Vec<_>, Vec<_>) = schemas.into_iter().map(tables::definitions).unzip();
     first.iter().chain(&rest).flatten().try_for_each(|sql| scratch.execute_batch(sql))?;
     Ok(scratch)
+}
+
+/// Whether a definition is too deep for older versions of SQLite only once it is rewritten. `scratch`
+/// has its object, so that it is only parsed.
+pub fn gets_too_deep(scratch: &Connection, declared: &str, rewritten: &str) -> bool {
+    let is_shallow = |sql: &str| {
+        let limit = |depth| scratch.set_limit(SQLITE_LIMIT_PARSER_DEPTH, depth);
+        let Ok(before) = limit(OLD_PARSER_DEPTH) else { return false };
+        let tokens = Tokens::new(sql);
+        let name = 2 + usize::from(tokens.is(1, "UNIQUE"));
+        let (kind, rest) = (tokens.text(0..name), tokens.text(name..tokens.all().end));
+        let parsed = scratch.prepare(&format!("{kind} IF NOT EXISTS {rest}"));
+        limit(before).is_ok() && parsed.is_ok()
+    };
+    declared != rewritten && !is_shallow(rewritten) && is_shallow(declared)
 }
 
 impl<'a> Readers<'a> {
@@ -71,7 +86,7 @@ impl<'a> Readers<'a> {
     /// The text to export. One that fails at the home too stays as it is.
     pub fn checked(&self, object: &Object) -> String {
         let is_sound = |sql: &String| {
-            self.works(object, sql) && (self.is_shallow(sql) || !self.is_shallow(&object.sql))
+            self.works(object, sql) && !gets_too_deep(self.scratch, &object.sql, sql)
         };
         match self.restated(object).filter(is_sound) {
             Some(sql) => sql,
@@ -81,17 +96,6 @@ impl<'a> Readers<'a> {
             }
             None => object.sql.clone(),
         }
-    }
-
-    fn is_shallow(&self, sql: &str) -> bool {
-        let limit = |depth| self.scratch.set_limit(SQLITE_LIMIT_PARSER_DEPTH, depth);
-        let Ok(before) = limit(OLD_PARSER_DEPTH) else { return false };
-        // The object exists, and so this is only parsed.
-        let tokens = Tokens::new(sql);
-        let rest = tokens.text(2..tokens.all().end);
-        let parsed =
-            self.scratch.prepare(&format!("CREATE {} IF NOT EXISTS {rest}", tokens.word(1)));
-        limit(before).is_ok() && parsed.is_ok()
     }
 
     fn refusing(&self, object: &Object) -> Option<String> {

@@ -41,6 +41,8 @@ pub struct Scope<'a> {
 pub struct Joined {
     texts: Vec<(Span, String)>,
     expressions: Vec<Span>,
+    /// The own name and the new alias of the table or subquery just read, if it was joined to no other.
+    only: Option<(String, String)>,
 }
 
 pub struct Deeper<'a>(&'a Cell<u32>);
@@ -175,6 +177,7 @@ impl<'a> Scope<'a> {
                 joined.texts.push((rest..at, format!(" ON {} ", terms.join(" AND "))));
             }
             if at >= span.end {
+                joined.only.take_if(|_| !joint.is_empty());
                 return Some(());
             }
             joint = at..(at..span.end).find(|at| tokens.is_any(*at, &[",", "JOIN"]))? + 1;
@@ -224,17 +227,30 @@ impl<'a> Scope<'a> {
             if !self.is_query(inside.start) {
                 let first = self.columns.len();
                 self.join(outer, inside, joined)?;
-                if *at < end && tokens.is_alias(*at) {
-                    // Its columns go by the alias too.
-                    let named = *at;
+                let (named, has_alias) = (*at, *at < end && tokens.is_alias(*at));
+                let table = has_alias.then(|| {
                     tokens.eat(at, &["AS"]);
-                    let table = tokens.eat_name(at);
-                    joined.texts.push((named..*at, String::new()));
-                    let again = Vec::from_iter(self.columns[first..].iter().filter_map(|it| {
-                        let (table, field) = (table.clone(), it.field.clone());
-                        Some(Column { table, field, value: it.alone.clone()?, alone: None })
-                    }));
-                    self.columns.extend(again);
+                    tokens.eat_name(at)
+                });
+                let is_first = !tokens.follows(start, &[",", "JOIN"]);
+                match (&joined.only, table) {
+                    (Some(_), None) if is_first => {}
+                    // SQLite forgets the alias that it has inside the parentheses.
+                    (Some((own, alias)), table) => {
+                        let table = table.as_ref().unwrap_or(own);
+                        self.columns[first..].iter_mut().for_each(|it| it.table.clone_from(table));
+                        joined.texts.push((named..*at, format!(" AS {} ", quote(alias))));
+                    }
+                    // A join's columns go by the alias too.
+                    (None, Some(table)) => {
+                        joined.texts.push((named..*at, String::new()));
+                        let again = Vec::from_iter(self.columns[first..].iter().filter_map(|it| {
+                            let (table, field) = (table.clone(), it.field.clone());
+                            Some(Column { table, field, value: it.alone.clone()?, alone: None })
+                        }));
+                        self.columns.extend(again);
+                    }
+                    (None, None) => {}
                 }
                 return Some(());
             }
@@ -252,7 +268,7 @@ impl<'a> Scope<'a> {
                 *at = tokens.after(*at);
             }
         }
-        let named = *at;
+        let (named, own) = (*at, name.clone());
         if *at < end && (tokens.is_alias(*at) || tokens.is(*at, "WINDOW")) {
             tokens.eat(at, &["AS"]);
             name = tokens.name(*at);
@@ -261,6 +277,7 @@ impl<'a> Scope<'a> {
         let alias = format!("{name} {start}");
         joined.texts.push((named..*at, format!(" AS {} ", quote(&alias))));
         self.add(&name, &alias, &fields);
+        joined.only = Some((own, alias));
         _ = tokens.eat(at, &["NOT", "INDEXED"]);
         *at += usize::from(tokens.eat(at, &["INDEXED", "BY"]));
         Some(())

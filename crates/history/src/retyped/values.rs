@@ -2,6 +2,7 @@
 
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::quote;
+use tidewater_schema::sql::tokens::Span;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub enum Collation {
@@ -9,12 +10,14 @@ pub enum Collation {
     None,
     OfColumn(String),
     Stated(String),
+    /// It has none, but its text states `BINARY`, to keep in one that a part of it had to state.
+    Masked,
 }
 
 impl Collation {
     pub fn name(&self) -> Option<&str> {
         match self {
-            Self::None => None,
+            Self::None | Self::Masked => None,
             Self::OfColumn(name) | Self::Stated(name) => Some(name),
         }
     }
@@ -102,7 +105,14 @@ impl Value {
         let is_lost = both.iter().all(|it| it.collation.stated().is_none())
             && both.iter().any(|it| it.converts())
             && !names().all(is_binary);
-        names().next().filter(|_| is_lost)
+        let is_masked = both.iter().any(|it| it.collation == Collation::Masked);
+        names().next().filter(|_| is_lost || is_masked)
+    }
+
+    /// To be compared with what follows it, whose collation it must state in place of a mask.
+    pub fn before<'a>(&self, others: impl IntoIterator<Item = &'a (Span, Self)>) -> String {
+        let theirs = others.into_iter().find_map(|it| it.1.collation.name());
+        self.compared_by(theirs.filter(|_| self.collation == Collation::Masked))
     }
 
     /// To be compared, by a collation if one is given.
