@@ -11,7 +11,7 @@ use tidewater_model::schema::{Column, Generated, Table};
 use tidewater_model::{Result, ValueRef};
 use tidewater_schema::sql::mentions;
 use tidewater_schema::to_sqlite;
-use tidewater_transfer::{TableSql, copied_columns};
+use tidewater_transfer::{TableSql, copied_columns, may_be_json};
 
 pub type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
 
@@ -80,14 +80,6 @@ impl Loader {
             .map_err(failed)?;
         }
         Ok(false)
-    }
-}
-
-fn may_be_json(value: &ValueRef<'_>) -> bool {
-    match value {
-        ValueRef::Text(text) => serde_json::from_slice::<serde::de::IgnoredAny>(text).is_ok(),
-        ValueRef::Blob(_) => true,
-        _ => false,
     }
 }
 

@@ -2,8 +2,8 @@
 
 use crate::batches::{Inserts, payload};
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
-use crate::fit::{Trial, check_columns, check_objects};
-use crate::{Sink, TableSql, bare, copied_columns};
+use crate::fit::{Trial, check_columns, check_objects, generate_alike};
+use crate::{Sink, TableSql, bare, copied_columns, may_be_json};
 use rusqlite::Connection;
 use tidewater_model::limits::ROW_BYTES;
 use tidewater_model::{Code, Result, Value};
@@ -70,17 +70,21 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
             .filter(|_| object.is_users_table() && (is_made(object) || !computed.is_empty()))
         {
             Some(trial) => {
-                let [table, whole] =
-                    [&[][..], &computed].map(|it| contents::table_sql_with(file, name, it));
-                let tables = [&table?, &whole?];
-                let mut copy = || {
-                    copy_rows(
-                        file,
-                        tables,
-                        |row| fits(row).and_then(|()| trial.add(name, tables, row)),
-                        sink,
-                    )
+                let mut given = copied_columns(file, name)?;
+                if made.iter().any(|it| it.is_named_as(object) && !generate_alike(it, object)) {
+                    given.clear();
+                }
+                let mut computed = computed;
+                computed.sort_by_key(|column| !given.contains(column));
+                let sql = |columns| contents::table_sql_with(file, name, &computed[..columns]);
+                let (plain, table, whole) = (sql(0)?, sql(given.len())?, sql(computed.len())?);
+                // What was built from JSON can't be computed again from the stored row.
+                let check = |row: &[Value]| {
+                    let has_json = row[..plain.width()].iter().any(|it| may_be_json(&it.as_ref()));
+                    fits(row)?;
+                    trial.add(name, [if has_json { &table } else { &plain }, &whole], row)
                 };
+                let mut copy = || copy_rows(file, [&table, &whole], check, sink);
                 if is_made(object) { copy()? } else { trial.with_own(object, copy)? }
             }
             None => {

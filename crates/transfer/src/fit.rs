@@ -4,7 +4,9 @@ use crate::contents::{self, Object, SEQUENCES};
 use crate::{TableSql, is_same, unreadable};
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
 use rusqlite::{Connection, params_from_iter};
+use std::collections::BTreeMap;
 use tidewater_model::{Code, Error, Result, Value};
+use tidewater_schema::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
 use tidewater_schema::sql::{Tokens, cause, commas};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
@@ -46,23 +48,35 @@ pub fn check_columns(
     Ok(())
 }
 
+fn words(sql: &str) -> Vec<String> {
+    let tokens = Tokens::new(sql);
+    let word = |at| match tokens.is_literal(at) {
+        true => tokens.word(at).into(),
+        false => tokens.name(at).to_ascii_lowercase(),
+    };
+    tokens.all().filter(|at| !tokens.is(*at, "ASC")).map(word).collect()
+}
+
+/// Whether two definitions of a table have the same generated columns.
+pub fn generate_alike(one: &Object, other: &Object) -> bool {
+    let formulas = |table: &Object| {
+        let tokens = Tokens::new(&table.sql);
+        let formula = |column: &ColumnDefinition| {
+            let mut clause = column.clause(ClauseKind::Generated)?;
+            tokens.eat(&mut clause.start, &["GENERATED", "ALWAYS"]);
+            Some((tokens.name(column.span.start).to_ascii_lowercase(), words(tokens.text(clause))))
+        };
+        BTreeMap::from_iter(TableDefinition::new(&tokens).columns.iter().filter_map(formula))
+    };
+    formulas(one) == formulas(other)
+}
+
 /// What the file has under one of the app's names is left out, so it must be the same thing.
 pub fn check_objects(
     (file, objects): (&Connection, &[Object]),
     (app, made): (&Connection, &[Object]),
     declared: &[String],
 ) -> Result<()> {
-    let words = |sql: &str| {
-        let tokens = Tokens::new(sql);
-        let word = |at| {
-            if tokens.is_literal(at) {
-                tokens.word(at).into()
-            } else {
-                tokens.name(at).to_ascii_lowercase()
-            }
-        };
-        Vec::from_iter(tokens.all().filter(|at| !tokens.is(*at, "ASC")).map(word))
-    };
     let declared = Vec::from_iter(declared.iter().map(|sql| words(sql)));
     for object in objects {
         let Some(apps) = made.iter().find(|it| it.is_named_as(object)) else { continue };
@@ -121,8 +135,10 @@ impl<'a> Trial<'a> {
             };
             Ok((first..row.len()).find(|at| !is_kept(*at)))
         };
-        let mut insert = self.0.prepare_cached(&sql).map_err(refused)?;
-        let Some(at) = insert.query_row(values, changed).map_err(refused)? else { return Ok(()) };
+        let insert = || self.0.prepare_cached(&sql)?.query_row(values, changed);
+        let Some(at) = tidewater_sqlite::giving_stored(self.0, insert).map_err(refused)? else {
+            return Ok(());
+        };
         let (column, class) =
             (&whole.names()[at], row[at].as_ref().class().map_or("null", |it| it.name()));
         Err(match at < table.width() {

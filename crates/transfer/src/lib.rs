@@ -24,7 +24,7 @@ pub use batches::Batches;
 pub use contents::each_row;
 pub use fill::{Origin, fill};
 pub use keys::Keys;
-pub use like::{computed_by_like, copied_columns, may_clash};
+pub use like::{computed_by_like, copied_columns, may_be_json, may_clash};
 pub use restore::{Restore, Scope};
 pub use since::Since;
 pub use summary::{Difference, Summary, TableSummary};

@@ -8,7 +8,7 @@
 
 use crate::unreadable;
 use rusqlite::{Connection, OptionalExtension};
-use tidewater_model::Result;
+use tidewater_model::{Result, ValueRef};
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::{Tokens, mentions};
 
@@ -59,6 +59,15 @@ pub(crate) fn copied_clauses(file: &Connection, table: &str) -> Result<Vec<(Stri
     let columns = generated_columns(file, table, builders.chain(["like".into()]).collect());
     let stored = columns.map_err(unreadable)?.into_iter().filter(|it| it.is_stored);
     Ok(stored.map(|it| (it.name, it.clause)).collect())
+}
+
+/// Whether a value may have been written with JSON's subtype.
+pub fn may_be_json(value: &ValueRef<'_>) -> bool {
+    match value {
+        ValueRef::Text(text) => serde_json::from_slice::<serde::de::IgnoredAny>(text).is_ok(),
+        ValueRef::Blob(_) => true,
+        _ => false,
+    }
 }
 
 /// Whether rows that were stored side by side may clash in this index, given as `CREATE INDEX`.
