@@ -41,5 +41,5 @@ pub use retyping::{generating_clauses, retyped_columns};
 pub use upgrade::wording::Rewording;
 pub use upgrade::{
     FOR_OLDER_VERSIONS, Failure, Inputs, Large, Recorder, Repeatable, has_heirs,
-    may_have_lost_words, net_changes, upgrade, upgrade_large,
+    is_sound_by_itself, may_have_lost_words, net_changes, upgrade, upgrade_large,
 };

@@ -14,5 +14,6 @@
 #include "text.c"
 #include "loading.c"
 #include "adoption.c"
+#include "upgrading.c"
 #include "rowids.c"
 #include "stars.c"

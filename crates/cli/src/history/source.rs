@@ -11,6 +11,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 use tidewater_model::limits;
+use tidewater_schema::is_sound_by_itself;
 use tidewater_schema::sql::{Tokens, cause};
 use tidewater_schema::{COUNTERS, making_counters};
 
@@ -113,14 +114,32 @@ fn open_database(path: &Path, takes_no_lock: bool) -> Result<Connection> {
         "it is over the limit of {} GiB",
         most >> 30
     );
-    match connection.query_row("PRAGMA quick_check(1)", [], |row| row.get::<_, String>(0)) {
-        Ok(verdict) if verdict == "ok" => Ok(connection),
-        Ok(verdict) => Err(damaged(verdict.replace('\n', " "))),
+    match first_fault(&connection) {
+        Ok(None) => Ok(connection),
+        Ok(Some(verdict)) => Err(damaged(verdict.replace('\n', " "))),
         Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseCorrupt) => {
             Err(damaged(cause(&error)))
         }
         Err(error) => bail!("it needs something that plain SQLite lacks: {}", cause(&error)),
     }
+}
+
+/// An FTS4 index that SQLite finds to differ from its `content` table is judged by itself.
+fn first_fault(file: &Connection) -> rusqlite::Result<Option<String>> {
+    let select = "SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0";
+    let tables: Vec<(String, String)> =
+        file.prepare(select)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    let check = format!("PRAGMA main.quick_check({})", tables.len() + 1);
+    let verdicts: Vec<String> =
+        file.prepare(&check)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+    for verdict in verdicts.into_iter().filter(|it| it != "ok") {
+        let name = verdict.strip_prefix("malformed inverted index for FTS4 table main.");
+        match tables.iter().find(|it| Some(it.0.as_str()) == name) {
+            Some((name, create)) if is_sound_by_itself(file, name, create)? => {}
+            _ => return Ok(Some(verdict)),
+        }
+    }
+    Ok(None)
 }
 
 fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {

@@ -82,7 +82,7 @@ fn refers(child: &Table, parent: &Table) -> bool {
     tokens.all().any(|at| tokens.follows(at, &["REFERENCES"]) && tokens.names(at, &parent.name))
 }
 
-fn turns_keys_off(sql: &str) -> bool {
+pub fn turns_keys_off(sql: &str) -> bool {
     let tokens = Tokens::new(sql);
     let is_off = |at| ["off", "0", "false", "no"].iter().any(|word| tokens.names(at, word));
     tokens.all().any(|at| tokens.names(at, "foreign_keys") && is_off(at + 2))

@@ -10,6 +10,7 @@ mod rebuilds;
 mod rows;
 mod samples;
 mod script;
+mod seeds;
 mod session;
 mod shadows;
 mod shortcut;
@@ -25,7 +26,7 @@ use crate::App;
 use crate::plan::Plan;
 use crate::sql::{cause, mentions};
 use crate::storage::Storage;
-pub(crate) use inheritance::{adopting, made_again};
+pub(crate) use inheritance::{adopting, made_again, turns_keys_off};
 pub use reading::same_text;
 pub(crate) use script::scratch;
 use script::{Script, ScriptEvent, newlines};
@@ -119,6 +120,7 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     successors::check(earlier, oldest_live, &events)?;
     let mut tests = transactions::key_tests(&first, &mut events, &rebuildings);
     tests.entry(events.len()).or_default().extend(inheritance::orphan_tests(earlier, &events)?);
+    seeds::add_tests(earlier, &first, &events, &mut tests)?;
     let (mut storage, stages, retypes) =
         stages::lay_out(&storing, &first, &events, &rebuildings, tests, retypes)?;
     inheritance::check_counters(&storage, &events)?;

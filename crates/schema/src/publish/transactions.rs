@@ -71,7 +71,11 @@ fn end_transaction(
     }
 }
 
-fn dropped_at<'a>(first: &'a Schema, events: &'a [ScriptEvent], at: usize) -> Option<&'a Table> {
+pub fn dropped_at<'a>(
+    first: &'a Schema,
+    events: &'a [ScriptEvent],
+    at: usize,
+) -> Option<&'a Table> {
     let before = at.checked_sub(1).map_or(first, |last| &*events[last].after);
     let after = Some(&events[at].after).filter(|it| it.tables.len() < before.tables.len())?;
     before.tables.iter().find(|table| !table.shadow && after.table_named(&table.name).is_none())
@@ -79,7 +83,7 @@ fn dropped_at<'a>(first: &'a Schema, events: &'a [ScriptEvent], at: usize) -> Op
 
 /// Where the file stops keeping its keys true, and the name of the table that has taken the parent's
 /// place by then. Up to there it may still see to the children itself.
-fn comeback(events: &[ScriptEvent], drop: usize, parent: &Table) -> Option<(usize, String)> {
+pub fn comeback(events: &[ScriptEvent], drop: usize, parent: &Table) -> Option<(usize, String)> {
     let end = (drop..events.len()).find(|at| !events[*at].foreign_keys).unwrap_or(events.len());
     let between = &events[drop..end];
     if between.iter().any(|event| event.ending == TransactionEnd::Forgiven) {

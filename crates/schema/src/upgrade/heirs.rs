@@ -1,8 +1,9 @@
 //! Keeps a table that a version of 0.3.0 or earlier makes again from inheriting the dropped one's
 //! children. Today's versions have that test among their steps.
 
-use super::{Upgrader, misfit, orphans, steps};
+use super::{NamedStorage, Upgrader, misfit, orphans, steps};
 use crate::App;
+use crate::sql::mentions;
 use rusqlite::Connection;
 use tidewater_model::Version;
 
@@ -22,6 +23,18 @@ impl Upgrader<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Holds the next statement to the rule for clients' writes, unless it may be copying such a
+    /// table's own rows back.
+    pub(super) fn guard_heirs(&self, shape: &NamedStorage, sql: &str) -> rusqlite::Result<()> {
+        if self.heirs.is_empty() {
+            return Ok(());
+        }
+        let copies = mentions(sql, "FROM");
+        let heirs = self.heirs.iter().filter(|id| !copies && shape.storage.table(**id).is_some());
+        let names = Vec::from_iter(heirs.map(|id| shape.names.table(*id)));
+        tidewater_sqlite::guard_parents(self.connection, &names)
     }
 }
 

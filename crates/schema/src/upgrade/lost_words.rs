@@ -68,45 +68,80 @@ fn rebuilding(connection: &Connection, table: &str) -> rusqlite::Result<String> 
     })
 }
 
-/// The same for one whose text is elsewhere. An app can leave stale words in that, but never fewer than
-/// the sizes of its rows add up to. A segment with no root fails each search, and no write merges one
-/// on the last level.
+/// The same for one whose text is elsewhere. A segment with no root fails each search, and no write
+/// merges one on the last level.
 fn refusing(connection: &Connection, name: &str, create: &str) -> rusqlite::Result<String> {
-    let (sizes, segments) = (format!("{name}_docsize"), quote(&format!("{name}_segdir")));
-    let tokens = Tokens::new(create);
-    if tokens.all().any(|at| tokens.is(at, "matchinfo") && tokens.is(at + 1, "=")) {
-        return Ok(String::new());
-    }
-    let mut given = 0;
-    let mut select = connection.prepare(&format!("SELECT size FROM main.{}", quote(&sizes)))?;
-    for size in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
-        given += size?.split_inclusive(|byte| *byte < 0x80).map(varint).sum::<i64>();
-    }
-    let select = format!("SELECT level / {LEVELS} FROM main.{segments} UNION SELECT 0");
-    let trees: Vec<i64> =
-        connection.prepare(&select)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
-    // What counts the words takes a tree's number in 32 bits.
-    if trees.iter().any(|tree| i32::try_from(*tree).is_err()) {
-        return Ok(String::new());
-    }
-    let words = quote(&format!("__tw_words_of_{name}"));
-    connection.execute(
-        &format!("CREATE VIRTUAL TABLE temp.{words} USING fts4aux(main, {})", quote(name)),
-        [],
-    )?;
-    let count = format!(
-        "SELECT coalesce(sum(occurrences), 0) FROM temp.{words} WHERE col = '*' AND languageid = ?"
-    );
-    let (mut held, trees_each) = (0, 1 + prefixes(&tokens));
-    // It knows of no prefixes, so what it takes for a language is a tree.
-    for tree in trees.iter().filter(|tree| *tree % trees_each == 0) {
-        held += connection.query_row(&count, [tree], |row| row.get::<_, i64>(0))?;
-    }
+    let Some(given) = given_words(connection, name, create)? else { return Ok(String::new()) };
+    let Some(trees) = trees(connection, name)? else { return Ok(String::new()) };
+    let held = held_words(connection, name, &of_whole_words(&trees, create))?;
     let rootless = |tree: &i64| {
-        let level = (tree + 1) * LEVELS - 1;
+        let (segments, level) = (quote(&format!("{name}_segdir")), (tree + 1) * LEVELS - 1);
         format!("REPLACE INTO main.{segments} VALUES ({level}, 0, 0, 0, 0, NULL);")
     };
     Ok(trees.iter().filter(|_| held < given).map(rootless).collect())
+}
+
+/// Whether this is an FTS4 index whose text is elsewhere, all of which can be read, and which has lost
+/// no words. SQLite calls such an index malformed if it differs from that text, as it rightly may.
+pub fn is_sound_by_itself(
+    connection: &Connection,
+    name: &str,
+    create: &str,
+) -> rusqlite::Result<bool> {
+    if !may_have_lost_words(create) || keeps_its_text(create) {
+        return Ok(false);
+    }
+    let Some(trees) = trees(connection, name)? else { return Ok(false) };
+    let words = of_whole_words(&trees, create);
+    let of_prefixes = Vec::from_iter(trees.into_iter().filter(|it| !words.contains(it)));
+    let held = held_words(connection, name, &of_prefixes)
+        .and_then(|_| held_words(connection, name, &words));
+    match held {
+        Err(error) if is_corrupt(&error) => Ok(false),
+        held => Ok(held? >= given_words(connection, name, create)?.unwrap_or_default()),
+    }
+}
+
+/// What the sizes of an index's rows add up to, if it keeps them. An app can leave stale words in it,
+/// but never fewer.
+fn given_words(connection: &Connection, name: &str, create: &str) -> rusqlite::Result<Option<i64>> {
+    let tokens = Tokens::new(create);
+    if tokens.all().any(|at| tokens.is(at, "matchinfo") && tokens.is(at + 1, "=")) {
+        return Ok(None);
+    }
+    let (mut given, sizes) = (0, quote(&format!("{name}_docsize")));
+    let mut select = connection.prepare(&format!("SELECT size FROM main.{sizes}"))?;
+    for size in select.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
+        given += size?.split_inclusive(|byte| *byte < 0x80).map(varint).sum::<i64>();
+    }
+    Ok(Some(given))
+}
+
+/// None if they can't all be read, as what counts the words takes a tree's number in 32 bits.
+fn trees(connection: &Connection, name: &str) -> rusqlite::Result<Option<Vec<i64>>> {
+    let segments = quote(&format!("{name}_segdir"));
+    let select = format!("SELECT level / {LEVELS} FROM main.{segments} UNION SELECT 0");
+    let trees: Vec<i64> =
+        connection.prepare(&select)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+    Ok(trees.iter().all(|tree| i32::try_from(*tree).is_ok()).then_some(trees))
+}
+
+fn of_whole_words(trees: &[i64], create: &str) -> Vec<i64> {
+    let trees_each = 1 + prefixes(&Tokens::new(create));
+    trees.iter().copied().filter(|tree| tree % trees_each == 0).collect()
+}
+
+/// It leaves a temporary table.
+fn held_words(connection: &Connection, name: &str, trees: &[i64]) -> rusqlite::Result<i64> {
+    let (words, name) = (quote(&format!("__tw_words_of_{name}")), quote(name));
+    let create =
+        format!("CREATE VIRTUAL TABLE IF NOT EXISTS temp.{words} USING fts4aux(main, {name})");
+    connection.execute(&create, [])?;
+    // It knows of no prefixes, so what it takes for a language is a tree.
+    let count = format!(
+        "SELECT coalesce(sum(occurrences), 0) FROM temp.{words} WHERE col = '*' AND languageid = ?"
+    );
+    trees.iter().map(|tree| connection.query_row(&count, [tree], |row| row.get::<_, i64>(0))).sum()
 }
 
 /// How many lengths of prefix a table indexes. SQLite leaves out those that are out of range.

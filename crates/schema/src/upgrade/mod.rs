@@ -17,6 +17,8 @@ mod own_triggers;
 mod rebuild;
 mod repeatable;
 mod reshape;
+mod retyped_keys;
+mod soundness;
 mod steps;
 mod touched;
 pub(crate) mod wording;
@@ -35,10 +37,11 @@ use change_counters::ChangeCounters;
 pub use heirs::has_heirs;
 pub use inputs::Inputs;
 use keys::TouchedKeys;
-pub use lost_words::may_have_lost_words;
+pub use lost_words::{is_sound_by_itself, may_have_lost_words};
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
 use reshape::ReshapeOptions;
+use retyped_keys::RetypedKeys;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
 use std::borrow::Cow;
@@ -222,6 +225,8 @@ struct Upgrader<'a> {
     count_is_unsure: bool,
     /// The columns of which it can't be told what SQLite would have stored.
     unknowable: Columns,
+    /// The tables that an earlier release made again, while a migration of today's runs at a home.
+    heirs: Vec<TableId>,
 }
 
 impl<'a> Upgrader<'a> {
@@ -241,6 +246,7 @@ impl<'a> Upgrader<'a> {
             orphans: HashMap::new(),
             count_is_unsure: false,
             unknowable: Columns::new(),
+            heirs: Vec::new(),
         }
     }
 
@@ -288,6 +294,10 @@ impl<'a> Upgrader<'a> {
         if spares && from > Version(0) && from < to {
             own_names::check(self.connection, &app, &shape.lens, [from, to])?;
         }
+        let retyped_keys = match inputs.is_home && from > Version(0) {
+            true => RetypedKeys::count(self.connection, &app, &shape, [from, to])?,
+            false => RetypedKeys::default(),
+        };
         for version in (from.0 + 1..=to.0).map(Version) {
             if Plan::has_stages(published(version)?) && !inputs.is_bare {
                 self.version = version;
@@ -305,6 +315,9 @@ impl<'a> Upgrader<'a> {
                     let before = plan(Version(version.0 - 1))?;
                     self.unknowable = before.retypes.unknowable(&before.storage);
                 }
+                let is_guarded = inputs.is_home && secret.is_some();
+                self.heirs =
+                    app.flaws().heirs.iter().filter(|_| is_guarded).map(|it| it.1).collect();
                 let mut now = published(version)?.published_at;
                 if secret.is_some() {
                     now = now.max(inputs.last_write);
@@ -336,6 +349,7 @@ impl<'a> Upgrader<'a> {
         (self.version, self.line) = (to, None);
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
         if inputs.is_home && from > Version(0) {
+            self.refuse_orphaning(&retyped_keys, &last)?;
             self.refuse_heirs(&app, [from, to])?;
             let logged = if inputs.owes_defaults { Version(0) } else { from };
             self.write_missed_defaults(&app, &last, logged)?;

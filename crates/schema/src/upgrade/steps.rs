@@ -3,6 +3,7 @@
 
 use super::change_counters::ChangeCounters;
 use super::orphans::Orphans;
+use super::soundness::Sound;
 use super::{NamedStorage, Upgrader, misfit, orphans};
 use crate::plan::{Action, StatementSettings, TransactionEnd};
 use crate::sql::{Tokens, quote};
@@ -28,16 +29,21 @@ impl Upgrader<'_> {
         let rewritten = |sql| shape.lens.rewrite_any(sql).map_err(|error| misfit(error.message));
         match &action {
             Action::Run { sql, settings } => {
+                self.guard_heirs(shape, sql)?;
                 let sql = rewritten(sql)?;
                 connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, settings.foreign_keys)?;
                 // This makes a virtual table's ALTER pass over own views that are broken already.
                 let is_alter = Tokens::new(&sql).is(0, "ALTER");
+                let is_virtual = is_alter && renames_virtual_table(connection, &sql)?;
+                let sound = is_virtual.then(|| Sound::of(connection)).transpose()?;
                 let was_lenient = connection.db_config(SQLITE_DBCONFIG_WRITABLE_SCHEMA)?;
                 connection
                     .set_db_config(SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_alter || was_lenient)?;
                 let ran =
                     self.recorded(shape, |_| run(connection, &sql, *settings, change_counters));
                 connection.set_db_config(SQLITE_DBCONFIG_WRITABLE_SCHEMA, was_lenient)?;
+                let ran =
+                    ran.and_then(|()| sound.map_or(Ok(()), |it| it.refuse_breakage(connection)));
                 connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
                 ran?;
                 let is_broken = has_deferred_violations(connection);
@@ -105,6 +111,12 @@ impl Upgrader<'_> {
         // This also clears the count, which a rebuilt table can leave wrong.
         self.connection.execute_batch(STOP_DEFERRING)
     }
+}
+
+fn renames_virtual_table(connection: &Connection, alter: &str) -> rusqlite::Result<bool> {
+    let find = "SELECT 1 FROM main.sqlite_schema \
+                WHERE type = 'table' AND rootpage = 0 AND name = ? COLLATE NOCASE";
+    connection.prepare(find)?.exists([Tokens::new(alter).eat_name(&mut 2)])
 }
 
 pub fn inherits(parent: &str) -> String {

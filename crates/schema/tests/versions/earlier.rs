@@ -168,6 +168,23 @@ fn a_table_that_is_made_again_inherits_no_children_at_a_home() {
     assert_eq!(with_part(false).sql(3, "SELECT * FROM parts"), "1");
 }
 
+#[test]
+fn a_later_release_adopts_none_of_those_children() {
+    for has_upgraded in [false, true] {
+        let mut fleet = Fleet { is_home: false, ..published("again") };
+        fleet.connection.execute("INSERT INTO parts VALUES (1)", []).unwrap();
+        if has_upgraded {
+            fleet.upgrade().unwrap();
+        }
+        fleet.is_home = true;
+        fleet.publish("INSERT INTO jobs(id, tag) VALUES (1, 'stranger')");
+        let failure = fleet.upgrade().unwrap_err();
+        assert!(failure.cause.contains("FOREIGN KEY constraint failed"), "{failure}");
+        fleet.connection.execute("DELETE FROM parts", []).unwrap();
+        assert_eq!(fleet.sql(4, "SELECT tag FROM jobs"), "'stranger'");
+    }
+}
+
 /// Version 2 gives each row a random tag.
 #[test]
 fn a_home_draws_values_that_do_not_follow_from_the_databases_id() {

@@ -157,3 +157,45 @@ fn an_own_join_on_a_renamed_column_fails_alone_for_older_clients() {
         assert_eq!(fleet.sql(2, "SELECT * FROM joined"), "1");
     }
 }
+
+#[test]
+fn views_and_triggers_follow_the_column_that_has_a_full_text_tables_name() {
+    for module in ["fts3", "fts4", "fts5"] {
+        let mut fleet = Fleet::new(&format!("CREATE VIRTUAL TABLE docs USING {module}(body)"));
+        let marked = if module == "fts5" {
+            "highlight(docs, 0, '<', '>')"
+        } else {
+            "snippet(docs, '<', '>')"
+        };
+        for sql in [
+            "CREATE TABLE banned(word, docs)",
+            &format!("CREATE VIEW marked AS SELECT {marked} FROM docs WHERE docs.docs MATCH 'pump'"),
+            "CREATE VIEW aliased AS SELECT (SELECT docs FROM banned) FROM docs d WHERE \"docs\" MATCH 'pump'",
+            "CREATE TRIGGER ban AFTER INSERT ON banned BEGIN DELETE FROM docs WHERE docs MATCH new.word;
+             INSERT INTO docs(docs) VALUES ('optimize'); END",
+            "CREATE VIEW stale AS SELECT * FROM missing",
+            "INSERT INTO docs VALUES ('pump'), ('valve')",
+        ] {
+            fleet.sql(1, sql);
+        }
+        fleet.try_publish("ALTER TABLE docs RENAME TO search", Some(2)).unwrap();
+        fleet.sql(2, "INSERT INTO banned VALUES ('valve', 5)");
+        assert_eq!(fleet.sql(2, "SELECT * FROM marked, aliased, search"), "'<pump>'|5|'pump'");
+    }
+}
+
+#[test]
+fn a_virtual_table_is_not_renamed_if_that_breaks_a_view_or_a_trigger() {
+    let select = "SELECT search FROM docs, mine";
+    for code in [
+        format!("CREATE VIEW v AS {select}"),
+        format!("CREATE TRIGGER v AFTER UPDATE OF search ON mine BEGIN {select}; END"),
+    ] {
+        let mut fleet = Fleet::new("CREATE VIRTUAL TABLE docs USING fts5(body)");
+        fleet.sql(1, "CREATE TABLE mine(search)");
+        fleet.sql(1, &code);
+        fleet.try_publish("ALTER TABLE docs RENAME TO search", Some(2)).unwrap();
+        let failure = fleet.upgrade().unwrap_err();
+        assert!(failure.cause.contains("ambiguous column name: search"), "{failure}");
+    }
+}

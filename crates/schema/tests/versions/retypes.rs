@@ -438,15 +438,44 @@ fn a_retyped_child_has_a_parent_just_if_that_parent_has_it() {
 
 #[test]
 fn a_retype_orphans_no_child_that_is_there_already() {
-    crate::open_bug::fails_with("the retype has orphaned a child", || {
+    let with_child = |code: &str, site: &str| {
         let mut fleet = Fleet::new(
-            "CREATE TABLE sites(code TEXT PRIMARY KEY); CREATE TABLE jobs(site TEXT REFERENCES sites)",
+            "CREATE TABLE sites(code TEXT COLLATE NOCASE PRIMARY KEY);
+             CREATE TABLE jobs(site TEXT REFERENCES sites, title)",
         );
-        fleet.sql(1, "INSERT INTO sites VALUES ('007')");
-        fleet.sql(1, "INSERT INTO jobs VALUES ('007')");
-        fleet.publish("ALTER TABLE jobs ALTER COLUMN site TO site INTEGER REFERENCES sites");
-        let is_sound =
-            fleet.upgrade().is_err() || fleet.sql(2, "PRAGMA foreign_key_check").is_empty();
-        assert!(is_sound, "the retype has orphaned a child");
-    });
+        fleet.sql(1, &format!("INSERT INTO sites VALUES ('{code}')"));
+        fleet.sql(1, &format!("INSERT INTO jobs(site) VALUES ('{site}')"));
+        let orphan = "PRAGMA foreign_keys = OFF; INSERT INTO jobs VALUES ('99', 0); PRAGMA foreign_keys = ON";
+        fleet.connection.execute_batch(orphan).unwrap();
+        fleet
+    };
+    let child = "ALTER TABLE jobs ALTER COLUMN site TO site INTEGER REFERENCES sites";
+    let parent = "ALTER TABLE sites ALTER COLUMN code TO code INT";
+    let renamed = format!("{child}; ALTER TABLE sites RENAME TO places");
+    for (code, site, file) in [("007", "007", child), ("007", "007", &renamed), ("a", "A", parent)]
+    {
+        let mut fleet = with_child(code, site);
+        fleet.publish(file);
+        let failure = fleet.upgrade().expect_err("the retype has orphaned a child");
+        assert!(failure.cause.contains("would lose their parents"), "{file}: {failure}");
+        fleet.connection.execute("UPDATE jobs SET site = site WHERE title ISNULL", []).unwrap();
+    }
+    for (code, files) in [
+        ("7", &[child][..]),
+        ("007", &[&format!("{child}; {parent}")]),
+        ("007", &[child, parent]),
+        ("007", &[child, "DELETE FROM jobs WHERE site = 7"]),
+    ] {
+        let mut fleet = with_child(code, code);
+        files.iter().for_each(|file| fleet.publish(file));
+        assert_eq!(fleet.sql(2, "SELECT count(*) FROM pragma_foreign_key_check"), "1", "{files:?}");
+        fleet.sql(2, "UPDATE jobs SET site = site WHERE title ISNULL");
+        fleet.sql(2, "UPDATE jobs SET title = 'orphan or not'");
+    }
+    let mut unchecked = with_child("007", "007");
+    unchecked.publish(&format!("PRAGMA foreign_keys = OFF; {child}"));
+    unchecked.upgrade().unwrap();
+    let mut replay = Fleet { is_home: false, ..with_child("007", "007") };
+    replay.publish(child);
+    replay.upgrade().unwrap();
 }

@@ -368,3 +368,56 @@ fn a_copy_keeps_the_values_of_stored_columns() {
         }
     }
 }
+
+#[test]
+fn a_stored_column_that_is_computed_again_nests_the_json_of_one_that_is_kept() {
+    let schema = "CREATE TABLE t(k PRIMARY KEY, body, tag TEXT,
+        outermost AS (json_array(passed, spelled, tag)) STORED, passed AS (coalesce(wrapped, 0)),
+        wrapped TEXT AS (json_array(body)) STORED, spelled AS (wrapped || '') STORED)";
+    let rows = "INSERT INTO t(k, body, tag) VALUES (1, json('[1]'), 'a'), (2, '[1]', 'b')";
+    let select = "SELECT wrapped, spelled, outermost FROM t ORDER BY k";
+    for options in ["", "WITHOUT ROWID"] {
+        let mut pair = Pair::new(&format!("{schema} {options}"), rows);
+        pair.publish("ALTER TABLE t ALTER COLUMN tag TO tag TEXT COLLATE NOCASE", true).unwrap();
+        pair.upgrade().unwrap();
+        assert_eq!(pair.read(Version(2), select), pair.stock.run(select).unwrap());
+
+        pair.publish("ALTER TABLE t ADD more AS (json_array(passed, spelled, tag)) STORED", true)
+            .unwrap();
+        pair.upgrade().unwrap();
+        let added = select.replace("outermost", "more");
+        assert_eq!(pair.read(Version(3), &added), pair.stock.run(select).unwrap());
+        pair.assert_history_agrees();
+    }
+}
+
+#[test]
+fn rows_that_a_file_spells_out_adopt_no_children_of_a_dropped_table() {
+    let create = |name| format!("CREATE TABLE {name}(id INTEGER PRIMARY KEY, name TEXT)");
+    let seed = |name| format!("INSERT INTO {name} VALUES (7, 'stranger')");
+    let again = format!("{}; {}", create("sites"), seed("sites"));
+    let swap =
+        format!("{}; {}; DROP TABLE sites; ALTER TABLE n RENAME TO sites", create("n"), seed("n"));
+    let rows = "INSERT INTO sites VALUES (7, 'old'); INSERT INTO jobs VALUES (7), (NULL)";
+    let schema =
+        |action| format!("{}; CREATE TABLE jobs(site REFERENCES sites {action})", create("sites"));
+    let at_once = format!("DROP TABLE sites; {again}");
+    for action in ["", "ON DELETE CASCADE", "ON DELETE SET NULL"] {
+        for files in [&[&*at_once][..], &[&*swap], &["DROP TABLE sites", &again]] {
+            let mut pair = Pair::new(&schema(action), rows);
+            files.iter().for_each(|file| pair.publish(file, true).unwrap());
+            let cause = pair.upgrade().unwrap_err();
+            assert!(cause.contains("would inherit the rows of jobs"), "{files:?}: {cause}");
+        }
+        for file in [
+            format!("PRAGMA foreign_keys = OFF; {at_once}"),
+            format!("DELETE FROM jobs WHERE site = 7; {at_once}; INSERT INTO jobs VALUES (7)"),
+            format!("UPDATE jobs SET site = NULL; {swap}"),
+        ] {
+            same_as_stock(&schema(action), rows, &file, &[]);
+        }
+    }
+    same_as_stock(&schema("ON DELETE CASCADE"), rows, &format!("{at_once}; DELETE FROM jobs"), &[]);
+    let deferred = format!("BEGIN; PRAGMA defer_foreign_keys = ON; {at_once}; COMMIT");
+    same_as_stock(&schema(""), rows, &deferred, &[]);
+}
