@@ -1,11 +1,13 @@
-# Export with a nested generated column is malformed in sqlite 3.40 (open)
+# An export with a nested generated column was malformed in SQLite 3.40
 
-Found by the tester of the fixes of clients and SQL. Case:
-`stop_export_with_a_nested_generated_column_is_malformed_in_sqlite_3_40`, which CI does not run yet.
-
-**How it shows.** SQLite before 3.46 can't open an export with a generated column, check or index that is 16 calls deep over a
-retyped column.
-
-**Cause.** Only views and triggers have their depth checked after they are rewritten.
-
-**Tried.** Nothing yet.
+- **Found by:** the tester of the fixes of clients and SQL
+- **Cases:** `stop_export_with_a_nested_generated_column_is_malformed_in_sqlite_3_40`
+- **How it showed:** SQLite before 3.46 couldn't open an export with a generated column, check or index that is 16 calls deep over a
+  retyped column.
+- **Cause:** Only views and triggers had their depth checked after they were rewritten.
+- **Fix:** Tables and indexes do too. A column whose conversion would make one too deep keeps its type, as a key may, and
+  `tidewater_as_written` lists what that converts.
+- **Not taken:** A generated column that holds the converted value would add no depth, but `SELECT *` would give it.
+- **Data that it reached:** None, as no release had the bug.
+- **Cost:** Such an export starts again once, and the column has 7 for `'007'` in any version of SQLite.
+- **Test:** The case.

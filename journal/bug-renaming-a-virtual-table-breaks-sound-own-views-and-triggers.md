@@ -1,12 +1,13 @@
-# Renaming a virtual table breaks sound own views and triggers (open)
+# Renaming a virtual table broke sound own views and triggers
 
-Found by the tester of the fixes of clients and SQL. Case: `stop_renaming_a_virtual_table_breaks_sound_own_views_and_triggers`,
-which is expected to fail.
-
-**How it shows.** A release that renames a full-text table breaks a database's own view or trigger that has `table MATCH …`, and
-says nothing.
-
-**Cause.** The rename runs with `writable_schema` (`d87f313`), which also hides the errors that it makes. That fix stays, as a
-stale view stopped all of a database's clients before it.
-
-**Tried.** Nothing yet.
+- **Found by:** the tester of the fixes of clients and SQL
+- **Cases:** `stop_renaming_a_virtual_table_breaks_sound_own_views_and_triggers`
+- **How it showed:** A release that renamed a full-text table broke a database's own view or trigger that has `table MATCH …`, and
+  said nothing.
+- **Cause:** The table's hidden column takes its new name, and SQLite doesn't follow that. The rename runs with `writable_schema`, to
+  [pass over what is broken already](bug-broken-own-view-fails-a-rename.md), which also hid this error.
+- **Fix:** Under `writable_schema`, `ALTER TABLE` renames that column where it renames the table (`sqlite/c/upgrading.c`). If a view or
+  trigger that compiled before still doesn't, as when the new name is ambiguous, the upgrade fails as it would in SQLite.
+- **Data that it reached:** None, as no release had the bug.
+- **Cost:** Such a rename compiles each view and trigger twice.
+- **Test:** The case, and two in `versions/own.rs`.

@@ -11,6 +11,15 @@
   them, as after a rebuild in SQLite with foreign keys off.
 - **Cost:** None.
 - **Test:** The case, and `retypes::a_retyped_child_has_a_parent_just_if_that_parent_has_it`.
-- **Still open:** An upgrade that orphans rows in this way should fail, and doesn't. No fix has been tried. It would have to
-  count orphans before and after, at a home only, and spare files that turn foreign keys off.
-  `retypes::a_retype_orphans_no_child_that_is_there_already` is expected to fail.
+
+## Rows that were there at the retype
+
+- **How it showed:** The upgrade succeeded and left them orphans. The tester of the fix then found that an update which assigns
+  such a row's key is refused, as it is for any orphan in SQLite. An update of its other columns passes.
+- **Fix:** A home counts the orphans of each parent before and after an upgrade in which `ALTER COLUMN` changes the type or collation
+  on either side of its keys. If there are more, the upgrade fails. A file that turns foreign keys off is spared, and so is a replay.
+  A later statement or release may change the other side, or the rows.
+- **Data that it reached:** Where 0.3.0 or earlier ran the retype, the rows stay, and `PRAGMA foreign_key_check` lists them. Retyping the
+  parent gives them theirs back.
+- **Cost:** Such an upgrade reads those children twice, and fails where it used to pass.
+- **Test:** `retypes::a_retype_orphans_no_child_that_is_there_already`.

@@ -16,13 +16,15 @@ column that is computed from the real -2^63, see [that bug](bug-load-converts-a-
 **Data that it has reached:** The past is right from now on. Repeat a fork or a restore. If an earlier release rebuilt the table, the past
 has the value from before that, as analysts do, until the row is updated.
 
-**Cost:** A release that rewrites a table with a stored column compares its rows. An import refuses a file with such a nested value, an
-export too, as it can't tell that from a value that another SQLite computed otherwise.
+**Cost:** A release that rewrites a table with a stored column compares its rows.
 
 **The first fix** made such a release quadratic if the table's key has another collation than its column, as the tester of fixes found
 (`stop_release_compares_a_stored_column_row_by_row`). Rows are now paired in the key's collation too, and by each table's type if the
 key is retyped (`stop_retyping_a_key_without_rowid_runs_out_of_time`).
 It also copied values that earlier releases had left stale. A row that holds no JSON has its columns computed again, as that can't
 differ (`the_past_computes_a_stale_json_value_again_if_its_row_has_no_json`). One that holds some keeps a stale value until it is updated.
+That stays open (`the_past_has_no_stale_json_value_in_a_row_that_holds_json`, which is expected to fail). The lake doesn't have the home's
+value. Where 0.3.0 quoted what had been nested, its row is the very one that a sound write leaves. Comparing the two forms without their quotes
+would tell some other stale values, but would spoil sound columns that are derived from JSON, such as its length.
 
 **Test:** `wrong_past_recomputes_a_stored_json_column`.

@@ -15,6 +15,8 @@ with workspace(SCHEMA) as w:
         if done.returncode:
             finish(False, f"expected the export to be imported, got {done.stderr.strip()}")
         assert w.c.rows(name, ASK) == w.c.rows(f"{name}/at/{now()}", ASK) == home
-    other = SCHEMA.replace("'body', body", "'text', body") + "INSERT INTO events(body) VALUES ('[1]')"
+    other = (
+        SCHEMA.replace("'body', body", "'text', body") + "INSERT INTO events(body) VALUES ('[1]')"
+    )
     refusal = w.import_file("other", other)
     finish("computes otherwise" in str(refusal), f"another formula's values got {refusal}")

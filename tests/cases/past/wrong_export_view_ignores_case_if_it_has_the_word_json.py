@@ -3,7 +3,9 @@
 from harness import finish
 from schemas_kit import workspace
 
-FIRST = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, code, json_name, total, data, tag COLLATE NOCASE)"
+FIRST = (
+    "CREATE TABLE jobs(id INTEGER PRIMARY KEY, code, json_name, total, data, tag COLLATE NOCASE)"
+)
 ROWS = [
     """INSERT INTO jobs VALUES (1, 5, 'a', 'a', '{"k":"a"}', 'A'), (2, 'ab', 'b', 'b', '{"k":"b"}', 'B'),
        (3, 'AB', 'B', 'B', '{"k":"B"}', 'b')"""

@@ -9,7 +9,14 @@ ROWS = [
     "INSERT INTO sites VALUES (1, 'a'), (3, 'b')",
 ]
 RETYPE = "ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER;"
-SOURCES = ["(jobs) y", "((jobs)) AS y", "(jobs x) y", "((jobs x) z) y", "(jobs y)", "((SELECT * FROM jobs) x) y"]
+SOURCES = [
+    "(jobs) y",
+    "((jobs)) AS y",
+    "(jobs x) y",
+    "((jobs x) z) y",
+    "(jobs y)",
+    "((SELECT * FROM jobs) x) y",
+]
 USES = [
     "SELECT y.id FROM {} WHERE y.cost > 10",
     "SELECT id, (SELECT count(*) FROM {} WHERE y.cost < jobs.cost) FROM jobs",

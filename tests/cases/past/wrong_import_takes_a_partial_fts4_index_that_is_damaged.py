@@ -9,7 +9,12 @@ FILL = """CREATE TABLE notes(id INTEGER PRIMARY KEY, text); INSERT INTO notes VA
     CREATE VIRTUAL TABLE search USING fts4(text, content=notes, prefix=2);
     INSERT INTO search(docid, text) VALUES (1, 'valve'); INSERT INTO search(docid, text) VALUES (2, 'old pump');"""
 CUT = "UPDATE search_segdir SET root = substr(root, 1, length(root) - 3) WHERE level"
-DAMAGE = [f"{CUT} = 0", f"{CUT} > 0", "DELETE FROM search_segdir WHERE idx = 0", "UPDATE search_segdir SET root = NULL"]
+DAMAGE = [
+    f"{CUT} = 0",
+    f"{CUT} > 0",
+    "DELETE FROM search_segdir WHERE idx = 0",
+    "UPDATE search_segdir SET root = NULL",
+]
 
 with cluster("--lakes", 1) as c:
     for n, damage in enumerate(["", *DAMAGE]):

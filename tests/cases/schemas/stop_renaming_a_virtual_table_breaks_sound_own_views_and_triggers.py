@@ -1,8 +1,6 @@
 """A release that renames an FTS5 table goes through, and leaves a sound own view and trigger broken: a table takes no more writes."""
 
-# V3, V5. SQLite refuses this rename ("error in view … after rename"), and so the upgrade used to fail, be listed, and leave the
-# database working. schema/src/upgrade/steps.rs:37 now sets writable_schema for the ALTER, which passes over views that
-# were broken before it, and also over those that it breaks. In the control they name no hidden column `docs`.
+# V3, V5. SQLite refuses this rename ("error in view … after rename"). In the control they name no hidden column `docs`.
 
 import sqlite3
 import sys

@@ -181,6 +181,22 @@ fn the_past_computes_a_stale_json_value_again_if_its_row_has_no_json() {
     );
 }
 
+#[test]
+fn the_past_has_no_stale_json_value_in_a_row_that_holds_json() {
+    crate::open_bug::fails_with("the past has the stale value", || {
+        let cluster = cluster(1);
+        let client = cluster.client();
+        client.publish("field", 1, "CREATE TABLE t(a, doc AS (json_array(a)) STORED)").unwrap();
+        // As an earlier release has left the row in the lake, once it had computed `doc` again.
+        let import = begin_import(&client, "acme");
+        let row = "INSERT INTO t(a, doc) VALUES ('[120]', '[[110]]')";
+        assert_eq!(add(&client, &import, 1, row), json!({}));
+        client.patiently(|client| client.put(&import, json!({}))).unwrap();
+        let past = rows_at(&client, "acme", &now(), "SELECT doc FROM t");
+        assert_ne!(past, json!([["[[110]]"]]), "the past has the stale value");
+    });
+}
+
 fn begin_plain_import(lake: &Client, db: &str, region: &str) -> String {
     let path = format!("/v1/history/{db}/import");
     let begun = lake.patiently(|it| it.post(&path, json!({"region": region}))).unwrap();

@@ -1,0 +1,14 @@
+# An export's view ignored case, or mixed up a table in brackets
+
+- **Found by:** the tester of the fixes
+- **Cases:** `wrong_export_view_ignores_case_if_it_has_the_word_json`, `wrong_export_view_mixes_up_a_table_in_brackets`
+- **How it showed:** A view over a retyped column gave other rows in an [export](bug-export-of-retyped-columns.md) than at the home.
+- **Cause:** A conversion has to state its column's collation, which spreads to all that is made of it. A subquery kept that in, but
+  wasn't used if the text had `json`, `count`, `sum`, `total` or a window. And SQLite forgets the alias of a lone table
+  in brackets, so the new text's names, and the old one's, meant other tables than was thought.
+- **Fix:** Only calls count, not words. What can't be in a subquery states `BINARY` around itself, and a comparison with it states the
+  collation that the home would pick. A lone table in brackets goes by the name that SQLite gives it, and has its alias outside them too.
+- **Data that it reached:** None, as no release had the bug.
+- **Cost:** None.
+- **Test:** The cases. Four more seeds of `wrong_export_differs_in_generated_views_and_triggers`, with forms added for JSON and brackets,
+  all differed before the fix, and none after it.

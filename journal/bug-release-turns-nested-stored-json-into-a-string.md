@@ -1,0 +1,15 @@
+# A release turned nested stored JSON into a string
+
+- **Found by:** the tester of the fixes
+- **Cases:** `loss_release_turns_nested_stored_json_into_a_string`
+- **How it showed:** One stored column nested another's JSON. After a change to a third column that it read, it had that
+  JSON as a quoted string.
+- **Cause:** The copy [kept](bug-copy-computes-a-stored-column-again.md) the inner column and computed the outer one. A value
+  that is given has no JSON subtype.
+- **Fix:** If a copy computes any stored column, it runs the formulas of those that it keeps too, and takes just their
+  subtypes (`sqlite/c/upgrading.c`).
+- **Not taken:** Computing each stored column that a computed one reads. That quotes the JSON which the inner one has nested.
+- **As in SQLite:** A column that is computed again quotes the JSON that it reads from an ordinary column, as any `UPDATE` does.
+- **Data that it reached:** None, as no release had the bug.
+- **Cost:** Such a copy runs those formulas.
+- **Test:** The case, and `a_stored_column_that_is_computed_again_nests_the_json_of_one_that_is_kept`.
