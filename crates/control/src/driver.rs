@@ -191,6 +191,10 @@ impl Driver {
         // A written-off group stays on the disks that have its last writes.
         let led = survey.groups.iter().filter(|(id, _)| !layout.written_off.contains(id));
         let led = led.map(|(id, led)| (*id, led.status.members.clone())).collect();
+        // A catalog that was rebuilt may not know of ids that edges have left, and would refuse.
+        let left = survey.nodes.values().flat_map(|node| node.left.keys().copied());
+        let layout =
+            &Layout { last_group: left.fold(layout.last_group, Ord::max), ..layout.clone() };
         let is_agreed = self.control.net().has_heard_all_settings();
         Placement { layout, config: &config, is_agreed, up: &up, led: &led, gone: &gone }.changes()
     }

@@ -105,16 +105,36 @@ impl Control {
     /// A driver that was paused may get here long after another has taken over, so the turn is taken
     /// before the catalog is asked again.
     pub(crate) async fn set_members(&self, group: GroupId, members: Vec<NodeId>) -> Result<()> {
-        let turn = self.group_status(group, Timeouts::COMMIT).await?.status.turn;
+        let status = self.group_status(group, Timeouts::COMMIT).await?.status;
         let wanted =
             Sql::new("SELECT 1 FROM groups WHERE id = ? AND members = ? AND written_off ISNULL");
         if self.catalog().read(wanted.bind(group).bind(json(&members)), |_| ()).await?.is_empty() {
             return Ok(());
         }
+        for newcomer in members.iter().filter(|it| !status.members.contains(it)) {
+            self.void_lost_removal(group, *newcomer).await?;
+        }
         let settle = Sql::new("UPDATE groups SET settled = 1 WHERE id = ? AND members = ?");
         let settle = settle.bind(group).bind(json(&members));
-        let call = GroupCall::SetMembers(members, Some(turn));
+        let call = GroupCall::SetMembers(members, Some(status.turn));
         self.router().call_group(group, call, Timeouts::COPY).await?;
         self.catalog().write([settle]).await.map(drop)
+    }
+
+    /// An edge follows no log that ends before its removal. A leader has all that was committed, so
+    /// if its log does, the group has been rebuilt or put back since.
+    async fn void_lost_removal(&self, group: GroupId, edge: NodeId) -> Result<()> {
+        let status = self.call_node(edge, &NodeCall::Status, Timeouts::STATUS).await;
+        let Some((term, index)) = status.ok().and_then(|mut it| it.left.remove(&group)) else {
+            return Ok(());
+        };
+        let leader = self.group_status(group, Timeouts::COMMIT).await?.leader;
+        let led = self.call_node(leader, &NodeCall::Status, Timeouts::COMMIT).await?;
+        let log =
+            led.electorates.iter().find(|it| it.group == group && led.leading.contains(&group));
+        if log.is_some_and(|log| log.last.0 < term || log.last.1 < index) {
+            self.call_node(edge, &NodeCall::ForgetLeaving(group), Timeouts::COMMIT).await?;
+        }
+        Ok(())
     }
 }

@@ -432,6 +432,7 @@ impl Core {
         };
         NodeStatus {
             electorates: self.groups.keys().filter_map(electorates).collect(),
+            left: self.env.raft.left().map(|(group, at)| (group, (at.term, at.index))).collect(),
             unvouched: unvouched.collect(),
             on_copies: on_copies.filter(|id| self.env.raft.rests_on_copies(*id)).collect(),
             late_marks: late.map(|(id, it)| (*id, it.replica.state.lineage.last_mark())).collect(),

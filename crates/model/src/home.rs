@@ -308,6 +308,8 @@ pub struct NodeStatus {
     /// The marks of the groups that it leads, where the lake is late in confirming their records.
     pub late_marks: Vec<(GroupId, Timestamp)>,
     pub electorates: Vec<Electorates>,
+    /// The groups that it has left, each with the term and index of its removal.
+    pub left: BTreeMap<GroupId, (Term, u64)>,
     pub buffer_bytes: u64,
     pub buffer_cap_bytes: u64,
     pub disk_free_bytes: u64,

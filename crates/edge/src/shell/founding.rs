@@ -41,7 +41,8 @@ async fn is_new_cluster(net: &Net) -> bool {
         {
             // Another founder may be a moment ahead. Any other group is a catalog's doing.
             let is_founder = config.catalog.contains(&node);
-            if status.groups.iter().any(|group| *group != GroupId::CATALOG || !is_founder) {
+            let has_left = is_founder && status.left.contains_key(&GroupId::CATALOG);
+            if has_left || status.groups.iter().any(|it| *it != GroupId::CATALOG || !is_founder) {
                 tracing::info!("this cluster has had a catalog, so this node founds none");
                 return false;
             }

@@ -82,10 +82,17 @@ impl Raft {
         }
     }
 
-    /// For a group that no node has any more, and that is founded again.
+    /// The groups that this node has left, each with the entry that left it out.
+    pub fn left(&self) -> impl Iterator<Item = (GroupId, LogId)> {
+        self.left.iter().map(|(group, base)| (*group, base.id))
+    }
+
+    /// For a group whose log is no longer the one that this node left.
     pub fn forget_leaving(&mut self, group: GroupId) {
-        if !self.groups.contains_key(&group) && self.left.remove(&group).is_some() {
-            self.journal.add(&Record::Left { group, base: None });
+        match self.left.remove(&group) {
+            Some(_) if self.groups.contains_key(&group) => self.record_group(group),
+            Some(_) => self.journal.add(&Record::Left { group, base: None }),
+            None => {}
         }
     }
 

@@ -137,6 +137,7 @@ impl Recovered {
             match reader.take()? {
                 Record::RaftGroup { group, founders, left } => {
                     self.groups.entry(group).or_default().founders = founders;
+                    self.left.remove(&group);
                     self.left.extend(left.map(|base| (group, base)));
                 }
                 Record::Term { group, term } => self.groups.entry(group).or_default().term = term,
