@@ -97,7 +97,11 @@ impl Lake {
         databases: &[DbId],
         next: impl Fn(DbId, Option<&Database>) -> Option<Record>,
     ) -> Result<Vec<Database>> {
-        for _ in 0..TRIES.1 {
+        for tried in 0..TRIES.1 {
+            if tried > 1 {
+                // An ingester that has yet to hear of a reseed passes records over at once.
+                tokio::time::sleep(TRIES.0).await;
+            }
             let found = self.newest_of(databases).await?;
             let (head, mut shipments) = (self.objects.latest(), BTreeMap::<_, Shipment>::new());
             for record in databases.iter().filter_map(|db| next(*db, found.get(db))) {
