@@ -19,6 +19,7 @@ as for a stranger, so the child is left out and counted. The case now checks the
 **Cost:** A narrow restore that meets a rowid that was taken again also reads the records since its moment.
 
 **Tests:** That case, and `wrong_only_deleted_doubles_rows_after_a_reseed`.
+`autoincrement_gives_no_id_again_after_a_rebuild_from_the_lake` shows that a counter survives a rebuild.
 
 **Two fixes that trusted too much.** The first took a higher row that was unchanged until now as proof that an id had not been given
 out again. Its tester found that this left children out after any later update, so the second asked only that the reseed had left it alone.

@@ -9,7 +9,7 @@ use crate::{Home, Router, Row, Sql, Timeouts, json};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 use tidewater_model::config::Role;
-use tidewater_model::home::{GroupCall, NodeCall};
+use tidewater_model::home::{GroupCall, NodeCall, absent};
 use tidewater_model::{Code, DbId, Error, GroupId, NodeId, Result, Timestamp, check_name};
 
 const NAMES_IN_A_BATCH: usize = 1000;
@@ -148,6 +148,23 @@ impl Router {
         };
         self.0.names.insert(name.into(), home.clone());
         Ok(home)
+    }
+
+    /// Corrects a home's `NOT_FOUND`. A delete reaches the catalog first, so a database that is
+    /// still live there has not been deleted, but lost.
+    pub async fn unless_lost(&self, db: DbId, error: Error) -> Error {
+        if error != absent() {
+            return error;
+        }
+        let sql = Sql::new("SELECT name FROM databases WHERE id = ? AND state = 'live'").bind(db);
+        match self.catalog().read(sql, |row| row.get::<String>()).await.as_deref() {
+            Ok([]) => error,
+            Ok([name, ..]) => Code::Unavailable.error(format!(
+                "the home of {name} has lost it: try again once `tidewater lake reseed` has run to \
+                 its end"
+            )),
+            Err(failure) => failure.clone(),
+        }
     }
 
     pub(crate) async fn find_by_id(&self, db: DbId) -> Result<Option<Home>> {

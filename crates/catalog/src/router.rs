@@ -149,7 +149,7 @@ impl Router {
                     let found = Box::pin(self.find_fresh(name)).await;
                     let found = found.map_err(|error| attempts.fail(error))?;
                     if found.db == home.db && [first, home.group()].contains(&found.group()) {
-                        return Err(attempts.fail(error));
+                        return Err(attempts.fail(Box::pin(self.unless_lost(home.db, error)).await));
                     }
                     found
                 }
@@ -238,7 +238,9 @@ impl Router {
                 Ok(Err(Refusal::Moved { to, .. })) => (Some(self.home(home.db, &to)), not_home()),
                 _ => (self.0.ask_region.submit(name.into()).await?, not_home()),
             };
-            let Some(found) = found.filter(|_| !fresh) else { return Err(error) };
+            let Some(found) = found.filter(|_| !fresh) else {
+                return Err(self.unless_lost(home.db, error).await);
+            };
             self.0.names.insert(name.into(), found.clone());
             redirect(name, expect, found, home, call)?;
             fresh = true;

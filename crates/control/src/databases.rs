@@ -142,8 +142,10 @@ impl Control {
         {
             Ok((GroupReply::Databases(mut info), leader)) => Ok((home, info.remove(0), leader)),
             Ok(_) => unreachable!("Describe is answered with a database"),
-            Err(error) if error.code == Code::NotFound => Err(no_such_database(&entry.name)),
-            Err(error) => Err(error),
+            Err(error) => Err(match self.router().unless_lost(entry.db, error).await {
+                error if error.code == Code::NotFound => no_such_database(&entry.name),
+                error => error,
+            }),
         }
     }
 

@@ -165,6 +165,11 @@ pub enum Refusal {
     Failed(Error),
 }
 
+/// A group's answer about a database that it neither has nor has seen leave.
+pub fn absent() -> Error {
+    crate::Code::NotFound.error("the database does not exist")
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewDatabase {
     pub db: DbId,

@@ -39,6 +39,8 @@ pub enum Mend {
     Rejoin(Rejoin),
     /// Replies `Recovered`, with one for each piece. The times are when those databases were last written.
     Recover(Vec<Piece>, BTreeMap<DbId, Timestamp>),
+    /// Replies `Done`. Stands in for the lake's receipt, which a group that has stopped doesn't get.
+    Register { shards: u32, complete_to: Timestamp },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -46,6 +46,10 @@ impl Home<'_> {
                 self.report_mended(&call, Mended::Shards(self.replica.buffer.queues.len() as u32));
             }
             Mend::Recover(pieces, last_writes) => self.take_pieces(call, pieces, &last_writes),
+            Mend::Register { shards, complete_to } => {
+                self.leader.log.advance_clock(complete_to);
+                self.log_and_finish(call, &Item::Registered { shards });
+            }
             Mend::Halt if self.stopped().is_none() => {
                 self.stop(Rift::Reseeding);
                 self.park(call, "the group has not stopped yet");

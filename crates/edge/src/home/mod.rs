@@ -44,9 +44,9 @@ use crate::repair::Repairs;
 use crate::replica::{GroupKey, Replica};
 use crate::state::{Database, Fate};
 use std::time::Duration;
-use tidewater_model::home::{GroupCall, Refusal, Turn};
+use tidewater_model::home::{GroupCall, Refusal, Turn, absent};
 use tidewater_model::lineage::Rift;
-use tidewater_model::{Code, DbId, Error, GroupId, Term};
+use tidewater_model::{DbId, Error, GroupId, Term};
 use tidewater_replication::{Disk, LogId};
 
 pub struct Leader {
@@ -289,7 +289,7 @@ impl Home<'_> {
             Some(gone) if let Fate::MovedTo(route) | Fate::RefusedFrom(route) = gone.fate => {
                 Refusal::Moved { to: state.route(route).clone(), epoch: gone.epoch }
             }
-            _ => Refusal::Failed(Code::NotFound.error("the database does not exist")),
+            _ => Refusal::Failed(absent()),
         })
     }
 

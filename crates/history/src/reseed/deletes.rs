@@ -76,19 +76,6 @@ impl Reseeding {
         Ok(())
     }
 
-    /// A delete that came while a database was being rebuilt found nothing at its home. Any later
-    /// one does.
-    pub(super) async fn delete_the_revived(&mut self) -> Result<()> {
-        let recovered = std::mem::take(&mut self.recovered);
-        for page in Vec::from_iter(recovered.keys().copied()).chunks(ASKED_TOGETHER) {
-            let listed = self.control().listings_of(page).await?;
-            for Listing { db, .. } in listed.iter().filter(|it| it.is_deleted()) {
-                self.control().delete_in(recovered[db], *db).await?;
-            }
-        }
-        Ok(())
-    }
-
     /// A delete finds no home for a database that a reseed has ended, and old pointers may lead it
     /// in a circle.
     pub(super) async fn finish_deletes(&mut self) -> Result<()> {

@@ -201,12 +201,33 @@ impl Reseeding {
                     && !self.seen_to.contains(&it.db)
             };
             let lost: Vec<_> = self.homeless().filter(is_its_own).cloned().collect();
-            let ids: Vec<_> = lost.iter().map(|it| it.db).collect();
             self.recover(lost).await?;
-            let lasts = ids.into_iter().map(|db| (db, self.last_of(db))).collect();
-            kept.extend(self.continuing(group, lasts).await?);
+        } else if !self.is_preview && group != GroupId::CATALOG {
+            self.register(group).await?;
+        }
+        if self.lacks_databases(group).await? {
+            self.waiting.push((group, kept));
+            return Ok(());
         }
         self.rejoin(group, kept).await
+    }
+
+    /// Lets a group that was founded again take databases while it is stopped.
+    async fn register(&self, group: GroupId) -> Result<()> {
+        self.lake.tell(&[group], GroupNews::Register).await?;
+        let head = self.lake.head().await?;
+        let vouched = head.completeness().map(|it| it.1);
+        let complete_to = vouched.fold(head.stamp().complete_to, Ord::max);
+        let register = Mend::Register { shards: self.lake.shards(&head), complete_to };
+        self.control().mend(group, register).await.map(drop)
+    }
+
+    pub(super) async fn rejoin_the_waiting(&mut self) -> Result<()> {
+        for (group, kept) in std::mem::take(&mut self.waiting) {
+            self.rejoin(group, kept).await?;
+        }
+        self.recovered.clear();
+        Ok(())
     }
 
     /// Whether the store has lost a time in which the group's disks may have been put back too.
@@ -428,16 +449,20 @@ impl Reseeding {
         self.in_lake.extend(recoveries.iter().map(|it| (it.database.db, it.database.clone())));
         let mut homes: Vec<_> =
             recoveries.iter().map(|it| (it.database.db, it.target, it.epoch)).collect();
+        self.recovered.extend(homes.iter().map(|(db, group, _)| (*db, *group)));
         self.unrecovered.append(self.history.recover(recoveries).await?);
         homes.retain(|home| !self.unrecovered.has(home.0));
-        self.recovered.extend(homes.iter().map(|(db, group, _)| (*db, *group)));
         self.control().forget_lost(&[], &[], &homes).await
     }
 
-    async fn rejoin(&self, group: GroupId, kept: BTreeMap<DbId, Timestamp>) -> Result<()> {
+    async fn rejoin(&self, group: GroupId, mut kept: BTreeMap<DbId, Timestamp>) -> Result<()> {
         if self.is_preview {
             return Ok(());
         }
+        let given = self.recovered.iter().filter(|it| *it.1 == group).map(|it| *it.0);
+        kept.extend(
+            self.continuing(group, given.map(|db| (db, self.last_of(db))).collect()).await?,
+        );
         let head = self.lake.head().await?;
         let mark =
             head.lineage.as_ref().map(|lineage| lineage.standing(group).mark).unwrap_or_default();

@@ -4,6 +4,9 @@
 //! have been given out. Then each group that is out of step is stopped, compared with the lake, and
 //! started again, the catalog first. Where both sides have a database the home's rows win, and where
 //! only the lake has it, it is recovered. Every step is safe to repeat.
+//!
+//! The group that the catalog names for a database stays stopped until that has been rebuilt. A
+//! delete would otherwise find nothing there, and free a name that is about to be served again.
 
 pub mod afresh;
 mod buffers;
@@ -99,8 +102,10 @@ struct Reseeding {
     strays: Vec<GroupId>,
     /// Those of `routes` that have been emptied for good, and take no database.
     retired: BTreeSet<GroupId>,
-    /// The databases that have been rebuilt, and where.
+    /// The databases that have been rebuilt, or may have been, and where.
     recovered: BTreeMap<DbId, GroupId>,
+    /// The groups that have had their turn and wait for databases, with the records that they keep.
+    waiting: Vec<(GroupId, BTreeMap<DbId, Timestamp>)>,
     /// For each name that several served databases have, those and their groups, oldest first.
     namesakes: Vec<Vec<(GroupId, DatabaseInfo)>>,
     steps: Mutex<Vec<Step>>,
@@ -147,6 +152,7 @@ async fn reseed(
         strays: Vec::new(),
         retired: BTreeSet::new(),
         recovered: BTreeMap::new(),
+        waiting: Vec::new(),
         namesakes: Vec::new(),
         steps: Mutex::default(),
         unrecovered: Unrecovered::default(),
@@ -197,10 +203,16 @@ async fn reseed(
     let mut reseeded = Vec::new();
     for (route, _) in &groups {
         let status = &run.judge(route.group).await?;
-        if !emptied.contains(&route.group) && !run.is_troubled(route.group, status).await? {
-            continue;
+        if !emptied.contains(&route.group) {
+            if run.is_troubled(route.group, status).await? {
+                troubled.push(describe(route, status));
+            } else if run.lacks_databases(route.group).await? {
+                let cause = "lacks databases, which are rebuilt from the lake";
+                troubled.push(json!({"id": route.group, "region": route.region, "cause": cause}));
+            } else {
+                continue;
+            }
         }
-        troubled.extend((!emptied.contains(&route.group)).then(|| describe(route, status)));
         reseeded.push(route.group);
         run.reseed_group(route, status).await?;
         // It can retire now, and its members then remove it.
@@ -212,7 +224,7 @@ async fn reseed(
         run.recover(lost).await?;
     }
     run.see_to_the_homeless(&reseeded).await?;
-    run.delete_the_revived().await?;
+    run.rejoin_the_waiting().await?;
     if !preview && !reseeded.is_empty() {
         run.mend_what_moved_meanwhile(&groups).await?;
     }
@@ -314,7 +326,7 @@ impl Reseeding {
                 self.reseed_group(route, &self.judge(route.group).await?).await?;
             }
             self.see_to_the_homeless(&parted).await?;
-            self.delete_the_revived().await?;
+            self.rejoin_the_waiting().await?;
         }
         Err(Code::OutcomeUnknown
             .error("groups keep falling out of step with the lake: run this again"))
@@ -500,6 +512,15 @@ impl Reseeding {
     /// The databases that are alive in the lake, and that no group is known to hold.
     fn homeless(&self) -> impl Iterator<Item = &Database> {
         self.in_lake.values().filter(|it| !it.is_deleted() && !self.owners.contains_key(&it.db))
+    }
+
+    /// Whether the catalog names this group for a database that is still to be rebuilt.
+    async fn lacks_databases(&mut self, group: GroupId) -> Result<bool> {
+        let is_named = |db| self.listings.get(db).is_some_and(|it| it.home == group);
+        let lost = self.homeless().filter(|it| is_named(&it.db) && self.is_wanted(it));
+        let lost = Vec::from_iter(lost.map(|it| it.db).filter(|db| !self.seen_to.contains(db)));
+        self.look_again(&lost).await?;
+        Ok(!self.retired.contains(&group) && lost.iter().any(|db| !self.owners.contains_key(db)))
     }
 
     async fn see_to_the_homeless(&mut self, reseeded: &[GroupId]) -> Result<()> {

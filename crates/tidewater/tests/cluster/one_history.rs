@@ -465,6 +465,45 @@ fn a_group_whose_disks_are_all_emptied_is_rebuilt_from_the_lake() {
     check_in_step(&client, "acme", &["notes"]);
 }
 
+/// `--only-deleted` takes a row with such an id for the same row on both sides of a reseed.
+#[test]
+fn autoincrement_gives_no_id_again_after_a_rebuild_from_the_lake() {
+    let cluster = cluster(1);
+    let client = with_databases(&cluster, "us-east", &["acme"]);
+    let tables = ["jobs", "emptied", "renamed", "raised"];
+    for table in ["emptied", "first", "raised"] {
+        let make = format!("CREATE TABLE {table}(id INTEGER PRIMARY KEY AUTOINCREMENT, title)");
+        run(&client, "acme", &make);
+    }
+    let count_to_40 = "INSERT INTO jobs(id) VALUES (40); DELETE FROM jobs WHERE id = 40;
+        INSERT INTO emptied(id) VALUES (40); DELETE FROM emptied;
+        INSERT INTO first(id) VALUES (1), (40); DELETE FROM first WHERE id = 40;
+        ALTER TABLE first RENAME TO renamed;
+        INSERT INTO raised(id) VALUES (1);
+        UPDATE sqlite_sequence SET seq = 40 WHERE name = 'raised'";
+    client.script("acme", count_to_40).unwrap();
+    // The second time, the lake has the counters only from a reseed's record.
+    for (next, empties_the_store) in [(41, false), (42, true)] {
+        query_now(&client, "field", JOBS);
+        wait_for_empty_buffers(&client);
+        if empties_the_store {
+            cluster.put_back(&["store"]).unwrap();
+            wait_for_problem(&cluster, "tidewater lake reseed");
+            printed_json(&cluster, &["lake", "reseed"]);
+            query_now(&client, "field", JOBS);
+        }
+        cluster.put_back(&["us-east"]).unwrap();
+        wait_for_problem(&cluster, "tidewater lake reseed");
+        let reply = printed_json(&cluster, &["lake", "reseed"]);
+        assert_eq!(steps(&reply)["acme"][0], "recover");
+        for table in tables {
+            let insert = format!("INSERT INTO {table}(title) VALUES ('new') RETURNING id");
+            assert_eq!(run(&client, "acme", &insert), json!([[next]]), "{table}");
+            run(&client, "acme", &format!("DELETE FROM {table} WHERE id = {next}"));
+        }
+    }
+}
+
 #[test]
 fn a_newer_copy_of_the_store_can_be_put_back_after_an_older_one_was_reseeded() {
     let cluster = cluster(1);
@@ -645,7 +684,7 @@ fn a_reseed_mends_a_store_that_was_emptied_of_all_but_its_head() {
     check_in_step(&client, "acme", &["notes"]);
 }
 
-/// Emptied groups serve again before their databases are rebuilt, which takes a while on a slow store.
+/// A rebuild takes a while on a slow store.
 #[test]
 fn a_database_that_is_deleted_while_a_reseed_rebuilds_it_stays_deleted() {
     let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--store-latency", "50"]);
