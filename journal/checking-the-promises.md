@@ -19,6 +19,8 @@ each record against the promises, with the checker unchanged. All runs used unop
 | The same, by the tester of the core: every default phase | 60417 | 527,784 | 222 | R1, once: a lake node stayed down when `dev start` came 0.2 s after its kill |
 | The same, `mixed`, `stalled-lake` and `storm` with the mended check, spare edges and a short retention | 60418 | 280,879 | 199 | None |
 | The same, `calm` | 60420 | 84,965 | 0 | None |
+| `acff9ce`, every default phase, `--seconds 75` | 30106 | 916,427 | 175 | P9, in 2 of 9,582 checks, in `buffers`: us-east-1 used 44.7 MiB of its 24.0 MiB. The longest lag was 16.0 s. The record was lost. [Since fixed](bug-moves-overfill-a-buffer.md) |
+| The same, `buffers` four times, to find that cause | 30106 | 201,926 | 12 | None, which clears nothing: the bug needs an evacuation at the right moment |
 
 A run with spare edges and a short retention (seed 90614), on the code of seed 90613, broke nothing.
 

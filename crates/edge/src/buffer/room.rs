@@ -159,6 +159,21 @@ impl Room {
         self.buffered + adding < self.cap - self.cap / 32 && self.has_disk_reserve()
     }
 
+    /// Takes that room for a move's records on each of the target's members, if all have it. Those of
+    /// a spanning group have other groups, so a follower may be far fuller than its leader.
+    pub fn claim_for_move(&mut self, group: GroupId, adding: u64) -> bool {
+        let (has_own, reserve) = (self.has_reserve(adding), self.cap / 32);
+        let followers = self.reports.iter_mut().filter(|((of, _), _)| *of == group);
+        let lefts: Vec<_> = followers.map(|(_, (left, _))| left).collect();
+        // One that has nothing left doesn't say how much of its reserve is gone.
+        let fits = |left: u64| adding == 0 || left > 0 && adding < left + reserve;
+        let has_room = has_own && lefts.iter().all(|left| fits(**left));
+        if has_room {
+            lefts.into_iter().for_each(|left| *left = left.saturating_sub(adding));
+        }
+        has_room
+    }
+
     pub fn has_disk_reserve(&self) -> bool {
         self.headroom() > 0
     }

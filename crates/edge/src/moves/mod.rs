@@ -93,6 +93,13 @@ struct Part<Packed = Bytes> {
     adopt: Option<(Identity, Lsn)>,
 }
 
+impl Part {
+    /// What its records add to the target's buffer.
+    fn weight(&self) -> u64 {
+        self.records.iter().map(crate::buffer::weight).sum()
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Head {
     db: DbId,

@@ -1,7 +1,7 @@
 //! The target's leader: logs each parcel that it is offered, and answers once that is applied.
 
 use super::overlap::Overlap;
-use super::{Answer, Offer};
+use super::{Answer, Head, Offer, Parcel, Part};
 use crate::entry::{Item, Packed};
 use crate::env::Env;
 use crate::home::{Home, Waiter};
@@ -65,14 +65,15 @@ impl Home<'_> {
         overlap.leave_out_of(&mut parcel);
         let pages: u64 = parcel.parts.iter().map(|part| u64::from(part.count)).sum();
         let fits = pages * (tidewater_engine::PAGE_BYTES as u64) < self.env.room.left_on_disk();
-        let records = parcel.parts.iter().flat_map(|part| &part.records);
-        let weight = records.map(crate::buffer::weight).sum();
-        let room = fits && self.env.room.has_reserve(weight);
+        let weight = parcel.parts.iter().map(Part::weight).sum();
+        let room = fits && self.env.room.claim_for_move(self.replica.id, weight);
+        let (mut item, weight) =
+            if room { (Vec::new(), weight) } else { self.without_room(&parcel) };
         self.leader.moves.arriving_weight += weight;
         self.env.room.buffered += weight;
         let heads: Vec<_> = parcel.parts.iter().map(|part| part.head).collect();
         self.leader.log.advance_clock(time);
-        let item = Item::Parcel { parcel: parcel.map(Packed::Owned), room }.to_vec();
+        Item::Parcel { parcel: parcel.map(Packed::Owned), room }.encode(&mut item);
         let commit = move |home: &mut Home<'_>, ready| {
             let ticket = home.log_ready(ready);
             let reply = move |home: &mut Home<'_>, ()| {
@@ -88,6 +89,24 @@ impl Home<'_> {
             true => self.stage(item, None, commit),
             false => self.stage_last(item, commit),
         }
+    }
+
+    /// The items that go before a parcel for which there is no room, and what it then adds to the
+    /// buffer. A sealed database's last few records are taken all the same. If it brings a parcel's
+    /// worth, what has arrived of it is dropped first, so that it is refused and its source resumes.
+    fn without_room(&self, parcel: &Parcel) -> (Vec<u8>, u64) {
+        let (mut items, mut weight) = (Vec::new(), 0);
+        for part in parcel.parts.iter().filter(|part| part.head.sealed) {
+            let Head { db, epoch, .. } = part.head;
+            match self.replica.state.arriving.get(&db).filter(|it| it.epoch == epoch) {
+                Some(it) if part.weight() >= self.env.config.parcel_bytes as u64 => {
+                    Item::Discard { db, born: it.stored.born }.encode(&mut items);
+                }
+                Some(_) => weight += part.weight(),
+                None => {}
+            }
+        }
+        (items, weight)
     }
 
     pub(super) fn discard_abandoned(&mut self) {

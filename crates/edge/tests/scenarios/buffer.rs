@@ -1,9 +1,9 @@
 //! What happens while the lake is away.
 
 use crate::fleet::*;
-use crate::serving::{publish, with_app};
-use tidewater_model::home::{GroupCall, GroupReply};
-use tidewater_model::{Code, DbId, Epoch};
+use crate::serving::{begin, publish, with_app, within};
+use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, NodeCall};
+use tidewater_model::{Code, DbId, Epoch, GroupId, NodeId};
 
 /// Writes until a write is refused, and returns how many were taken.
 fn write_until_full(fleet: &mut Fleet, db: DbId) -> usize {
@@ -61,9 +61,85 @@ fn a_move_whose_records_would_overfill_the_target_is_declined() {
         fleet.call(A, GroupCall::Move { databases: vec![(DB, Epoch(1))], target: route(B) });
     assert!(matches!(moved, Ok(GroupReply::Moved(results)) if results[0].1.is_err()));
     for node in route(B).members {
-        let status = fleet.core(node).node_call(tidewater_model::home::NodeCall::Status);
+        let status = fleet.core(node).node_call(NodeCall::Status);
         assert!(status.buffer_bytes < status.buffer_cap_bytes);
     }
+}
+
+/// Moves databases, and checks at every step that no edge is over its cap. Says how many have moved.
+fn move_within_caps(
+    fleet: &mut Fleet,
+    (source, target): (GroupId, GroupRoute),
+    databases: &[DbId],
+    meanwhile: impl FnOnce(&mut Fleet),
+) -> usize {
+    let databases = databases.iter().map(|db| (*db, Epoch(1))).collect();
+    let moving = fleet.send(source, GroupCall::Move { databases, target });
+    meanwhile(fleet);
+    fleet.until("the moves end", |fleet| {
+        for node in (1..=6).map(NodeId) {
+            let used = fleet.buffered(node);
+            assert!(used <= 256 << 10, "edge {node} has {used} bytes in a buffer of 256 KiB");
+        }
+        fleet.is_answered(moving)
+    });
+    let Ok(GroupReply::Moved(results)) = fleet.reply(moving) else { panic!("no results") };
+    results.iter().filter(|(_, result)| result.is_ok()).count()
+}
+
+#[test]
+fn p9_records_that_a_full_target_turns_away_take_none_of_its_buffer() {
+    let mut fleet = Fleet::with(|config| config.buffer_bytes = 256 << 10);
+    let guests = [11, 12, 13].map(DbId);
+    guests.iter().for_each(|db| fleet.create(B, *db));
+    fleet.lake.down = true;
+    guests.iter().for_each(|db| fleet.fill(B, *db, 120));
+    write_until_full(&mut fleet, DB);
+    assert_eq!(move_within_caps(&mut fleet, (B, route(A)), &guests, |_| {}), 0);
+}
+
+#[test]
+fn p9_a_move_into_a_spanning_group_overfills_no_follower() {
+    let mut fleet = Fleet::with(|config| config.buffer_bytes = 256 << 10);
+    let members = [4, 1, 2].map(NodeId).to_vec();
+    let spanning = GroupRoute { group: GroupId(4), region: "wide".into(), members };
+    for node in &spanning.members {
+        fleet.core(*node).node_call(NodeCall::FoundGroup(spanning.clone()));
+    }
+    fleet.until("it registers", |fleet| fleet.lake.complete.len() == 3);
+    assert_eq!(fleet.leader(spanning.group), NodeId(4));
+    let (heavy, light) = (DbId(11), DbId(12));
+    [heavy, light].into_iter().for_each(|db| fleet.create(B, db));
+    fleet.lake.down = true;
+    (0..50).for_each(|_| fleet.fill(B, heavy, 4));
+    fleet.fill(B, light, 4);
+    write_until_full(&mut fleet, DB);
+    fleet.wait(2.0);
+    assert_eq!(move_within_caps(&mut fleet, (B, spanning.clone()), &[light], |_| {}), 1);
+    assert_eq!(move_within_caps(&mut fleet, (B, spanning), &[heavy], |_| {}), 0);
+    fleet.lake.down = false;
+    fleet.check_lake(B, heavy);
+}
+
+#[test]
+fn p9_a_large_commit_just_before_the_seal_overfills_no_target() {
+    let mut fleet = Fleet::with(|config| config.buffer_bytes = 256 << 10);
+    let resident = DbId(11);
+    fleet.create(B, resident);
+    fleet.sql(A, DB, "INSERT INTO t VALUES (1, zeroblob(150000))");
+    fleet.wait(6.0);
+    fleet.lake.down = true;
+    fleet.fill(B, resident, 400);
+    // It changes few pages, so no further round comes before the seal.
+    let session = begin(&mut fleet, DB, "UPDATE t SET body = unhex('01' || hex(zeroblob(149999)))");
+    let commit = |fleet: &mut Fleet| {
+        fleet.wait(0.5);
+        rows(&sql_reply(fleet.run(A, DB, within(session, "COMMIT")))).unwrap();
+    };
+    assert_eq!(move_within_caps(&mut fleet, (A, route(B)), &[DB], commit), 0);
+    assert_eq!(fleet.sql(A, DB, "SELECT hex(substr(body, 1, 1)) FROM t"), [["01".into()]]);
+    fleet.lake.down = false;
+    fleet.check_lake(A, DB);
 }
 
 #[test]
