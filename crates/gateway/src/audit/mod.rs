@@ -107,8 +107,8 @@ struct Shared {
 #[derive(Default)]
 struct HandedOver {
     entries: Vec<String>,
-    /// The last of them has been given twice, so if the catalog lacks it, it was trimmed.
-    is_repeated: bool,
+    /// The stamp of the last hand-over, or zero before the first.
+    stamp: Timestamp,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -212,20 +212,17 @@ impl Audit {
 
     async fn hand_over(self) -> Result<()> {
         let mut handed_over = self.0.handed_over.lock().await;
-        // A catalog that has been put back from a copy lacks the newest entries first.
-        if let Some(last) = handed_over.entries.last().filter(|_| !handed_over.is_repeated)
-            && !table::has(&self.0.router, last).await?
+        // No entry can tell whether the catalog was put back: another node may have given it again.
+        if !handed_over.entries.is_empty()
+            && table::stamp(&self.0.router).await? < handed_over.stamp
         {
-            for batch in handed_over.entries.chunks(BATCH) {
-                table::insert(&self.0.router, batch).await?;
-            }
-            handed_over.is_repeated = true;
+            let mut waiting = self.0.waiting.lock().await;
+            waiting.splice(..0, std::mem::take(&mut *handed_over).entries);
         }
         let entries = self.0.waiting.lock().await.clone();
         for batch in entries.chunks(BATCH) {
-            table::insert(&self.0.router, batch).await?;
+            handed_over.stamp = table::hand_over(&self.0.router, batch, handed_over.stamp).await?;
             handed_over.entries.extend(self.0.waiting.lock().await.drain(..batch.len()));
-            handed_over.is_repeated = false;
         }
         if let Some(stale) = handed_over.entries.len().checked_sub(KEPT_ENTRIES)
             && stale >= KEPT_ENTRIES

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use std::time::Duration;
 use tidewater_catalog::{Router, Row, Sql};
 use tidewater_model::config::{NodeConfig, Role};
-use tidewater_model::{Code, GroupId, Moment, Result, check_name};
+use tidewater_model::{Code, GroupId, Moment, Result, Timestamp, check_name};
 use tidewater_net::Service;
 
 const TRIM_TIME: Duration = Duration::from_secs(60);
@@ -20,9 +20,13 @@ const TRIMMED_AT_ONCE: usize = 2000;
 const MOST_TRIMMED: usize = 500_000;
 const MOST_LISTED: u32 = 1000;
 
+pub async fn insert(router: &Router, entries: &[String]) -> Result<()> {
+    router.catalog().write([insertion(entries)]).await.map(drop)
+}
+
 /// Entries may come again, and in any order. Of two that are unknown, the one that the handler has
 /// checked stands.
-pub async fn insert(router: &Router, entries: &[String]) -> Result<()> {
+fn insertion(entries: &[String]) -> Sql {
     let list = format!("[{}]", entries.join(","));
     let insert = Sql::new(
         "INSERT INTO audit (id, action, db, copy, entry)
@@ -32,12 +36,32 @@ pub async fn insert(router: &Router, entries: &[String]) -> Result<()> {
          ON CONFLICT DO UPDATE SET entry = excluded.entry, db = excluded.db, copy = excluded.copy
          WHERE entry->>'outcome' = 'unknown' AND excluded.entry->'$.details.asked' IS NULL",
     );
-    router.catalog().write([insert.bind(&list)]).await.map(drop)
+    insert.bind(&list)
 }
 
-pub async fn has(router: &Router, entry: &str) -> Result<bool> {
-    let sql = Sql::new("SELECT 1 FROM audit WHERE id = ?->>'id'").bind(entry);
-    Ok(!router.catalog().read(sql, |_| ()).await?.is_empty())
+/// Inserts entries, and returns this node's next stamp. A catalog that lacks the `last` keeps its
+/// older one, and so goes on showing that it was put back.
+///
+/// A stamp's row has no action, and passes for a refused entry, so it is never listed.
+pub async fn hand_over(router: &Router, entries: &[String], last: Timestamp) -> Result<Timestamp> {
+    let next = Timestamp::now().max(Timestamp(last.0 + 1));
+    let stamp = Sql::new(
+        "REPLACE INTO audit (id, action, entry)
+         SELECT ?1, '', json_object('outcome', 'refused', 'stamp', ?2)
+         WHERE ?3 <= coalesce((SELECT entry->>'stamp' FROM audit WHERE id = ?1), 0)",
+    );
+    let stamp = stamp.bind(stamp_id(router)).bind(next).bind(last);
+    router.catalog().write([insertion(entries), stamp]).await.map(|_| next)
+}
+
+/// That of this node's last hand-over which the catalog has, with all before it.
+pub async fn stamp(router: &Router) -> Result<Timestamp> {
+    let sql = Sql::new("SELECT entry->>'stamp' FROM audit WHERE id = ?").bind(stamp_id(router));
+    Ok(router.catalog().read(sql, |row| row.get()).await?.pop().unwrap_or_default())
+}
+
+fn stamp_id(router: &Router) -> String {
+    format!("node-{}", router.net().me())
 }
 
 pub async fn keep_trimming(router: Router) {
@@ -70,7 +94,8 @@ const SURPLUS: &str = "
 
 async fn trim(router: &Router) -> Result<()> {
     let kept = router.net().config().audit_entries.get();
-    let over = Sql::new("SELECT action FROM audit GROUP BY action HAVING count(*) > ?").bind(kept);
+    let over = "SELECT action FROM audit WHERE action <> '' GROUP BY action HAVING count(*) > ?";
+    let over = Sql::new(over).bind(kept);
     for action in router.catalog().read(over, |row| row.get::<String>()).await? {
         let surplus = Sql::new(SURPLUS).bind(action).bind(kept).bind(MOST_TRIMMED);
         let surplus = router.catalog().read(surplus, |row| row.get::<String>()).await?;

@@ -16,6 +16,7 @@ cases! {
     leak_revoked_admin_keeps_a_token_that_no_entry_names,
     leak_revoked_token_acts_through_a_slow_body,
     leak_revoked_token_fetches_rows,
+    loss_audit_entries_go_with_a_copy_made_while_a_fork_waits,
     loss_audit_entry_goes_with_one_disk,
     loss_audit_entry_goes_with_the_catalogs_copy,
     loss_tenant_pushes_others_reads_out_of_the_trail,
