@@ -35,7 +35,7 @@ The tester of that fix found that it also shrank the floor over a store that was
 (`stop_slow_store_shrinks_the_floor_until_writes_are_refused`). Now, if half the backlog takes three quarters of the time or more, the floor
 comes back. `p9_a_lake_whose_rounds_are_long_at_any_size_gets_its_floor_back` takes 29 writes, and took 4. Learning that costs a few rounds: in two runs
 of the case, 341 and 442 of 665 writes were taken, and two were refused in the first. A fixed floor took 388 to 463, and the first fix about 220.
-On a simulated lake whose every round takes 10 s, each shipment times out, and a queue crawls at one record in 40 s. That was not tried on a real one.
+On a simulated lake whose every round takes 10 s, each shipment times out, and a queue crawls at one record in 40 s. A real one does so only [when its rounds pass 14 s](bug-long-rounds-confirm-nothing.md).
 
 **Still open: the writes before the lake has proved slow.** `p8_holds_on_a_lake_too_slow_for_the_floor` is expected to fail. Until its first
 answer, a starved lake looks like one that is about to answer, and like one whose store has just hung. An edge that acknowledges a second transaction

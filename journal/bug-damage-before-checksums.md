@@ -21,7 +21,9 @@ damaged files were read with PyArrow, with its checks on, and gave 2.625 with no
 written for that value, and no reader of the lake alone can be right for both. Refusing all such files would take away retained moments.
 
 **Not built:** homes now examine a database once after an upgrade, and can log rows with no stop. Having that log every row of a database
-that 0.2.0 or earlier wrote would mend its live rows from then on, at the cost of shipping them all again.
+that 0.2.0 or earlier wrote would mend its live rows from then on, at the cost of shipping them all again. It would also put a change that no client
+made into every row's history and the feed, and would leave the wrong answer until each database's turn. Comparing first needs the lake's rows, which a home
+doesn't have.
 
 **What can't:** a value that has been overwritten or deleted since is in that file alone, and either value is one that
 a client could have written.

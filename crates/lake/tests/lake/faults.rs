@@ -120,6 +120,36 @@ fn p2_an_offer_whose_commit_went_unanswered_lands_once() {
     run(lost_answer_of_head());
 }
 
+/// Ships more and more while each request of the store takes this long, and expects a receipt.
+async fn confirms_while_the_store_takes(latency: Duration) {
+    let (node, mut world) = start(1, |_| {}).await;
+    world.act(10);
+    world.settle(&node).await;
+    let before = node.store.peek().await.unwrap().snapshot;
+    node.store.set(move |_, _| Fate::Slow(latency));
+    for _ in 0..10 {
+        world.act(10);
+        if node.ship(&world.shipment(true)).await.is_ok_and(|it| !it.watermarks.is_empty()) {
+            return;
+        }
+    }
+    assert!(node.store.peek().await.unwrap().snapshot > before, "nothing was committed");
+    panic!("the lake commits, and confirms nothing");
+}
+
+#[test]
+fn a_lake_whose_rounds_take_10_s_confirms_records() {
+    run(confirms_while_the_store_takes(Duration::from_secs(2)));
+}
+
+/// An open bug: a shipment is given up after 14 s, even if its round then commits it.
+#[test]
+fn a_lake_whose_rounds_take_over_14_s_confirms_records() {
+    crate::open_bug::fails_with("commits, and confirms nothing", || {
+        run(confirms_while_the_store_takes(Duration::from_secs(4)));
+    });
+}
+
 #[test]
 fn p5_a_late_put_of_head_changes_nothing() {
     run(late_put_of_head());

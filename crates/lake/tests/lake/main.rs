@@ -6,6 +6,8 @@ mod completeness;
 mod damage;
 mod faults;
 mod histories;
+#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
+mod open_bug;
 mod planted;
 mod retention;
 #[allow(dead_code, reason = "the benchmarks use the rest")]
