@@ -13,7 +13,9 @@
 - **Cost:** One more round trip in each commit.
 - **Tests:** `lake`: `nothing_is_committed_over_an_emptied_store_that_lets_any_tag_match_a_missing_key`.
 
-**Still open: a reseed doesn't mend that state by itself.** It would have to delete `head`, and so all history, on a guess that the bucket
-was emptied. The best rule that was found, that nothing is left which is older than the newest missing object, also holds in a young lake
-that has lost its one oldest file, which a backup would mend. So the operator empties the bucket again.
-`a_reseed_mends_a_store_that_was_emptied_of_all_but_its_head` expects the first reseed to fail, and checks that remedy.
+**A reseed didn't mend that state.** It has to delete `head`, and so all history. With `--yes` it now does so if `head` names files and the store has
+no file, manifest or version at all, since nothing can then be lost. `a_reseed_mends_a_store_that_was_emptied_of_all_but_its_head` shows it.
+
+If the lake has written files since the emptying, the store can't be told from one with missing objects. The best rule that was found, that nothing is
+left which is older than the newest missing object, also holds in a young lake that has lost its one oldest file, which a backup would mend. So there
+the operator chooses, as for any damage: a backup, or an empty bucket.

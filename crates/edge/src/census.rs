@@ -16,6 +16,8 @@ pub struct Census {
     pub failed_upgrades: BTreeSet<(AppId, DbId)>,
     /// All that are sealed, and some that have been resumed since.
     pub sealed: BTreeSet<DbId>,
+    /// The times before which databases' tokens are void, until the node has taken them.
+    pub revocations: BTreeMap<DbId, Timestamp>,
     /// Those that were adopted or released lately, oldest first.
     moves: VecDeque<(Timestamp, AppId, MoveSeen)>,
 }
@@ -35,6 +37,9 @@ impl Census {
         let identity = &database.identity;
         self.size_bytes += database.stored.bytes();
         self.sealed.extend(database.sealed_for.map(|_| db));
+        if identity.tokens_revoked_before > Timestamp(0) {
+            self.revocations.insert(db, identity.tokens_revoked_before);
+        }
         if let Some(app) = identity.app {
             *self.by_version.entry((app, identity.version)).or_default() += 1;
             self.failed_upgrades.extend(identity.failed_upgrade.as_ref().map(|_| (app, db)));

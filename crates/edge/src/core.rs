@@ -23,7 +23,7 @@ use tidewater_model::home::{Electorates, GroupCall, GroupView, LocalGroups, Node
 use tidewater_model::lineage::Rift;
 use tidewater_model::memory::MEMORY;
 use tidewater_model::shipping::Receipt;
-use tidewater_model::{GroupId, NodeId};
+use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
 use tidewater_replication::{Disk, Event, LogWriter, Now, Raft};
 
 /// How often timeouts are checked and background work is started.
@@ -313,6 +313,12 @@ impl Core {
         self.shrink_caches();
         self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
         std::mem::take(&mut self.env.outputs)
+    }
+
+    /// The revocations that its groups have loaded or applied since the last call.
+    pub fn take_revocations(&mut self) -> Vec<(DbId, Timestamp)> {
+        let censuses = self.groups.values_mut().map(|group| &mut group.replica.census);
+        censuses.flat_map(|census| std::mem::take(&mut census.revocations)).collect()
     }
 
     pub(crate) fn group_by_key(&mut self, key: GroupKey) -> Option<(&mut Group, &mut Env)> {

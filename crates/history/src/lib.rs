@@ -16,6 +16,7 @@ mod earliest;
 mod export;
 mod file;
 mod find;
+mod gaps;
 mod load;
 mod namesakes;
 mod pages;
@@ -29,6 +30,8 @@ mod retyped;
 mod room;
 pub mod routes;
 mod tables;
+
+pub use gaps::gap_finder;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};

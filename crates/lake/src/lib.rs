@@ -11,6 +11,7 @@ mod damage;
 mod doubts;
 mod files;
 mod idle;
+mod inherited;
 pub mod layout;
 pub mod manifest;
 mod needed;
@@ -27,6 +28,7 @@ mod uploads;
 mod write_off;
 
 pub use files::{Lacking, Suffixes, is_containing_panics, is_wide};
+pub use inherited::{FindGap, awaits_comparison};
 pub use needed::check_copy;
 pub use options::Options;
 pub use parts::StoredPart;
@@ -51,13 +53,14 @@ pub struct Lake {
     options: Arc<Options>,
     compactor: Arc<compact::Compactor>,
     lost_parts: Arc<parts::LostParts>,
+    inherited: Arc<inherited::Findings>,
     stands_aside: Arc<AtomicBool>,
     stopped: CancellationToken,
 }
 
 /// Starts a lake node. If the store holds no lake yet, it makes one.
 pub fn start(net: Net, store: Arc<dyn ObjectStore>) -> Lake {
-    let options = Options { follows: Some(net.clone()), ..Options::new(net.config().lake.clone()) };
+    let options = Options::following(&net);
     start_with(net, store, options)
 }
 
@@ -71,6 +74,7 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
         options: Arc::new(options),
         compactor: Arc::default(),
         lost_parts: Arc::default(),
+        inherited: Arc::default(),
         stands_aside: Arc::default(),
         stopped: CancellationToken::new(),
     };
@@ -84,6 +88,12 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
 impl Lake {
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
         &self.objects.store
+    }
+
+    /// Whether the store has this cluster's lake, even an old copy of it, or has none.
+    pub async fn owns_store(&self) -> tidewater_model::Result<bool> {
+        let head = self.objects.read_head().await?;
+        Ok(head.is_none_or(|(head, _)| self.objects.check_owner(&head).is_ok()))
     }
 
     /// While set, other lake nodes ingest this one's shards, if there are any that can.

@@ -133,6 +133,10 @@ impl Lake {
     ) -> Option<Input<Responder>> {
         if call.service == Service::Ship {
             let mut shipment: Shipment = call.decode()?;
+            if let Some(refusal) = self.hold_back_inherited(call.from, &shipment) {
+                call.reply(&refusal);
+                return None;
+            }
             if let Some(part) = shipment.part.take() {
                 let lake = self.clone();
                 self.spawn(async move {

@@ -351,7 +351,7 @@ impl Objects {
         Ok(Some((head, tag.ok_or_else(|| Fault::unreadable(&path, "it has no ETag"))?)))
     }
 
-    fn check_owner(&self, head: &Head) -> Result<(), Error> {
+    pub fn check_owner(&self, head: &Head) -> Result<(), Error> {
         head.check_owner(self.cluster, self.is_inherited.load(Relaxed))
     }
 

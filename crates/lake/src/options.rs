@@ -1,5 +1,6 @@
 //! What a lake node is told: its configuration, its clock, and the sizes at which compaction acts.
 
+use crate::FindGap;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::Timestamp;
@@ -12,6 +13,8 @@ pub struct Options {
     pub config: LakeConfig,
     /// The node whose retention and grace are followed as they change, in place of `config`'s.
     pub follows: Option<Net>,
+    /// Without it, a group of 0.2.0 or earlier is taken to be in step with the store.
+    pub find_gap: Option<FindGap>,
     pub clock: Arc<dyn Fn() -> Timestamp + Send + Sync>,
     /// How long a read waits for history to be complete.
     pub patience: Duration,
@@ -37,10 +40,16 @@ pub struct Options {
 }
 
 impl Options {
+    /// As a node's configuration has them, now and after it is reloaded.
+    pub fn following(net: &Net) -> Self {
+        Self { follows: Some(net.clone()), ..Self::new(net.config().lake.clone()) }
+    }
+
     pub fn new(config: LakeConfig) -> Self {
         Self {
             config,
             follows: None,
+            find_gap: None,
             clock: Arc::new(Timestamp::now),
             patience: Duration::from_secs(10),
             automatic: true,

@@ -1,7 +1,7 @@
 //! The lake's part in joining parted histories, and in refusing the moments that were lost.
 
 use crate::files::log;
-use crate::manifest::{Head, Lane, Lineage};
+use crate::manifest::{APPS_FOLDER, HEAD_PATH, Head, Lane, Lineage, SHARDS_FOLDER, SHARED_FOLDER};
 use crate::objects::{CONCURRENCY, Objects, Outcome};
 use crate::protocol::{Commit, Condition, Draft, State, Trouble};
 use crate::read::database::{STORED_ROW, stored_rows};
@@ -30,7 +30,7 @@ impl Lake {
         self.stored_as(self.objects.is_inherited.load(Relaxed)).await
     }
 
-    async fn stored_as(&self, is_inherited: bool) -> Result<(Self, Arc<Head>)> {
+    pub(crate) async fn stored_as(&self, is_inherited: bool) -> Result<(Self, Arc<Head>)> {
         let objects = Objects::new(self.store().clone(), STORED_CACHE_BYTES, self.net.cluster());
         objects.verdict.send_replace(Some(Ok(())));
         objects.is_inherited.store(is_inherited, Relaxed);
@@ -49,6 +49,24 @@ impl Lake {
             return Ok(false);
         }
         self.resume_from(self.stored_as(true).await?.0, &[]).await.map(|()| true)
+    }
+
+    /// On an operator's word, deletes a `head` of this cluster's that names files, in a store that has
+    /// none at all. The store is then simply empty. Says whether it did.
+    pub async fn delete_lone_head(&self) -> Result<bool> {
+        // One that is damaged, or not this cluster's, is reported elsewhere.
+        let head = self.objects.read_head().await.ok().flatten().map(|(head, _)| head);
+        let head = head.filter(|head| self.objects.check_owner(head).is_ok());
+        if head.is_none_or(|head| head.shards.iter().all(|shard| shard.mark.is_none())) {
+            return Ok(false);
+        }
+        for folder in [APPS_FOLDER, SHARED_FOLDER, SHARDS_FOLDER] {
+            if !self.objects.list(folder).await?.is_empty() {
+                return Ok(false);
+            }
+        }
+        tracing::warn!("the store has lost all that its `head` names, so that is deleted");
+        Ok(self.objects.delete(vec![HEAD_PATH.into()]).await?.is_empty())
     }
 
     /// Whether the store lacks what the cluster has heard of.

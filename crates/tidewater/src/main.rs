@@ -6,7 +6,7 @@ mod init;
 mod kernel;
 mod memory;
 mod node;
-mod revoked_in_catalog;
+mod revoked_earlier;
 mod revoked_in_store;
 mod stop;
 

@@ -8,6 +8,7 @@ use tidewater_auth::Authority;
 use tidewater_catalog::Router;
 use tidewater_edge::Edge;
 use tidewater_gateway::Revocations;
+use tidewater_lake::Options;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_net::{FileKind, Net};
 use tidewater_threads::Threads;
@@ -96,18 +97,26 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();
     let router = Router::new(net.clone(), local);
     let revocations = Revocations::start(net.clone(), authority.clone()).await?;
+    if let Some(edge) = edge.clone().filter(|_| authority.needs_tokens()) {
+        tokio::spawn(crate::revoked_earlier::take_from_homes(edge, revocations.clone()));
+    }
     let control = tidewater_control::Control::start(router.clone());
     let queries = tidewater_analytics::PostgresQueries::default();
     control.report_crashes(crashes);
     let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
         let store = tidewater_store::connect(&net).await?;
-        let revoked = crate::revoked_in_store::take_in(&store, &revocations).await?;
-        let lake = tidewater_lake::start(net.clone(), store);
+        let find_gap = Some(tidewater_history::gap_finder(control.clone()));
+        let options = Options { find_gap, ..Options::following(&net) };
+        let lake = tidewater_lake::start_with(net.clone(), store, options);
+        let revoked = crate::revoked_in_store::take_in(&lake, &revocations).await?;
         lake.check_settings().await?;
         tokio::spawn(crate::revoked_in_store::keep_up(lake.clone(), revocations.clone(), revoked));
         if authority.needs_tokens() {
-            tokio::spawn(crate::revoked_in_catalog::take_in(control.clone(), revocations.clone()));
+            tokio::spawn(crate::revoked_earlier::take_from_catalog(
+                control.clone(),
+                revocations.clone(),
+            ));
         }
         let checked = lake.clone();
         control.check_lake_with(move || {

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, anyhow};
 use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
 use std::collections::HashSet;
 use std::time::Duration;
 use tidewater_auth::Revocation;
@@ -20,16 +20,20 @@ const LIST_EVERY: Duration = Duration::from_secs(5 * 60);
 /// One that is needless stays for this long, for a backup that is under way and a clock that is ahead.
 const KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// Takes in what the store has, and returns that.
-pub async fn take_in(store: &dyn ObjectStore, revocations: &Revocations) -> Result<HashSet<Path>> {
-    let list = || store.list(Some(&FOLDER.into())).map_ok(|it| it.location).try_collect();
+/// Takes in what the store has, and returns that, unless the bucket is another cluster's.
+pub async fn take_in(lake: &Lake, revocations: &Revocations) -> Result<Option<HashSet<Path>>> {
+    let list = || lake.store().list(Some(&FOLDER.into())).map_ok(|it| it.location).try_collect();
     let stored = tidewater_store::patiently(list).await;
     let stored: HashSet<_> = stored.map_err(|cause| anyhow!("can't list the store: {cause}"))?;
+    // With a `head` that can't be read, it is safer to void tokens than to honour them.
+    if lake.owns_store().await == Ok(false) {
+        return Ok(None);
+    }
     let read = stored.iter().filter_map(|path| Revocation::parse(path.filename()?));
     if let Err(error) = revocations.take(read.collect()).await {
         tracing::warn!(%error, "revocations are only in memory and in the store");
     }
-    Ok(stored)
+    Ok(Some(stored))
 }
 
 fn path_of(revocation: Revocation) -> Path {
@@ -37,11 +41,18 @@ fn path_of(revocation: Revocation) -> Path {
 }
 
 /// Puts in the store whatever it lacks, now or after it has been put back, and deletes the needless.
-pub async fn keep_up(lake: Lake, revocations: Revocations, mut stored: HashSet<Path>) {
+pub async fn keep_up(lake: Lake, revocations: Revocations, mut listing: Option<HashSet<Path>>) {
     let store = lake.store();
     let is_needless =
         |it| revocations.authority().is_needless(it, Timestamp::now().minus(KEPT_FOR));
     loop {
+        let Some(mut stored) = listing.take() else {
+            while lake.owns_store().await != Ok(true) {
+                tokio::time::sleep(4 * PAUSE).await;
+            }
+            listing = take_in(&lake, &revocations).await.unwrap_or(Some(HashSet::new()));
+            continue;
+        };
         let (listed, reseeded_at, mut done) = (Instant::now(), lake.reseeded_at(), 0);
         while listed.elapsed() < LIST_EVERY && lake.reseeded_at() == reseeded_at {
             // Once all are stored, so is each that replaces another.
@@ -56,6 +67,9 @@ pub async fn keep_up(lake: Lake, revocations: Revocations, mut stored: HashSet<P
                     }
                 }
             }
+            if !unstored.is_empty() && lake.owns_store().await == Ok(false) {
+                break;
+            }
             for revocation in unstored {
                 let path = path_of(revocation);
                 let is_due = !is_needless(revocation) && !stored.remove(&path);
@@ -67,10 +81,5 @@ pub async fn keep_up(lake: Lake, revocations: Revocations, mut stored: HashSet<P
             }
             tokio::time::sleep(PAUSE).await;
         }
-        // A bucket that is another cluster's is not to be read.
-        while lake.head().await.is_err() {
-            tokio::time::sleep(4 * PAUSE).await;
-        }
-        stored = take_in(store, &revocations).await.unwrap_or_default();
     }
 }

@@ -22,7 +22,7 @@ use syncs::Syncs;
 use tidewater_model::config::Role;
 use tidewater_model::home::{GroupCall, LocalGroups, NodeCall};
 use tidewater_model::shipping::Receipt;
-use tidewater_model::{GroupId, NodeId, Timestamp};
+use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
 use tidewater_net::{Net, Responder, Service};
 use tidewater_replication::{Now, RealDisk};
 use tidewater_threads::Threads;
@@ -52,6 +52,11 @@ impl Edge {
         let (done, handed_over) = oneshot::channel();
         let _ = self.node.inboxes[0].send(Input::HandOver(done));
         let _ = handed_over.await;
+    }
+
+    /// See [`Core::take_revocations`].
+    pub fn take_revocations(&self) -> Vec<(DbId, Timestamp)> {
+        self.node.state.lock().core.take_revocations()
     }
 
     /// Fails with the reason if clients would do better at another edge.

@@ -47,7 +47,8 @@ pub(crate) struct Options {
     #[serde(default)]
     preview: bool,
     /// With `false`, it stops short of a step that discards writes. Only with `true` does it take a
-    /// lake that names no cluster for this one's, or found the catalog again.
+    /// lake that names no cluster for this one's, delete a `head` that is all alone, or found the
+    /// catalog again.
     yes: Option<bool>,
 }
 
@@ -135,7 +136,8 @@ async fn reseed(
     let lake = history.0.lake.clone();
     let consent = yes == Some(true) && !preview;
     let was_adopted = consent && history.0.control.has_no_homes().await && lake.adopt().await?;
-    *has_begun = was_adopted;
+    let was_emptied = consent && lake.delete_lone_head().await?;
+    *has_begun = was_adopted || was_emptied;
     let (was_behind, (stored, head)) = (lake.is_behind().await?, lake.as_stored().await?);
     let mut run = Reseeding {
         lake: if preview { stored } else { lake.clone() },
@@ -159,7 +161,7 @@ async fn reseed(
     };
     let fenced = head.lineage.iter().flat_map(|lineage| lineage.fenced.clone()).collect();
     let is_catalog_new = run.control().refound_catalog(consent).await? || was_adopted;
-    *has_begun = is_catalog_new;
+    *has_begun |= is_catalog_new;
     let mut groups = run.find_groups(&fenced, None).await?;
     if was_behind {
         run.check_shards(&groups, lake.shards(&head)).await?;
@@ -297,11 +299,14 @@ impl Reseeding {
     async fn is_troubled(&self, group: GroupId, status: &GroupStatus) -> Result<bool> {
         let is_stuck =
             status.oldest_unconfirmed.is_some_and(|it| Timestamp::now().since(it) > STUCK_AFTER);
+        // The lake may not have compared it yet.
+        let is_unheard = status.sender.as_deref().is_some_and(tidewater_lake::awaits_comparison);
         Ok(self.was_behind
             || status.rift.is_some()
             || status.rests_on_copies
             // A reseed that another overtook may have opened a loss, which only a reseed ends.
             || self.lake.head().await?.is_reseeding(group)
+            || is_unheard && crate::gaps::has_a_gap(self.control(), &self.lake, group).await?
             || is_stuck && self.has_a_gap(group).await?)
     }
 

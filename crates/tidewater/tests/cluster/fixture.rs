@@ -113,6 +113,33 @@ fn a_bucket_that_names_no_cluster_is_enough_to_rebuild_one() {
     assert_eq!(costs.unwrap(), json!([[1, 31], [2, 2.5]]));
 }
 
+/// In this fixture the store is a copy from when `kept`, `written` and `deleted` had only row 1. Then
+/// `written` got row 2, `deleted` was deleted, and `made` was made with row 3.
+#[test]
+fn a_store_that_was_put_back_or_emptied_before_an_upgrade_from_0_2_0_is_noticed_and_mended() {
+    for is_emptied in [false, true] {
+        let options = [&["--regions", "1"], &OPTIONS[2..]].concat();
+        let mut cluster = Cluster::prepare(PROGRAM, &options, &[]).unwrap();
+        tar(cluster.dir(), "-xzf", &folder().join("store-put-back/0.2.0.tar.gz"), &[]);
+        if is_emptied {
+            std::fs::remove_dir_all(cluster.dir().join("store/objects")).unwrap();
+        }
+        cluster.start_again().unwrap();
+        crate::one_history::wait_for_problem(&cluster, "tidewater lake reseed");
+        let (client, before) = (cluster.client(), now());
+        let jobs = "SELECT _db, id FROM jobs ORDER BY 1, 2";
+        assert!(client.query("field", jobs, before.clone().into()).is_err());
+        eventually("it is reseeded", || {
+            tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+        });
+        let all = json!([["kept", 1], ["made", 3], ["written", 1], ["written", 2]]);
+        assert_eq!(query_now(&client, "field", jobs), all);
+        let then = client.patiently(|it| it.sql(&format!("written/at/{before}"), "SELECT 1"));
+        assert_eq!(then.unwrap_err().code, "PAST_RETENTION");
+        printed(&cluster, &["status", "--wait", "60"]);
+    }
+}
+
 /// In this fixture the lake has row 1 of `acme`, and only eu-west, which was written off, has row 2.
 #[test]
 fn a_region_that_an_old_release_wrote_off_can_be_exported() {

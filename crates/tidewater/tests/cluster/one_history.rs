@@ -673,11 +673,11 @@ fn a_reseed_mends_a_store_that_was_emptied_of_all_but_its_head() {
             .for_each(|node| cluster.start_node(node).unwrap());
     };
     empty_all_but("head");
-    crate::open_bug::fails_with("the lake is still unreadable", || {
-        tidewater(&cluster, &["lake", "reseed", "--yes"]);
-        let read = client.query("field", JOBS, Value::Null);
-        assert!(read.is_ok(), "the lake is still unreadable");
-    });
+    // Deleting `head` takes an operator's word.
+    assert!(!tidewater(&cluster, &["lake", "reseed"]).status.success());
+    assert!(cluster.dir().join("store/objects/head").exists());
+    printed_json(&cluster, &["lake", "reseed", "--yes"]);
+    check_in_step(&client, "acme", &["notes"]);
     empty_all_but("");
     wait_for_problem(&cluster, "tidewater lake reseed");
     printed_json(&cluster, &["lake", "reseed"]);

@@ -338,6 +338,60 @@ fn a_revocation_that_only_the_catalog_has_reaches_every_disk_and_the_store() {
     assert_eq!(eventually("all have it again", copies), first);
 }
 
+/// Only lake nodes take revocations from the catalog, and none runs here.
+#[test]
+fn a_revocation_that_only_the_home_has_reaches_its_nodes() {
+    let (cluster, admin) = guarded();
+    create(&admin, "acme", "mine");
+    admin.post("/v1/tokens/revoke", json!({"db": "acme"})).unwrap();
+    let edges = ["us-east-1", "us-east-2", "us-east-3"];
+    edges.iter().chain(&["lake-1", "lake-2"]).for_each(|node| cluster.kill(node).unwrap());
+    let files = edges.map(|edge| cluster.dir().join(edge).join("revoked-1"));
+    let read = |file| std::fs::read_to_string(file).unwrap_or_default().trim().to_string();
+    let revocation = files.iter().map(read).max().unwrap();
+    assert!(revocation.starts_with("db-"));
+    files.iter().for_each(|file| _ = std::fs::remove_file(file));
+    edges.iter().for_each(|edge| cluster.start_node(edge).unwrap());
+    let has_it = |file| read(file) == revocation;
+    eventually("every edge has it again", || files.iter().all(has_it).then_some(()));
+}
+
+#[test]
+fn no_revocation_passes_between_a_cluster_and_anothers_bucket() {
+    let ((mut other, other_admin), (cluster, admin)) = (guarded(), guarded());
+    let stored = |cluster: &Cluster| {
+        let objects = std::fs::read_dir(cluster.dir().join("store/objects")).unwrap();
+        let names = objects.map(|it| it.unwrap().file_name().into_string().unwrap());
+        Vec::from_iter(names.filter(|it| it.starts_with("revoked")))
+    };
+    let revoke = |admin: &Client| {
+        let made = admin.post("/v1/tokens", json!({"support": true})).unwrap();
+        admin.post("/v1/tokens/revoke", json!({"id": made["id"]})).unwrap();
+    };
+    revoke(&other_admin);
+    revoke(&admin);
+    let theirs = eventually("theirs is stored", || stored(&other).pop());
+    other.stop();
+    let bucket = cluster.dir().join("store/objects");
+    let swap = || {
+        ["lake-1", "lake-2", "store"].iter().for_each(|node| cluster.kill(node).unwrap());
+        let (theirs, aside) = (other.dir().join("store/objects"), other.dir().join("aside"));
+        for (from, to) in [(&bucket, &aside), (&theirs, &bucket), (&aside, &theirs)] {
+            std::fs::rename(from, to).unwrap();
+        }
+        ["store", "lake-1", "lake-2"].iter().for_each(|node| cluster.start_node(node).unwrap());
+    };
+    swap();
+    crate::one_history::wait_for_problem(&cluster, "another cluster");
+    revoke(&admin);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(stored(&cluster), [&*theirs]);
+    let known = std::fs::read_to_string(cluster.dir().join("lake-1/revoked-1")).unwrap();
+    assert!(known.split_whitespace().all(|line| !theirs.ends_with(line)), "{known}");
+    swap();
+    eventually("its own bucket has both", || (stored(&cluster).len() == 2).then_some(()));
+}
+
 #[test]
 fn the_store_keeps_only_the_latest_of_a_databases_old_revocations() {
     let (mut cluster, _) = guarded();
