@@ -16,6 +16,7 @@
 **A reseed didn't mend that state.** It has to delete `head`, and so all history. With `--yes` it now does so if `head` names files and the store has
 no file, manifest or version at all, since nothing can then be lost. `a_reseed_mends_a_store_that_was_emptied_of_all_but_its_head` shows it.
 
-If the lake has written files since the emptying, the store can't be told from one with missing objects. The best rule that was found, that nothing is
+**Still open.** If the lake has written files since the emptying, the store can't be told from one with missing objects. The best rule that was found, that nothing is
 left which is older than the newest missing object, also holds in a young lake that has lost its one oldest file, which a backup would mend. So there
 the operator chooses, as for any damage: a backup, or an empty bucket.
+`a_reseed_mends_a_store_that_has_only_its_head_and_its_newest_file` expects the first reseed to fail, and checks that remedy.

@@ -656,29 +656,47 @@ fn a_reseed_that_follows_an_unfinished_one_leaves_nothing_out_of_step() {
     }
 }
 
+fn stored_objects(cluster: &Cluster) -> impl Iterator<Item = std::fs::DirEntry> + use<> {
+    std::fs::read_dir(cluster.dir().join("store/objects")).unwrap().flatten()
+}
+
+/// Empties the store while the lake is stopped, but for the objects of these names.
+fn empty_store_but(cluster: &Cluster, kept: &[&str]) {
+    ["lake-1", "lake-2", "store"].into_iter().for_each(|node| cluster.kill(node).unwrap());
+    for object in stored_objects(cluster).filter(|it| kept.iter().all(|k| it.file_name() != *k)) {
+        std::fs::remove_file(object.path()).unwrap();
+    }
+    ["store", "lake-1", "lake-2"].into_iter().for_each(|node| cluster.start_node(node).unwrap());
+}
+
 #[test]
 fn a_reseed_mends_a_store_that_was_emptied_of_all_but_its_head() {
     let cluster = cluster(1);
     let client = with_databases(&cluster, "us-east", &["acme"]);
     wait_for_empty_buffers(&client);
-    let empty_all_but = |kept: &str| {
-        ["lake-1", "lake-2", "store"].into_iter().for_each(|node| cluster.kill(node).unwrap());
-        for object in std::fs::read_dir(cluster.dir().join("store/objects")).unwrap().flatten() {
-            if object.file_name() != kept {
-                std::fs::remove_file(object.path()).unwrap();
-            }
-        }
-        ["store", "lake-1", "lake-2"]
-            .into_iter()
-            .for_each(|node| cluster.start_node(node).unwrap());
-    };
-    empty_all_but("head");
+    empty_store_but(&cluster, &["head"]);
     // Deleting `head` takes an operator's word.
     assert!(!tidewater(&cluster, &["lake", "reseed"]).status.success());
     assert!(cluster.dir().join("store/objects/head").exists());
     printed_json(&cluster, &["lake", "reseed", "--yes"]);
     check_in_step(&client, "acme", &["notes"]);
-    empty_all_but("");
+}
+
+#[test]
+fn a_reseed_mends_a_store_that_has_only_its_head_and_its_newest_file() {
+    let cluster = cluster(1);
+    let client = with_databases(&cluster, "us-east", &["acme"]);
+    wait_for_empty_buffers(&client);
+    let names = stored_objects(&cluster).map(|it| it.file_name().into_string().unwrap());
+    let id = |name: &String| name.rsplit("%2F").next().map(String::from);
+    let newest = names.filter(|it| it.ends_with("parquet")).max_by_key(id).unwrap();
+    empty_store_but(&cluster, &["head", &newest]);
+    crate::open_bug::fails_with("the lake is still unreadable", || {
+        tidewater(&cluster, &["lake", "reseed", "--yes"]);
+        let read = client.query("field", JOBS, Value::Null);
+        assert!(read.is_ok(), "the lake is still unreadable");
+    });
+    empty_store_but(&cluster, &[]);
     wait_for_problem(&cluster, "tidewater lake reseed");
     printed_json(&cluster, &["lake", "reseed"]);
     check_in_step(&client, "acme", &["notes"]);
