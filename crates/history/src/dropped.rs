@@ -22,7 +22,13 @@ pub fn between(
         later.find(|it| !has(&it.schema)).map(|it| it.version)
     };
     let tables = app.version(from).into_iter().flat_map(|it| &it.schema.tables);
-    for table in tables.filter(|table| !table.shadow) {
+    for table in tables {
+        // Of a virtual table's, only the one that lists its rows counts.
+        let name = match table.name.rsplit_once('_').filter(|_| table.shadow) {
+            Some((owner, "content" | "rowid")) => owner,
+            Some(_) => continue,
+            None => &table.name,
+        };
         let has_any = |value: &str| {
             let select = format!("SELECT 1 FROM {} WHERE {value} NOTNULL", quote(&table.name));
             past.prepare(&select)?.exists([])
@@ -33,11 +39,11 @@ pub fn between(
             table_goes.filter(|_| made_again().all(|it| it.tables[1] == table.id))
         {
             if has_any("1")? {
-                dropped.entry(version).or_default().push(table.name.clone());
+                dropped.entry(version).or_default().push(name.into());
             }
             continue;
         }
-        for column in table.columns.iter().filter(|column| column.generated.is_none()) {
+        for column in table.columns.iter().filter(|it| it.generated.is_none() && !table.shadow) {
             let goes = first_without(&|schema| {
                 schema
                     .table(table.id)

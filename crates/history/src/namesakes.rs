@@ -5,7 +5,7 @@
 //! doesn't copy a column does the same.
 
 use crate::file::OpenFile;
-use rusqlite::{Connection, params_from_iter};
+use rusqlite::{Connection, OptionalExtension, params_from_iter};
 use tidewater_engine::App;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Table};
 use tidewater_model::{ColumnId, TableId, Version};
@@ -70,6 +70,29 @@ impl Namesake {
         all
     }
 
+    /// Its table, if only their rowids tell which rows are to get the old values.
+    pub fn known_by_rowid<'a>(&self, both: [&'a [Table]; 2]) -> Option<&'a Table> {
+        let [old, new] = both.map(|tables| tables.iter().find(|it| it.id == self.tables[1]));
+        let (old, new) = old.zip(new).filter(|_| self.tables[0] == self.tables[1])?;
+        let is_shared = |id: &ColumnId| name_in(old, *id).is_some();
+        (new.primary_key.is_empty() || !new.primary_key.iter().all(is_shared)).then_some(new)
+    }
+
+    /// A table that lacks a row to which one of the new columns refers.
+    pub fn missing_parent(
+        &self,
+        file: &Connection,
+        tables: &[Table],
+    ) -> rusqlite::Result<Option<String>> {
+        let Some(table) = tables.iter().find(|it| it.id == self.tables[1]) else { return Ok(None) };
+        let select = "SELECT k.\"table\" FROM temp.pragma_foreign_key_list(?1) k
+            WHERE k.\"from\" = ?2 AND k.id IN (SELECT fkid FROM temp.pragma_foreign_key_check(?1, 'main'))";
+        let new = table.columns.iter().filter(|it| self.columns.iter().any(|ids| ids[1] == it.id));
+        let parent =
+            |it: &Column| file.query_row(select, [&table.name, &it.name], |row| row.get(0));
+        new.map(|it| parent(it).optional()).find_map(Result::transpose).transpose()
+    }
+
     /// Puts the old values into the new table or columns. It fails if they break a constraint.
     pub fn carry_over(
         &self,
@@ -121,11 +144,17 @@ pub fn indexes_to_fill(
     };
     let (tokens, mut indexes) = (Tokens::new(&new.sql), Vec::new());
     let carried = Vec::from_iter(namesakes.iter().filter_map(|it| new.schema.table(it.tables[1])));
-    let made = new
-        .schema
-        .objects
-        .iter()
-        .filter(|it| it.kind == ObjectKind::VirtualTable && !last.schema.objects.contains(it));
+    let is_created = |name: &str| {
+        tokens.all().any(|mut at| {
+            tokens.eat(&mut at, &["CREATE", "VIRTUAL", "TABLE"]) && {
+                tokens.eat(&mut at, &["IF", "NOT", "EXISTS"]);
+                tokens.eat_name(&mut at).eq_ignore_ascii_case(name)
+            }
+        })
+    };
+    let virtual_tables = new.schema.objects.iter().filter(|it| it.kind == ObjectKind::VirtualTable);
+    let made =
+        virtual_tables.filter(|it| !last.schema.objects.contains(it) || is_created(&it.name));
     for index in made {
         let fills = |it: &Span| {
             !tokens.is(it.start, "CREATE")

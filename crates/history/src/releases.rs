@@ -8,12 +8,12 @@ use crate::replays::Upgrades;
 use crate::{Shared, dropped, failed, tables};
 use rusqlite::{Connection, ErrorCode, params_from_iter};
 use serde::Serialize;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use tidewater_lake::Database;
-use tidewater_model::schema::{Column, Table};
+use tidewater_model::schema::{Column, ObjectKind, Table};
 use tidewater_model::{Code, ColumnId, Result, TableId, ValueRef, Version};
-use tidewater_schema::sql::{cause, commas, quote};
+use tidewater_schema::sql::{Tokens, cause, commas, mentions, quote};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
 /// Enough overwritten values to tell whether a release makes different ones alike.
@@ -115,6 +115,14 @@ impl Carried {
                     for namesake in namesakes {
                         let old = &earlier[&namesake.last_in];
                         let old = (&old.file, &old.tables[..]);
+                        let mut renumbered = app.renumbering(namesake.last_in)?;
+                        renumbered.retain(|(it, _)| *it < stop && !without.contains(it));
+                        if let Some(table) = namesake.known_by_rowid([old.1, &tables])
+                            && renumbered.iter().any(|(_, id)| *id == table.id)
+                        {
+                            let cause = format!("{} has no key, and was numbered anew", table.name);
+                            return Err(cannot_leave_out(past, stop, &cause));
+                        }
                         let refused = |error: rusqlite::Error| match error.sqlite_error_code() {
                             Some(ErrorCode::ConstraintViolation | ErrorCode::TypeMismatch) => {
                                 cannot_leave_out(past, stop, &cause(&error))
@@ -125,6 +133,16 @@ impl Carried {
                             namesake.carry_over(old, (it, &tables)).map_err(refused)
                         })?;
                     }
+                    for namesake in namesakes {
+                        copy.edit(shared, |it| match namesake.missing_parent(it, &tables) {
+                            Ok(None) => Ok(()),
+                            Ok(Some(parent)) => {
+                                let cause = format!("some refer to rows that {parent} lacks");
+                                Err(cannot_leave_out(past, stop, &cause))
+                            }
+                            Err(error) => Err(cannot_leave_out(past, stop, &cause(&error))),
+                        })?;
+                    }
                     let indexes = indexes_to_fill(&app, stop, namesakes);
                     for index in indexes.map_err(|cause| cannot_leave_out(past, stop, &cause))? {
                         let rebuild =
@@ -133,12 +151,19 @@ impl Carried {
                     }
                 } else {
                     migrated.touched.extend(namesakes.iter().map(|it| it.tables[1]));
+                    if !migrated.touched.is_empty() {
+                        migrated.touched.extend(within_reach(past));
+                    }
                 }
                 let after = Stop { file: OpenFile::new(shared, &copy.store)?, tables };
                 let mut release = ReleaseReport::new(stop, without.contains(&stop));
                 release
                     .compare([&earlier[&from], &after], &earlier, &migrated.touched, namesakes)
                     .map_err(failed)?;
+                if let Some(sql) = app.version(stop).filter(|_| !release.left_out).map(|it| &it.sql)
+                {
+                    release.doubt_updates(sql);
+                }
                 if let Some(upgrades) = upgrades.filter(|_| misfit.is_none() && !release.left_out) {
                     release.differs =
                         upgrades.differ(&app, (from, [&earlier[&from], &after]), &release)?;
@@ -157,6 +182,15 @@ impl Carried {
         }
         Ok(Self { file: file?, version, releases, misfit })
     }
+}
+
+/// The database's own tables that a foreign key or a trigger may write along with the app's.
+fn within_reach(database: &Database) -> impl Iterator<Item = TableId> {
+    database.own_schema.iter().flat_map(|own| {
+        let has_trigger = own.objects.iter().any(|it| it.kind == ObjectKind::Trigger);
+        let tables = own.tables.iter().filter(|it| !it.shadow);
+        tables.filter(move |it| has_trigger || mentions(&it.sql, "REFERENCES")).map(|it| it.id)
+    })
 }
 
 fn cannot_leave_out(past: &Database, release: Version, cause: &str) -> tidewater_model::Error {
@@ -188,6 +222,21 @@ impl ReleaseReport {
             differs: false,
             tables: Vec::new(),
             dropped: Vec::new(),
+        }
+    }
+
+    /// A row that it deletes reads as overwritten, if one that it inserts takes the same id.
+    fn doubt_updates(&mut self, sql: &str) {
+        let tokens = Tokens::new(sql);
+        let writes = tokens.statements().into_iter().filter(|it| !tokens.is(it.start, "CREATE"));
+        for at in
+            writes.flatten().filter(|at| tokens.is(*at, "DELETE") && tokens.is(at + 1, "FROM"))
+        {
+            let name = tokens.eat_name(&mut (at + 2));
+            for table in self.tables.iter_mut().filter(|it| it.table.eq_ignore_ascii_case(&name)) {
+                table.loses |= table.overwrites;
+                self.loses |= table.loses;
+            }
         }
     }
 
@@ -338,6 +387,8 @@ impl TableReport {
                     differs = true;
                     self.overwrites |= was != ValueRef::Null;
                     self.loses = self.loses || overwritten.loses(place, was, now);
+                } else {
+                    overwritten.keeps(place, was);
                 }
             }
             (kept, self.updated) = (kept + 1, self.updated + u64::from(differs));
@@ -352,6 +403,8 @@ impl TableReport {
                 deleted.entry(found?).and_modify(|count| *count = count.saturating_sub(1));
             }
         }
+        // Rows that were numbered anew have been compared with others.
+        self.loses |= deleted.is_empty() && overwritten.meets_a_kept_value();
         self.drops_rows = deleted.values().any(|count| *count > 0);
         Ok(kept)
     }
@@ -366,23 +419,37 @@ fn name(column: &Column) -> String {
 struct Overwritten {
     hasher: RandomState,
     old_by_new: HashMap<u64, u64>,
+    /// The values that stayed as they were.
+    kept: HashSet<u64>,
 }
 
 impl Overwritten {
     /// Whether the old value can no longer be told from the new one.
     fn loses(&mut self, column: usize, old: ValueRef<'_>, new: ValueRef<'_>) -> bool {
-        if is_blank(old) || is_blank(new) {
+        if is_blank(new) || old == ValueRef::Null {
             return !is_blank(old);
         }
-        let [old, new] = [old, new].map(|value| {
-            let mut bytes = Vec::new();
-            value.encode(&mut bytes);
-            self.hasher.hash_one((column, bytes))
-        });
+        let [old, new] = [old, new].map(|value| self.hash(column, value));
         if self.old_by_new.len() < REMEMBERED_VALUES {
             self.old_by_new.entry(new).or_insert(old);
         }
         self.old_by_new.get(&new).is_some_and(|known| *known != old)
+    }
+
+    fn keeps(&mut self, column: usize, value: ValueRef<'_>) {
+        if self.kept.len() < REMEMBERED_VALUES {
+            self.kept.insert(self.hash(column, value));
+        }
+    }
+
+    fn meets_a_kept_value(&self) -> bool {
+        self.old_by_new.keys().any(|new| self.kept.contains(new))
+    }
+
+    fn hash(&self, column: usize, value: ValueRef<'_>) -> u64 {
+        let mut bytes = Vec::new();
+        value.encode(&mut bytes);
+        self.hasher.hash_one((column, bytes))
     }
 }
 

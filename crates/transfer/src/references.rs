@@ -31,6 +31,8 @@ pub struct Parent {
     by_reference: String,
     /// Whether it is referred to by an id, which another row may take.
     is_by_id: bool,
+    /// Whether a key or an index makes those columns unique, as SQLite demands of a parent.
+    is_unique: bool,
 }
 
 impl Parent {
@@ -53,7 +55,17 @@ impl Parent {
         let Some(to) = to.filter(|to| to.len() == key.len()) else { return Ok(None) };
         let by_reference = rows.sql.select_where(to.iter().map(|it| quote(it)));
         let is_by_id = rows.identity == Identity::Id && own_key.iter().all(|id| to.contains(id));
-        Ok(Some(Self { rows, by_reference, is_by_id }))
+        let sql = "SELECT i.name, c.name FROM temp.pragma_index_list(?) i, temp.pragma_index_info(i.name) c
+                   WHERE i.\"unique\" AND NOT i.partial ORDER BY 1";
+        let read = || file.prepare(sql)?.query_map([&name], |row| row.try_into())?.collect();
+        let indexed: rusqlite::Result<Vec<(String, Option<String>)>> = read();
+        let is_it = |index: &[(String, Option<String>)]| {
+            index.len() == to.len()
+                && index.iter().all(|it| it.1.as_ref().is_some_and(|it| to.contains(&it)))
+        };
+        let is_unique =
+            to == own_key || indexed.map_err(unreadable)?.chunk_by(|a, b| a.0 == b.0).any(is_it);
+        Ok(Some(Self { rows, by_reference, is_by_id, is_unique }))
     }
 }
 
@@ -153,6 +165,14 @@ impl Reference {
 
     /// For a parent that is put back, while the child's table stays as it is.
     pub fn check_children(&self, restore: &Restore<'_>) -> Result<()> {
+        let is_sound = |parent: &Option<Parent>| parent.as_ref().is_some_and(|it| it.is_unique);
+        if is_sound(&self.now) && !is_sound(&self.then) {
+            let (child, parent) = (&self.child.name, &self.parent);
+            return Err(Code::Conflict.error(format!(
+                "{child} refers to a unique key that {parent} didn't have then, so nothing was \
+                 changed: add --only-deleted, or restore the whole database"
+            )));
+        }
         self.child.each(restore.current, None, |row| {
             let parents = self.parents(restore, restore.current, &row)?;
             // One that outlived its parent gets it back. Its table may have been another then.

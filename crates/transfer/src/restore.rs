@@ -5,7 +5,7 @@
 
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::rows::ComparedTable;
-use crate::search::{is_followed, is_over, rebuild_indexes};
+use crate::search::{check_contentless, is_followed, is_over, rebuild_indexes};
 use crate::{Keys, Since, Sink, Summary, TableSql, TableSummary, bare};
 use rusqlite::Connection;
 use tidewater_model::sql::Statement;
@@ -83,6 +83,9 @@ impl Restore<'_> {
             true => is_followed(index, table, both),
             false => self.scope.has(&index.name) || (is_over(index, table) && stays(index, both)),
         };
+        if !self.scope.is_everything() {
+            check_contentless(both[0], summary)?;
+        }
         rebuild_indexes(both[0], summary, &is_kept, sink)
     }
 
@@ -115,6 +118,14 @@ impl Restore<'_> {
         summary.schema.extend(now.iter().rev().filter(changes).filter_map(Object::drop));
         let (shadows, new): (Vec<_>, Vec<_>) =
             then.iter().filter(changes).partition(|object| object.kind == "shadow");
+        let mut others = now.iter().filter(|it| !self.scope.has(it.owner()));
+        if let Some(other) = others.find(|other| new.iter().any(|it| it.is_named_as(other))) {
+            let Object { kind, name, table, .. } = other;
+            return Err(Code::Conflict.error(format!(
+                "the {kind} {name} of {table} has a name that this restore needs, so nothing was \
+                 changed: drop it first, or restore the whole database"
+            )));
+        }
         let is_on_kept_table = |index: &&Object| {
             index.kind == "index" && then.iter().any(|it| owns(it, index) && stays(it, [now, then]))
         };

@@ -30,7 +30,9 @@ use std::collections::BTreeMap;
 use tidewater_control::Segments;
 use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::Op;
+use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Code, Lsn, Result, TableId, ValueRef};
+use tidewater_schema::sql::affinity::Affinity;
 
 const MOST_CHANGES: usize = 10_000;
 
@@ -86,10 +88,17 @@ fn answer(
     };
     let generations = lineage::of(shared, at, to, table)?;
     let limit = options.limit.unwrap_or(200).clamp(1, MOST_CHANGES);
-    let search = Search { shared, to, key, rowid: options.rowid, limit };
-    let Followed { last, changes, truncated, is_lost, may_be_copy } = search
-        .follow_renumbered(&generations[0], at)?
-        .map_or_else(|| search.follow(&generations, table.id), Ok)?;
+    let follow = |key| {
+        let search = Search { shared, to, key, rowid: options.rowid, limit };
+        let renumbered = search.follow_renumbered(&generations[0], at)?;
+        renumbered.map_or_else(|| search.follow(&generations, table.id), Ok)
+    };
+    let converted = key.as_ref().and_then(|key| as_stored(key, table));
+    let mut followed = follow(key)?;
+    if followed.changes.is_empty() && converted.is_some() {
+        followed = follow(converted)?;
+    }
+    let Followed { last, changes, truncated, is_lost, may_be_copy } = followed;
 
     // Of the dropped columns, only those that this row had are worth a place.
     let absent: Vec<_> = changes.iter().map(Change::absent).collect();
@@ -120,6 +129,20 @@ fn answer(
         "start": may_be_copy.then_some("replaced"),
         "end": is_replaced.then_some("replaced").or(last.is_dropped.then_some("dropped")),
     }))
+}
+
+/// A key with its numbers as the table would store them, if that differs.
+fn as_stored(key: &Value, table: &Table) -> Option<Value> {
+    let convert =
+        |(value, column): (&Value, Column)| match Affinity::of(&column.declared_type, false) {
+            Affinity::Real if value.is_number() => json!(value.as_f64()),
+            Affinity::Text if value.is_number() => json!(value.to_string()),
+            _ => value.clone(),
+        };
+    let (values, columns) = (key.as_array()?, json::key_columns(table));
+    let converted =
+        (values.len() == columns.len()).then(|| values.iter().zip(columns).map(convert))?;
+    Some(converted.collect()).filter(|it| it != key)
 }
 
 struct Change<'a> {
