@@ -19,7 +19,10 @@
 - **Fix:** A home counts the orphans of each parent before and after an upgrade in which `ALTER COLUMN` changes the type or collation
   on either side of its keys. If there are more, the upgrade fails. A file that turns foreign keys off is spared, and so is a replay.
   A later statement or release may change the other side, or the rows.
+- **The first fix** passed its test and did nothing in a cluster, where such a release only rewords the schema and reads no row. A
+  retype of a child's key now counts as a new rule, so it doesn't take that way.
 - **Data that it reached:** Where 0.3.0 or earlier ran the retype, the rows stay, and `PRAGMA foreign_key_check` lists them. Retyping the
   parent gives them theirs back.
-- **Cost:** Such an upgrade reads those children twice, and fails where it used to pass.
-- **Test:** `retypes::a_retype_orphans_no_child_that_is_there_already`.
+- **Cost:** Such an upgrade reads those children twice, and fails where it used to pass. Idle databases try it at once,
+  as they do a new constraint.
+- **Test:** `wrong_retype_orphans_a_child_that_is_there_already`, and `retypes::a_retype_orphans_no_child_that_is_there_already`.

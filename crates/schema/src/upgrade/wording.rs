@@ -4,9 +4,10 @@
 use super::NamedStorage;
 use super::reshape::same_rows;
 use crate::App;
+use crate::names::column_mark;
 use crate::plan::Plan;
 use crate::sql::definition::ClauseKind;
-use crate::storage::{Storage, StoredTable};
+use crate::storage::{Storage, StoredColumn, StoredTable};
 use crate::text::{self, Row};
 use rusqlite::Connection;
 use tidewater_model::Version;
@@ -100,5 +101,17 @@ fn has_new_rule(old: &StoredTable, new: &StoredTable) -> bool {
             kind => matches!(kind, ClauseKind::Check | ClauseKind::ForeignKey),
         };
         may_fail && old.clauses().all(|had| had != rule)
+    }) || retypes_a_child_key(old, new)
+}
+
+/// A parent's key has an index, which a retype changes. A child's needs none.
+fn retypes_a_child_key(old: &StoredTable, new: &StoredTable) -> bool {
+    let is_retyped = |it: &&StoredColumn| {
+        old.column(it.id).is_some_and(|was| old.affinity(was, None) != new.affinity(it, None))
+    };
+    new.columns.iter().filter(is_retyped).any(|column| {
+        let mark = column_mark(new.id, column.id);
+        let mut keys = new.clauses().filter(|(_, clause)| clause.kind == ClauseKind::ForeignKey);
+        keys.any(|(beside, clause)| beside == Some(column.id) || clause.template.contains(&mark))
     })
 }
