@@ -2,12 +2,13 @@
 
 use crate::batches::{Inserts, payload};
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
-use crate::fit::{Trial, check_columns, check_objects, generate_alike};
+use crate::fit::{Trial, check_columns, check_names, check_objects, check_rowids, generate_alike};
 use crate::{Sink, TableSql, bare, copied_columns, may_be_json};
 use rusqlite::Connection;
 use tidewater_model::limits::ROW_BYTES;
 use tidewater_model::{Code, Result, Value};
 use tidewater_schema::making_counters;
+use tidewater_schema::sql::literal;
 
 /// Where a file comes from.
 #[derive(Clone, Copy)]
@@ -16,7 +17,13 @@ pub enum Origin<'a> {
     Stored,
     /// It must agree with the app's definitions, as `app` has them or as they were `declared`, and its
     /// rows with their types and constraints. They are tried in `app`, which is empty.
-    Foreign { declared: &'a [String] },
+    Foreign {
+        declared: &'a [String],
+        /// The names that live versions of the app have.
+        reserved: &'a [String],
+        /// The tables with columns that have a type at a home, and none in `app`.
+        retyped: &'a [String],
+    },
 }
 
 /// `app` has the schema that the database was made with, which is empty without an app. The file
@@ -27,7 +34,7 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
     check_columns(file, &objects, app, &made)?;
     let trial = match origin {
         Origin::Stored => None,
-        Origin::Foreign { declared } => {
+        Origin::Foreign { declared, reserved, retyped } => {
             if let Some(table) = objects.iter().find(|it| it.is_false_shadow(&objects)) {
                 return Err(Code::BadRequest.error(format!(
                     "SQLite would take {} for part of the virtual table {}, and let no client write \
@@ -37,7 +44,9 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
                 )));
             }
             check_objects((file, &objects), (app, &made), declared)?;
-            Some(Trial::begin(app)?)
+            check_names(&objects, &made, reserved)?;
+            check_rowids((file, &objects), (app, &made))?;
+            Some(Trial::begin(app, retyped)?)
         }
     };
     let is_made = |object: &Object| made.iter().any(|it| it.is_named_as(object));
@@ -93,7 +102,21 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
             }
         }
     }
+    let had_counter =
+        |it: &Object| objects.iter().any(|had| had.is_named_as(it) && had.has_counter());
+    for table in made.iter().filter(|it| trial.is_some() && it.has_counter() && !had_counter(it)) {
+        sink(bare(starting_counter(app, &table.name)?))?;
+    }
     trial.map_or(Ok(()), |trial| trial.finish(file))
+}
+
+/// For a table that has a counter in the app and none in the file, whose counters replace all others.
+fn starting_counter(app: &Connection, table: &str) -> Result<String> {
+    let (sql, name) = (contents::table_sql_with(app, table, &[])?, literal(table));
+    let highest = sql.select_of_last(&format!("{name}, {}", sql.names()[0]));
+    Ok(format!(
+        "INSERT INTO {SEQUENCES} {highest} AND NOT EXISTS (SELECT 1 FROM {SEQUENCES} s WHERE s.name = {name})"
+    ))
 }
 
 /// A home that is loading takes larger rows, since the default of an added column can make one.

@@ -3,11 +3,11 @@
 use crate::contents::{self, Object, SEQUENCES};
 use crate::{TableSql, is_same, unreadable};
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
-use rusqlite::{Connection, params_from_iter};
+use rusqlite::{Connection, OptionalExtension, params_from_iter};
 use std::collections::BTreeMap;
 use tidewater_model::{Code, Error, Result, Value};
 use tidewater_schema::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
-use tidewater_schema::sql::{Tokens, cause, commas};
+use tidewater_schema::sql::{Tokens, cause, commas, quote};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
 fn misfit(cause: String) -> Error {
@@ -100,20 +100,67 @@ pub fn check_objects(
     Ok(())
 }
 
+/// What becomes the database's own can't have a name that any live version has.
+pub fn check_names(objects: &[Object], made: &[Object], reserved: &[String]) -> Result<()> {
+    let mut own = objects.iter().filter(|object| !made.iter().any(|it| it.is_named_as(object)));
+    let is_reserved = |name: &str| reserved.iter().any(|it| it.eq_ignore_ascii_case(name));
+    own.find(|it| it.name != SEQUENCES && is_reserved(&it.name)).map_or(Ok(()), |it| {
+        Err(misfit(format!("its {} has a name that a live version of the app uses", it.name)))
+    })
+}
+
+/// The app's `INTEGER PRIMARY KEY` takes the place of the file's rowid, which a virtual table's rows may
+/// stand for.
+pub fn check_rowids(
+    (file, objects): (&Connection, &[Object]),
+    (app, made): (&Connection, &[Object]),
+) -> Result<()> {
+    for Object { name, .. } in made.iter().filter(|it| it.kind == "table") {
+        let may_go_by_rowid = |it: &&Object| {
+            let is_rowid =
+                |key: String| ["rowid", "_rowid_", "oid"].contains(&&*key.to_ascii_lowercase());
+            it.kind == "virtual"
+                && it
+                    .option("content")
+                    .is_none_or(|it| it.is_empty() || it.eq_ignore_ascii_case(name))
+                && it.option("content_rowid").is_none_or(is_rowid)
+        };
+        let Some(index) = objects.iter().find(may_go_by_rowid) else { continue };
+        let alias = "SELECT name FROM temp.pragma_table_info(?1) WHERE pk
+                     AND NOT EXISTS (SELECT 1 FROM temp.pragma_index_list(?1) WHERE origin = 'pk')";
+        let key = app.query_row(alias, [name], |row| row.get::<_, String>(0)).optional();
+        let sql = contents::table_sql_with(file, name, &[])?;
+        let Some(key) = key.map_err(unreadable)?.filter(|_| sql.has_rowid()) else { continue };
+        let (table, rowid) = (quote(name), &sql.names()[0]);
+        let moved = format!("SELECT 1 FROM {table} WHERE {rowid} IS NOT {}", quote(&key));
+        if contents::first_row(file, &moved, &[])?.is_some() {
+            return Err(misfit(format!(
+                "the app's INTEGER PRIMARY KEY would give rows of {name} other rowids than {} may know \
+                 them by",
+                index.name
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Tries a file's rows in an empty database of the app. A home checks none of this while it loads.
-pub struct Trial<'a>(&'a Connection);
+pub struct Trial<'a> {
+    app: &'a Connection,
+    retyped: &'a [String],
+}
 
 impl<'a> Trial<'a> {
-    pub fn begin(app: &'a Connection) -> Result<Self> {
+    pub fn begin(app: &'a Connection, retyped: &'a [String]) -> Result<Self> {
         for switch in [SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER] {
             app.set_db_config(switch, false).map_err(unreadable)?;
         }
-        app.execute_batch("BEGIN").map(|()| Self(app)).map_err(unreadable)
+        app.execute_batch("BEGIN").map(|()| Self { app, retyped }).map_err(unreadable)
     }
 
     /// One of the file's own tables is tried only for the sake of its stored generated columns.
     pub fn with_own(&self, table: &Object, work: impl FnOnce() -> Result<()>) -> Result<()> {
-        let run = |sql: &str| self.0.execute_batch(sql).map_err(unreadable);
+        let run = |sql: &str| self.app.execute_batch(sql).map_err(unreadable);
         run("PRAGMA ignore_check_constraints = ON").and_then(|()| run(&table.sql))?;
         work()?;
         run(&table.drop().unwrap_or_default())
@@ -135,8 +182,8 @@ impl<'a> Trial<'a> {
             };
             Ok((first..row.len()).find(|at| !is_kept(*at)))
         };
-        let insert = || self.0.prepare_cached(&sql)?.query_row(values, changed);
-        let Some(at) = tidewater_sqlite::giving_stored(self.0, insert).map_err(refused)? else {
+        let insert = || self.app.prepare_cached(&sql)?.query_row(values, changed);
+        let Some(at) = tidewater_sqlite::giving_stored(self.app, insert).map_err(refused)? else {
             return Ok(());
         };
         let (column, class) =
@@ -154,32 +201,48 @@ impl<'a> Trial<'a> {
         })
     }
 
-    /// A key that `file` declares too is judged there: a retyped column has no affinity here, and a
-    /// parent may be one of the file's own tables.
+    /// A key that `file` declares alike is judged there if a retyped column has no affinity here, or
+    /// if its parent is one of the file's own tables.
     pub fn finish(self, file: &Connection) -> Result<()> {
         let broken =
             "SELECT DISTINCT c.\"table\", c.parent, c.fkid FROM temp.pragma_foreign_key_check c";
-        let read = || self.0.prepare(broken)?.query_map([], |row| row.try_into())?.collect();
+        let read = || self.app.prepare(broken)?.query_map([], |row| row.try_into())?.collect();
         let broken: Vec<(String, String, i64)> = match read() {
             // A key that names no unique columns is the app's fault, and holds for no database.
             Err(error) if cause(&error).contains("foreign key mismatch") => return Ok(()),
             read => read.map_err(unreadable)?,
         };
-        let keys = "SELECT id, lower(\"table\" || ' ' || group_concat(\"from\")) AS key
-                    FROM temp.pragma_foreign_key_list(?1) GROUP BY id";
+        // Each with its parent's columns and their collations, if the app has that parent.
+        let keys = "SELECT id, lower(parent || ' ' || group_concat(own || iif(?3, ' ' || theirs || ' ' || (
+                SELECT coalesce(min(upper(c.coll)), '')
+                FROM temp.pragma_index_list(parent) i, temp.pragma_index_xinfo(i.name) c
+                WHERE i.\"unique\" AND c.key AND c.name = theirs COLLATE NOCASE AND upper(c.coll) <> 'BINARY'
+            ), ''))) AS key
+            FROM (
+                SELECT k.id, k.\"table\" AS parent, k.\"from\" AS own, coalesce(k.\"to\", (
+                    SELECT name FROM temp.pragma_table_info(k.\"table\") WHERE pk = k.seq + 1
+                ), '') AS theirs FROM temp.pragma_foreign_key_list(?1) k
+            ) GROUP BY id";
         for (child, parent, id) in broken {
             // A key whose parent a release has dropped constrains nothing.
             let has_parent = |it: &Connection| it.table_exists(None, parent.as_str());
-            if !(has_parent(self.0).map_err(unreadable)? || has_parent(file).map_err(unreadable)?) {
+            let is_apps = has_parent(self.app).map_err(unreadable)?;
+            if !(is_apps || has_parent(file).map_err(unreadable)?) {
                 continue;
             }
             let its_key = format!("SELECT key FROM ({keys}) WHERE id = ?2");
-            let key: String =
-                self.0.query_row(&its_key, (&child, id), |row| row.get(0)).map_err(unreadable)?;
+            let key: String = self
+                .app
+                .query_row(&its_key, (&child, id, is_apps), |row| row.get(0))
+                .map_err(unreadable)?;
             let holds = format!(
                 "SELECT 1 FROM ({keys}) WHERE key = ?2 AND id NOT IN (SELECT fkid FROM temp.pragma_foreign_key_check(?1))"
             );
-            if !file.prepare(&holds).and_then(|mut it| it.exists([&child, &key])).unwrap_or(false) {
+            let holds = file.prepare(&holds).and_then(|mut it| it.exists((&child, &key, is_apps)));
+            let is_retyped =
+                |table: &String| self.retyped.iter().any(|it| it.eq_ignore_ascii_case(table));
+            let is_judged_there = !is_apps || is_retyped(&child) || is_retyped(&parent);
+            if !(is_judged_there && holds.unwrap_or(false)) {
                 return Err(misfit(format!("a row of {child} refers to one that {parent} lacks")));
             }
         }

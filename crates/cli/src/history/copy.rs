@@ -106,7 +106,8 @@ fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) ->
     let app = Connection::open("")?;
     let statements = |part: &str| list(&begun[part]).iter().filter_map(Value::as_str);
     statements("schema").try_for_each(|sql| app.execute_batch(sql))?;
-    let declared = Vec::from_iter(statements("declared").map(String::from));
+    let [declared, reserved, retyped] = &["declared", "reserved", "retyped"]
+        .map(|part| Vec::from_iter(statements(part).map(String::from)));
     let (progress, mut refusal, mut number) = (progress(remote, None), None, 0);
     let mut batches = Batches::new(|statements| {
         let body = postcard::to_stdvec(&statements).expect("writing to memory can't fail");
@@ -118,10 +119,12 @@ fn send_rows(remote: &Remote, file: &Connection, begun: &Value, import: &str) ->
             .as_ref()
             .map_or(Ok(()), |_| Err(Code::Unavailable.error("the cluster refused the rows")))
     });
-    let sent =
-        tidewater_transfer::fill(file, &app, Origin::Foreign { declared: &declared }, &mut |it| {
-            batches.push(it)
-        });
+    let sent = tidewater_transfer::fill(
+        file,
+        &app,
+        Origin::Foreign { declared, reserved, retyped },
+        &mut |it| batches.push(it),
+    );
     let mut last = statements("last").map(|sql| Statement::new(sql, Vec::new()));
     let sent = sent.and_then(|()| last.try_for_each(|it| batches.push(it)));
     let sent = sent.and_then(|()| batches.flush());

@@ -10,8 +10,10 @@
 //! `tidewater db create --from FILE` reads the file itself, and sends its rows:
 //!
 //! 1. `POST /v1/history/DB/import` with `{"region", "app"?}` replies `{"id", "schema", "declared",
-//!    "last"}`. `schema` has the statements that make the app's tables in stock SQLite, `declared` its
-//!    other objects as they were published, and `last` the statements to send after the rows.
+//!    "reserved", "retyped", "last"}`. `schema` has the statements that make the app's tables in stock
+//!    SQLite, `declared` its other objects as they were published, `reserved` the names that its live
+//!    versions have, `retyped` its tables with retyped columns, and `last` the statements to send after
+//!    the rows.
 //! 2. `POST /v1/history/DB/import/ID?batch=N` takes the next statements, encoded with postcard.
 //! 3. `PUT` to the same path finishes the import, and replies with the database. `DELETE` abandons it.
 //!
@@ -27,7 +29,7 @@ use axum::extract::{Query, State};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_control::{Body, Control, Described, Reservation, Segments, Wanted};
@@ -104,9 +106,9 @@ fn complete(shared: &Shared, copy: &mut Reservation) -> Result<Described> {
     unreachable!("the last try returns")
 }
 
-async fn newest(control: &Control, app: Option<&str>) -> Result<Option<Arc<AppVersion>>> {
-    let Some(app) = app else { return Ok(None) };
-    Ok(control.versions(app).await?.pop())
+async fn versions(control: &Control, app: Option<&str>) -> Result<Vec<Arc<AppVersion>>> {
+    let Some(app) = app else { return Ok(Vec::new()) };
+    control.versions(app).await
 }
 
 #[derive(Deserialize)]
@@ -129,7 +131,7 @@ pub(super) async fn fork(
         let app =
             source.app.map(|app| wait(shared.lake.version(app, source.version))).transpose()?;
         let app = app.map(|version| version.app_name.clone());
-        let newest = wait(newest(&shared.control, app.as_deref()))?;
+        let newest = wait(versions(&shared.control, app.as_deref()))?.pop();
         let newest = newest.map_or(Version(0), |newest| newest.version);
         let Carried { file, version, releases, misfit } =
             Carried::toward(shared, &source, newest, &without_releases, None)?;
@@ -203,11 +205,20 @@ pub(super) async fn begin(
             Code::Unavailable.error(format!("{MOST_IMPORTS} imports are running: wait for one"))
         );
     }
-    let newest = newest(&history.0.control, app.as_deref()).await?;
-    let version = newest.as_ref().map_or(Version(0), |newest| newest.version);
+    let versions = versions(&history.0.control, app.as_deref()).await?;
+    let newest = versions.last();
+    let version = newest.map_or(Version(0), |newest| newest.version);
     let (mut schema, mut last) = (Vec::new(), Vec::new());
-    if let Some(newest) = &newest {
+    let (mut reserved, mut untyped) = (BTreeSet::new(), Vec::new());
+    if let Some(newest) = newest {
+        for live in versions.iter().filter(|it| it.version >= newest.oldest_live) {
+            reserved.extend(live.schema.tables.iter().map(|it| &it.name));
+            reserved.extend(live.schema.objects.iter().map(|it| &it.name));
+        }
         let retyped = Retyped::of(newest)?;
+        untyped.extend(
+            newest.schema.tables.iter().filter(|it| retyped.has_any(it)).map(|it| &it.name),
+        );
         let (first, rest) = tables::definitions(&retyped.portable(&retyped, &[&newest.schema])?[0]);
         (schema, last) = ([first, rest].concat(), share_counters(newest)?);
     }
@@ -216,7 +227,10 @@ pub(super) async fn begin(
     let copy = history.0.control.reserve(Wanted { name, region, app }, version).await?;
     let id = copy.db().0.to_string();
     history.park(copy);
-    Ok(Json(json!({"id": id, "schema": schema, "declared": declared, "last": last})))
+    Ok(Json(json!({
+        "id": id, "schema": schema, "declared": declared, "reserved": reserved, "retyped": untyped,
+        "last": last,
+    })))
 }
 
 /// A table has a counter under each name that a live version knows it by, and a file has only one.
