@@ -1,6 +1,6 @@
 # A parameter with no type found other rows in each form of comparison
 
-- **Found by:** the tester of the fixes of clients and SQL.
+- **Found by:** the tester of the fixes of clients and SQL, and for the last two forms the tester of clients.
 - **How it showed, and the cases:**
 
   | Form | Case |
@@ -11,6 +11,8 @@
   | Nothing was typed in `DECLARE` | `wrong_untyped_parameter_in_a_declared_cursor_finds_nothing` |
   | `CASE x WHEN $1`, `x = ANY($1)` and `$1 IN (x, y)` found no mixed number | `wrong_untyped_list_finds_nothing_beside_a_mixed_value` |
   | A selected comparison lost the name that had been described | `stop_selected_comparison_with_a_parameter_is_a_changed_plan` |
+  | `x BETWEEN column AND $1` ignored its bound | `wrong_untyped_number_stays_text_beside_a_mixed_value_and_a_column` |
+  | Nothing was typed beside a bound series or `unnest` | `wrong_bound_series_or_unnest_untypes_the_other_parameters` |
 
 - **Cause:** [The earlier fix](bug-parameter-has-no-type.md) chose between number and text before planning: once for each parameter,
   and by rewriting some forms of the statement's text with `typeof`. Only a plan shows how a value is compared, and `typeof` gives the class

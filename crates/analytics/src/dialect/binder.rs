@@ -138,12 +138,19 @@ pub struct Value {
     pub data_type: DataType,
     /// If it is a parameter with no type, that spells a number.
     pub spelling: Option<Spelling>,
+    /// That of the column which it is.
+    pub role: Option<Role>,
 }
 
 impl Value {
     /// Its text, if it is a quoted literal.
     pub fn text(&self) -> Option<&str> {
         self.expr.as_literal()?.try_as_str()?
+    }
+
+    /// Whether it is a column that has held no value, and so may as well be one of numbers.
+    pub fn is_vacant(&self) -> bool {
+        self.role == Some(Role::Vacant)
     }
 
     /// Its expression, which still shows its spelling.
@@ -177,7 +184,12 @@ impl Call<'_> {
             pairs.filter(|(it, to)| it.of != Type::Unknown && it.of.cost_as(*to) != Some(0)).count()
         };
         let Some((_, overload)) = fitting.min_by_key(|it| (it.0, conversions(it.1))) else {
-            return Err(advice::no_overload(name, &arguments));
+            let refusal = advice::no_overload(name, &arguments);
+            if !arguments.iter().any(Value::is_vacant) {
+                return Err(refusal);
+            }
+            let numbers = arguments.into_iter().map(|it| self.as_number_if_vacant(it));
+            return self.to(name, exprs(numbers.collect::<Result<_>>()?)).map_err(|_| refusal);
         };
         self.binder.uses.note(&overload.signature);
         let arguments = arguments.into_iter().zip(overload.parameters());
@@ -189,6 +201,10 @@ impl Call<'_> {
                 Ok(overload.function().expect("it is computed").call(exprs(arguments)))
             }
         }
+    }
+
+    pub fn as_number_if_vacant(&self, value: Value) -> Result<Value> {
+        if value.is_vacant() { self.passed_as(value, Type::Bigint) } else { Ok(value) }
     }
 
     pub fn values(&self, exprs: impl IntoIterator<Item = Expr>) -> Result<Vec<Value>> {
@@ -206,7 +222,13 @@ impl Call<'_> {
         };
         // Asking DataFusion would go through the whole chain again, for each link.
         if matches!(&expr, Expr::BinaryExpr(it) if it.op.is_logic_operator()) {
-            return Ok(Value { expr, of: Type::Boolean, data_type: DataType::Boolean, spelling });
+            return Ok(Value {
+                expr,
+                of: Type::Boolean,
+                data_type: DataType::Boolean,
+                spelling,
+                role: None,
+            });
         }
         let (_, field) = expr.to_field(self.schema)?;
         let of = match (&expr, Role::of(&field)) {
@@ -218,7 +240,9 @@ impl Call<'_> {
             (_, Some(Role::Real)) => Type::Double,
             _ => Type::of(field.data_type()),
         };
-        Ok(Value { expr, of, data_type: field.data_type().clone(), spelling })
+        let role = Role::of(&field)
+            .filter(|_| matches!(expr, Expr::Column(_) | Expr::OuterReferenceColumn(..)));
+        Ok(Value { expr, of, data_type: field.data_type().clone(), spelling, role })
     }
 }
 

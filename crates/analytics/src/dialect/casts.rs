@@ -187,7 +187,12 @@ impl Call<'_> {
                 Expr::Placeholder(Placeholder::new_with_field(it.id, Some(field)))
             }
             (Expr::Literal(it, _), ..) if it.is_null() => lit(ScalarValue::try_new_null(to)?),
-            (expr, ..) if value.data_type == *to && mode == Mode::Implicit => expr,
+            // A cast ends a role, which a `UNION` would pass on to its other side's text.
+            (expr, ..)
+                if value.data_type == *to && mode == Mode::Implicit && !value.is_vacant() =>
+            {
+                expr
+            }
             (Expr::Literal(ScalarValue::Utf8(text), _), _, Type::Text) => {
                 lit(ScalarValue::Utf8View(text))
             }
@@ -214,7 +219,7 @@ impl Call<'_> {
                 Cast::function(to.clone(), mode).call(vec![expr])
             }
         };
-        Ok(Value { expr, of: wanted, data_type: to.clone(), spelling: None })
+        Ok(Value { expr, of: wanted, data_type: to.clone(), spelling: None, role: None })
     }
 }
 

@@ -47,14 +47,16 @@ fn non_finite(word: &str) -> Option<f64> {
 
 /// `None` where every value is NULL.
 pub fn type_for(what: &str, values: &[Value]) -> Result<Option<DataType>> {
+    let has_numbers = values.iter().any(|it| it.of.is_number());
+    let values = Vec::from_iter(values.iter().filter(|it| !(has_numbers && it.is_vacant())));
     let mut of = Type::Unknown;
-    for value in values {
+    for value in &values {
         let Some(both) = wider(of, value.of) else {
             return plan_err!("{what} can't put {of} beside {}: cast one of them", value.of);
         };
         of = both;
     }
-    let mut words = values.iter().filter(|it| it.of == Type::Unknown).filter_map(Value::text);
+    let mut words = values.iter().filter(|it| it.of == Type::Unknown).filter_map(|it| it.text());
     let typed = || values.iter().filter(|it| it.of != Type::Unknown);
     Ok(Some(match of {
         Type::Unknown if words.next().is_none() => return Ok(None),

@@ -129,6 +129,9 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
         Type::Boolean if PASS_A_VALUE_ON.contains(&name) => {
             call.fitted(it, &Type::Boolean.data_type())
         }
+        Type::Text if matches!(kind, Treatment::Sum | Treatment::Average) => {
+            call.as_number_if_vacant(it)
+        }
         _ => Ok(it),
     };
     let values = call

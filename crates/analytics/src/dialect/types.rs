@@ -128,13 +128,15 @@ pub fn numeric(scale: Option<i8>) -> DataType {
     scale.filter(|it| *it <= MAX_SCALE).map_or(FREE_NUMERIC, |it| DataType::Decimal128(38, it))
 }
 
-/// What the integers of a column stand for, where its declared type says so.
+/// What a column's values stand for, where their own type doesn't say so.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Role {
     /// The column is a `BOOLEAN`. It stays one of integers, as SQLite lets it hold any.
     Boolean,
     /// The column has been retyped to `REAL`, and has held no real yet.
     Real,
+    /// The column has held no value, and is text only for want of a declaration that says otherwise.
+    Vacant,
 }
 
 impl Role {
@@ -145,7 +147,12 @@ impl Role {
     }
 
     pub fn of(field: &Field) -> Option<Self> {
-        let name = field.metadata().get(Self::KEY).filter(|_| field.data_type().is_integer())?;
-        [Self::Boolean, Self::Real].into_iter().find(|role| format!("{role:?}") == *name)
+        let name = field.metadata().get(Self::KEY)?;
+        let possible: &[Self] = match field.data_type() {
+            of if of.is_integer() => &[Self::Boolean, Self::Real],
+            of if of.is_string() => &[Self::Vacant],
+            _ => &[],
+        };
+        possible.iter().copied().find(|role| format!("{role:?}") == *name)
     }
 }

@@ -74,7 +74,15 @@ impl ClientStatement {
 
     /// What to ask of the catalogs, if the statement is about them.
     pub fn for_catalog(&self, app: &AppAt) -> Result<Option<Statement>> {
-        let Some((written, loose)) = self.ast().zip(self.loose.as_ref()) else { return Ok(None) };
+        let Some(written) = self.ast() else { return Ok(None) };
+        let Some(loose) = &self.loose else {
+            let reads_schemas =
+                reads(written, |schema, _| schema.is_some_and(|it| CATALOG_SCHEMAS.contains(&it)));
+            return match reads_schemas {
+                true => Err(Code::BadRequest.error("this query of the catalogs can't be read: keep to PostgreSQL's syntax, and write IS NULL for ISNULL")),
+                false => Ok(None),
+            };
+        };
         let reads_catalogs = reads(written, |schema, table| match schema {
             Some(schema) => CATALOG_SCHEMAS.contains(&schema),
             None => table.starts_with("pg_") && !is_apps(app, table),

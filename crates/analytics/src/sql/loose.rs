@@ -1,8 +1,8 @@
 //! Parses SQL as PostgreSQL's own grammar has it, within the limits of every statement.
 
 use super::expansion::measure;
-use super::statement::check_nesting;
-use crate::dialect::{Meter, supports};
+use super::statement::{check_nesting, check_quotes};
+use crate::dialect::{Meter, is_isnull, supports};
 use datafusion::sql::sqlparser::ast::{Expr, Statement};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
@@ -10,11 +10,15 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 use std::any::TypeId;
 
-/// `None` if the text is past a limit, and so mustn't be given to a parser that has none. It has no
-/// statements if it can't be parsed.
+/// `None` if the text is past a limit or would be misread, and so mustn't be given to another parser.
+/// It has no statements if it can't be parsed.
 pub fn parse_as_postgres(sql: &str) -> Option<Vec<Statement>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
-    check_nesting(&tokens).ok()?;
+    check_nesting(&tokens).and_then(|()| check_quotes(&tokens)).ok()?;
+    // The parser would take this operator for an alias.
+    if tokens.iter().any(|it| is_isnull(&it.token)) {
+        return None;
+    }
     let grammar = Metered(Meter::for_tokens(tokens.len()));
     match Parser::new(&grammar).with_tokens_with_locations(tokens).parse_statements() {
         _ if grammar.0.is_spent() => None,

@@ -121,7 +121,28 @@ impl Statement {
 fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     let tokens = Tokenizer::new(&Grammar(Meter::for_tokens(0)), sql).tokenize_with_location();
     let tokens = tokens.map_err(|error| Code::BadRequest.error(error.to_string()))?;
-    check_nesting(&tokens).map(|()| tokens)
+    check_nesting(&tokens).and_then(|()| check_quotes(&tokens)).map(|()| tokens)
+}
+
+/// PostgreSQL joins two quoted texts on different lines. The parser would take one for an alias.
+pub(super) fn check_quotes(tokens: &[TokenWithSpan]) -> Result<()> {
+    let words = tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
+    let is_followed = |pair| {
+        use Token::{EscapedStringLiteral, HexStringLiteral, SingleQuotedString};
+        matches!(
+            pair,
+            (
+                &SingleQuotedString(_) | &EscapedStringLiteral(_) | &HexStringLiteral(_),
+                &SingleQuotedString(_)
+            )
+        )
+    };
+    match words.clone().zip(words.skip(1)).any(is_followed) {
+        true => Err(Code::BadRequest.error(
+            "two quoted texts follow each other: join them with ||, or write AS before an alias",
+        )),
+        false => Ok(()),
+    }
 }
 
 /// The parser limits its own depth only in expressions and queries, and not in types, intervals or

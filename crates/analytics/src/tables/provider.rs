@@ -52,6 +52,8 @@ pub struct LakeTable {
     in_stored_order: bool,
     /// The columns whose names are in the query.
     named: Vec<ColumnId>,
+    /// DataFusion refuses a recursive query whose column has a role.
+    is_recursive: bool,
 }
 
 impl LakeTable {
@@ -64,13 +66,23 @@ impl LakeTable {
         columns: Vec<Column>,
     ) -> Self {
         let table = table.clone().into();
-        Self { reader, view, app, table, kind, columns, in_stored_order: false, named: Vec::new() }
+        Self {
+            reader,
+            view,
+            app,
+            table,
+            kind,
+            columns,
+            in_stored_order: false,
+            named: Vec::new(),
+            is_recursive: false,
+        }
     }
 
     /// For a query that has these words, in lower case.
     pub fn for_words(self, has: impl Fn(&str) -> bool) -> Self {
         let named = self.table.columns.iter().filter(|it| has(&it.name.to_ascii_lowercase()));
-        Self { named: named.map(|it| it.id).collect(), ..self }
+        Self { named: named.map(|it| it.id).collect(), is_recursive: has("recursive"), ..self }
     }
 
     /// How a home would compare each column, under the newest version at the table's moment.
@@ -105,11 +117,19 @@ impl LakeTable {
         self.columns.iter().map(of).collect()
     }
 
-    /// What a column that has held only integers was declared to hold, if not integers.
+    /// What a column that has held only integers was declared to hold, if not integers. Or else
+    /// that its being text is only a guess.
     fn role(&self, column: &Column) -> Option<Role> {
         let Source::Typed(shred) = &column.source else { return None };
         let own = self.table.columns.iter().find(|own| own.id == shred.column);
-        let declared = &own.filter(|_| shred.class == StorageClass::Integer)?.declared_type;
+        let declared = &own?.declared_type;
+        if shred.class != StorageClass::Integer {
+            let mut held = self.app.shreds.get(&self.table.id).into_iter().flatten();
+            let is_guess = shred.class == StorageClass::Text
+                && Affinity::of(declared, false) != Affinity::Text
+                && held.all(|it| it.column != shred.column);
+            return (is_guess && !self.is_recursive).then_some(Role::Vacant);
+        }
         if ["BOOL", "BOOLEAN"].iter().any(|name| name.eq_ignore_ascii_case(declared)) {
             return Some(Role::Boolean);
         }

@@ -1,0 +1,13 @@
+# A column with no values made the numbers beside it text
+
+- **Found by:** the tester of clients.
+- **How it showed:** After `ADD COLUMN agreed`, `max(coalesce(agreed, hours))` of 9 and 10 was `'9'`. `sum(owed)` of an empty view was refused.
+- **Cause:** A column that has held nothing is given a likely type, which is text for `DATETIME` or no declared type. The dialect took that guess for a fact.
+- **Fix:** Such a column is marked as vacant. Beside numbers it takes their type, and it is an integer for `sum`, `avg` and any call that takes no text.
+- **Not taken:** Reading it as a NULL with no type. A mark that outlived its column, as through a recursive query, would then hide real values.
+- **What failed:** A recursive query with such a column was refused, as DataFusion compares the marks of its planned and scanned columns. So a statement with
+  `RECURSIVE` has no such marks. A `BOOLEAN` column's mark has the same effect, and is open (`stop_recursive_query_cannot_carry_a_boolean_column`).
+- **Still open:** Only the column has the mark, and not its `max`, its `lag` or a subquery for its value
+  (`wrong_maximum_of_a_column_with_no_values_turns_numbers_into_text`).
+- **Data that it reached:** None is stored. Ask again.
+- **Tests:** `wrong_column_with_no_values_yet_turns_numbers_into_text`, `stop_sum_over_a_view_is_refused_while_the_view_is_empty`.
