@@ -2,5 +2,7 @@
 
 mod cluster;
 mod fitness;
+#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
+mod open_bug;
 mod scenarios;
 mod storm;

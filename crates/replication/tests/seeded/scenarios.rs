@@ -297,6 +297,33 @@ fn a_forwarder_vouches_only_while_it_makes_a_majority_of_every_membership_in_for
     assert_eq!(stages, [(3, vec![B, C]), (3, vec![B]), (4, vec![B]), (3, vec![B, SPARE])]);
 }
 
+/// The logs end before the members are restated, which 0.1.0 never did.
+#[test]
+fn a_group_comes_back_without_a_member_whose_removal_was_never_restated() {
+    let mut cluster = group_of_three(0, ms(1));
+    cluster.raft(A).unwrap().set_members(G, &[B, C, SPARE]).unwrap();
+    let all = [A, B, C, SPARE];
+    let has_removal = |cluster: &mut Cluster, node| {
+        let raft = cluster.raft(node).unwrap();
+        raft.is_majority(G, &[B, C]) && raft.is_majority(G, &[C, SPARE])
+    };
+    while !has_removal(&mut cluster, B) {
+        assert!(cluster.now < ms(30_000), "{}", cluster.describe(G));
+        cluster.run_for(ms(1) / 10);
+    }
+    // The others take the removal, and their leader never hears of that.
+    cluster.cuts.extend(all.map(|from| (from, B)));
+    cluster.run_for(ms(100));
+    assert!([C, SPARE].into_iter().all(|node| has_removal(&mut cluster, node)));
+    all.into_iter().for_each(|node| cluster.crash(node));
+    cluster.cuts.clear();
+    [B, C, SPARE].into_iter().for_each(|node| cluster.start(node));
+    crate::open_bug::fails_with("nobody leads", || {
+        let took = cluster.run_until(ms(5000), |cluster| cluster.leader(G).is_some());
+        assert!(took.is_some(), "nobody leads: {}", cluster.describe(G));
+    });
+}
+
 #[test]
 fn a_group_comes_back_without_a_member_that_left_since_its_checkpoint() {
     for seed in 0..20 {
