@@ -22,7 +22,8 @@ No entry is applied differently, and no format changed.
 **Cost.** A database with unconfirmed records stays where it is while any member of its target has a full buffer or disk. So an evacuation
 in a long outage may wait where it used to overfill an edge.
 
-**Left as it is.** A follower reports once a second, so writes can pass its cap by about a second's worth. That is the 27.9 MiB.
+**Left as it is.** A follower reports once a second, so writes can pass its cap by about a second's worth. That seems to be the 27.9 MiB, and a peak of
+30.1 MiB after the fix, but neither was traced. The experiment itself now stays at 22.3 MiB.
 
 **Tests.** In the edge's scenarios: `p9_a_move_into_a_spanning_group_overfills_no_follower`,
 `p9_records_that_a_full_target_turns_away_take_none_of_its_buffer` and `p9_a_large_commit_just_before_the_seal_overfills_no_target`.
