@@ -12,3 +12,6 @@ moments, over random renames, copies and rebuilds of an own table.
 **Data that it has reached:** None. Diffs are computed when they are asked for.
 
 **Cost:** Across a change of key, the rows that differ pass through a second scratch file.
+
+**Still open,** from the tester of the operator's tools: only names and types are compared, so a rebuild that drops a `UNIQUE` reads as
+"Nothing differs" (`wrong_diff_says_nothing_differs_across_a_change_of_constraints`, which is expected to fail).
