@@ -1,6 +1,6 @@
 //! Ingest and commit while the store and the lake's nodes fail.
 
-use crate::histories::{start, tiny};
+use crate::histories::{log_a_megabyte, start, tiny};
 use crate::support::store::{Fate, Verb};
 use crate::support::{Clock, Node, nodes};
 use crate::world::World;
@@ -179,6 +179,29 @@ fn p9_without_the_store_shipments_are_refused_and_then_catch_up() {
         world.settle(&node).await;
         assert!(back.elapsed() < Duration::from_secs(5));
         check_times(&node, &mut world).await;
+    });
+}
+
+/// An edge holds its writers for a lake that is only busy, so one without a store must not say that.
+async fn is_not_busy_while_the_store_hangs(hangs: fn(Verb) -> bool) {
+    let (node, mut world) = start(1, |_| {}).await;
+    log_a_megabyte(&mut world);
+    let for_ever = Fate::Slow(Duration::from_secs(3600));
+    node.store.set(move |verb, _| if hangs(verb) { for_ever } else { Fate::Done });
+    let refusal = node.ship(&world.shipment(true)).await.unwrap_err();
+    assert_eq!(refusal.code, Code::Unavailable, "{refusal}");
+}
+
+#[test]
+fn p9_a_lake_whose_store_hangs_is_not_only_busy() {
+    run(is_not_busy_while_the_store_hangs(|_| true));
+}
+
+/// An open bug: a large put counts against the store only once it has timed out.
+#[test]
+fn p9_a_lake_whose_puts_go_unanswered_is_not_only_busy() {
+    crate::open_bug::fails_with("this lake node is busy", || {
+        run(is_not_busy_while_the_store_hangs(|verb| verb == Verb::Put));
     });
 }
 

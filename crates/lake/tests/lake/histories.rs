@@ -278,18 +278,23 @@ fn a_large_put_gets_more_time_from_a_store_that_is_slower_still() {
     land_a_megabyte_whose_put_takes(120);
 }
 
+/// Logs a write that no compression shrinks.
+pub fn log_a_megabyte(world: &mut World) {
+    let db = world.create();
+    world.log(db, Event::Write);
+    let (mut row, mut bytes) = (Vec::new(), Vec::new());
+    let noise: Vec<u8> = (0..1 << 20).map(|_| world.rng.random()).collect();
+    Row::push_field(&mut row, ColumnId(1), ValueRef::Blob(&noise));
+    let table = TableId::FIRST_OWN;
+    Change { table, op: Op::Insert, key: Key::Rowid(1), row: Row(&row) }.encode(&mut bytes);
+    let log = &mut world.databases.get_mut(&db).unwrap().log;
+    log.last_mut().unwrap().record.changes = Changes(bytes.into());
+}
+
 fn land_a_megabyte_whose_put_takes(seconds: u64) {
     crate::run(async {
         let (node, mut world) = start(1, |_| {}).await;
-        let db = world.create();
-        world.log(db, Event::Write);
-        let (mut row, mut bytes) = (Vec::new(), Vec::new());
-        let noise: Vec<u8> = (0..1 << 20).map(|_| world.rng.random()).collect();
-        Row::push_field(&mut row, ColumnId(1), ValueRef::Blob(&noise));
-        let table = TableId::FIRST_OWN;
-        Change { table, op: Op::Insert, key: Key::Rowid(1), row: Row(&row) }.encode(&mut bytes);
-        let log = &mut world.databases.get_mut(&db).unwrap().log;
-        log.last_mut().unwrap().record.changes = Changes(bytes.into());
+        log_a_megabyte(&mut world);
         node.store.set(move |verb, path| match (verb, path.extension()) {
             (Verb::Put, Some("parquet")) => Fate::Slow(Duration::from_secs(seconds)),
             _ => Fate::Done,
