@@ -13,5 +13,5 @@ moments, over random renames, copies and rebuilds of an own table.
 
 **Cost:** Across a change of key, the rows that differ pass through a second scratch file.
 
-**Still open,** from the tester of the operator's tools: only names and types are compared, so a rebuild that drops a `UNIQUE` reads as
-"Nothing differs" (`wrong_diff_says_nothing_differs_across_a_change_of_constraints`, which is expected to fail).
+**No word of constraints,** from the tester of the operator's tools: only names and types were compared, so a rebuild that dropped a `UNIQUE` read as
+"Nothing differs". A table whose definition differs otherwise now gets a sentence (`wrong_diff_says_nothing_differs_across_a_change_of_constraints`).

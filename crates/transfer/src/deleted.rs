@@ -1,9 +1,11 @@
 //! Brings back deleted rows, and changes no row that is there now.
 //!
-//! A row is left out, and counted, if a newer one has taken its id or one of its unique values, or if
-//! the row that it refers to will not be there. So is one with no key, if it may be there already.
+//! A row is left out, and counted, if a newer one has taken its id or one of its unique values, if it
+//! breaks a newer constraint, or if the row that it refers to will not be there. So is one with no key,
+//! if it may be there already.
 
 use crate::batches::Inserts;
+use crate::contents;
 use crate::references::Reference;
 use crate::rows::{ComparedTable, Identity};
 use crate::search::Indexing;
@@ -122,6 +124,13 @@ impl Restore<'_> {
             }
             Ok(())
         })?;
+        if rows.is_redefined {
+            let pragma = "ignore_check_constraints";
+            let was = contents::pragma(self.current, pragma)?;
+            self.current.pragma_update(None, pragma, false).map_err(unreadable)?;
+            let tried = self.leave_out_clashes(rows, deleted);
+            return self.current.pragma_update(None, pragma, was).map_err(unreadable).and(tried);
+        }
         if rows.has_unique_values { self.leave_out_clashes(rows, deleted) } else { Ok(()) }
     }
 

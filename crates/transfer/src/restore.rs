@@ -205,8 +205,16 @@ impl Restore<'_> {
             // The unique values that count are today's.
             let rows =
                 is_there.then(|| ComparedTable::new(self.current, &object.name)).transpose()?;
-            if let Some(rows) = rows.filter(|rows| rows.sql == was.sql && rows.copied == was.copied)
-            {
+            let mut rows = rows.filter(|rows| rows.sql == was.sql && rows.copied == was.copied);
+            if rows.is_some() && object.kind == "shadow" && !stays(object, [now, then]) {
+                // A shadow table's columns have the same names whatever they stand for.
+                let columns = |file| contents::declared_columns(file, object.owner());
+                if columns(self.current)? != columns(self.wanted)? {
+                    rows = None;
+                }
+            }
+            if let Some(mut rows) = rows {
+                rows.is_redefined = object.kind == "table" && !now.contains(object);
                 tables.push(rows);
             } else if self.scope.has(object.owner()) {
                 let table = object.owner();

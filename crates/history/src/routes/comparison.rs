@@ -10,6 +10,7 @@ use tidewater_lake::Database;
 use tidewater_model::changes::Op;
 use tidewater_model::schema::{Column, Generated, Object};
 use tidewater_model::{ColumnId, Result, Value};
+use tidewater_schema::sql::Tokens;
 
 /// One table at both moments. It exists at one of them at least.
 pub struct Pair<'a> {
@@ -226,8 +227,21 @@ impl<'a> Pair<'a> {
                 sentences.push(format!("Column {table}.{name} was retyped to {declared_type}"));
             }
         }
+        if sentences.is_empty() && body(&old.sql) != body(&new.sql) {
+            sentences.push(format!("Table {table} has another definition"));
+        }
         sentences
     }
+}
+
+/// The words of a table's definition after its name, whatever their case and quotes.
+fn body(sql: &str) -> Vec<String> {
+    let tokens = Tokens::new(sql);
+    let word = |at| match tokens.is_literal(at) {
+        true => tokens.word(at).to_owned(),
+        false => tokens.name(at).to_ascii_lowercase(),
+    };
+    tokens.all().skip_while(|at| !tokens.is(*at, "(")).map(word).collect()
 }
 
 fn is_virtual(column: &Column) -> bool {
