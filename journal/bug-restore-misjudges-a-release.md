@@ -23,3 +23,5 @@ tables, and keeps up to a million more hashes.
   with, so numbering shows only if it changes another row too. Refusing every release that reads other rows would refuse ordinary backfills.
 - `stop_restore_cannot_leave_out_a_release_that_refills_a_search_table`. The statement that fills the new virtual table stays, and the scratch
   table that it reads doesn't. No fix has been tried.
+
+The tester's name for the sixth case is `wrong_restore_without_release_breaks_a_foreign_key_and_converts_values`. The new column's type still converts the values, as an insert would, and the manual says so.

@@ -19,8 +19,9 @@ listed is now repeated, or else the database could have stayed listed as put off
 databases, or through an outage whose buffer can't hold it.
 
 **Still open: clients that name an older version.** Their writes come before the migration. In an outage whose buffer can't hold the upgrade, refusing them
-would break P9, which `p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again` checks, so no fix keeps both. Behind a neighbour they could be refused, but
-every large database of a group would then take no write until its turn had come. That was not tried. Such writes are of the old version, and the
+would break P9, which `p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again` checks, so no fix keeps both. For requests with no version, the fix gives up P9 there.
+Elsewhere a fix is possible, and was not tried. Where the upgrade fits the buffer, as in the marked test, an older client's write could start it and wait. Behind a neighbour it could
+be refused, but every large database of a group would then take no write until its turn. Such writes are of the old version, and the
 migration treats them as it does that client's earlier ones.
 
 **Tests.** Both cases, and in the edge's scenarios `a_write_that_names_no_version_comes_after_an_upgrade_that_is_put_off`. The open part has

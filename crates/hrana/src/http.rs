@@ -304,8 +304,12 @@ impl Exchange {
 
 /// Closing a stream rolls back a transaction that a failed `COMMIT` or a script has left open.
 /// Python's client asks between its batch and the close, and would send no `BEGIN` for its next one.
+/// But it hides every error of a script. So if none of one's steps failed, only the failure of the
+/// `COMMIT` that follows can tell the app that its savepoint is gone.
 fn end_with_stream(results: &mut Results) {
-    if let [.., Ok(Output::Batch(_)), Ok(Output::Autocommit(is_autocommit))] = &mut results[..] {
+    if let [.., Ok(Output::Batch(steps)), Ok(Output::Autocommit(is_autocommit))] = &mut results[..]
+        && steps.iter().flatten().any(Result::is_err)
+    {
         *is_autocommit = true;
     }
 }

@@ -8,6 +8,7 @@ import json
 import sys
 import time
 import urllib.request
+from contextlib import suppress
 
 from edge_kit import Stream
 from harness import DIRECT, cluster, finish, until
@@ -26,7 +27,14 @@ with cluster() as c:
     def pay(number: int) -> None:
         body = json.dumps({"stmt": {"sql": f"INSERT INTO payments VALUES ({number})"}}).encode()
         headers = {"Idempotency-Key": f"payment-{number}"}
-        DIRECT.open(urllib.request.Request(f"{c.url}/db/acme/v1/execute", body, headers)).read()
+        request = urllib.request.Request(f"{c.url}/db/acme/v1/execute", body, headers)
+
+        def is_answered() -> bool:
+            with suppress(OSError):
+                return bool(DIRECT.open(request).read())
+            return False
+
+        assert until(is_answered, 60)
 
     with wrong_clock(c, home, 0):
         assert until(lambda: leader(c, "acme")["name"] == home["name"], 60)

@@ -1,9 +1,6 @@
 """A sound file can't be imported if its FTS5 index `notes` is over an indexed table `notes_content`."""
 
-# C4, C1, E2. transfer/src/contents.rs:108 takes the table for a shadow table and makes it last, after its
-# own index or trigger, so the import fails with "no such table: main.notes_content". A fork of such a
-# database fails likewise. With no index or trigger the import succeeds, and then nobody can write the
-# table ("may not be modified"). The control calls the table `notes_text`.
+# C4. SQLite takes the table for a shadow table, so the import is refused. The control calls it `notes_text`.
 
 import sqlite3
 import sys

@@ -12,7 +12,7 @@ import threading
 import time
 from contextlib import suppress
 
-from harness import Cluster, Failure, call, cluster, finish
+from harness import Cluster, Failure, call, cluster, finish, until
 from nodes import find, kill, start, through
 from operator_kit import CONTROL, JOBS
 
@@ -38,6 +38,7 @@ with cluster("--store-latency", 50) as c:
         shutil.rmtree(edge["dir"])
     start(c, edges)
     time.sleep(8)
+    assert until(lambda: "reseed" in c.cli("status").stdout, 60)
 
     said = []
     reseed = threading.Thread(target=lambda: said.append(c.cli("lake", "reseed", "--yes")))
@@ -49,6 +50,7 @@ with cluster("--store-latency", 50) as c:
         """The first delete waits for the last group's turn, which the rebuild follows."""
         for name in sorted(names, key=groups.get, reverse=True)[:40]:
             while True:
+                assert not said or said[0].returncode == 0, said[0].stderr
                 try:
                     call("DELETE", f"{c.url}/v1/databases/{name}", None, None)
                     break
@@ -90,9 +92,11 @@ with cluster("--store-latency", 50) as c:
     ]
     for writer in writers:
         writer.start()
-    make_again()
-    reseed.join()
-    stop.set()
+    try:
+        make_again()
+        reseed.join()
+    finally:
+        stop.set()
     for writer in writers:
         writer.join()
     print("reseed:", said[0].returncode, (said[0].stdout + said[0].stderr).splitlines()[-1])
@@ -102,7 +106,7 @@ with cluster("--store-latency", 50) as c:
     for name, ids in acknowledged.items():
         for door in doors:
             try:
-                held = {n for (n,) in door.rows(name, "SELECT id FROM jobs", patience=1)}
+                held = {n for (n,) in door.rows(name, "SELECT id FROM jobs")}
                 if lost := set(ids) - held:
                     wrong[name] = f"lost {len(lost)} of {len(ids)}"
                 if 1 in held:

@@ -8,7 +8,7 @@ import shutil
 import threading
 import time
 
-from harness import Failure, cluster, finish
+from harness import Failure, cluster, finish, until
 from nodes import find, kill, start
 from operator_kit import CONTROL, JOBS
 
@@ -32,6 +32,7 @@ with cluster("--store-latency", 50) as c:
         shutil.rmtree(edge["dir"])
     start(c, edges)
     time.sleep(8)
+    assert until(lambda: "reseed" in c.cli("status").stdout, 60)
 
     said = []
     reseed = threading.Thread(target=lambda: said.append(c.cli("lake", "reseed", "--yes")))

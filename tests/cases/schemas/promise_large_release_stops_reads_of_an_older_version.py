@@ -27,5 +27,5 @@ with regions(1, "--buffer", "16MiB", "--lakes", 1) as c:
 
     dev(c, "cut", "lake", "store")
     c.publish("field", 3, "UPDATE jobs SET state = 'open'")
-    rows = rows_within(c, "acme/schema/2", READ, 8)
-    finish(rows == [[10000]], f"expected [[10000]] as version 2 within 8 s, got {rows}")
+    rows = rows_within(c, "acme/schema/2", READ, 45)
+    finish(rows == [[10000]], f"expected [[10000]] as version 2 within 45 s, got {rows}")

@@ -161,6 +161,28 @@ def test_foreign_keys_are_turned_off_only_within_a_script(db: Database) -> None:
     assert connection.execute("SELECT * FROM visits").fetchall() == [(1,)]
 
 
+def with_open_savepoint(db: Database) -> Any:  # noqa: ANN401
+    connection = db.connect()
+    connection.execute("CREATE TABLE t (a)")
+    connection.executescript("SAVEPOINT s; INSERT INTO t VALUES (1);")
+    return connection
+
+
+def test_the_commit_of_a_script_that_left_a_savepoint_open_fails(db: Database) -> None:
+    connection = with_open_savepoint(db)
+    with pytest.raises(ValueError, match="no transaction is active"):
+        connection.commit()
+    connection.execute("INSERT INTO t VALUES (2)")
+    connection.rollback()
+    assert db.connect().execute("SELECT a FROM t").fetchall() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client has closed its session")
+def test_a_write_after_such_a_script_waits_for_the_commit(db: Database) -> None:
+    with_open_savepoint(db).execute("INSERT INTO t VALUES (2)")
+    assert db.connect().execute("SELECT a FROM t").fetchall() == []
+
+
 def test_a_savepoint_needs_a_transaction(db: Database) -> None:
     connection = db.connect()
     connection.execute("CREATE TABLE jobs (id)")

@@ -341,6 +341,8 @@ fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writ
     publish(&mut fleet, &mut versions, BACKFILL, false);
     while fleet.now().steady.as_secs() < 60 {
         assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Unavailable));
+        let write = request("UPDATE t SET body = random() WHERE id = 1");
+        assert_eq!(code(&fleet.run(A, LARGE, write)), Some(Code::Unavailable));
         fleet.wait(0.5);
     }
     check_old_writers_are_not_held(&mut fleet);

@@ -465,7 +465,6 @@ fn a_group_whose_disks_are_all_emptied_is_rebuilt_from_the_lake() {
     check_in_step(&client, "acme", &["notes"]);
 }
 
-/// `--only-deleted` takes a row with such an id for the same row on both sides of a reseed.
 #[test]
 fn autoincrement_gives_no_id_again_after_a_rebuild_from_the_lake() {
     let cluster = cluster(1);

@@ -1,0 +1,16 @@
+# A Python script that opened a savepoint was lost in silence (partly open)
+
+Found by the tester of clients. Its case was `loss_python_script_that_opens_a_savepoint_is_accepted_and_lost`. No release had it.
+
+**How it showed.** `executescript("SAVEPOINT s; INSERT …;")` and `commit()` both succeeded, and the row was gone.
+
+**Cause.** The client closes its session with such a script. The fix of `wrong_python_transaction_after_a_failed_script_is_not_atomic` then told it that no
+transaction was open, so `commit()` sent nothing.
+
+**Fix.** That is said only if a step failed. Otherwise `commit()` raises, as in 0.3.0.
+
+**Failed attempts.** Failing the whole batch, and answering with HTTP status 400: the client hides both. Keeping the session and giving a baton despite the close: the client drops it.
+
+**Still open.** Until that `commit()`, the client sends no `BEGIN`, so each write commits alone. A URL that names the lost transaction, as for the serverless driver, might refuse them. It was not tried.
+
+**Tests.** In `tests/clients/python`: `test_the_commit_of_a_script_that_left_a_savepoint_open_fails`, and `test_a_write_after_such_a_script_waits_for_the_commit`, which is expected to fail.
