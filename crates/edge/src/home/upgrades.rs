@@ -168,7 +168,8 @@ impl Home<'_> {
         is_due.then(|| {
             Code::Unavailable.error(format!(
                 "the database's upgrade to schema version {version} is large, and waits for its \
-                 turn: try again"
+                 turn: try again, or name version {} in the URL",
+                latest.version
             ))
         })
     }
