@@ -21,7 +21,9 @@ each record against the promises, with the checker unchanged. All runs used unop
 | The same, `calm` | 60420 | 84,965 | 0 | None |
 | `acff9ce`, every default phase, `--seconds 75` | 30106 | 916,427 | 175 | P9, in 2 of 9,582 checks, in `buffers`: us-east-1 used 44.7 MiB of its 24.0 MiB. The longest lag was 16.0 s. The record was lost. [Since fixed](bug-moves-overfill-a-buffer.md) |
 | The same, `buffers` four times, to find that cause | 30106 | 201,926 | 12 | None, which clears nothing: the bug needs an evacuation at the right moment |
-| After that fix, by its author: `buffers` four times, and `destroy-evacuated` | 30106 | 197,976 | 14 | None. The fullest buffer had 30.1 MiB, where the check allows 36 |
+| The same, by the tester of the core: every default phase but `store-put-back`, which it didn't reach | 90417 | 1,044,860 | 176 | P1 and R1 in `stalled-lake`, by the fault of the check that is told below. X1, for a request that the next phase's kill cut. Both are the tester's reading, and the record was not kept |
+| The same, `store-put-back`, `stalled-lake` and `mixed`, with spare edges and a short retention | 90418 | 164,134 | 18 | None |
+| After the fix of P9, by its author: `buffers` four times, and `destroy-evacuated` | 30106 | 197,976 | 14 | None. The fullest buffer had 30.1 MiB, where the check allows 36 |
 
 A run with spare edges and a short retention (seed 90614), on the code of seed 90613, broke nothing.
 

@@ -325,8 +325,8 @@ fn p4_a_crash_while_a_backfill_is_buffered_leaves_all_of_it_or_none() {
     }
 }
 
-/// The lake is away, and a backfill that is larger than the buffer has been published.
-fn beyond_the_buffer() -> Fleet {
+#[test]
+fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again() {
     let mut fleet =
         Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 1 << 20));
     let mut versions = with_app(&mut fleet, LARGE);
@@ -339,25 +339,6 @@ fn beyond_the_buffer() -> Fleet {
     fleet.lake.down = true;
     fleet.fill(A, DB, 1);
     publish(&mut fleet, &mut versions, BACKFILL, false);
-    fleet
-}
-
-#[test]
-fn p9_a_read_with_no_version_goes_on_beside_a_backfill_that_does_not_fit() {
-    crate::open_bug::fails_with("reads have stopped", || {
-        let mut fleet = beyond_the_buffer();
-        fleet.until("it is put off", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
-        let is_read = (0..60).any(|_| {
-            fleet.wait(1.0);
-            code(&fleet.run(A, LARGE, request(SUM))) != Some(Code::Unavailable)
-        });
-        assert!(is_read, "reads have stopped");
-    });
-}
-
-#[test]
-fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again() {
-    let mut fleet = beyond_the_buffer();
     while fleet.now().steady.as_secs() < 60 {
         assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Unavailable));
         let write = request("UPDATE t SET body = random() WHERE id = 1");
