@@ -7,6 +7,7 @@ use crate::support::*;
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 use tidewater_dev::Cluster;
 
 const OPTIONS: [&str; 6] = ["--regions", "2", "--latency", "0", "--retention", "1000y"];
@@ -64,7 +65,7 @@ fn write_fixture() {
     client.sql("acme", "INSERT INTO jobs VALUES (3, 0, 7, 1)").unwrap();
     let home = cluster.manifest().node("eu-west-1").unwrap().dir.clone();
     while !has_file_in(&home, "spool") {
-        std::thread::sleep(std::time::Duration::from_secs(1));
+        std::thread::sleep(Duration::from_secs(1));
     }
     client.sql("acme/schema/1", "INSERT INTO jobs VALUES (4, 0, 'old')").unwrap();
     cluster.stop();
@@ -138,6 +139,86 @@ fn a_store_that_was_put_back_or_emptied_before_an_upgrade_from_0_2_0_is_noticed_
         assert_eq!(then.unwrap_err().code, "PAST_RETENTION");
         printed(&cluster, &["status", "--wait", "60"]);
     }
+}
+
+/// In this fixture `db0` to `db11` have a row each. `store.earlier` is a copy from before those rows.
+fn with_two_stores() -> Cluster {
+    let options = [&["--regions", "1"], &OPTIONS[2..]].concat();
+    let cluster = Cluster::prepare(PROGRAM, &options, &[]).unwrap();
+    tar(cluster.dir(), "-xzf", &folder().join("two-stores/0.2.0.tar.gz"), &[]);
+    cluster
+}
+
+/// An open bug: comparing any group with the store reads the positions of every shard.
+#[test]
+fn a_damaged_shard_at_an_upgrade_from_0_2_0_stops_no_other() {
+    let mut cluster = with_two_stores();
+    for object in std::fs::read_dir(cluster.dir().join("store/objects")).unwrap().flatten() {
+        let name = object.file_name().into_string().unwrap();
+        if name.starts_with("shards%2F3%2F") && name.ends_with("parquet") {
+            std::fs::remove_file(object.path()).unwrap();
+        }
+    }
+    cluster.start_again().unwrap();
+    let client = cluster.client();
+    // It is in another shard.
+    client.patiently(|it| it.sql("db0", "INSERT OR IGNORE INTO jobs VALUES (2)")).unwrap();
+    let is_in_lake = || {
+        let status = client.get("/v1/status").ok()?;
+        let past = format!("db0/at/{}", status["lake"]["snapshot"]);
+        client.sql(&past, "SELECT count(*) FROM jobs").ok().filter(|rows| *rows == json!([[2]]))
+    };
+    crate::open_bug::fails_with("the write is not in the lake", || {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while is_in_lake().is_none() {
+            assert!(Instant::now() < deadline, "the write is not in the lake");
+            std::thread::sleep(Duration::from_millis(500));
+        }
+    });
+}
+
+fn upgraded_on_the_earlier_store() -> Cluster {
+    let mut cluster = with_two_stores();
+    let store = cluster.dir().join("store");
+    // That is the copy which `put_back_files` brings in.
+    std::fs::rename(&store, store.with_extension("old")).unwrap();
+    std::fs::rename(store.with_extension("earlier"), &store).unwrap();
+    cluster.start_again().unwrap();
+    crate::one_history::wait_for_problem(&cluster, "tidewater lake reseed");
+    cluster
+}
+
+/// An open bug: a gap counts against its group alone, so the lake never counts as behind.
+#[test]
+fn snapshot_ids_jump_after_an_upgrade_from_0_2_0_on_an_old_store() {
+    let cluster = upgraded_on_the_earlier_store();
+    eventually("it is reseeded", || {
+        tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+    });
+    let client = cluster.client();
+    assert_eq!(query_now(&client, "field", "SELECT count(*) FROM jobs"), json!([[12]]));
+    let snapshot = client.patiently(|it| it.get("/v1/lake")).unwrap()["snapshot"].as_u64().unwrap();
+    // A jump skips 1,000 ids for each second since the last commit.
+    crate::open_bug::fails_with("lost ids are given out again", || {
+        assert!(snapshot > 1000, "lost ids are given out again: the newest is {snapshot}");
+    });
+}
+
+/// An open bug: the lake commits on the old copy, and the newest then lacks those snapshots.
+#[test]
+fn an_upgrade_from_0_2_0_on_an_old_store_resumes_with_the_newest() {
+    let cluster = upgraded_on_the_earlier_store();
+    cluster.put_back_files(&["store"]).unwrap();
+    let client = cluster.client();
+    crate::open_bug::fails_with("the cluster is ahead of it", || {
+        let at = json!(now());
+        let answer = eventually("the lake resumes", || {
+            let problems = client.get("/v1/status").ok()?["problems"].to_string();
+            assert!(!problems.contains("the lake has stopped"), "{problems}");
+            client.query("field", "SELECT count(*) FROM jobs", at.clone()).ok()
+        });
+        assert_eq!(answer["rows"], json!([[12]]));
+    });
 }
 
 /// In this fixture the lake has row 1 of `acme`, and only eu-west, which was written off, has row 2.
