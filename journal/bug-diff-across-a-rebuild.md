@@ -15,3 +15,9 @@ moments, over random renames, copies and rebuilds of an own table.
 
 **No word of constraints,** from the tester of the operator's tools: only names and types were compared, so a rebuild that dropped a `UNIQUE` read as
 "Nothing differs". A table whose definition differs otherwise now gets a sentence (`wrong_diff_says_nothing_differs_across_a_change_of_constraints`).
+
+**Still open,** from the tester of fixes, each expected to fail and with no fix tried:
+
+- `wrong_diff_hides_rows_deleted_from_a_table_that_took_a_name`. The former self of a table that took a name is now compared with nothing. That fix
+  stays, as calling all of a living table's rows deleted was worse.
+- `wrong_diff_says_nothing_of_a_new_check_beside_a_new_column`. Definitions are compared as a whole, so only where nothing else is said of the table.

@@ -12,3 +12,9 @@
 - **Cost:** None.
 - **Test:** The cases. Four more seeds of `wrong_export_differs_in_generated_views_and_triggers`, with forms added for JSON and brackets,
   all differed before the fix, and none after it.
+
+**Still open,** from the tester of fixes, each expected to fail. Both come from the `COLLATE BINARY` that keeps a collation from spreading where no
+subquery can. It stays, as the spreading gave wrong answers in more views. No other fix has been tried.
+
+- `wrong_export_view_loses_the_collation_of_a_unions_later_arm`. A compound takes the first collation that an arm has, which is now that one.
+- `stop_export_refuses_a_flat_view_of_33_concatenations`. Each enclosing operator is wrapped again, so the view gets too deep.

@@ -11,3 +11,6 @@
 - **Data that it reached:** None, as no release had the bug.
 - **Cost:** Such an export starts again once, and the column has 7 for `'007'` in any version of SQLite.
 - **Test:** The case.
+
+**Still open,** from the tester of fixes: `stop_export_with_a_view_of_16_iifs_is_malformed_in_sqlite_3_40`, which is expected to fail. A view that 3.40
+just takes is over the limit that stands in for it, so it counts as unreadable already, and its deeper rewrite is exported. No fix has been tried.

@@ -13,3 +13,6 @@
 **Data that it has reached:** Undo the restore, or make the index again.
 
 **Cost:** A table that such triggers keep a contentless index for goes back only with the whole database.
+
+**The first fix** looked at today's triggers, as the tester of fixes found, and so missed a dropped table's. It now looks at those that the restore
+leaves (`stop_table_restore_of_a_dropped_table_corrupts_its_contentless_index`).

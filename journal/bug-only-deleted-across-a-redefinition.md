@@ -5,9 +5,13 @@
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | Values went into the wrong columns of a full-text table that was made again | Only its shadow table's columns were compared, which are `c0` and `c1` | It is refused if the declared ones differ | `wrong_only_deleted_swaps_the_columns_of_a_search_table_made_again` |
-| A row came back that breaks a newer `CHECK` | A load tests none | The rows of a redefined table are tried first, and those that don't fit are left out and counted | `promise_only_deleted_breaks_a_check_added_since` |
+| A row came back that breaks a newer `CHECK` | A load tests none | The rows of a table with a new `CHECK` are tried first, and those that don't fit are left out and counted | `promise_only_deleted_breaks_a_check_added_since` |
 
 **Data that it has reached:** Each restore is in the history, and can be undone. **Cost:** That trial.
+
+**The first fix** tried the rows of every table whose text had changed, as the tester of fixes found. So a row of a table outside the restore could fail it
+(`stop_only_deleted_fails_on_a_row_of_another_table_that_was_redefined`), and a renamed parent had an old `CHECK` tested again
+(`loss_only_deleted_leaves_out_a_row_that_met_an_unchanged_check`).
 
 **Still open:** Rows with no key come back beside themselves if a rebuild converted their values
 (`wrong_only_deleted_doubles_keyless_rows_that_a_rebuild_converted`, which is expected to fail). The copy is logged as inserts, and the refusal

@@ -12,3 +12,6 @@
 - **Data that it reached:** Children that were adopted can't be told from a row's own. Versions that are published already run as they did.
 - **Cost:** A file that drops a table of constants and fills it again must turn foreign keys off, as in SQLite.
 - **Test:** `rows_that_a_file_spells_out_adopt_no_children_of_a_dropped_table`, and `earlier::a_later_release_adopts_none_of_those_children`.
+
+**The first fix** also failed a file that defers a `RESTRICT` key with the pragma, which SQLite takes, as the tester of fixes found. Such a key is now
+spared (`stop_release_that_defers_a_restrict_key_fails_to_reseed_its_parent`).

@@ -13,3 +13,6 @@
 - **Data that it reached:** None, as no release had the bug.
 - **Cost:** Such a copy runs those formulas.
 - **Test:** The case, and `a_stored_column_that_is_computed_again_nests_the_json_of_one_that_is_kept`.
+
+**Still open,** from the tester of fixes: `stop_release_computes_a_kept_stored_column_and_fails`, which is expected to fail. A kept column's formula is run
+for its subtype on a row that has lost its own, and an error there fails the upgrade. The fix stays, as changing values in silence was worse.

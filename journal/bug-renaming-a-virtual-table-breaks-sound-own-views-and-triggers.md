@@ -11,3 +11,6 @@
 - **Data that it reached:** None, as no release had the bug.
 - **Cost:** Such a rename compiles each view and trigger twice.
 - **Test:** The case, and two in `versions/own.rs`.
+
+**The first fix** also failed the upgrade for an own view of a shadow table, though the same file made that table again, as the tester of fixes found. A missing
+table is now passed over, as it was before (`stop_own_view_of_a_shadow_table_fails_a_rebuild_of_its_index`).

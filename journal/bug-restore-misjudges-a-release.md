@@ -25,3 +25,19 @@ tables, and keeps up to a million more hashes.
   table that it reads doesn't. No fix has been tried.
 
 The tester's name for the sixth case is `wrong_restore_without_release_breaks_a_foreign_key_and_converts_values`. The new column's type still converts the values, as an insert would, and the manual says so.
+
+## What the tester of these fixes found
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `--without-release` was refused for an orphan that the moment had | Any orphan counted | Only more than the old column had do | `stop_restore_without_release_blames_an_orphan_that_was_there` |
+| An untouched own table read as changed, or took 16 s for 30,000 rows | Rows were sought by a key that held NULLs, or had its own collation | They are sought by rowid, if there is one. That took 0.8 s | `stop_restore_blames_a_release_for_an_own_table_with_null_keys` |
+| A rebuild that sorted rows read as a loss | Each row was compared with another | Values that stay count only if the key stays | `stop_restore_is_refused_across_a_rebuild_that_keeps_every_value` |
+| An idle `CREATE VIRTUAL TABLE IF NOT EXISTS` got `--without-release` refused | It counted as making the table again | The release must drop or rename the old one | `stop_restore_cannot_leave_out_a_release_that_tops_up_a_search_table` |
+
+These are open too, and expected to fail. No fix has been tried. The first two came with the fixes above, which stay as they prevent silent losses.
+
+- `stop_fork_across_a_release_fails_on_a_widest_own_table`. The comparison selects every column, and then the key.
+- `wrong_restore_says_a_refilled_search_table_loses_its_values`. Shadow tables have no namesakes, so their rows aren't compared.
+- `loss_restore_replays_a_delete_if_the_release_also_renames_the_table`. The name in the `DELETE` is matched with the table's later one.
+- `loss_only_deleted_finds_nothing_if_a_release_gave_the_id_out_again`. The doubt counts as a lost value, and not as a deleted row.

@@ -26,3 +26,13 @@
 - **Cost:** Such an upgrade reads those children twice, and fails where it used to pass. Idle databases try it at once,
   as they do a new constraint.
 - **Test:** `wrong_retype_orphans_a_child_that_is_there_already`, and `retypes::a_retype_orphans_no_child_that_is_there_already`.
+
+## Still open
+
+The tester of fixes found these, and each is expected to fail. Orphans are counted around a whole upgrade, and only at a home. No fix has been tried.
+
+- `a_retype_orphans_no_child_whose_table_came_in_the_same_upgrade`. A table that the database lacks at the start isn't counted.
+- `a_retype_is_not_blamed_for_the_orphans_of_another_release`. This came with the fix, which stays, as orphaning rows in silence was worse.
+- `wrong_fork_and_restore_across_a_retype_leave_orphans`. Both are replays.
+
+The first two aren't cases, as a cluster may upgrade an idle database between two releases.

@@ -10,3 +10,6 @@
 holds older values as they were.
 
 **Cost:** Such a request reads the table's changes twice. **Test:** `wrong_row_history_of_a_whole_real_key_is_empty`.
+
+**The first fix** spelled any number anew for a `TEXT` key, so `1.10` found the row `'1.1'`, as the tester of fixes saw. Only integers are now
+(`wrong_row_history_of_text_key_1_10_is_that_of_1_1`). Other text that looks like a number needs JSON's quotes, as before.

@@ -5,7 +5,7 @@
 //! doesn't copy a column does the same.
 
 use crate::file::OpenFile;
-use rusqlite::{Connection, OptionalExtension, params_from_iter};
+use rusqlite::{Connection, params_from_iter};
 use tidewater_engine::App;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Table};
 use tidewater_model::{ColumnId, TableId, Version};
@@ -78,19 +78,20 @@ impl Namesake {
         (new.primary_key.is_empty() || !new.primary_key.iter().all(is_shared)).then_some(new)
     }
 
-    /// A table that lacks a row to which one of the new columns refers.
+    /// A table that lacks more of the rows to which a new column refers than it did for the old one.
     pub fn missing_parent(
         &self,
-        file: &Connection,
-        tables: &[Table],
+        old: (&Connection, &[Table]),
+        new: (&Connection, &[Table]),
     ) -> rusqlite::Result<Option<String>> {
-        let Some(table) = tables.iter().find(|it| it.id == self.tables[1]) else { return Ok(None) };
-        let select = "SELECT k.\"table\" FROM temp.pragma_foreign_key_list(?1) k
-            WHERE k.\"from\" = ?2 AND k.id IN (SELECT fkid FROM temp.pragma_foreign_key_check(?1, 'main'))";
-        let new = table.columns.iter().filter(|it| self.columns.iter().any(|ids| ids[1] == it.id));
-        let parent =
-            |it: &Column| file.query_row(select, [&table.name, &it.name], |row| row.get(0));
-        new.map(|it| parent(it).optional()).find_map(Result::transpose).transpose()
+        for [was, column] in self.columns.iter().copied() {
+            let (count, parent) = orphans(new, self.tables[1], column)?;
+            // An old key that SQLite can't test excuses none.
+            if count > 0 && count > orphans(old, self.tables[0], was).map_or(0, |it| it.0) {
+                return Ok(parent);
+            }
+        }
+        Ok(None)
     }
 
     /// Puts the old values into the new table or columns. It fails if they break a constraint.
@@ -131,6 +132,27 @@ impl Namesake {
     }
 }
 
+/// How many rows refer to no parent by a column, and a table in which they miss one.
+fn orphans(
+    (file, tables): (&Connection, &[Table]),
+    table: TableId,
+    column: ColumnId,
+) -> rusqlite::Result<(i64, Option<String>)> {
+    let table = tables.iter().find(|it| it.id == table);
+    let column = table.and_then(|it| it.columns.iter().find(|it| it.id == column));
+    let Some((table, column)) = table.zip(column) else { return Ok((0, None)) };
+    let keys = "SELECT id FROM temp.pragma_foreign_key_list(?1) WHERE \"from\" = ?2";
+    let names = [&table.name, &column.name];
+    if !file.prepare(keys)?.exists(names)? {
+        return Ok((0, None));
+    }
+    let select = format!(
+        "SELECT count(*), min(parent) FROM temp.pragma_foreign_key_check(?1, 'main')
+         WHERE fkid IN ({keys})"
+    );
+    file.query_row(&select, names, |row| row.try_into())
+}
+
 /// The full-text indexes that a release makes and rebuilds, which miss the values that are carried
 /// over afterwards. It fails if the release fills a new virtual table from those in some other way.
 pub fn indexes_to_fill(
@@ -144,17 +166,18 @@ pub fn indexes_to_fill(
     };
     let (tokens, mut indexes) = (Tokens::new(&new.sql), Vec::new());
     let carried = Vec::from_iter(namesakes.iter().filter_map(|it| new.schema.table(it.tables[1])));
-    let is_created = |name: &str| {
+    // One that is as it was has been made again only if the release freed its name.
+    let is_freed = |name: &str| {
         tokens.all().any(|mut at| {
-            tokens.eat(&mut at, &["CREATE", "VIRTUAL", "TABLE"]) && {
-                tokens.eat(&mut at, &["IF", "NOT", "EXISTS"]);
+            tokens.is_any(at, &["DROP", "ALTER"]) && tokens.is(at + 1, "TABLE") && {
+                at += 2;
+                tokens.eat(&mut at, &["IF", "EXISTS"]);
                 tokens.eat_name(&mut at).eq_ignore_ascii_case(name)
             }
         })
     };
     let virtual_tables = new.schema.objects.iter().filter(|it| it.kind == ObjectKind::VirtualTable);
-    let made =
-        virtual_tables.filter(|it| !last.schema.objects.contains(it) || is_created(&it.name));
+    let made = virtual_tables.filter(|it| !last.schema.objects.contains(it) || is_freed(&it.name));
     for index in made {
         let fills = |it: &Span| {
             !tokens.is(it.start, "CREATE")
@@ -205,6 +228,7 @@ pub fn name_in(table: &Table, column: ColumnId) -> Option<String> {
 }
 
 /// What a row is found by in both tables: the new primary key if both have its columns, or its rowid.
+/// No release numbers an own table anew, so there the rowid comes first: a key may hold NULLs.
 pub fn shared_key(old: &Table, new: &Table) -> [Vec<String>; 2] {
     let named = |table: &Table| -> Option<Vec<String>> {
         new.primary_key.iter().map(|id| name_in(table, *id)).collect()
@@ -213,8 +237,9 @@ pub fn shared_key(old: &Table, new: &Table) -> [Vec<String>; 2] {
         let rowid = rowid_name(table.columns.iter().map(|column| column.name.as_str()));
         vec![rowid.filter(|_| !table.without_rowid).unwrap_or("NULL").to_owned()]
     };
+    let keeps_rowids = !new.id.belongs_to_app() && rowid(new) != ["NULL"];
     match (named(old), named(new)) {
-        (Some(old), Some(new)) if !new.is_empty() => [old, new],
+        (Some(old), Some(new)) if !new.is_empty() && !keeps_rowids => [old, new],
         _ => [rowid(old), rowid(new)],
     }
 }

@@ -134,13 +134,17 @@ impl Carried {
                         })?;
                     }
                     for namesake in namesakes {
-                        copy.edit(shared, |it| match namesake.missing_parent(it, &tables) {
-                            Ok(None) => Ok(()),
-                            Ok(Some(parent)) => {
-                                let cause = format!("some refer to rows that {parent} lacks");
-                                Err(cannot_leave_out(past, stop, &cause))
+                        let old = &earlier[&namesake.last_in];
+                        let old = (&old.file.connection, &old.tables[..]);
+                        copy.edit(shared, |it| {
+                            match namesake.missing_parent(old, (it, &tables)) {
+                                Ok(None) => Ok(()),
+                                Ok(Some(parent)) => {
+                                    let cause = format!("some refer to rows that {parent} lacks");
+                                    Err(cannot_leave_out(past, stop, &cause))
+                                }
+                                Err(error) => Err(cannot_leave_out(past, stop, &cause(&error))),
                             }
-                            Err(error) => Err(cannot_leave_out(past, stop, &cause(&error))),
                         })?;
                     }
                     let indexes = indexes_to_fill(&app, stop, namesakes);
@@ -404,7 +408,8 @@ impl TableReport {
             }
         }
         // Rows that were numbered anew have been compared with others.
-        self.loses |= deleted.is_empty() && overwritten.meets_a_kept_value();
+        let is_paired = deleted.is_empty() && old.primary_key == new.primary_key;
+        self.loses |= is_paired && overwritten.meets_a_kept_value();
         self.drops_rows = deleted.values().any(|count| *count > 0);
         Ok(kept)
     }

@@ -1,7 +1,7 @@
 //! Brings back deleted rows, and changes no row that is there now.
 //!
 //! A row is left out, and counted, if a newer one has taken its id or one of its unique values, if it
-//! breaks a newer constraint, or if the row that it refers to will not be there. So is one with no key,
+//! breaks a newer `CHECK`, or if the row that it refers to will not be there. So is one with no key,
 //! if it may be there already.
 
 use crate::batches::Inserts;
@@ -124,7 +124,7 @@ impl Restore<'_> {
             }
             Ok(())
         })?;
-        if rows.is_redefined {
+        if rows.has_new_check {
             let pragma = "ignore_check_constraints";
             let was = contents::pragma(self.current, pragma)?;
             self.current.pragma_update(None, pragma, false).map_err(unreadable)?;

@@ -84,7 +84,9 @@ impl Restore<'_> {
             false => self.scope.has(&index.name) || (is_over(index, table) && stays(index, both)),
         };
         if !self.scope.is_everything() {
-            check_contentless(both[0], summary)?;
+            // A table that goes back whole has the moment's triggers afterwards.
+            let left = if self.scope.only_deleted { both[0] } else { both[1] };
+            check_contentless(both[0], left, summary)?;
         }
         rebuild_indexes(both[0], summary, &is_kept, sink)
     }
@@ -214,7 +216,8 @@ impl Restore<'_> {
                 }
             }
             if let Some(mut rows) = rows {
-                rows.is_redefined = object.kind == "table" && !now.contains(object);
+                rows.has_new_check = self.scope.has(&object.name)
+                    && now.iter().any(|it| it.has_check_beyond(object));
                 tables.push(rows);
             } else if self.scope.has(object.owner()) {
                 let table = object.owner();

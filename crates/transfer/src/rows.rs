@@ -23,8 +23,8 @@ pub struct ComparedTable {
     pub primary_key: Vec<usize>,
     /// Whether two rows can clash on anything but their key.
     pub has_unique_values: bool,
-    /// Whether the moment's rows may break a constraint that it has gained since.
-    pub is_redefined: bool,
+    /// Whether the moment's rows may break a `CHECK` that it has gained since.
+    pub has_new_check: bool,
     by_key: String,
     by_primary_key: String,
 }
@@ -68,7 +68,7 @@ impl ComparedTable {
         Ok(Self {
             name: name.into(),
             has_unique_values: unique.iter().any(|origin| origin != "pk"),
-            is_redefined: false,
+            has_new_check: false,
             by_key: sql.select(),
             by_primary_key: sql.select_by(&primary_key, &collations.map_err(unreadable)?),
             sql,

@@ -183,7 +183,7 @@ impl Restore<'_> {
 
 /// Refuses to change rows whose triggers take them out of a contentless index by their values. That
 /// index doesn't go back with them, and is corrupted by a `'delete'` of other values than it has.
-pub fn check_contentless(all: &[Object], summary: &Summary) -> Result<()> {
+pub fn check_contentless(all: &[Object], left: &[Object], summary: &Summary) -> Result<()> {
     let is_changed = |table: &str| {
         summary.tables.iter().any(|it| it.changed() > 0 && it.table.eq_ignore_ascii_case(table))
     };
@@ -193,7 +193,7 @@ pub fn check_contentless(all: &[Object], summary: &Summary) -> Result<()> {
             tokens.all().any(|at| tokens.is(at, "INTO") && tokens.names(at + 1, &index.name))
                 && tokens.all().any(|at| tokens.is(at, "'delete'"))
         };
-        let mut triggers = all.iter().filter(|it| it.kind == "trigger" && is_changed(&it.table));
+        let mut triggers = left.iter().filter(|it| it.kind == "trigger" && is_changed(&it.table));
         if let Some(Object { table, .. }) = triggers.find(deletes) {
             return Err(Code::Conflict.error(format!(
                 "triggers on {table} keep the contentless index {}, which can't go back with only \

@@ -76,7 +76,8 @@ pub fn restore(db: &str, reply: &Value, only: Option<&str>, only_deleted: bool) 
         lines.extend(changes["left_out"].as_u64().map(|rows| {
             format!(
                 "{name}: {} left out. A deleted row stays out if a newer one has its key, a \
-                 unique value or, with no key, all its values, if the row that it refers to is gone, or if only an index held it.",
+                 unique value or, with no key, all its values, if it breaks a newer CHECK, if the row \
+                 that it refers to is gone, or if only an index held it.",
                 count(rows, "row")
             )
         }));

@@ -188,7 +188,10 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
 
 /// A dump empties `sqlite_sequence` even if none of its tables has made one.
 fn make_counters_for(connection: &Connection, sql: &str) -> Result<()> {
-    let empties = |start| Tokens::new(start).eat(&mut 0, &["DELETE", "FROM", COUNTERS]);
+    let empties = |start| {
+        let tokens = Tokens::new(start);
+        tokens.eat(&mut 0, &["DELETE", "FROM"]) && tokens.names(2, COUNTERS)
+    };
     if Tokens::starts(sql, 3).any(empties) && !connection.table_exists(None, COUNTERS)? {
         connection.execute_batch(&making_counters("tidewater is loading").join(";"))?;
     }

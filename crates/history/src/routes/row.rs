@@ -136,7 +136,8 @@ fn as_stored(key: &Value, table: &Table) -> Option<Value> {
     let convert =
         |(value, column): (&Value, Column)| match Affinity::of(&column.declared_type, false) {
             Affinity::Real if value.is_number() => json!(value.as_f64()),
-            Affinity::Text if value.is_number() => json!(value.to_string()),
+            // Only an integer is sure to be spelled as it was typed.
+            Affinity::Text if value.is_i64() => json!(value.to_string()),
             _ => value.clone(),
         };
     let (values, columns) = (key.as_array()?, json::key_columns(table));

@@ -42,7 +42,7 @@ pub fn add_tests(
         };
         for child in schema.tables.iter().filter(is_left) {
             let may_wait = drop.is_some() && (defers || mentions(&child.sql, "DEFERRED"));
-            for filter in referring(schema, child, &heir.name, may_wait)? {
+            for filter in referring(schema, child, &heir.name, may_wait, defers)? {
                 let select = format!("SELECT 1 FROM {} WHERE {filter}", quote(&child.name));
                 let cause = format!(
                     "FOREIGN KEY constraint failed: new rows of {0} would inherit the rows of {1} that \
@@ -76,18 +76,21 @@ fn tends(event: &ScriptEvent, child: &Table) -> bool {
 }
 
 /// For each of a child's keys to `parent`, the condition that a row refers to one. If its test
-/// `may_wait` for a commit, SQLite lets new rows mend a key that has no action.
+/// `may_wait` for a commit, SQLite lets new rows mend a key that has no action. Nor has
+/// `RESTRICT` one while the pragma `defers` all keys.
 fn referring(
     schema: &Schema,
     child: &Table,
     parent: &str,
     may_wait: bool,
+    defers: bool,
 ) -> rusqlite::Result<Vec<String>> {
     let select = "SELECT group_concat(printf('\"%w\" NOTNULL', \"from\"), ' AND ')
                   FROM temp.pragma_foreign_key_list(?1)
-                  WHERE \"table\" = ?2 COLLATE NOCASE AND NOT (?3 AND on_delete = 'NO ACTION')
+                  WHERE \"table\" = ?2 COLLATE NOCASE
+                    AND NOT (?3 AND (on_delete = 'NO ACTION' OR (?4 AND on_delete = 'RESTRICT')))
                   GROUP BY id";
     let connection = scratch(schema)?;
     let mut select = connection.prepare(select)?;
-    select.query_map((&child.name, parent, may_wait), |row| row.get(0))?.collect()
+    select.query_map((&child.name, parent, may_wait, defers), |row| row.get(0))?.collect()
 }

@@ -38,7 +38,12 @@ impl Sound {
 
     pub fn refuse_breakage(&self, connection: &Connection) -> rusqlite::Result<()> {
         self.0.iter().try_for_each(|(object, sql)| {
-            connection.prepare(sql).map(drop).map_err(|error| {
+            let compiled = connection.prepare(sql).map(drop).or_else(|error| {
+                // That is a shadow table, which the same file may make again.
+                let is_missing = crate::sql::cause(&error).starts_with("no such table");
+                if is_missing { Ok(()) } else { Err(error) }
+            });
+            compiled.map_err(|error| {
                 misfit(format!(
                     "the database's own {object} can't follow a virtual table that is renamed ({}): \
                      name its columns with their tables, or drop it",

@@ -5,6 +5,8 @@ mod differential;
 mod earlier;
 mod fleet;
 mod forms;
+#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
+mod open_bug;
 mod own;
 mod rebuilds;
 mod refusals;

@@ -1,6 +1,7 @@
 //! A retyped column behaves as its declared type would in stock SQLite, and keeps its values as written.
 
 use crate::fleet::{Fleet, written};
+use crate::open_bug::fails_with;
 use tidewater_model::Version;
 use tidewater_stock::Stock;
 
@@ -478,4 +479,31 @@ fn a_retype_orphans_no_child_that_is_there_already() {
     let mut replay = Fleet { is_home: false, ..with_child("007", "007") };
     replay.publish(child);
     replay.upgrade().unwrap();
+}
+
+const RETYPED_CHILD: &str = "ALTER TABLE jobs ALTER COLUMN site TO site INTEGER REFERENCES sites";
+
+#[test]
+fn a_retype_orphans_no_child_whose_table_came_in_the_same_upgrade() {
+    let mut fleet = Fleet::new("CREATE TABLE sites(id TEXT PRIMARY KEY)");
+    fleet.sql(1, "INSERT INTO sites VALUES ('007')");
+    fleet.publish(
+        "CREATE TABLE jobs(site TEXT REFERENCES sites); INSERT INTO jobs SELECT id FROM sites",
+    );
+    fleet.publish(RETYPED_CHILD);
+    fails_with("the retype has orphaned a child", || {
+        fleet.upgrade().expect_err("the retype has orphaned a child");
+    });
+}
+
+#[test]
+fn a_retype_is_not_blamed_for_the_orphans_of_another_release() {
+    let mut fleet = Fleet::new(
+        "CREATE TABLE sites(id INTEGER PRIMARY KEY); CREATE TABLE jobs(site TEXT REFERENCES sites)",
+    );
+    fleet.sql(1, "INSERT INTO sites VALUES (1)");
+    fleet.sql(1, "INSERT INTO jobs VALUES (1)");
+    fleet.publish(RETYPED_CHILD);
+    fleet.publish("PRAGMA foreign_keys = OFF; DELETE FROM sites; PRAGMA foreign_keys = ON");
+    fails_with("would lose their parents", || fleet.upgrade().unwrap());
 }
