@@ -12,3 +12,13 @@ The two ran alternately, three times each. No answer was wrong.
 | The worst second's p99, ms | 49.9, 18.3, 9.8 | 9.4, 33.8, 7.6 |
 
 The first run of 0.3.0 waited 145 s for its host's CPU. The rate was fixed, so peak throughput was not measured, nor was any single fix.
+
+The same again, with `b210a01`. No answer was wrong, and the first run of 0.3.0 waited 55 s for its host's CPU.
+
+| Runs in order | 0.3.0 | With the fixes |
+| --- | --- | --- |
+| Loading, s | 13.5, 10.3, 9.7 | 11.8, 11.8, 11.7 |
+| Writes for each core-second | 1,365, 1,476, 1,606 | 1,393, 1,515, 1,447 |
+| Write p99, ms | 7.1, 6.3, 6.1 | 6.3, 5.8, 6.0 |
+| Read p99, ms | 4.5, 4.1, 4.0 | 4.2, 4.0, 4.1 |
+| The worst second's p99, ms | 21.4, 11.6, 20.2 | 12.4, 11.8, 7.5 |
