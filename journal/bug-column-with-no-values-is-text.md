@@ -8,6 +8,10 @@
 - **What failed:** A recursive query with such a column was refused, as DataFusion compares the marks of its planned and scanned columns. So a statement with
   `RECURSIVE` has no such marks. A `BOOLEAN` column's mark has the same effect, and is open (`stop_recursive_query_cannot_carry_a_boolean_column`).
 - **Still open:** Only the column has the mark, and not its `max`, its `lag` or a subquery for its value
-  (`wrong_maximum_of_a_column_with_no_values_turns_numbers_into_text`).
+  (`wrong_maximum_of_a_column_with_no_values_turns_numbers_into_text`). The tester of the fixes of clients and SQL found the same after `nullif`, after a `UNION`
+  of two such columns, and in any statement with `RECURSIVE` (`wrong_column_with_no_values_still_makes_numbers_text`). Both are expected to fail.
+- **What the fix broke:** That tester found that `coalesce(state, 0) <> 'done'` failed with a cast error. The cast to an integer hid that the value is a stored column's,
+  so it wasn't compared as at a home. The cast now passes that on (`stop_column_with_no_values_cannot_be_compared_with_text`).
+- **Cost:** `coalesce(c, 0)` of such a column is an integer, so a cast of it to `date` is refused, as for any integer.
 - **Data that it reached:** None is stored. Ask again.
 - **Tests:** `wrong_column_with_no_values_yet_turns_numbers_into_text`, `stop_sum_over_a_view_is_refused_while_the_view_is_empty`.

@@ -12,6 +12,8 @@
 - **The same for an added column,** from a lead of the same tester (`wrong_feed_lacks_an_added_columns_default`): older rows have its
   default or its formula's value, and no change says so. The bound is refused if the query names such a column. A table that had been
   renamed passed all these checks, and is now found by its id (`wrong_feed_lacks_values_that_a_release_gave_older_rows`).
+- **What that broke,** found by the tester of the fixes of clients and SQL (`stop_feed_of_every_column_is_refused_for_a_word`): any word of the query counted
+  as naming a column, so `SELECT *` was refused for a new column called `order`, or like its table. Now only a column in an expression counts, or any word beside a `USING`.
 - **Still open:** A consumer of `SELECT *` lacks the default (`wrong_feed_of_every_column_lacks_an_added_default`, which is expected to fail).
   Refusing that too would stop programs that follow 0.3.0's manual at the commonest kind of release, the fault run's reader among them. A change
   for each older row would have no record to belong to, as a database may sleep through the release.

@@ -84,6 +84,10 @@ impl Scope<'_> {
                 },
             },
             _ if let Some(operand) = implicitly_cast(expr) => self.of(operand),
+            // A column that has held no value is one of integers, beside integers.
+            _ if let Some((operand, DataType::Int64)) = dialect::implicit_cast(expr) => {
+                Declared { is_stored: self.of(operand).is_stored, ..Declared::default() }
+            }
             Expr::ScalarSubquery(rows) => {
                 Declared { collation: None, ..self.of_rows(&rows.subquery) }
             }

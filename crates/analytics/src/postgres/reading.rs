@@ -79,7 +79,9 @@ impl ClientStatement {
             let reads_schemas =
                 reads(written, |schema, _| schema.is_some_and(|it| CATALOG_SCHEMAS.contains(&it)));
             return match reads_schemas {
-                true => Err(Code::BadRequest.error("this query of the catalogs can't be read: keep to PostgreSQL's syntax, and write IS NULL for ISNULL")),
+                true => Err(Code::BadRequest.error(
+                    "this query of the catalogs can't be read: keep to PostgreSQL's syntax",
+                )),
                 false => Ok(None),
             };
         };
@@ -114,6 +116,10 @@ impl ClientStatement {
 /// reading isn't used, as that has NULL for each correlated subquery.
 fn parse_loosely(sql: &str) -> Option<Vec<ast::Statement>> {
     let written = parse_as_postgres(sql)?;
+    // The library would take this operator for an alias, and swaps no query that has the word.
+    if sql.to_ascii_lowercase().contains("isnull") {
+        return Some(written).filter(|all| !all.is_empty());
+    }
     let mut all = LIBRARY.parse(sql).ok().filter(|all| is_within_limits(all))?;
     for (read, written) in all.iter_mut().zip(written) {
         if *read == LIBRARY.rewrite(written.clone()) {

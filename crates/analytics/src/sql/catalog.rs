@@ -125,14 +125,15 @@ impl AppAt {
     pub fn register(
         &self,
         catalog: &dyn CatalogProvider,
-        named: impl Fn(&str) -> bool,
+        words: &Words,
     ) -> datafusion::common::Result<()> {
+        let named = |name: &str| words.contains(name);
         for schema_name in [LIVE_SCHEMA, HISTORY_SCHEMA] {
             let schema = MemorySchemaProvider::new();
             for (_, kind, table) in self.relations().filter(|it| it.0 == schema_name) {
-                let mut columns = columns_of(&self.app, table, kind, &named);
+                let mut columns = columns_of(&self.app, table, kind, named);
                 columns.iter_mut().for_each(|column| column.name.make_ascii_lowercase());
-                let provider = self.provider(table, kind, columns).for_words(&named);
+                let provider = self.provider(table, kind, columns).for_words(words);
                 schema.register_table(table.name.to_ascii_lowercase(), Arc::new(provider))?;
             }
             catalog.register_schema(schema_name, Arc::new(schema))?;

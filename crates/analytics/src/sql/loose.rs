@@ -15,10 +15,6 @@ use std::any::TypeId;
 pub fn parse_as_postgres(sql: &str) -> Option<Vec<Statement>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
     check_nesting(&tokens).and_then(|()| check_quotes(&tokens)).ok()?;
-    // The parser would take this operator for an alias.
-    if tokens.iter().any(|it| is_isnull(&it.token)) {
-        return None;
-    }
     let grammar = Metered(Meter::for_tokens(tokens.len()));
     match Parser::new(&grammar).with_tokens_with_locations(tokens).parse_statements() {
         _ if grammar.0.is_spent() => None,
@@ -56,7 +52,22 @@ impl Dialect for Metered {
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
-        PostgreSqlDialect {}.get_next_precedence(parser)
+        match is_isnull(&parser.peek_token_ref().token) {
+            true => Some(Ok(self.prec_value(Precedence::Is))),
+            false => PostgreSqlDialect {}.get_next_precedence(parser),
+        }
+    }
+
+    fn parse_infix(
+        &self,
+        parser: &mut Parser,
+        left: &Expr,
+        _: u8,
+    ) -> Option<Result<Expr, ParserError>> {
+        is_isnull(&parser.peek_token_ref().token).then(|| {
+            parser.advance_token();
+            Ok(Expr::IsNull(left.clone().into()))
+        })
     }
 
     fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {

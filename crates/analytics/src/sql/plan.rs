@@ -77,7 +77,7 @@ impl Planner {
             dialect::lower(&mut statement.ast, &uses, false)?;
         }
         let (catalogs, catalog) = (MemoryCatalogProviderList::new(), MemoryCatalogProvider::new());
-        app.register(&catalog, |name| statement.words.contains(name)).map_err(for_user)?;
+        app.register(&catalog, &statement.words).map_err(for_user)?;
         catalogs.register_catalog(app.name().into(), Arc::new(catalog));
         session.register_catalog_list(Arc::new(catalogs));
 

@@ -48,17 +48,23 @@ fn first_select(body: &mut SetExpr) -> Option<&mut Select> {
     }
 }
 
-/// The first item of this name, if that is an expression with no alias.
+/// The item of this name, if that is an expression with no alias. PostgreSQL refuses a name that
+/// different items have, so that is left to mean an alias or a column, as in SQLite.
 fn meant_by(name: &str, items: &[SelectItem]) -> Option<Expr> {
-    let place = items.iter().position(|item| match item {
+    let is_named = |item: &SelectItem| match item {
         SelectItem::UnnamedExpr(expr) => name_of(expr).is_some_and(|it| it == name),
         SelectItem::ExprWithAlias { alias, .. } => alias.value == name,
         _ => false,
-    })?;
+    };
+    let place = items.iter().position(is_named)?;
+    let first = &items[place];
+    if items.iter().any(|it| (is_named(it) && it != first) || repeats(it, first)) {
+        return None;
+    }
     let is_single = |it: &SelectItem| {
         matches!(it, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
     };
-    match &items[place] {
+    match first {
         SelectItem::UnnamedExpr(Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => None,
         // After a star, its place isn't known.
         SelectItem::UnnamedExpr(expr) if !items[..place].iter().all(is_single) => {
@@ -68,5 +74,26 @@ fn meant_by(name: &str, items: &[SelectItem]) -> Option<Expr> {
             Some(Expr::value(Value::Number((place + 1).to_string(), false)))
         }
         _ => None,
+    }
+}
+
+/// Whether `star` is one that gives the column after which `item` is named.
+fn repeats(star: &SelectItem, item: &SelectItem) -> bool {
+    let SelectItem::UnnamedExpr(expr) = item else { return false };
+    match (star, namesake(expr)) {
+        (SelectItem::Wildcard(_), Expr::Identifier(_) | Expr::CompoundIdentifier(_)) => true,
+        (SelectItem::QualifiedWildcard(table, _), Expr::CompoundIdentifier(parts)) => {
+            parts.iter().rev().nth(1).is_some_and(|it| table.to_string() == format!("{it}.*"))
+        }
+        _ => false,
+    }
+}
+
+fn namesake(expr: &Expr) -> &Expr {
+    match expr {
+        Expr::Nested(inner)
+        | Expr::Cast { expr: inner, .. }
+        | Expr::Case { else_result: Some(inner), .. } => namesake(inner),
+        other => other,
     }
 }

@@ -38,6 +38,8 @@ pub struct Words {
     capitals: HashMap<Location, String>,
     /// Those that don't follow `history.`.
     outside_history: HashSet<String>,
+    /// Those that stand as a column in an expression.
+    columns: HashSet<String>,
     /// Whether it may take columns that it doesn't name, as `SELECT *` does.
     takes_any: bool,
     /// How many words, values and signs it has, or has once all that it repeats is written out.
@@ -47,6 +49,11 @@ pub struct Words {
 impl Words {
     pub fn contains(&self, word: &str) -> bool {
         self.all.contains(word)
+    }
+
+    /// The columns of a `USING` are in no expression, so beside one any word counts.
+    pub fn may_name_column(&self, word: &str) -> bool {
+        self.columns.contains(word) || (self.contains("using") && self.contains(word))
     }
 
     pub fn may_read_live(&self, table: &str, column: &str) -> bool {
@@ -105,7 +112,7 @@ impl Statement {
         }
         let measured = |(ast, words): (&ast::Statement, Words)| {
             let tokens = words.tokens.max(measure(std::slice::from_ref(ast))?);
-            Ok(Arc::new(Words { tokens, ..words }))
+            Ok(Arc::new(Words { tokens, columns: columns_in(ast), ..words }))
         };
         let words = parsed.iter().zip(words).map(measured).collect::<Result<Vec<_>>>()?;
         if let ControlFlow::Break(error) = ast::Visit::visit(&parsed, &mut SharedColumns) {
@@ -116,6 +123,20 @@ impl Statement {
         }
         Ok(parsed.into_iter().zip(words).map(|(ast, words)| Self { ast, words }).collect())
     }
+}
+
+fn columns_in(statement: &ast::Statement) -> HashSet<String> {
+    let mut columns = HashSet::new();
+    let _: ControlFlow<()> = ast::visit_expressions(statement, |expr| {
+        let name = match expr {
+            ast::Expr::Identifier(name) => Some(name),
+            ast::Expr::CompoundIdentifier(parts) => parts.last(),
+            _ => None,
+        };
+        columns.extend(name.map(|it| it.value.to_ascii_lowercase()));
+        ControlFlow::Continue(())
+    });
+    columns
 }
 
 fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {

@@ -8,6 +8,7 @@ use crate::computed::{ClassesHeld, Computed, Generator, ViewQuery, held_by};
 use crate::dialect::Role;
 use crate::errors::from_lake;
 use crate::mixed::{self, Collation, Conversion, Declared};
+use crate::sql::Words;
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
@@ -50,7 +51,7 @@ pub struct LakeTable {
     pub kind: Kind,
     columns: Vec<Column>,
     in_stored_order: bool,
-    /// The columns whose names are in the query.
+    /// The columns that the query names.
     named: Vec<ColumnId>,
     /// DataFusion refuses a recursive query whose column has a role.
     is_recursive: bool,
@@ -79,10 +80,12 @@ impl LakeTable {
         }
     }
 
-    /// For a query that has these words, in lower case.
-    pub fn for_words(self, has: impl Fn(&str) -> bool) -> Self {
-        let named = self.table.columns.iter().filter(|it| has(&it.name.to_ascii_lowercase()));
-        Self { named: named.map(|it| it.id).collect(), is_recursive: has("recursive"), ..self }
+    /// For a query that has these words.
+    pub fn for_words(self, words: &Words) -> Self {
+        let columns = self.table.columns.iter();
+        let named = columns.filter(|it| words.may_name_column(&it.name.to_ascii_lowercase()));
+        let is_recursive = words.contains("recursive");
+        Self { named: named.map(|it| it.id).collect(), is_recursive, ..self }
     }
 
     /// How a home would compare each column, under the newest version at the table's moment.
