@@ -13,8 +13,11 @@
 - **Test:** The cases. Four more seeds of `wrong_export_differs_in_generated_views_and_triggers`, with forms added for JSON and brackets,
   all differed before the fix, and none after it.
 
-**Still open,** from the tester of fixes, each expected to fail. Both come from the `COLLATE BINARY` that keeps a collation from spreading where no
-subquery can. It stays, as the spreading gave wrong answers in more views. No other fix has been tried.
+## What the fix broke
 
-- `wrong_export_view_loses_the_collation_of_a_unions_later_arm`. A compound takes the first collation that an arm has, which is now that one.
-- `stop_export_refuses_a_flat_view_of_33_concatenations`. Each enclosing operator is wrapped again, so the view gets too deep.
+Found by the tester of the fixes of releases and imports. No release had either bug.
+
+- `wrong_export_view_loses_the_collation_of_a_unions_later_arm`: a compound takes the first collation of its parts, so the stated `BINARY`
+  beat a later part's `NOCASE`. Such a compound is now grouped and sorted by the collation that the home picks.
+- `stop_export_refuses_a_flat_view_of_33_concatenations`: each operator around a mask stated it again, one level deeper. It spreads by
+  itself, so it is now stated once.

@@ -12,5 +12,8 @@
 - **Cost:** Such an export starts again once, and the column has 7 for `'007'` in any version of SQLite.
 - **Test:** The case.
 
-**Still open,** from the tester of fixes: `stop_export_with_a_view_of_16_iifs_is_malformed_in_sqlite_3_40`, which is expected to fail. A view that 3.40
-just takes is over the limit that stands in for it, so it counts as unreadable already, and its deeper rewrite is exported. No fix has been tried.
+## A view that was near the limit already
+
+Found by the tester of the fixes of releases and imports: `stop_export_with_a_view_of_16_iifs_is_malformed_in_sqlite_3_40`. A view that 3.40 just
+takes counted as too deep already, so its deeper rewrite was exported. It also failed the test of every other definition, when the
+schema was read under the limit. Now a declared text is excused only well past the limit, and the schema is read first.

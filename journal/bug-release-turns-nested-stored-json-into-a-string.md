@@ -14,5 +14,10 @@
 - **Cost:** Such a copy runs those formulas.
 - **Test:** The case, and `a_stored_column_that_is_computed_again_nests_the_json_of_one_that_is_kept`.
 
-**Still open,** from the tester of fixes: `stop_release_computes_a_kept_stored_column_and_fails`, which is expected to fail. A kept column's formula is run
-for its subtype on a row that has lost its own, and an error there fails the upgrade. The fix stays, as changing values in silence was worse.
+## What the fix broke
+
+Found by the tester of the fixes of releases and imports: `stop_release_computes_a_kept_stored_column_and_fails`. A kept column's formula
+can give an error on a row whose JSON is text by now, which failed the upgrade. Now only the formulas that a computed column reads are run.
+
+**Still open:** the same error where it does read that column: `stop_release_reads_a_stored_column_that_cannot_be_computed_again`, which is
+expected to fail. SQLite's programs can't catch an error, and not running the formula quotes JSON in silence, which is worse than a refusal.

@@ -27,12 +27,19 @@
   as they do a new constraint.
 - **Test:** `wrong_retype_orphans_a_child_that_is_there_already`, and `retypes::a_retype_orphans_no_child_that_is_there_already`.
 
+## Another release's orphans
+
+The tester of fixes found that orphans which another release of the same upgrade left, with foreign keys off, were blamed on the retype.
+They are now counted around that release, and allowed for.
+
+- **Cost:** Such an upgrade takes the shapes before and after that release, as a busy database does, and reads those children twice more.
+- **Test:** `a_retype_is_not_blamed_for_the_orphans_of_another_release`.
+
 ## Still open
 
 The tester of fixes found these, and each is expected to fail. Orphans are counted around a whole upgrade, and only at a home. No fix has been tried.
 
 - `a_retype_orphans_no_child_whose_table_came_in_the_same_upgrade`. A table that the database lacks at the start isn't counted.
-- `a_retype_is_not_blamed_for_the_orphans_of_another_release`. This came with the fix, which stays, as orphaning rows in silence was worse.
 - `wrong_fork_and_restore_across_a_retype_leave_orphans`. Both are replays.
 
-The first two aren't cases, as a cluster may upgrade an idle database between two releases.
+The first isn't a case, as a cluster may upgrade an idle database between two releases.

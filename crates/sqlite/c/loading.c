@@ -36,19 +36,35 @@ static void twNeedIndex(Walker *pWalker, Index *pIdx){
   sqlite3WalkExpr(pWalker, pIdx->pPartIdxWhere);
 }
 
-/* Of all the table's b-trees, or of just one index, which need not be on its list yet. The caller
-** frees the result, which is null if there is no memory for it. */
-static TwNeeds *twNeedsOf(sqlite3 *db, Table *pTab, Index *pOnly){
+/* An empty set, and a walker that adds to it. */
+static TwNeeds *twNoNeeds(sqlite3 *db, Table *pTab, Walker *w){
   TwNeeds *p = sqlite3DbMallocZero(db, sizeof(*p) + pTab->nCol*(sizeof(int)+1));
-  Walker w;
-  Index *pIdx;
-  int i;
   if( p==0 ) return 0;
   p->aFound = (int*)&p[1];
   p->aIsNeeded = (u8*)&p->aFound[pTab->nCol];
-  memset(&w, 0, sizeof(w));
-  w.xExprCallback = twNeedNode;
-  w.u.aiCol = (int*)p;
+  memset(w, 0, sizeof(*w));
+  w->xExprCallback = twNeedNode;
+  w->u.aiCol = (int*)p;
+  return p;
+}
+
+/* Adds all that the columns in the set are computed from. */
+static void twNeedSources(TwNeeds *p, Table *pTab, Walker *w){
+  int i;
+  for(i=0; i<p->nFound; i++){
+    Column *pCol = &pTab->aCol[p->aFound[i]];
+    if( pCol->colFlags & COLFLAG_GENERATED ) sqlite3WalkExpr(w, sqlite3ColumnExpr(pTab, pCol));
+  }
+}
+
+/* Of all the table's b-trees, or of just one index, which need not be on its list yet. The caller
+** frees the result, which is null if there is no memory for it. */
+static TwNeeds *twNeedsOf(sqlite3 *db, Table *pTab, Index *pOnly){
+  Walker w;
+  TwNeeds *p = twNoNeeds(db, pTab, &w);
+  Index *pIdx;
+  int i;
+  if( p==0 ) return 0;
   if( pOnly ){
     twNeedIndex(&w, pOnly);
   }else{
@@ -57,10 +73,7 @@ static TwNeeds *twNeedsOf(sqlite3 *db, Table *pTab, Index *pOnly){
     }
     for(pIdx=pTab->pIndex; pIdx; pIdx=pIdx->pNext) twNeedIndex(&w, pIdx);
   }
-  for(i=0; i<p->nFound; i++){
-    Column *pCol = &pTab->aCol[p->aFound[i]];
-    if( pCol->colFlags & COLFLAG_GENERATED ) sqlite3WalkExpr(&w, sqlite3ColumnExpr(pTab, pCol));
-  }
+  twNeedSources(p, pTab, &w);
   return p;
 }
 

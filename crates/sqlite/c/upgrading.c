@@ -21,16 +21,20 @@ static void twRenameListedColumn(Parse *pParse, RenameCtx *p, IdList *pList){
 }
 
 /* A stored column that is computed nests another's JSON, which it knows by a subtype that no stored
-** value has. So the formulas of those that a copy gives are run too, for their subtypes alone. */
+** value has. So if it reads one that a copy gives, that formula is run too, for its subtype alone. */
 static void twAwaitSubtypes(Parse *pParse, Table *pTab){
-  int i, computesAny = 0;
-  if( !pParse->db->twGivesStored ) return;
+  Walker w;
+  TwNeeds *p = pParse->db->twGivesStored ? twNoNeeds(pParse->db, pTab, &w) : 0;
+  int i;
+  if( p==0 ) return;
   for(i=0; i<pTab->nCol; i++){
-    if( (pTab->aCol[i].colFlags & COLFLAG_STORED) && !twIsGiven(pParse, pTab, i) ) computesAny = 1;
+    if( (pTab->aCol[i].colFlags & COLFLAG_STORED) && !twIsGiven(pParse, pTab, i) ) twNeedColumn(p, i);
   }
-  for(i=0; i<pTab->nCol && computesAny; i++){
-    if( twIsGiven(pParse, pTab, i) ) pTab->aCol[i].colFlags |= COLFLAG_NOTAVAIL;
+  twNeedSources(p, pTab, &w);
+  for(i=0; i<pTab->nCol; i++){
+    if( p->aIsNeeded[i] && twIsGiven(pParse, pTab, i) ) pTab->aCol[i].colFlags |= COLFLAG_NOTAVAIL;
   }
+  sqlite3DbFree(pParse->db, p);
 }
 
 /* Says whether the column was given, and is now ready in `reg`. */

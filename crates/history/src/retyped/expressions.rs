@@ -39,12 +39,13 @@ struct Parts {
     collation: Option<Collation>,
     /// Whether one now states the collation that its column had.
     states_more: bool,
+    has_mask: bool,
 }
 
 impl Parts {
     fn inherit(&mut self, part: &Value) {
         self.collation = self.collation.take().or(part.collation.stated());
-        self.states_more |= part.collation == Collation::Masked;
+        self.has_mask |= part.collation == Collation::Masked;
     }
 
     fn add(&mut self, (span, value): &(Span, Value), sql: String) {
@@ -104,7 +105,9 @@ impl Scope<'_> {
         let mut collation = parts.collation.unwrap_or_default();
         // A stated collation would spread to all that is made of the whole, but not out of a subquery,
         // nor past another.
-        if parts.states_more {
+        if parts.has_mask && !parts.states_more && collation.name().is_none() {
+            collation = Collation::Masked;
+        } else if parts.states_more || parts.has_mask {
             let is_nested = collation == Collation::None && self.may_nest(&forms[1]);
             if collation == Collation::None && !is_nested {
                 collation = Collation::Masked;
@@ -225,7 +228,11 @@ impl Scope<'_> {
             self.all_of(start..*at)?
         };
         let right = &query.arms.last()?.rows.last()?[0];
-        let collation = left.1.lost_collation(right).filter(|_| query.arms[0].names.len() == 1);
+        // Merged rows no longer have the collation of their last part.
+        let stated = [&left.1, right].into_iter().find(|it| it.collation.stated().is_some());
+        let picked = stated.into_iter().chain([&left.1, right]).find_map(|it| it.collation.name());
+        let collation = left.1.lost_collation(right).or(picked.filter(|_| query.masks_collation()));
+        let collation = collation.filter(|_| query.arms[0].names.len() == 1);
         parts.add(left, left.1.compared_by(collation));
         parts.add(&(start..*at, Value::default()), format!("({})", query.converted()));
         Some(())

@@ -19,6 +19,8 @@ use tidewater_schema::sql::{Edits, Tokens, commas, literal, mentions, quote, tar
 const REFUSAL: &str = "can't be exported, as stock SQLite can't convert its retyped column";
 /// Before 3.46, SQLite opens no file in which a definition takes more of its parser's stack.
 const OLD_PARSER_DEPTH: i32 = 98;
+/// Their grammar differs a little, so they may still take one of up to this depth.
+const SURELY_TOO_DEEP: i32 = 104;
 
 pub struct Readers<'a> {
     retyped: &'a Retyped,
@@ -39,16 +41,20 @@ pub fn scratch<'a>(schemas: impl IntoIterator<Item = &'a Schema>) -> rusqlite::R
 /// Whether a definition is too deep for older versions of SQLite only once it is rewritten. `scratch`
 /// has its object, so that it is only parsed.
 pub fn gets_too_deep(scratch: &Connection, declared: &str, rewritten: &str) -> bool {
-    let is_shallow = |sql: &str| {
+    let is_shallow = |sql: &str, depth| {
+        // The other definitions are read first, whatever their depth.
+        let _ = scratch.prepare("SELECT 1 FROM sqlite_schema");
         let limit = |depth| scratch.set_limit(SQLITE_LIMIT_PARSER_DEPTH, depth);
-        let Ok(before) = limit(OLD_PARSER_DEPTH) else { return false };
+        let Ok(before) = limit(depth) else { return false };
         let tokens = Tokens::new(sql);
         let name = 2 + usize::from(tokens.is(1, "UNIQUE"));
         let (kind, rest) = (tokens.text(0..name), tokens.text(name..tokens.all().end));
         let parsed = scratch.prepare(&format!("{kind} IF NOT EXISTS {rest}"));
         limit(before).is_ok() && parsed.is_ok()
     };
-    declared != rewritten && !is_shallow(rewritten) && is_shallow(declared)
+    declared != rewritten
+        && !is_shallow(rewritten, OLD_PARSER_DEPTH)
+        && is_shallow(declared, SURELY_TOO_DEEP)
 }
 
 impl<'a> Readers<'a> {

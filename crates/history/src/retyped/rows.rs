@@ -4,7 +4,7 @@
 //! each other, by `DISTINCT` or in a compound, they are numbered and grouped by their converted values,
 //! and each group gives the row that SQLite would have kept.
 
-use super::values::{Field, Kind, Value, collated, converted};
+use super::values::{Collation, Field, Kind, Value, collated, converted, is_binary};
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::{commas, quote};
 
@@ -109,6 +109,14 @@ impl Query {
 
     fn collation(&self, place: usize) -> &str {
         self.values(place).find_map(|it| it.collation.name()).unwrap_or("BINARY")
+    }
+
+    /// Whether a part's mask would take the place of a later part's collation.
+    pub fn masks_collation(&self) -> bool {
+        (0..self.arms[0].names.len()).any(|place| {
+            let mut first = self.values(place).take_while(|it| it.collation.name().is_none());
+            first.any(|it| it.collation == Collation::Masked) && !is_binary(self.collation(place))
+        })
     }
 
     /// Its columns as a subquery, where a name that is repeated gets a number.
@@ -234,7 +242,8 @@ impl Writer<'_> {
             [only] => only.is_distinct,
             _ => self.is_set() || !order.is_empty(),
         };
-        if !is_compared || !arms.iter().any(|arm| self.keeps_any(arm)) {
+        let is_masked = arms.len() > 1 && self.query.masks_collation();
+        if !is_compared || !(is_masked || arms.iter().any(|arm| self.keeps_any(arm))) {
             return self.plain();
         }
         let (tables, last, keys) = match &arms[..] {

@@ -162,7 +162,7 @@ impl Field {
     }
 }
 
-fn is_binary(collation: &str) -> bool {
+pub fn is_binary(collation: &str) -> bool {
     collation.eq_ignore_ascii_case("BINARY")
 }
 

@@ -294,11 +294,16 @@ impl<'a> Upgrader<'a> {
         if spares && from > Version(0) && from < to {
             own_names::check(self.connection, &app, &shape.lens, [from, to])?;
         }
-        let retyped_keys = match inputs.is_home && from > Version(0) {
+        let mut retyped_keys = match inputs.is_home && from > Version(0) {
             true => RetypedKeys::count(self.connection, &app, &shape, [from, to])?,
             false => RetypedKeys::default(),
         };
         for version in (from.0 + 1..=to.0).map(Version) {
+            let mut unchecked = None;
+            if retyped_keys.must_excuse(&published(version)?.sql) {
+                shape = self.settle(&shape, shape_of(Version(version.0 - 1))?, way)?;
+                unchecked = Some(retyped_keys.recount(self.connection, &shape)?);
+            }
             if Plan::has_stages(published(version)?) && !inputs.is_bare {
                 self.version = version;
                 let connection = self.connection;
@@ -345,6 +350,10 @@ impl<'a> Upgrader<'a> {
                 self.restore_written(&shape, &|_, _| true)?;
                 steps::drop_temporary_tables(connection)?;
             }
+            if let Some(before) = unchecked {
+                shape = self.settle(&shape, shape_of(version)?, way)?;
+                retyped_keys.excuse(&before, &retyped_keys.recount(self.connection, &shape)?);
+            }
         }
         (self.version, self.line) = (to, None);
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
@@ -369,6 +378,17 @@ impl<'a> Upgrader<'a> {
             emit,
         )?;
         self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true).map(drop)
+    }
+
+    /// Takes a version's own shape, as an upgrade that ends there does.
+    fn settle(
+        &mut self,
+        from: &NamedStorage,
+        to: NamedStorage,
+        way: ReshapeOptions,
+    ) -> rusqlite::Result<NamedStorage> {
+        reshape::reshape(self.connection, from, &to, way, &mut self.touched)?;
+        Ok(to)
     }
 
     fn stage(

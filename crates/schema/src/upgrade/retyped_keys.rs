@@ -47,6 +47,26 @@ impl RetypedKeys {
         let counted = |id| Ok((id, orphans_of(connection, shape, id)?));
         parents.into_iter().map(counted).collect::<Result<_, _>>().map(Self)
     }
+
+    /// Whether this migration may leave orphans that would be blamed on a retype.
+    pub fn must_excuse(&self, sql: &str) -> bool {
+        !self.0.is_empty() && turns_keys_off(sql)
+    }
+
+    /// The same parents, with the orphans that they have now.
+    pub fn recount(&self, connection: &Connection, shape: &NamedStorage) -> rusqlite::Result<Self> {
+        let present = self.0.keys().filter(|id| shape.storage.table(**id).is_some());
+        let counted = present.map(|id| Ok((*id, orphans_of(connection, shape, *id)?)));
+        counted.collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Allows for what happened between two counts.
+    pub fn excuse(&mut self, before: &Self, after: &Self) {
+        for (id, had) in &mut self.0 {
+            let [before, after] = [before, after].map(|it| it.0.get(id).copied().unwrap_or(0));
+            *had = (*had + after).saturating_sub(before);
+        }
+    }
 }
 
 impl Upgrader<'_> {

@@ -505,5 +505,5 @@ fn a_retype_is_not_blamed_for_the_orphans_of_another_release() {
     fleet.sql(1, "INSERT INTO jobs VALUES (1)");
     fleet.publish(RETYPED_CHILD);
     fleet.publish("PRAGMA foreign_keys = OFF; DELETE FROM sites; PRAGMA foreign_keys = ON");
-    fails_with("would lose their parents", || fleet.upgrade().unwrap());
+    fleet.upgrade().unwrap();
 }
