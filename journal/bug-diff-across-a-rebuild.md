@@ -16,8 +16,10 @@ moments, over random renames, copies and rebuilds of an own table.
 **No word of constraints,** from the tester of the operator's tools: only names and types were compared, so a rebuild that dropped a `UNIQUE` read as
 "Nothing differs". A table whose definition differs otherwise now gets a sentence (`wrong_diff_says_nothing_differs_across_a_change_of_constraints`).
 
-**Still open,** from the tester of fixes, each expected to fail and with no fix tried:
+**What those fixes left or broke,** from the testers of fixes. Each test fails without its fix.
 
-- `wrong_diff_hides_rows_deleted_from_a_table_that_took_a_name`. The former self of a table that took a name is now compared with nothing. That fix
-  stays, as calling all of a living table's rows deleted was worse.
-- `wrong_diff_says_nothing_of_a_new_check_beside_a_new_column`. Definitions are compared as a whole, so only where nothing else is said of the table.
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Rows that were deleted from a table which then took a dropped one's name showed nowhere | Its former self was compared with nothing | That is compared with it too, for deletes and updates, and listed as `staged (now orders)`. Such a table is read twice | `wrong_diff_hides_rows_deleted_from_a_table_that_took_a_name`, `a_table_that_took_a_name_shows_the_rows_that_it_lost_under_its_own` |
+| A new `CHECK` beside a new column got no sentence, and a renamed table's children had "another definition" | Definitions were compared whole, and only where nothing else was said | They are compared without types, added and dropped columns, and renames (`routes/rules.rs`) | `wrong_diff_says_nothing_of_a_new_check_beside_a_new_column`, `a_diff_speaks_of_a_definition_only_if_more_than_names_and_columns_changed` |
+| "Nothing differs" after an insert into a contentless index with `columnsize=0` | It has no `_docsize` table, which stood for its rows | Its raw index is compared | `an_index_with_neither_text_nor_sizes_shows_that_it_changed` |

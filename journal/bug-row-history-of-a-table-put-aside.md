@@ -46,5 +46,6 @@ Rows that a shared value used to join rightly now begin at their copy. A history
 `a_row_is_followed_out_of_a_table_that_was_put_aside_only_if_a_statement_copied_it`. Three of the latter's scripts expected a join by a
 shared value. They now expect a history that begins at the copy, and says so.
 
-**Open too,** from the tester of fixes: `wrong_row_history_begins_anew_after_a_copy_through_two_tables`, which is expected to fail. A table that is made
-after the old one was dropped, and then renamed, isn't made beside it. That rule stays, as joining strangers was worse.
+**A copy through two tables,** from the tester of fixes (`wrong_row_history_begins_anew_after_a_copy_through_two_tables`). A table that is made
+after the old one was dropped, and then renamed, isn't made beside it, so its rows' histories began there in silence. They still aren't joined, as joining
+strangers was worse. But a row that such a table had when it took the name now says that it may be a copy.

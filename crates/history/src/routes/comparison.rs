@@ -5,12 +5,12 @@
 use super::holdings::{Held, Holdings, Kind, key_places};
 use super::json;
 use super::pairing::{Pairing, Row, Side};
+use super::rules::{Renames, rules};
 use crate::{Shared, items};
 use tidewater_lake::Database;
 use tidewater_model::changes::Op;
-use tidewater_model::schema::{Column, Generated, Object};
+use tidewater_model::schema::{Column, Generated, Object, Table};
 use tidewater_model::{ColumnId, Result, Value};
-use tidewater_schema::sql::Tokens;
 
 /// One table at both moments. It exists at one of them at least.
 pub struct Pair<'a> {
@@ -21,6 +21,8 @@ pub struct Pair<'a> {
     pub same: bool,
     /// What `new` was called at the first moment, if it has taken the place of `old` since.
     pub stand_in: Option<&'a str>,
+    /// Whether `old` is such a stand-in. The rows that it has gained show in the other pair.
+    is_former_self: bool,
 }
 
 /// The columns that a table has at either moment: first those that users see at the second, then
@@ -39,6 +41,8 @@ pub struct Lineup {
 
 pub fn pair_up<'a>(from: &'a Holdings, to: &'a Holdings) -> Vec<Pair<'a>> {
     let states = [&from.state, &to.state];
+    let pair =
+        |old, new, same| Pair { states, old, new, same, stand_in: None, is_former_self: false };
     let is_dropped = |held: &Held| held.kind == Kind::Dropped;
     let itself = |among: &'a Holdings, held: &Held| {
         let is_it = |it: &&Held| it.table.id == held.table.id && is_dropped(it) == is_dropped(held);
@@ -56,19 +60,24 @@ pub fn pair_up<'a>(from: &'a Holdings, to: &'a Holdings) -> Vec<Pair<'a>> {
         let namesake = gone.iter().position(|gone| gone.name().eq_ignore_ascii_case(&new.name()));
         // The first moment may lie within a rebuild of an own table.
         let namesake = namesake.filter(|_| same.is_none() || !new.table.id.belongs_to_app());
-        let stand_in = same.filter(|_| namesake.is_some()).map(|it| it.table.name.as_str());
+        let former_self = same.filter(|_| namesake.is_some());
+        let stand_in = former_self.map(|it| it.table.name.as_str());
         let old = namesake.map(|place| gone.remove(place)).or(same);
         let same = same.is_some() && stand_in.is_none();
-        pairs.push(Pair { states, old, new: Some(new), same, stand_in });
+        pairs.push(Pair { stand_in, ..pair(old, Some(new), same) });
+        if former_self.is_some() {
+            pairs.push(Pair { is_former_self: true, ..pair(former_self, Some(new), true) });
+        }
     }
-    pairs.extend(gone.into_iter().map(|old| Pair {
-        states,
-        old: Some(old),
-        new: None,
-        same: false,
-        stand_in: None,
-    }));
+    pairs.extend(gone.into_iter().map(|old| pair(Some(old), None, false)));
     pairs
+}
+
+/// What became of tables and their columns, each as a sentence.
+pub fn describe_tables(pairs: &[Pair<'_>], is_wanted: impl Fn(&Pair<'_>) -> bool) -> Vec<String> {
+    let renames = Renames::of(pairs.iter().filter(|pair| pair.same).filter_map(Pair::plain));
+    let wanted = pairs.iter().filter(|pair| !pair.is_former_self && is_wanted(pair));
+    wanted.flat_map(|pair| pair.describe(&renames)).collect()
 }
 
 /// What a pair of rows amounts to, if they differ in any of the first `compared` columns.
@@ -87,6 +96,25 @@ impl<'a> Pair<'a> {
     /// As it last was.
     pub fn held(&self) -> &'a Held {
         self.new.or(self.old).expect("a table at one moment")
+    }
+
+    /// What its rows are listed under.
+    pub fn name(&self) -> String {
+        match self.old.filter(|_| self.is_former_self) {
+            Some(old) => format!("{} (now {})", old.name(), self.held().name()),
+            None => self.held().name(),
+        }
+    }
+
+    /// Whether a row's history can be asked for under that name.
+    pub fn has_history(&self) -> bool {
+        self.held().kind == Kind::Plain && !self.is_former_self
+    }
+
+    /// Its definitions, if it is a plain table at both moments.
+    fn plain(&self) -> Option<[&'a Table; 2]> {
+        let both = [self.old?, self.new?];
+        both.iter().all(|it| it.kind == Kind::Plain).then(|| both.map(|it| &it.table))
     }
 
     /// The lake has no values of a virtual column, so one that is stored at the other moment is another.
@@ -137,7 +165,8 @@ impl<'a> Pair<'a> {
         mut show: impl FnMut(Op, [Option<Side<'_>>; 2]),
     ) -> Result<()> {
         self.each_row(shared, lineup, |sides| {
-            if let Some(op) = op_of(&sides, lineup.compared) {
+            let op = op_of(&sides, lineup.compared);
+            if let Some(op) = op.filter(|op| !self.is_former_self || *op != Op::Insert) {
                 show(op, sides);
             }
         })
@@ -196,8 +225,7 @@ impl<'a> Pair<'a> {
         Ok(app.renumbering(versions[0])?.iter().any(|(_, id)| *id == self.held().table.id))
     }
 
-    /// What became of it and its columns, each as a sentence.
-    pub fn describe(&self) -> Vec<String> {
+    fn describe(&self, renames: &Renames) -> Vec<String> {
         let plain = |held: Option<&'a Held>| held.filter(|it| it.kind == Kind::Plain);
         let (old, new) = match (plain(self.old), plain(self.new)) {
             (Some(old), Some(new)) => (&old.table, &new.table),
@@ -227,21 +255,13 @@ impl<'a> Pair<'a> {
                 sentences.push(format!("Column {table}.{name} was retyped to {declared_type}"));
             }
         }
-        if sentences.is_empty() && body(&old.sql) != body(&new.sql) {
+        let was = rules(old, |column| self.counterpart(column, &new.columns).is_some());
+        let is = rules(new, |column| self.counterpart(column, &old.columns).is_some());
+        if !renames.explain(&was, &is) {
             sentences.push(format!("Table {table} has another definition"));
         }
         sentences
     }
-}
-
-/// The words of a table's definition after its name, whatever their case and quotes.
-fn body(sql: &str) -> Vec<String> {
-    let tokens = Tokens::new(sql);
-    let word = |at| match tokens.is_literal(at) {
-        true => tokens.word(at).to_owned(),
-        false => tokens.name(at).to_ascii_lowercase(),
-    };
-    tokens.all().skip_while(|at| !tokens.is(*at, "(")).map(word).collect()
 }
 
 fn is_virtual(column: &Column) -> bool {

@@ -12,8 +12,8 @@
 //! line up with `columns` or are null, `changed` has the places where an update differs, and `absent`
 //! those of the columns that the row doesn't have.
 
-use super::comparison::{Lineup, Pair, describe_objects, pair_up};
-use super::holdings::{Holdings, Kind};
+use super::comparison::{Lineup, Pair, describe_objects, describe_tables, pair_up};
+use super::holdings::Holdings;
 use super::pairing::Side;
 use super::steps::is_written;
 use super::{At, json};
@@ -94,15 +94,18 @@ pub(super) async fn get(
 
 fn all(shared: &Shared, [from, to]: [Database; 2], options: &Options) -> Result<Reply> {
     let (from, to) = (Holdings::at(shared, from)?, Holdings::at(shared, to)?);
-    let mut pairs = pair_up(&from, &to);
+    let every_pair = pair_up(&from, &to);
+    let is_wanted = |pair: &Pair<'_>| {
+        options.table.as_ref().is_none_or(|name| {
+            let held = pair.old.iter().chain(&pair.new);
+            let names = held.flat_map(|held| [held.name(), held.table.name.clone()]);
+            names.chain([pair.name()]).any(|it| it.eq_ignore_ascii_case(name))
+                || pair.stand_in.is_some_and(|it| it.eq_ignore_ascii_case(name))
+        })
+    };
+    let pairs = Vec::from_iter(every_pair.iter().filter(|pair| is_wanted(pair)));
     let mut objects = describe_objects(&from.objects, &to.objects);
     if let Some(name) = &options.table {
-        pairs.retain(|pair| {
-            let held = pair.old.iter().chain(&pair.new);
-            let mut names = held.flat_map(|held| [held.name(), held.table.name.clone()]);
-            names.any(|it| it.eq_ignore_ascii_case(name))
-                || pair.stand_in.is_some_and(|it| it.eq_ignore_ascii_case(name))
-        });
         if pairs.is_empty() {
             return Err(Code::NotFound.error(format!("there is no table {name} at either moment")));
         }
@@ -110,7 +113,7 @@ fn all(shared: &Shared, [from, to]: [Database; 2], options: &Options) -> Result<
     }
     let limit = options.limit.unwrap_or(200).min(MOST_ROWS);
     let (mut tables, mut room) = (Vec::new(), json::LISTED_BYTES);
-    for pair in &pairs {
+    for pair in pairs {
         // If its changes have expired, only its rows can tell.
         let is_written =
             |id| wait(is_written(shared, [&from.state, &to.state], id)).unwrap_or(true);
@@ -118,7 +121,7 @@ fn all(shared: &Shared, [from, to]: [Database; 2], options: &Options) -> Result<
             tables.extend(table(shared, pair, limit, &mut room)?);
         }
     }
-    let schema = pairs.iter().flat_map(Pair::describe).chain(objects).collect();
+    let schema = [describe_tables(&every_pair, is_wanted), objects].concat();
     Ok(Reply { from: json::state(&from.state), to: json::state(&to.state), schema, tables })
 }
 
@@ -142,9 +145,9 @@ fn table(
         }
     })?;
     let ([inserted, updated, deleted], total) = (counts, counts.iter().sum::<u64>());
-    let (held, key) = (pair.held(), json::key_columns(&pair.held().table));
+    let key = json::key_columns(&pair.held().table);
     Ok((total > 0).then(|| TableDiff {
-        table: held.name(),
+        table: pair.name(),
         columns: shown.iter().map(|at| lineup.columns[1][*at].name.clone()).collect(),
         dropped: (lineup.current..shown.len()).collect(),
         key_columns: json::key_names(&key).into_iter().map(String::from).collect(),
@@ -152,7 +155,7 @@ fn table(
         updated,
         deleted,
         truncated: total > rows.len() as u64,
-        has_history: held.kind == Kind::Plain,
+        has_history: pair.has_history(),
         rows: Listing { lineup, rows, shown },
     }))
 }

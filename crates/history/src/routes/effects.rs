@@ -4,7 +4,7 @@
 //! updated, and one that is left as it was, or that a transaction adds and then deletes, is not counted.
 //! Only a record that changes the schema is really compared so. The others are read from their changes.
 
-use super::comparison::{Pair, describe_objects, op_of, pair_up};
+use super::comparison::{describe_objects, describe_tables, op_of, pair_up};
 use super::holdings::{Held, Holdings, Kind, key_places};
 use super::json;
 use super::pairing::{Pairing, Side, Strays};
@@ -73,25 +73,22 @@ pub fn of(
             if reshapings.contains_key(&lsn) {
                 written.insert((lsn, id));
             } else {
-                effects
-                    .entry(lsn)
-                    .or_default()
-                    .tables
-                    .extend(tally.describe(&as_of(eras, lsn).held));
+                let held = &as_of(eras, lsn).held;
+                effects.entry(lsn).or_default().tables.extend(tally.describe(&held.name(), held));
             }
         }
     }
     for (lsn, [from, to]) in reshapings {
         let (from, to) = (Holdings::at(shared, from)?, Holdings::at(shared, to)?);
         let (pairs, effect) = (pair_up(&from, &to), effects.entry(lsn).or_default());
-        effect.schema = pairs.iter().flat_map(Pair::describe).collect();
+        effect.schema = describe_tables(&pairs, |_| true);
         effect.schema.extend(describe_objects(&from.objects, &to.objects));
         for pair in
             pairs.iter().filter(|it| !it.same || written.contains(&(lsn, it.held().table.id)))
         {
             let (lineup, mut tally) = (pair.line_up(), Tally::default());
             pair.compare(shared, &lineup, |op, sides| tally.add_row(op, &lineup.key, &sides))?;
-            effect.tables.extend(tally.describe(pair.held()));
+            effect.tables.extend(tally.describe(&pair.name(), pair.held()));
         }
     }
     Ok(records.iter().map(|it| effects.remove(&it.position.lsn).unwrap_or_default()).collect())
@@ -163,11 +160,11 @@ impl Tally {
         });
     }
 
-    fn describe(&self, held: &Held) -> Option<Value> {
+    fn describe(&self, name: &str, held: &Held) -> Option<Value> {
         let [inserted, updated, deleted] = self.counts;
         (!self.keys.is_empty()).then(|| {
             json!({
-                "table": held.name(),
+                "table": name,
                 "inserted": inserted,
                 "updated": updated,
                 "deleted": deleted,

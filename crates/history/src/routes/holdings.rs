@@ -27,7 +27,8 @@ pub enum Kind {
     Plain,
     /// Older clients can still write it.
     Dropped,
-    /// It lists the rows of a full-text table that keeps no content.
+    /// It lists the rows of a full-text table that keeps no content. Of one that keeps no sizes
+    /// either, only the index can show a change.
     Sizes,
     Tree(Box<Tree>),
 }
@@ -73,7 +74,8 @@ impl Held {
         if let Some((tree, table)) = Tree::of(schema, object) {
             return Some(Self::new(table, Kind::Tree(tree.into())));
         }
-        let sizes = schema.table_named(&format!("{}_docsize", object.name))?;
+        let part = |suffix| schema.table_named(&format!("{}_{suffix}", object.name));
+        let sizes = ["docsize", "data", "segdir"].into_iter().find_map(part)?;
         tables::is_contentless(&object.sql).then(|| Self::new(sizes.clone(), Kind::Sizes))
     }
 

@@ -5,11 +5,11 @@
 //! rebuild, and so has several generations.
 
 use super::json;
-use super::rebuilds::{Aside, Rebuild};
+use super::rebuilds::{Aside, Rebuild, took_a_free_name};
 use crate::{Shared, wait};
 use tidewater_lake::{Database, OwnSchemaRecord, StoredRow};
 use tidewater_model::schema::{Column, Table};
-use tidewater_model::{ColumnId, Result, TableId, Value, ValueRef, Version};
+use tidewater_model::{ColumnId, Lsn, Result, TableId, Value, ValueRef, Version};
 
 /// The id of a column that a generation never had. No row has a value for it.
 const NO_COLUMN: ColumnId = ColumnId(0);
@@ -24,6 +24,8 @@ pub struct Generation {
     pub rebuilt: Option<StoredRow>,
     /// If that generation lived on beside it for a while.
     pub put_aside: Option<Aside>,
+    /// The record in which it took the name of a table that was gone before it was made.
+    pub took_name_in: Option<Lsn>,
     /// Whether the database no longer had it in the end.
     pub is_dropped: bool,
     /// The version from which its rows have another key.
@@ -70,7 +72,8 @@ fn own(schemas: &[OwnSchemaRecord], table: &Table) -> Vec<Generation> {
         let defined = |it: &OwnSchemaRecord| Some((it.row.lsn.0, it.schema.table(id)?.clone()));
         let definitions = schemas.iter().filter_map(defined).collect();
         let is_dropped = schemas.last().is_some_and(|last| last.schema.table(id).is_none());
-        Generation { is_dropped, ..Generation::new(id, definitions, columns) }
+        let took_name_in = took_a_free_name(schemas, id);
+        Generation { is_dropped, took_name_in, ..Generation::new(id, definitions, columns) }
     };
     let newest = std::iter::successors(Some(table.id), |id| successor(schemas, *id)).last();
     let mut generations = vec![generation(newest.unwrap_or(table.id), Vec::new())];
@@ -109,8 +112,18 @@ impl Generation {
                 columns.push(column);
             }
         }
-        let (key, rebuilt, put_aside, is_dropped, rekeyed_in) = Default::default();
-        Self { id, columns, key, rebuilt, put_aside, is_dropped, rekeyed_in, definitions }
+        let (key, rebuilt, put_aside, took_name_in, is_dropped, rekeyed_in) = Default::default();
+        Self {
+            id,
+            columns,
+            key,
+            rebuilt,
+            put_aside,
+            took_name_in,
+            is_dropped,
+            rekeyed_in,
+            definitions,
+        }
     }
 
     /// As it last was.

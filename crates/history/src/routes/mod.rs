@@ -32,6 +32,7 @@ mod rebuilds;
 mod renumbered;
 pub mod restore;
 pub mod row;
+mod rules;
 mod steps;
 pub mod timeline;
 mod trees;

@@ -82,3 +82,17 @@ impl<'a> Rebuild<'a> {
         columns.iter().map(before).collect()
     }
 }
+
+/// The last record that renamed a table to the name of one which was dropped before it was made.
+/// Rows may have come from there through a third table, though nothing shows it.
+pub fn took_a_free_name(schemas: &[OwnSchemaRecord], table: TableId) -> Option<Lsn> {
+    let born = schemas.iter().position(|record| record.schema.table(table).is_some())?;
+    let was_free = |name: &str| {
+        let old = schemas[..born].iter().rev().find_map(|it| it.schema.table_named(name));
+        old.is_some_and(|old| schemas[born].schema.table(old.id).is_none())
+    };
+    schemas[born..].windows(2).rev().find_map(|pair| {
+        let (was, is) = (pair[0].schema.table(table)?, pair[1].schema.table(table)?);
+        (was.name != is.name && was_free(&is.name)).then_some(pair[1].row.lsn)
+    })
+}

@@ -260,6 +260,10 @@ impl Search<'_> {
                 }
             }
         }
+        if let Some(Change { row, of }) = followed.changes.first().filter(|_| !followed.truncated) {
+            followed.may_be_copy |=
+                of.rebuilt.is_none() && of.took_name_in.is_some_and(|lsn| row.lsn <= lsn);
+        }
         Ok(followed)
     }
 

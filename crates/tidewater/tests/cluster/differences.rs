@@ -211,6 +211,60 @@ fn a_diff_from_within_a_rebuild_deletes_no_row_that_the_table_still_has() {
 }
 
 #[test]
+fn a_table_that_took_a_name_shows_the_rows_that_it_lost_under_its_own() {
+    let create = |name| format!("CREATE TABLE {name}(id INTEGER PRIMARY KEY, item)");
+    let mut acme = Workspace::new(&format!("{}; {}", create("orders"), create("staged")), false);
+    acme.write("INSERT INTO staged VALUES (1, 'kept'), (2, 'changed'), (3, 'deleted')");
+    acme.migrate(&format!(
+        "UPDATE staged SET item = 'x' WHERE id = 2; DELETE FROM staged WHERE id = 3;
+         INSERT INTO staged VALUES (4, 'new'); DROP TABLE orders;
+         ALTER TABLE staged RENAME TO orders; {}",
+        create("staged")
+    ));
+    assert_eq!(acme.effects(), json!({"orders": [3, 0, 0], "staged (now orders)": [0, 1, 1]}));
+}
+
+#[test]
+fn a_diff_speaks_of_a_definition_only_if_more_than_names_and_columns_changed() {
+    let schema =
+        "CREATE TABLE teams(id INTEGER PRIMARY KEY, size INT CHECK (size > 0), old DEFAULT 1);
+        CREATE TABLE jobs(id INTEGER PRIMARY KEY, team REFERENCES teams(id), UNIQUE (team))";
+    for has_app in [false, true] {
+        let mut acme = Workspace::new(schema, has_app);
+        let mut redefined = |sql: &str| {
+            let before = acme.write("INSERT INTO jobs(team) VALUES (NULL)");
+            acme.migrate(sql);
+            let said = acme.diff(&before)["schema"].to_string();
+            ["crews", "jobs"].map(|it| said.contains(&format!("{it} has another definition")))
+        };
+        for plain in [
+            "ALTER TABLE teams RENAME TO crews",
+            "ALTER TABLE crews RENAME id TO crew; ALTER TABLE crews RENAME size TO heads",
+            "ALTER TABLE crews DROP old; ALTER TABLE jobs ADD note TEXT NOT NULL DEFAULT ''",
+        ] {
+            assert_eq!(redefined(plain), [false, false], "{plain}");
+        }
+        let rebuild = "CREATE TABLE new(id INTEGER PRIMARY KEY, team REFERENCES crews(crew),
+                note TEXT NOT NULL DEFAULT '', more);
+            INSERT INTO new(id, team, note) SELECT id, team, note FROM jobs;
+            DROP TABLE jobs; ALTER TABLE new RENAME TO jobs";
+        assert_eq!(redefined(rebuild), [false, true]);
+    }
+}
+
+#[test]
+fn an_index_with_neither_text_nor_sizes_shows_that_it_changed() {
+    for (module, part) in [
+        ("fts5(body, content='', columnsize=0)", "found_data"),
+        ("fts4(body, content='', matchinfo=fts3)", "found_segdir"),
+    ] {
+        let acme = Workspace::new(&format!("CREATE VIRTUAL TABLE found USING {module}"), false);
+        acme.write("INSERT INTO found(rowid, body) VALUES (1, 'boiler')");
+        assert_ne!(acme.effects()[part], Value::Null, "{module}");
+    }
+}
+
+#[test]
 fn a_tree_and_a_contentless_index_have_rows_like_any_table() {
     let schema = "CREATE VIRTUAL TABLE boxes USING rtree(id, low, high, +label);
         CREATE VIRTUAL TABLE found USING fts5(body, content='')";
