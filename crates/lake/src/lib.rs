@@ -12,6 +12,7 @@ mod doubts;
 mod files;
 mod idle;
 mod inherited;
+mod keys;
 pub mod layout;
 pub mod manifest;
 mod needed;

@@ -132,7 +132,7 @@ impl Lake {
         ObjectId { born, nonce: rand::random() }
     }
 
-    pub(super) async fn manifest(
+    pub(crate) async fn manifest(
         &self,
         head: &Head,
         shard: ShardId,
@@ -141,7 +141,7 @@ impl Lake {
     }
 
     /// A lane's files together with its archive's.
-    pub(super) async fn whole_lane(
+    pub(crate) async fn whole_lane(
         &self,
         shard: ShardId,
         recent: &LaneFiles,

@@ -13,6 +13,8 @@ use tidewater_model::{ColumnId, ShardId, SnapshotId, Version};
 
 /// Changes may outlast retention by this fraction of it.
 const SLACK_DIVISOR: u32 = 16;
+/// The least for a log that is kept for its keys, which would otherwise lie in thousands of runs.
+const KEYS_SLACK: Duration = Duration::from_secs(5 * 60);
 
 const SHOWN_TIME: Duration = Duration::from_secs(30);
 
@@ -96,11 +98,15 @@ impl Lake {
         let files = self.whole_lane(shard, &manifest.lanes[&lane]).await?;
         let table = self.table_now(&*self.objects.apps(&head).await?, lane).await?;
         let now = self.options.now();
+        let slack = self.options.retention() / SLACK_DIVISOR;
+        let held = (lane == Lane::Log).then(|| self.horizon_for_keys(&files, head.horizon));
+        let (horizon, slack) =
+            held.flatten().map_or((head.horizon, slack), |held| (held, slack.max(KEYS_SLACK)));
         let situation = Situation {
             now,
-            horizon: head.horizon,
+            horizon,
             shown,
-            slack: self.options.retention() / SLACK_DIVISOR,
+            slack,
             base_rows: self.options.base_rows,
             era_bytes: self.options.file_bytes / 4,
             defaults: table.defaults.clone(),

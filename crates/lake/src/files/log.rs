@@ -97,6 +97,10 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
     }
 }
 
+pub fn holds_keys(column: ColumnId) -> bool {
+    [KEY[0], KEYS].contains(&column)
+}
+
 fn push_detail(fields: &mut Vec<u8>, detail: &impl Serialize) {
     let bytes = postcard::to_stdvec(detail).expect("writing to memory can't fail");
     Row::push_field(fields, DETAIL, ValueRef::Blob(&bytes));

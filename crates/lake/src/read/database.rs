@@ -17,17 +17,14 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use std::ops::RangeInclusive;
-use std::time::Duration;
 use std::{collections::BTreeMap, sync::Arc};
-use tidewater_model::changes::UsedKey;
 use tidewater_model::planted::planted;
 use tidewater_model::record::Event;
 use tidewater_model::{
     AppId, DbId, GroupId, Lsn, Moment, Result, ShardId, SnapshotId, TableId, Timestamp, Version,
-    limits,
 };
 
-pub(super) type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
+pub(crate) type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
 
 impl Lake {
     /// One database at a moment, or `None` if it wasn't yet created. Waits like [`Lake::view`],
@@ -235,19 +232,6 @@ impl Lake {
         rows.map(move |rows| records(rows?)).boxed()
     }
 
-    /// The idempotency keys of its retained records, of those that have not expired.
-    pub fn used_keys(&self, database: &Database) -> BoxStream<'static, Result<Vec<UsedKey>>> {
-        let (now, horizon) = (self.options.now(), self.objects.latest().horizon);
-        // The setting may have been lowered from its default since.
-        let life = Duration::from_secs(self.net.config().edge.idempotency_key_seconds.into());
-        let after_time = Some(now.minus(life.max(limits::IDEMPOTENCY_KEY_LIFE)));
-        let rows = Rows::Changes { after_snapshot: Some(horizon.snapshot), after_time };
-        let keys = move |rows: Vec<StoredRow>| {
-            rows.iter().flat_map(StoredRow::used_keys).filter(|key| key.expires > now).collect()
-        };
-        self.stored(database, Lane::LOG_TABLE, rows).map_ok(keys).boxed()
-    }
-
     /// The database's own schema at the horizon, and at each change of it up to `to`.
     pub async fn own_schemas(&self, to: &Database) -> Result<Vec<OwnSchemaRecord>> {
         let cut = Cut::at(self.objects.latest().horizon.snapshot);
@@ -265,7 +249,7 @@ impl Lake {
             .await
     }
 
-    fn stored(&self, database: &Database, table: TableId, rows: Rows) -> RowStream {
+    pub(crate) fn stored(&self, database: &Database, table: TableId, rows: Rows) -> RowStream {
         self.stored_in(database, Some(table), rows, None)
     }
 

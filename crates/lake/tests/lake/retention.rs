@@ -13,6 +13,7 @@ use tidewater_lake::layout::Envelope;
 use tidewater_lake::manifest::{HEAD_PATH, Kind, Lane, ObjectId, ShardManifest, Stored};
 use tidewater_lake::protocol::WRITER_TIME;
 use tidewater_lake::{ALL_DATABASES, Cut, Rows, Scan};
+use tidewater_model::changes::UsedKey;
 use tidewater_model::record::Event;
 use tidewater_model::schema::Table;
 use tidewater_model::shipping::Shipment;
@@ -495,5 +496,33 @@ fn p5_settled_history_is_read_and_expired_through_the_archive() {
         for day in [10, 15, 25, 39] {
             check::moment(&node.lake, &world, Moment::Snapshot(snapshots[day])).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn the_log_outlasts_a_short_retention_only_while_it_has_a_key_that_is_alive() {
+    run(async {
+        let (node, mut world) = start(1, |options| {
+            (options.config.shards, options.config.retention) = (1, jiff::Span::new().hours(1));
+        })
+        .await;
+        let db = world.create();
+        world.log(db, Event::Write);
+        let key = UsedKey { hash: [7; 16], expires: world.clock.now().plus(DAY) };
+        let record = &mut world.databases.get_mut(&db).unwrap().log.last_mut().unwrap().record;
+        record.changes = record.changes.clone().with_used_keys(&[key]);
+        let keyed = world.settle(&node).await.snapshot;
+        for hours in 0..30 {
+            world.act(10);
+            world.log(db, Event::Write);
+            let newest = world.settle(&node).await.snapshot;
+            node.lake.maintain().await.unwrap();
+            check::moment(&node.lake, &world, Moment::Snapshot(newest)).await.unwrap();
+            let database = node.lake.database(db, None).await.unwrap().unwrap();
+            let keys = node.lake.used_keys(&database).try_concat().await.unwrap();
+            assert_eq!(keys, Vec::from_iter((hours < 24).then_some(key)), "after {hours} hours");
+            world.clock.advance(HOUR);
+        }
+        assert!(manifest(&node).await.lanes[&Lane::Log].expired.unwrap().snapshot > keyed);
     });
 }

@@ -56,6 +56,7 @@ cases! {
     wrong_diff_takes_a_new_table_for_a_lost_one_after_a_reseed,
     wrong_feed_drops_live_row_after_reseed,
     wrong_key_runs_twice_after_recovery,
+    wrong_key_runs_twice_after_recovery_under_a_short_retention,
     wrong_key_runs_twice_after_reseed_and_recovery,
     wrong_lake_starts_alone_on_old_store,
     wrong_lock_taken_by_a_stopped_old_copy_is_not_in_force,
