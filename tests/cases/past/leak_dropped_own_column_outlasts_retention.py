@@ -1,8 +1,8 @@
 """The values of a column that a database dropped from its own table stay in the bucket for good."""
 
 # H8, and lake.md: the values of retired columns "leave the store once the horizon has passed them". That
-# is done for an app's tables only. A database with no app that drops a column of passport numbers has
-# them in each new base for as long as their rows live. The control blanks the column before it drops it.
+# must hold for an own table too, whose other values must stay. The control blanks the column before it
+# drops it.
 
 import contextlib
 import os
@@ -10,7 +10,7 @@ import sys
 import time
 from pathlib import Path
 
-from harness import cluster, finish, until
+from harness import cluster, finish, now, until
 from nodes import find
 
 SECRET = os.urandom(2000)
@@ -33,11 +33,15 @@ with cluster("--retention", "10s", "--lakes", 1, "--set", "lake.grace_seconds = 
     if "--control" in sys.argv:
         c.rows("acme", "UPDATE people SET passport = NULL")
     c.rows("acme", "ALTER TABLE people DROP COLUMN passport")
+    c.rows("acme", "ALTER TABLE people ADD COLUMN passport DEFAULT 'none'")
+    c.rows("acme", "INSERT INTO people VALUES (2, 'Bo', 'new'), (3, NULL, NULL)")
 
     for _ in range(9):
         time.sleep(5)
         c.manage("POST", "lake/compact")
         # One look can miss a file that compaction is replacing.
         if not until(is_stored, 5):
-            finish(True, "the value has left the bucket")
+            rows = c.rows(f"acme/at/{now()}", "SELECT * FROM people")
+            kept = [[1, "Ann", "none"], [2, "Bo", "new"], [3, None, None]]
+            finish(rows == kept, f"the value has left the bucket, and the lake has {rows}")
     finish(False, "after four times the retention, the dropped value is still in the bucket")

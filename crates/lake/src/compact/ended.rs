@@ -1,6 +1,7 @@
-//! Finds the rows that a base leaves out, because their database or their table has ended.
+//! Finds what a base leaves out, because its database, its table or its own column has ended.
 
 use super::job::Job;
+use super::own_columns::OwnColumns;
 use crate::files::{Columns, log};
 use crate::manifest::Lane;
 use crate::objects::Outcome;
@@ -10,17 +11,23 @@ use crate::read::scan::read;
 use crate::read::source::Values;
 use crate::{Cut, Rows, StoredRow};
 use futures::TryStreamExt;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use std::sync::Arc;
 use tidewater_model::schema::Schema;
 use tidewater_model::{AppId, DbId, TableId, Timestamp, Version};
 
+#[derive(Default)]
+pub(super) struct LeftOut {
+    pub rows: Option<Ended>,
+    pub own_columns: Arc<OwnColumns>,
+}
+
 impl Job {
-    /// Which rows had ended with their database or table by a cut, and the last such event's time.
-    pub(super) async fn ended(&self, cut: Cut) -> Outcome<(Option<Ended>, Timestamp)> {
+    /// What had ended by a cut, and the last such event's time.
+    pub(super) async fn ended(&self, cut: Cut) -> Outcome<(LeftOut, Timestamp)> {
         let mut latest = Timestamp(0);
         if !self.lane.is_data() {
-            return Ok((None, latest));
+            return Ok((LeftOut::default(), latest));
         }
         let mut gone = FxHashSet::default();
         let deleted = self.for_each_row(Lane::Deleted, cut, |db, row| {
@@ -30,7 +37,7 @@ impl Job {
         });
         deleted.await?;
 
-        let mut own_tables = FxHashMap::<DbId, Vec<TableId>>::default();
+        let mut own_columns = OwnColumns::default();
         let mut whole_copies = FxHashSet::default();
         let dropped_in = match self.lane {
             Lane::Table(app, table) if self.table.dropped => self.dropped_in(app, table).await?,
@@ -40,7 +47,7 @@ impl Job {
             let log = self.for_each_row(Lane::Log, cut, |db, row| {
                 if self.lane == Lane::Own && row.rowid == log::OWN_SCHEMA_ROW {
                     let schema: Schema = row.detail()?.unwrap_or_default();
-                    own_tables.insert(db, schema.tables.iter().map(|table| table.id).collect());
+                    own_columns.insert(db, row.lsn, &schema);
                 } else if self.lane == Lane::Own && row.rowid == log::COPY_ROW {
                     whole_copies.extend(row.completed_at().map(|_| db));
                 } else if dropped_in.is_some_and(|version| row.version >= version) {
@@ -53,14 +60,15 @@ impl Job {
             });
             log.await?;
         }
+        let own_columns = Arc::new(own_columns);
+        let listed = own_columns.clone();
         let ended = move |db, table: TableId| {
-            let is_unlisted = |tables: &Vec<_>| !tables.contains(&table);
             gone.contains(&db)
                 // They waited among the own tables' rows, and are in the app's lanes now.
                 || (table.belongs_to_app() && whole_copies.contains(&db))
-                || (table >= TableId::FIRST_OWN && own_tables.get(&db).is_some_and(is_unlisted))
+                || (table >= TableId::FIRST_OWN && listed.lacks(db, table))
         };
-        Ok((Some(Arc::new(ended)), latest))
+        Ok((LeftOut { rows: Some(Arc::new(ended)), own_columns }, latest))
     }
 
     /// A version from which on no live version knows a table that the newest one lacks.

@@ -1,6 +1,7 @@
 //! Carries out one of the policy's tasks: merges runs, or cuts a base.
 
 use super::edit::{Edit, LaneEdit};
+use super::ended::LeftOut;
 use super::lanes::TableNow;
 use super::policy::Task;
 use super::run_writer::RunWriter;
@@ -8,7 +9,7 @@ use crate::files::Style;
 use crate::layout::Envelope;
 use crate::manifest::{Head, Lane, Run, Span};
 use crate::objects::{Fault, Outcome};
-use crate::read::merge::{Ended, merge};
+use crate::read::merge::merge;
 use crate::read::plan::{Source, Target};
 use crate::read::source::{Purpose, Values, Want};
 use crate::{ALL_DATABASES, Cut, Lake, Rows};
@@ -83,7 +84,7 @@ impl Job {
         let (mut new, mut after_snapshot) = (Vec::new(), None);
         for to in parting.into_iter().chain([self.head.snapshot]) {
             let rows = Rows::Changes { after_snapshot, after_time: None };
-            new.push(self.rewrite(&old, rows, to, None).await?);
+            new.push(self.rewrite(&old, rows, to, LeftOut::default()).await?);
             after_snapshot = Some(to);
         }
         let [before, after] = [&old, &new].map(|runs| runs.iter().map(Run::rows).sum::<u64>());
@@ -139,7 +140,7 @@ impl Job {
         runs: &[Run],
         rows: Rows,
         to: SnapshotId,
-        ended: Option<Ended>,
+        ended: LeftOut,
     ) -> Outcome<Run> {
         let stored = runs.iter().flat_map(|run| run.shreds.iter().copied());
         let defaults = self.table.defaults.iter().map(|default| default.shred);
@@ -149,9 +150,9 @@ impl Job {
         let values = Values::Typed(shreds, self.table.defaults.clone());
         let want = self.want(self.lane, cut, rows, &Envelope::ALL, values);
         let sources = runs.iter().map(Source::run).collect();
-        let mut batches = merge(self.lake.objects.clone(), want, sources, ended);
+        let mut batches = merge(self.lake.objects.clone(), want, sources, ended.rows);
         while let Some(batch) = batches.try_next().await? {
-            writer.write(&batch).await?;
+            writer.write(&ended.own_columns.trim(batch)).await?;
         }
         // A column that has since been dropped keeps its default only if every input had it.
         let is_in_all =

@@ -8,6 +8,7 @@ mod edit;
 mod ended;
 mod job;
 mod lanes;
+mod own_columns;
 mod policy;
 #[cfg(test)]
 mod policy_tests;

@@ -1,7 +1,7 @@
 //! The cases in `tests/cases/past`.
 
 cases! {
-    leak_dropped_own_column_outlasts_retention fails with "the dropped value is still in the bucket",
+    leak_dropped_own_column_outlasts_retention,
     leak_only_deleted_indexes_a_row_that_was_taken_out_of_search,
     leak_restore_hands_a_row_anothers_random_token,
     leak_table_restore_indexes_rows_kept_out_of_search,
