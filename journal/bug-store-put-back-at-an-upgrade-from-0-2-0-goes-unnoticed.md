@@ -19,6 +19,6 @@ which had not heard yet. So the reseed compares such a group itself.
 databases is next written, as lag that a reseed ends.
 
 **Cost.** At an upgrade from 0.2.0 or earlier, each group's first shipment waits for one scan of the lake's positions. While that scan fails,
-as on a damaged file, the group's records wait in its buffer.
+the group's records wait in its buffer, [unless damage is the cause](bug-damaged-shard-at-an-upgrade-stops-every-shard.md).
 
 **Test.** `a_store_that_was_put_back_or_emptied_before_an_upgrade_from_0_2_0_is_noticed_and_mended`, on a fixture that 0.2.0 wrote.

@@ -2,6 +2,9 @@
 //!
 //! Such a group knows of no snapshot until its first receipt, so its shipments can't show that the
 //! store was put back. Only its databases' positions can.
+//!
+//! While damage keeps those from being read, the records that continue a log are taken all the same.
+//! The group is then told of no snapshot and vouches for no time, so it is still compared later.
 
 use crate::Lake;
 use crate::manifest::Group;
@@ -12,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::lineage::{Heard, Rift, Sender};
 use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
-use tidewater_model::{Code, GroupId, NodeId, Result};
+use tidewater_model::{Code, Error, GroupId, NodeId, Result, Timestamp};
 
 const TRY_AGAIN: Duration = Duration::from_secs(1);
 /// A gap is then looked for again, as the store's newest copy may have been put back.
@@ -24,8 +27,17 @@ pub type FindGap = Arc<dyn Fn(Lake, GroupId) -> BoxFuture<'static, Result<bool>>
 #[derive(Clone, Copy, PartialEq)]
 enum Finding {
     Unknown,
+    /// The comparison needs a damaged object.
+    Unreadable,
     InStep,
     Gap,
+}
+
+/// What becomes of a shipment that can't be taken as any other is.
+pub(crate) enum Held {
+    Refused(Result<Receipt>),
+    /// It is for [`Lake::take_uncompared`].
+    Uncompared,
 }
 
 /// One task looks at each group, until that is in step.
@@ -38,12 +50,7 @@ pub fn awaits_comparison(sender: &Sender) -> bool {
 }
 
 impl Lake {
-    /// The answer to a shipment that must not be taken, for now or until a reseed.
-    pub(crate) fn hold_back_inherited(
-        &self,
-        from: NodeId,
-        shipment: &Shipment,
-    ) -> Option<Result<Receipt>> {
+    pub(crate) fn hold_back_inherited(&self, from: NodeId, shipment: &Shipment) -> Option<Held> {
         let (sender, find_gap) = shipment.sender.as_ref().zip(self.options.find_gap.as_ref())?;
         if !awaits_comparison(sender) || shipment.is_question || from == self.net.me() {
             return None;
@@ -53,41 +60,61 @@ impl Lake {
             Finding::Unknown
         });
         let wait = "the lake is comparing this group with the store: ship again shortly";
+        let gap = Receipt { rift: Some(Rift::Awaited), ..Receipt::default() };
         match finding {
-            Finding::Unknown => Some(Err(Code::Unavailable.error(wait))),
+            Finding::Unknown => Some(Held::Refused(Err(Code::Unavailable.error(wait)))),
+            Finding::Unreadable => Some(Held::Uncompared),
             Finding::InStep => None,
-            Finding::Gap => Some(Ok(Receipt { rift: Some(Rift::Awaited), ..Receipt::default() })),
+            Finding::Gap => Some(Held::Refused(Ok(gap))),
         }
     }
 
+    pub(crate) async fn take_uncompared(&self, mut shipment: Shipment) -> Result<Receipt> {
+        shipment.groups.retain(|(_, news)| !matches!(news, GroupNews::CompleteTo(_)));
+        let receipt = self.ship_once(self.net.me(), &shipment).await??;
+        Ok(Receipt { heard: Heard::default(), ..receipt })
+    }
+
     async fn keep_comparing(self, sender: Sender, find_gap: FindGap) {
-        let group = sender.group;
+        let (group, began) = (sender.group, self.options.now());
         loop {
-            let finding = match self.compare(&sender, &find_gap).await {
+            let finding = match self.compare(&sender, began, &find_gap).await {
                 Ok(finding) => finding,
                 Err(error) => {
-                    tracing::warn!(%group, %error, "a group will be compared with the store again");
+                    warn_of_retry(group, &error);
                     tokio::time::sleep(TRY_AGAIN).await;
                     continue;
                 }
             };
             self.inherited.0.lock().insert(group, finding);
-            if finding == Finding::InStep {
-                return;
+            match finding {
+                Finding::InStep => return,
+                Finding::Gap => tokio::time::sleep(GAP_STANDS).await,
+                _ => tokio::time::sleep(TRY_AGAIN).await,
             }
-            tokio::time::sleep(GAP_STANDS).await;
         }
     }
 
-    async fn compare(&self, sender: &Sender, find_gap: &FindGap) -> Result<Finding> {
+    async fn compare(
+        &self,
+        sender: &Sender,
+        began: Timestamp,
+        find_gap: &FindGap,
+    ) -> Result<Finding> {
         let (group, stored) = (sender.group, self.stored_as(true).await?.0);
-        if let Some(finding) = stored.known_finding(group).await? {
+        if let Some(finding) = stored.known_finding(group, began).await? {
             return Ok(finding);
         }
-        if !find_gap(stored.clone(), group).await? {
+        let has_gap = find_gap(stored.clone(), group).await;
+        if let Err(error) = &has_gap
+            && !stored.objects.damage.all().is_empty()
+        {
+            warn_of_retry(group, error);
+            return Ok(Finding::Unreadable);
+        } else if !has_gap? {
             return Ok(Finding::InStep);
         }
-        if let Some(finding) = stored.known_finding(group).await? {
+        if let Some(finding) = stored.known_finding(group, began).await? {
             return Ok(finding);
         }
         tracing::error!(%group, "the store lacks a group's records: run `tidewater lake reseed`");
@@ -99,15 +126,23 @@ impl Lake {
     }
 
     /// What `head` shows that some node has found. The catalog has no losses, so it shows nothing of that.
-    async fn known_finding(&self, group: GroupId) -> Result<Option<Finding>> {
+    async fn known_finding(&self, group: GroupId, began: Timestamp) -> Result<Option<Finding>> {
         let head = self.head().await?;
         let has_shipped = head.lineage.as_ref().is_some_and(|it| it.standings.contains_key(&group));
+        // It may have shipped uncompared, but has then neither vouched for a time nor been reseeded.
+        let was_compared = head.completeness().any(|(of, to)| of == group && to > began)
+            || head.losses_of(group).next().is_some();
         let has_ended = head.groups.get(&group) == Some(&Group::Retired)
             || head.being_written_off().any(|it| it == group);
         Ok(match () {
             () if has_ended => Some(Finding::InStep),
             () if head.is_reseeding(group) => Some(Finding::Gap),
-            () => (has_shipped && group != GroupId::CATALOG).then_some(Finding::InStep),
+            () => (has_shipped && was_compared && group != GroupId::CATALOG)
+                .then_some(Finding::InStep),
         })
     }
+}
+
+fn warn_of_retry(group: GroupId, error: &Error) {
+    tracing::warn!(%group, %error, "a group will be compared with the store again");
 }

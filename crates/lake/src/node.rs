@@ -3,6 +3,7 @@
 use crate::canvass::ask_edges;
 use crate::files::{Columns, encode_fresh, log};
 use crate::idle::Idle;
+use crate::inherited::Held;
 use crate::layout::Envelope;
 use crate::manifest::{Head, Kind, Lane, ObjectId};
 use crate::objects::Outcome;
@@ -133,8 +134,14 @@ impl Lake {
     ) -> Option<Input<Responder>> {
         if call.service == Service::Ship {
             let mut shipment: Shipment = call.decode()?;
-            if let Some(refusal) = self.hold_back_inherited(call.from, &shipment) {
-                call.reply(&refusal);
+            if let Some(held) = self.hold_back_inherited(call.from, &shipment) {
+                let lake = self.clone();
+                match held {
+                    Held::Refused(refusal) => call.reply(&refusal),
+                    Held::Uncompared => {
+                        self.spawn(async move { call.reply(&lake.take_uncompared(shipment).await) })
+                    }
+                }
                 return None;
             }
             if let Some(part) = shipment.part.take() {

@@ -48,7 +48,7 @@ impl Lake {
         {
             return Ok(false);
         }
-        self.resume_from(self.stored_as(true).await?.0, &[]).await.map(|()| true)
+        self.resume_from(self.stored_as(true).await?.0, &[], None).await.map(|()| true)
     }
 
     /// On an operator's word, deletes a `head` of this cluster's that names files, in a store that has
@@ -86,10 +86,34 @@ impl Lake {
     /// Starts a lake that is behind again, at a snapshot past any that can have been given out.
     /// It takes nothing from a group until that has been reseeded.
     pub async fn resume(&self, groups: &[GroupId]) -> Result<()> {
-        self.resume_from(self.stored_if_behind().await?.ok_or_else(raced)?, groups).await
+        self.resume_from(self.stored_if_behind().await?.ok_or_else(raced)?, groups, None).await
     }
 
-    async fn resume_from(&self, stored: Self, groups: &[GroupId]) -> Result<()> {
+    /// Whether this lake was founded in the place of one that 0.2.0 or earlier wrote, and has not
+    /// been resumed. The `catalog` has then never been in step with it.
+    pub async fn replaces_a_lost_lake(&self, catalog: &Sender) -> Result<bool> {
+        if !crate::awaits_comparison(catalog) {
+            return Ok(false);
+        }
+        let (stored, head) = self.as_stored().await?;
+        let is_new = head.lineage.is_some() && head.reseeded_at() == Timestamp(0);
+        Ok(is_new && stored.newest_of(&[DbId::CATALOG]).await?.is_empty())
+    }
+
+    /// As [`Lake::resume`], for such a lake. Nobody has heard of the lost one's snapshots, so they
+    /// may be of any age, and may have had every id so far.
+    pub async fn resume_in_place_of_the_lost(&self, groups: &[GroupId]) -> Result<()> {
+        let stored = self.as_stored().await?.0;
+        self.resume_from(stored, groups, Some(Timestamp(0))).await
+    }
+
+    /// From `reused_since` on, the store's ids are taken to have been given out before.
+    async fn resume_from(
+        &self,
+        stored: Self,
+        groups: &[GroupId],
+        reused_since: Option<Timestamp>,
+    ) -> Result<()> {
         let reseeded_at = stored.reseeded_at();
         let trouble = self.objects.trouble().map(|trouble| trouble.witness.heard);
         let mut heard = vec![self.objects.latest().heard(), self.heard_by_edges().await];
@@ -101,6 +125,7 @@ impl Lake {
         if base.head.reseeded_at() != reseeded_at {
             return Err(raced());
         }
+        heard.extend(reused_since.map(|time| Heard { snapshot: base.head.snapshot, time }));
         let (mut reused, mut sound_to) = (Vec::new(), Lineage::NEVER);
         for it @ Heard { snapshot, time } in
             heard.iter().copied().filter(|_| base.head.snapshot.0 > 0)

@@ -137,14 +137,21 @@ impl Lake {
     pub(crate) async fn ship(&self, to: NodeId, shipment: &Shipment) -> Result<()> {
         let began = tokio::time::Instant::now();
         loop {
-            let reply: Result<Receipt> =
-                self.net.call(to, Service::Ship, shipment, SHIP_TIMEOUT).await?;
-            match reply {
+            match self.ship_once(to, shipment).await? {
                 Err(error) if error.code.is_transient() && began.elapsed() < SHIP_AGAIN.1 => {
                     tokio::time::sleep(SHIP_AGAIN.0).await;
                 }
                 reply => return reply.map(drop),
             }
         }
+    }
+
+    /// The inner result is the node's reply.
+    pub(crate) async fn ship_once(
+        &self,
+        to: NodeId,
+        shipment: &Shipment,
+    ) -> Result<Result<Receipt>> {
+        Ok(self.net.call(to, Service::Ship, shipment, SHIP_TIMEOUT).await?)
     }
 }

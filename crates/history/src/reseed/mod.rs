@@ -163,13 +163,20 @@ async fn reseed(
     let is_catalog_new = run.control().refound_catalog(consent).await? || was_adopted;
     *has_begun |= is_catalog_new;
     let mut groups = run.find_groups(&fenced, None).await?;
+    let is_replacement = !was_behind && !is_catalog_new && run.has_replaced_the_lake().await?;
+    let was_behind = was_behind || is_replacement;
+    run.was_behind = was_behind;
     if was_behind {
         run.check_shards(&groups, lake.shards(&head)).await?;
     }
     if was_behind && !preview {
         *has_begun = true;
         let homes = groups.iter().map(|it| it.0.group).filter(|id| *id != GroupId::CATALOG);
-        lake.resume(&homes.collect::<Vec<_>>()).await?;
+        let homes: Vec<_> = homes.collect();
+        match is_replacement {
+            true => lake.resume_in_place_of_the_lost(&homes).await?,
+            false => lake.resume(&homes).await?,
+        }
     }
     let (catalog, _) = groups.remove(0);
     if is_catalog_new {
@@ -293,6 +300,11 @@ impl Reseeding {
         }
         Err(Code::Unavailable
             .error(format!("reseeding needs every group, and {group} commits nothing")))
+    }
+
+    async fn has_replaced_the_lake(&self) -> Result<bool> {
+        let catalog = self.judge(GroupId::CATALOG).await?.sender;
+        self.lake.replaces_a_lost_lake(&catalog.expect("judging waits for it")).await
     }
 
     /// A group that only lags is left to catch up.

@@ -106,7 +106,7 @@ impl<Caller> Committer<Caller> {
     pub fn advance(&mut self, now: Now, rng: &mut impl Rng, out: &mut Vec<Output<Caller>>) {
         self.members.retain(|_, heard| now.elapsed < *heard + MEMBER_TIMEOUT);
         let Some((base, tag)) = &self.base else { return };
-        let jumping = self.must_jump && base.head.lineage.is_some();
+        let jumping = self.must_jump && tag.is_some();
         let claiming = jumping || tag.is_none() || base.head.committer != self.me;
         if !claiming && !self.has_gathered(now) {
             return;
@@ -120,7 +120,7 @@ impl<Caller> Committer<Caller> {
         let taken = if jumping { 0 } else { self.waiting.len() };
         let (callers, offers): (Vec<_>, Vec<_>) = self.waiting.drain(..taken).unzip();
         let has_senders = offers.iter().any(|offer| !offer.senders.is_empty());
-        let naming = base.head.lineage.is_none() && (tag.is_none() || has_senders);
+        let naming = base.head.lineage.is_none() && (tag.is_none() || has_senders || jumping);
         if !claiming && !naming && !moved && offers.iter().all(Offer::is_empty) {
             let bulletin = Some(Bulletin::of(base).into());
             return out.extend(callers.into_iter().map(|to| Output::Answer(to, bulletin.clone())));
@@ -128,11 +128,11 @@ impl<Caller> Committer<Caller> {
 
         let mut draft = Draft::after(base, now.wall);
         draft.head.committer = self.me;
-        if jumping {
-            draft.jump(&[]);
-        }
         if naming {
             draft.found(self.cluster, self.me, self.shards);
+        }
+        if jumping {
+            draft.jump(&[]);
         }
         draft.head.shards.iter_mut().zip(owners).for_each(|(shard, node)| shard.ingester = node);
         offers.iter().for_each(|offer| draft.add(offer));

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 use tidewater_dev::Cluster;
+use tidewater_model::{DbId, ShardId};
 
 const OPTIONS: [&str; 6] = ["--regions", "2", "--latency", "0", "--retention", "1000y"];
 const MOMENTS: &str = "moments.json";
@@ -149,65 +150,109 @@ fn with_two_stores() -> Cluster {
     cluster
 }
 
-/// An open bug: comparing any group with the store reads the positions of every shard.
+/// Moves the Parquet files of one shard, which doesn't have `db0`, to another folder.
+fn move_shard(from: &Path, to: &Path) {
+    for object in std::fs::read_dir(from).unwrap().flatten() {
+        let name = object.file_name().into_string().unwrap();
+        if name.starts_with("shards%2F3%2F") && name.ends_with("parquet") {
+            std::fs::rename(object.path(), to.join(name)).unwrap();
+        }
+    }
+}
+
+fn write_and_find_in_lake(cluster: &Cluster, db: &str, rows: u32) {
+    let client = cluster.client();
+    client.patiently(|it| it.sql(db, "INSERT OR IGNORE INTO jobs VALUES (2)")).unwrap();
+    let is_in_lake = || {
+        let status = client.get("/v1/status").ok()?;
+        let past = format!("{db}/at/{}", status["lake"]["snapshot"]);
+        client.sql(&past, "SELECT count(*) FROM jobs").ok().filter(|got| *got == json!([[rows]]))
+    };
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while is_in_lake().is_none() {
+        assert!(Instant::now() < deadline, "the write is not in the lake");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
+
 #[test]
 fn a_damaged_shard_at_an_upgrade_from_0_2_0_stops_no_other() {
     let mut cluster = with_two_stores();
-    for object in std::fs::read_dir(cluster.dir().join("store/objects")).unwrap().flatten() {
-        let name = object.file_name().into_string().unwrap();
-        if name.starts_with("shards%2F3%2F") && name.ends_with("parquet") {
-            std::fs::remove_file(object.path()).unwrap();
-        }
-    }
+    let objects = cluster.dir().join("store/objects");
+    move_shard(&objects, cluster.dir());
     cluster.start_again().unwrap();
-    let client = cluster.client();
-    // It is in another shard.
-    client.patiently(|it| it.sql("db0", "INSERT OR IGNORE INTO jobs VALUES (2)")).unwrap();
-    let is_in_lake = || {
-        let status = client.get("/v1/status").ok()?;
-        let past = format!("db0/at/{}", status["lake"]["snapshot"]);
-        client.sql(&past, "SELECT count(*) FROM jobs").ok().filter(|rows| *rows == json!([[2]]))
-    };
-    crate::open_bug::fails_with("the write is not in the lake", || {
-        let deadline = Instant::now() + Duration::from_secs(30);
-        while is_in_lake().is_none() {
-            assert!(Instant::now() < deadline, "the write is not in the lake");
-            std::thread::sleep(Duration::from_millis(500));
-        }
-    });
+    write_and_find_in_lake(&cluster, "db0", 2);
 }
 
-fn upgraded_on_the_earlier_store() -> Cluster {
-    let mut cluster = with_two_stores();
+fn with_the_earlier_store() -> Cluster {
+    let cluster = with_two_stores();
     let store = cluster.dir().join("store");
     // That is the copy which `put_back_files` brings in.
     std::fs::rename(&store, store.with_extension("old")).unwrap();
     std::fs::rename(store.with_extension("earlier"), &store).unwrap();
+    cluster
+}
+
+#[test]
+fn an_old_store_is_noticed_once_a_shard_that_was_damaged_at_the_upgrade_is_mended() {
+    let mut cluster = with_the_earlier_store();
+    let objects = cluster.dir().join("store/objects");
+    move_shard(&objects, cluster.dir());
+    cluster.start_again().unwrap();
+    let client = cluster.client();
+    let is_in_a_sound_shard = |name: &String| {
+        let made = client.patiently(|it| it.create(name, REGIONS[0], Some("field"))).unwrap();
+        serde_json::from_value::<DbId>(made["id"].clone()).unwrap().shard(8) != ShardId(3)
+    };
+    let name = (0..).map(|n| format!("new{n}")).find(is_in_a_sound_shard).unwrap();
+    write_and_find_in_lake(&cluster, &name, 1);
+    let lost = format!("db0/at/{}", now());
+    assert_eq!(client.sql(&lost, "SELECT * FROM jobs").unwrap_err().code, "NOT_YET");
+    cluster.stop();
+    move_shard(cluster.dir(), &objects);
+    assert_eq!(count_after_reseed(&upgraded(cluster)), json!([[13]]));
+}
+
+fn count_after_reseed(cluster: &Cluster) -> Value {
+    eventually("it is reseeded", || {
+        tidewater(cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+    });
+    query_now(&cluster.client(), "field", "SELECT count(*) FROM jobs")
+}
+
+fn upgraded(mut cluster: Cluster) -> Cluster {
     cluster.start_again().unwrap();
     crate::one_history::wait_for_problem(&cluster, "tidewater lake reseed");
     cluster
 }
 
-/// An open bug: a gap counts against its group alone, so the lake never counts as behind.
 #[test]
 fn snapshot_ids_jump_after_an_upgrade_from_0_2_0_on_an_old_store() {
-    let cluster = upgraded_on_the_earlier_store();
-    eventually("it is reseeded", || {
-        tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
-    });
+    assert_ids_jump(&upgraded(with_the_earlier_store()));
+}
+
+#[test]
+fn snapshot_ids_jump_after_an_upgrade_from_0_2_0_on_an_emptied_store() {
+    let cluster = with_two_stores();
+    std::fs::remove_dir_all(cluster.dir().join("store/objects")).unwrap();
+    let cluster = upgraded(cluster);
+    assert_ids_jump(&cluster);
+    let reused = cluster.client().query("field", "SELECT count(*) FROM jobs", json!(1));
+    assert_eq!(reused.unwrap_err().code, "PAST_RETENTION");
+}
+
+fn assert_ids_jump(cluster: &Cluster) {
+    assert_eq!(count_after_reseed(cluster), json!([[12]]));
     let client = cluster.client();
-    assert_eq!(query_now(&client, "field", "SELECT count(*) FROM jobs"), json!([[12]]));
     let snapshot = client.patiently(|it| it.get("/v1/lake")).unwrap()["snapshot"].as_u64().unwrap();
     // A jump skips 1,000 ids for each second since the last commit.
-    crate::open_bug::fails_with("lost ids are given out again", || {
-        assert!(snapshot > 1000, "lost ids are given out again: the newest is {snapshot}");
-    });
+    assert!(snapshot > 1000, "lost ids are given out again: the newest is {snapshot}");
 }
 
 /// An open bug: the lake commits on the old copy, and the newest then lacks those snapshots.
 #[test]
 fn an_upgrade_from_0_2_0_on_an_old_store_resumes_with_the_newest() {
-    let cluster = upgraded_on_the_earlier_store();
+    let cluster = upgraded(with_the_earlier_store());
     cluster.put_back_files(&["store"]).unwrap();
     let client = cluster.client();
     crate::open_bug::fails_with("the cluster is ahead of it", || {
