@@ -23,19 +23,6 @@ pub struct Object {
 }
 
 impl Object {
-    /// Whether it is the same table as an earlier one, with a `CHECK` which that lacks.
-    pub fn has_check_beyond(&self, old: &Self) -> bool {
-        let checks = |sql: &str| {
-            let tokens = Tokens::new(sql);
-            let opens = tokens.all().filter(|at| tokens.follows(*at, &["CHECK"]));
-            Vec::from_iter(opens.map(|at| tokens.text(tokens.inside(at)).to_owned()))
-        };
-        self.kind == "table" && self.name == old.name && {
-            let had = checks(&old.sql);
-            checks(&self.sql).iter().any(|it| !had.contains(it))
-        }
-    }
-
     pub fn has_rows(&self) -> bool {
         matches!(self.kind.as_str(), "table" | "shadow")
     }

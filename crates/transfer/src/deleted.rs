@@ -124,6 +124,9 @@ impl Restore<'_> {
             }
             Ok(())
         })?;
+        if !self.scope.has(&rows.name) {
+            return Ok(());
+        }
         if rows.has_new_check {
             let pragma = "ignore_check_constraints";
             let was = contents::pragma(self.current, pragma)?;
@@ -137,12 +140,9 @@ impl Restore<'_> {
     /// Tries the rows in the current file, since a unique index may be partial or on an expression.
     /// One that is newer than they are may find them to clash with each other.
     fn leave_out_clashes(&self, rows: &ComparedTable, deleted: &mut Deleted) -> Result<()> {
-        let run = |sql: &str, values: &[Value]| {
+        let run = |sql: &str, values: &[Value]| -> Result<rusqlite::Result<usize>> {
             let values = params_from_iter(values.iter().map(|it| to_sqlite(it.as_ref())));
-            self.current
-                .prepare_cached(sql)
-                .and_then(|mut it| it.execute(values))
-                .map_err(unreadable)
+            Ok(self.current.prepare_cached(sql).map_err(unreadable)?.execute(values))
         };
         let (insert, delete, mut tried) =
             (rows.sql.insert(1, "IGNORE"), rows.sql.delete(), Vec::new());
@@ -154,7 +154,10 @@ impl Restore<'_> {
             if rows.rowids() > 0 && rows.identity != Identity::Id {
                 trial[0] = Value::Null;
             }
-            match run(&insert, &trial)? {
+            let tried_row = run(&insert, &trial)?;
+            match tried_row
+                .or_else(|it| if blames_the_row(&it) { Ok(0) } else { Err(unreadable(it)) })?
+            {
                 0 => rows.note_key(&mut deleted.left_out, &row),
                 _ if rows.rowids() > 0 => {
                     tried.push(vec![Value::Integer(self.current.last_insert_rowid())])
@@ -163,7 +166,7 @@ impl Restore<'_> {
             }
             Ok(())
         })?;
-        tried.iter().try_for_each(|key| run(&delete, key).map(drop))
+        tried.iter().try_for_each(|key| run(&delete, key)?.map(drop).map_err(unreadable))
     }
 
     /// Inserts a table's deleted rows `into` it, or into its virtual table. Without that, none can be.
@@ -227,6 +230,12 @@ impl Restore<'_> {
             indexing.add(&rows.sql.key_of(&row), false, sink)
         })
     }
+}
+
+/// `OR IGNORE` covers neither a wrong type nor an expression that fails, as on malformed JSON.
+fn blames_the_row(error: &rusqlite::Error) -> bool {
+    use rusqlite::ErrorCode::{ConstraintViolation, TooBig, TypeMismatch, Unknown};
+    matches!(error.sqlite_error_code(), Some(ConstraintViolation | TooBig | TypeMismatch | Unknown))
 }
 
 fn digest(values: &[Value]) -> u64 {

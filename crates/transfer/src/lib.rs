@@ -5,6 +5,7 @@
 //! tables are made and written like any other. They are handed over as they are made, so memory doesn't grow with the file.
 
 mod batches;
+mod checks;
 mod contents;
 mod deleted;
 mod fill;
@@ -28,7 +29,7 @@ pub use like::{computed_by_like, copied_columns, may_be_json, may_clash};
 pub use restore::{Restore, Scope};
 pub use since::Since;
 pub use summary::{Difference, Summary, TableSummary};
-pub use table::TableSql;
+pub use table::{TableSql, select_values};
 
 use tidewater_model::sql::Statement;
 use tidewater_model::{Code, Error, Result, Value, ValueRef};

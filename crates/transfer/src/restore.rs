@@ -3,6 +3,7 @@
 //! The files need not be whole. It is enough that both have every row at which they differ, and
 //! all of each R*Tree that differs.
 
+use crate::checks::has_new_check;
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::rows::ComparedTable;
 use crate::search::{check_contentless, is_followed, is_over, rebuild_indexes};
@@ -210,14 +211,17 @@ impl Restore<'_> {
             let mut rows = rows.filter(|rows| rows.sql == was.sql && rows.copied == was.copied);
             if rows.is_some() && object.kind == "shadow" && !stays(object, [now, then]) {
                 // A shadow table's columns have the same names whatever they stand for.
-                let columns = |file| contents::declared_columns(file, object.owner());
+                let columns = |file| -> Result<Vec<_>> {
+                    let names = contents::declared_columns(file, object.owner())?;
+                    Ok(names.iter().map(|it| it.to_ascii_lowercase()).collect())
+                };
                 if columns(self.current)? != columns(self.wanted)? {
                     rows = None;
                 }
             }
             if let Some(mut rows) = rows {
-                rows.has_new_check = self.scope.has(&object.name)
-                    && now.iter().any(|it| it.has_check_beyond(object));
+                let mut today = now.iter().filter(|it| it.kind == "table" && it.name == rows.name);
+                rows.has_new_check = today.any(|it| has_new_check(&it.sql, &object.sql));
                 tables.push(rows);
             } else if self.scope.has(object.owner()) {
                 let table = object.owner();

@@ -23,7 +23,7 @@ pub struct ComparedTable {
     pub primary_key: Vec<usize>,
     /// Whether two rows can clash on anything but their key.
     pub has_unique_values: bool,
-    /// Whether the moment's rows may break a `CHECK` that it has gained since.
+    /// Whether the moment's rows may break a `CHECK` that it has gained since, or that means something else now.
     pub has_new_check: bool,
     by_key: String,
     by_primary_key: String,

@@ -14,6 +14,23 @@ pub(crate) fn is_halved(select: &str) -> bool {
     matches!(select.splitn(5, [' ', ',']).collect::<Vec<_>>()[..], ["SELECT", width, "AS", WIDTH, _] if width.parse::<u32>().is_ok())
 }
 
+/// It is to be read with [`each_row`](crate::each_row), which joins the halves of a wide row.
+/// `table` is quoted.
+pub fn select_values(table: &str, values: &[String]) -> String {
+    if values.len() <= MOST_COLUMNS {
+        return format!("SELECT {} FROM {table}", commas(values));
+    }
+    let (first, second) = values.split_at(values.len() - values.len() / 2);
+    let second = second.iter().map(String::as_str).chain(["NULL"]);
+    let pairs = first.iter().zip(second).map(|(one, two)| format!("iif({HALF}, {two}, {one})"));
+    // The limit keeps SQLite from going through the table once for each half.
+    format!(
+        "SELECT {} AS {WIDTH}, {} FROM {table} CROSS JOIN (SELECT 0 AS {HALF} UNION ALL SELECT 1 LIMIT 2)",
+        values.len(),
+        commas(pairs)
+    )
+}
+
 /// A row is its rowid, if the table hides one, and then every column that is not generated.
 #[derive(Clone, Debug, PartialEq)]
 pub struct TableSql {
@@ -66,21 +83,8 @@ impl TableSql {
         self.select_values(&self.columns)
     }
 
-    /// It is to be read with [`each_row`](crate::each_row), which joins the halves of a wide row.
     pub(crate) fn select_values(&self, values: &[String]) -> String {
-        if values.len() <= MOST_COLUMNS {
-            return format!("SELECT {} FROM {}", commas(values), self.name);
-        }
-        let (first, second) = values.split_at(values.len() - values.len() / 2);
-        let second = second.iter().map(String::as_str).chain(["NULL"]);
-        let pairs = first.iter().zip(second).map(|(one, two)| format!("iif({HALF}, {two}, {one})"));
-        // The limit keeps SQLite from going through the table once for each half.
-        format!(
-            "SELECT {} AS {WIDTH}, {} FROM {} CROSS JOIN (SELECT 0 AS {HALF} UNION ALL SELECT 1 LIMIT 2)",
-            values.len(),
-            commas(pairs),
-            self.name
-        )
+        select_values(&self.name, values)
     }
 
     /// Whether a row is too wide to be set or selected at once.
