@@ -15,6 +15,7 @@ database with such a table must be imported again.
 **Cost:** The reply that begins an import has two more lists, `reserved` and `retyped`. A file with a virtual table has its app's tables
 read once more.
 
-**Still open,** from the tester of fixes: `wrong_import_into_app_changes_rowids_under_an_index_on_a_view`, which is expected to fail. The test of rowids
-overlooks an index whose content is a view that selects them. No fix has been tried. The same test is wider than it need be: any virtual table with no
+**What the tester of fixes found:** The test of rowids overlooked an index whose content is a view that selects them
+(`wrong_import_into_app_changes_rowids_under_an_index_on_a_view`). It now follows views, and refuses the file if one names both the table and a rowid.
+Asking SQLite's authorizer would be exact, but needs the connection for itself. The test is wider than it need be: any virtual table with no
 content table can get such a file refused.

@@ -7,7 +7,7 @@ use rusqlite::{Connection, OptionalExtension, params_from_iter};
 use std::collections::BTreeMap;
 use tidewater_model::{Code, Error, Result, Value};
 use tidewater_schema::sql::definition::{ClauseKind, ColumnDefinition, TableDefinition};
-use tidewater_schema::sql::{Tokens, cause, commas, quote};
+use tidewater_schema::sql::{Tokens, cause, commas, mentions, quote};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
 fn misfit(cause: String) -> Error {
@@ -117,13 +117,12 @@ pub fn check_rowids(
 ) -> Result<()> {
     for Object { name, .. } in made.iter().filter(|it| it.kind == "table") {
         let may_go_by_rowid = |it: &&Object| {
-            let is_rowid =
-                |key: String| ["rowid", "_rowid_", "oid"].contains(&&*key.to_ascii_lowercase());
+            let content = it.option("content");
+            let is_direct =
+                content.as_ref().is_none_or(|it| it.is_empty() || it.eq_ignore_ascii_case(name))
+                    && it.option("content_rowid").is_none_or(|it| is_rowid(&it));
             it.kind == "virtual"
-                && it
-                    .option("content")
-                    .is_none_or(|it| it.is_empty() || it.eq_ignore_ascii_case(name))
-                && it.option("content_rowid").is_none_or(is_rowid)
+                && (is_direct || content.is_some_and(|view| reads_rowid(objects, &view, name)))
         };
         let Some(index) = objects.iter().find(may_go_by_rowid) else { continue };
         let alias = "SELECT name FROM temp.pragma_table_info(?1) WHERE pk
@@ -142,6 +141,28 @@ pub fn check_rowids(
         }
     }
     Ok(())
+}
+
+fn is_rowid(name: &str) -> bool {
+    ["rowid", "_rowid_", "oid"].iter().any(|it| it.eq_ignore_ascii_case(name))
+}
+
+/// Whether `view` is one, and may read a table's rowid, itself or through other views.
+fn reads_rowid(objects: &[Object], view: &str, table: &str) -> bool {
+    let mut others = Vec::from_iter(objects.iter().filter(|it| it.kind == "view"));
+    let mut found = Vec::from_iter(others.extract_if(.., |it| it.name.eq_ignore_ascii_case(view)));
+    while let Some(Object { sql, .. }) = found.pop() {
+        let tokens = Tokens::new(sql);
+        // A view may give another column that name.
+        let mut query = tokens.all().skip_while(|at| !tokens.is(*at, "AS"));
+        if mentions(sql, table)
+            && query.any(|at| is_rowid(&tokens.name(at)) && !tokens.follows(at, &["AS"]))
+        {
+            return true;
+        }
+        found.extend(others.extract_if(.., |it| mentions(sql, &it.name)));
+    }
+    false
 }
 
 /// Tries a file's rows in an empty database of the app. A home checks none of this while it loads.

@@ -115,7 +115,7 @@ cases! {
     wrong_export_view_mixes_up_a_table_in_brackets,
     wrong_export_view_no_longer_finds_a_quoted_number,
     wrong_import_into_app_changes_rowids_under_a_search_index,
-    wrong_import_into_app_changes_rowids_under_an_index_on_a_view fails with "got SQLITE_CORRUPT",
+    wrong_import_into_app_changes_rowids_under_an_index_on_a_view,
     wrong_import_into_app_reuses_ids_if_case_differs,
     wrong_import_into_app_wipes_the_counter_of_its_table,
     wrong_import_lets_old_clients_reuse_ids,
