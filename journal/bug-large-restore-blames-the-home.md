@@ -1,9 +1,9 @@
-# A large restore blames its home for a full buffer (open)
+# A large restore blamed its home for a full buffer
 
-**Found by:** the tester of the core. Case: `promise_large_restore_blames_a_silent_home_for_a_full_buffer`, which is expected to fail.
+**Found by:** the tester of the core. Case: `promise_large_restore_blames_a_silent_home_for_a_full_buffer`.
 
-**How it shows:** A large restore that a nearly full buffer refuses gets `CONFLICT`, and "the home stopped answering". Nothing changes.
+**How it showed:** A large restore that a nearly full buffer refused got `CONFLICT`, and "the home stopped answering". Nothing changed.
 
-**Cause:** The restore takes each such refusal for a lost reply.
+**Cause:** A commit that fails with a passing error counts as unanswered. Once the restore had made sure that none was applied, it dropped the error.
 
-**Tried:** Nothing yet.
+**Fix:** It gives its last commit's error. The code stays `CONFLICT`, since making sure uses up the restore's id.

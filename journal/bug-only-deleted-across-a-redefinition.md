@@ -13,6 +13,9 @@
 (`stop_only_deleted_fails_on_a_row_of_another_table_that_was_redefined`), and a renamed parent had an old `CHECK` tested again
 (`loss_only_deleted_leaves_out_a_row_that_met_an_unchanged_check`).
 
-**Still open:** Rows with no key come back beside themselves if a rebuild converted their values
-(`wrong_only_deleted_doubles_keyless_rows_that_a_rebuild_converted`, which is expected to fail). The copy is logged as inserts, and the refusal
-looks only for updates. No fix has been tried. One would have to tell a copy's inserts from those into a table that was dropped and made again.
+**Rows with no key came back beside themselves** if a rebuild had converted their values (`wrong_only_deleted_doubles_keyless_rows_that_a_rebuild_converted`).
+The copy is logged as inserts, and the refusal looked only for updates. Inserts now count as a copy if the old table, or a newer one with some of its
+columns, was still there. The restore is refused if such a copy lacks one of the moment's rows and has one that the old table didn't. Converting the old
+values by the new types would not have covered a copy that computes others.
+
+**Its cost:** One transaction that drops such a table, makes it again and inserts other rows reads the same as a copy, so that is refused too.

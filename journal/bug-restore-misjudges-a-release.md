@@ -17,10 +17,8 @@
 **Cost:** More restores ask for `--with-release` or `--without-release`. One across a release that changes rows also reads those own
 tables, and keeps up to a million more hashes.
 
-**Still open,** each expected to fail:
+**Still open,** and expected to fail:
 
-- `wrong_only_deleted_gives_a_row_anothers_number_across_a_release`. A row that the home no longer had at the release has nothing to be compared
-  with, so numbering shows only if it changes another row too. Refusing every release that reads other rows would refuse ordinary backfills.
 - `stop_restore_cannot_leave_out_a_release_that_refills_a_search_table`. The statement that fills the new virtual table stays, and the scratch
   table that it reads doesn't. No fix has been tried.
 
@@ -35,9 +33,22 @@ The tester's name for the sixth case is `wrong_restore_without_release_breaks_a_
 | A rebuild that sorted rows read as a loss | Each row was compared with another | Values that stay count only if the key stays | `stop_restore_is_refused_across_a_rebuild_that_keeps_every_value` |
 | An idle `CREATE VIRTUAL TABLE IF NOT EXISTS` got `--without-release` refused | It counted as making the table again | The release must drop or rename the old one | `stop_restore_cannot_leave_out_a_release_that_tops_up_a_search_table` |
 
-These are open too, and expected to fail. No fix has been tried. The first two came with the fixes above, which stay as they prevent silent losses.
+## What was mended last
 
-- `stop_fork_across_a_release_fails_on_a_widest_own_table`. The comparison selects every column, and then the key.
-- `wrong_restore_says_a_refilled_search_table_loses_its_values`. Shadow tables have no namesakes, so their rows aren't compared.
-- `loss_restore_replays_a_delete_if_the_release_also_renames_the_table`. The name in the `DELETE` is matched with the table's later one.
-- `loss_only_deleted_finds_nothing_if_a_release_gave_the_id_out_again`. The doubt counts as a lost value, and not as a deleted row.
+The same two testers found these, but for the fifth, which showed when the fourth's advice was followed.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A fork failed on an own table of 2,000 columns | The comparison selected every column, and then the key | A wide row is read in halves | `stop_fork_across_a_release_fails_on_a_widest_own_table` |
+| It named a virtual table as dropped that the release had refilled | Shadow tables have no namesakes | It isn't named if the new table has every old row | `wrong_restore_says_a_refilled_search_table_loses_its_values` |
+| It replayed a delete if the table was then renamed | The name in the `DELETE` was matched with the later one | Renames are followed | `loss_restore_replays_a_delete_if_the_release_also_renames_the_table` |
+| `--only-deleted` found nothing if the id was given out again | The doubt counted as a lost value | It counts as a deleted row, if a later insert leaves the id to SQLite | `loss_only_deleted_finds_nothing_if_a_release_gave_the_id_out_again` |
+| With `--without-release`, it then gave that row's children to the new one | An upgrade logs net changes, so this was an update | It is read as a delete and an insert | `wrong_only_deleted_without_release_gives_children_to_a_stranger` |
+| `--only-deleted` gave a row a living one's number | A row that the home no longer had has nothing to be compared with | It is refused if such a row gets a value with a digit, from a release that reads the table's other rows | `wrong_only_deleted_gives_a_row_anothers_number_across_a_release` |
+
+Refusing only on a clash with the home's numbers was not taken, as the app may give the number out later.
+
+**Limits:** The last four go by the release's statements, and don't see what its triggers do. If a release updates the table too, only its last row is
+taken for a newer one.
+
+**Cost:** `--only-deleted` asks for a choice across a release that fills a number from other rows of the same table, such as a count of children.

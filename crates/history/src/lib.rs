@@ -11,6 +11,7 @@ mod apps;
 mod cache;
 mod clashes;
 mod copy;
+mod counterparts;
 mod dropped;
 mod earliest;
 mod export;
@@ -29,6 +30,7 @@ mod reseed;
 mod retyped;
 mod room;
 pub mod routes;
+mod script;
 mod tables;
 
 pub use gaps::gap_finder;

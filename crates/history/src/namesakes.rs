@@ -4,13 +4,14 @@
 //! They have new ids, so no row changes. To a user, though, the release has wiped them. A rebuild that
 //! doesn't copy a column does the same.
 
+use crate::counterparts::{Counterparts, has_id, rowid_of, shared_key};
 use crate::file::OpenFile;
 use rusqlite::{Connection, params_from_iter};
 use tidewater_engine::App;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Table};
-use tidewater_model::{ColumnId, TableId, Version};
+use tidewater_model::{ColumnId, TableId, Value, Version};
 use tidewater_schema::sql::tokens::Span;
-use tidewater_schema::sql::{Tokens, commas, quote, rowid_name};
+use tidewater_schema::sql::{Tokens, commas, quote};
 use tidewater_schema::{from_sqlite, to_sqlite};
 
 /// Each pair is an old id and then the new.
@@ -70,12 +71,38 @@ impl Namesake {
         all
     }
 
-    /// Its table, if only their rowids tell which rows are to get the old values.
-    pub fn known_by_rowid<'a>(&self, both: [&'a [Table]; 2]) -> Option<&'a Table> {
-        let [old, new] = both.map(|tables| tables.iter().find(|it| it.id == self.tables[1]));
-        let (old, new) = old.zip(new).filter(|_| self.tables[0] == self.tables[1])?;
-        let is_shared = |id: &ColumnId| name_in(old, *id).is_some();
-        (new.primary_key.is_empty() || !new.primary_key.iter().all(is_shared)).then_some(new)
+    /// Its table, if only their rowids tell which rows are to get the old values, and those may have
+    /// changed. `renumbered` are the tables that releases in between have numbered anew.
+    pub fn untraceable<'a>(
+        &self,
+        [(before, old), (after, new)]: [(&Connection, &'a [Table]); 2],
+        renumbered: &[TableId],
+    ) -> rusqlite::Result<Option<&'a Table>> {
+        let [old, new] = [old, new].map(|tables| tables.iter().find(|it| it.id == self.tables[1]));
+        let Some((old, new)) = old.zip(new).filter(|_| self.tables[0] == self.tables[1]) else {
+            return Ok(None);
+        };
+        let finds = |ending: &str| {
+            before.prepare(&format!("SELECT 1 FROM {} {ending}", quote(&old.name)))?.exists([])
+        };
+        let key = shared_key(old, new).iter().filter_map(|id| name_in(old, *id));
+        let nulls = Vec::from_iter(key.map(|it| format!("{it} ISNULL"))).join(" OR ");
+        if !finds(&if nulls.is_empty() { String::new() } else { format!("WHERE {nulls}") })? {
+            return Ok(None);
+        }
+        let keeps_rowids = match rowid_of(old).filter(|_| !new.without_rowid) {
+            None => false,
+            Some(_) if !has_id(after, new)? => true,
+            // A new id counts the rows from 1.
+            Some(rowid) => {
+                let has_gaps = format!(
+                    "WHERE {rowid} NOT BETWEEN 1 AND (SELECT count(*) FROM {})",
+                    quote(&old.name)
+                );
+                nulls.is_empty() && !finds(&has_gaps)?
+            }
+        };
+        Ok((!keeps_rowids || renumbered.contains(&new.id)).then_some(new))
     }
 
     /// A table that lacks more of the rows to which a new column refers than it did for the old one.
@@ -112,23 +139,32 @@ impl Namesake {
             return Ok(());
         }
         let (table, values) = (quote(&new.name), commas(vec!["?"; to.len()]));
-        let mut write = format!("INSERT OR ABORT INTO {table}({}) VALUES ({values})", commas(&to));
-        if old.id == new.id {
-            let [old_key, new_key] = shared_key(old, new);
-            let tests = Vec::from_iter(new_key.iter().map(|it| format!("{it} IS ?"))).join(" AND ");
-            write =
-                format!("UPDATE OR ABORT {table} SET ({}) = ({values}) WHERE {tests}", commas(&to));
-            from.extend(old_key);
-        }
-        let select = format!("SELECT {} FROM {}", commas(&from), quote(&old.name));
         after.execute_batch("PRAGMA ignore_check_constraints = OFF")?;
-        let (mut select, mut write) = (before.connection.prepare(&select)?, after.prepare(&write)?);
-        let mut rows = select.raw_query();
-        while let Some(row) = rows.next()? {
-            let values = (0..from.len()).map(|at| to_sqlite(from_sqlite(row.get_ref_unwrap(at))));
-            write.execute(params_from_iter(values))?;
+        let each_row =
+            |from: &[String], write: &mut dyn FnMut(&[Value]) -> rusqlite::Result<usize>| {
+                let select = format!("SELECT {} FROM {}", commas(from), quote(&old.name));
+                let mut select = before.connection.prepare(&select)?;
+                let mut rows = select.raw_query();
+                while let Some(row) = rows.next()? {
+                    let value = |at| from_sqlite(row.get_ref_unwrap(at)).to_value();
+                    write(&Vec::from_iter((0..from.len()).map(value)))?;
+                }
+                Ok(())
+            };
+        if old.id != new.id {
+            let insert = format!("INSERT OR ABORT INTO {table}({}) VALUES ({values})", commas(&to));
+            let mut insert = after.prepare(&insert)?;
+            return each_row(&from, &mut |row| {
+                insert.execute(params_from_iter(row.iter().map(|it| to_sqlite(it.as_ref()))))
+            });
         }
-        Ok(())
+        let update = format!("UPDATE OR ABORT {table} SET ({}) = ({values})", commas(&to));
+        let mut rows = Counterparts::new((after, &update), [old, new], shared_key(old, new))?;
+        from.extend_from_slice(&rows.old_key);
+        each_row(&from, &mut |row| {
+            let (update, values) = rows.for_row(row);
+            update.execute(values)
+        })
     }
 }
 
@@ -225,21 +261,4 @@ fn has(table: &Table, column: &Column) -> bool {
 
 pub fn name_in(table: &Table, column: ColumnId) -> Option<String> {
     table.columns.iter().find(|it| it.id == column).map(|it| quote(&it.name))
-}
-
-/// What a row is found by in both tables: the new primary key if both have its columns, or its rowid.
-/// No release numbers an own table anew, so there the rowid comes first: a key may hold NULLs.
-pub fn shared_key(old: &Table, new: &Table) -> [Vec<String>; 2] {
-    let named = |table: &Table| -> Option<Vec<String>> {
-        new.primary_key.iter().map(|id| name_in(table, *id)).collect()
-    };
-    let rowid = |table: &Table| {
-        let rowid = rowid_name(table.columns.iter().map(|column| column.name.as_str()));
-        vec![rowid.filter(|_| !table.without_rowid).unwrap_or("NULL").to_owned()]
-    };
-    let keeps_rowids = !new.id.belongs_to_app() && rowid(new) != ["NULL"];
-    match (named(old), named(new)) {
-        (Some(old), Some(new)) if !new.is_empty() && !keeps_rowids => [old, new],
-        _ => [rowid(old), rowid(new)],
-    }
 }

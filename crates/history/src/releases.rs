@@ -2,19 +2,22 @@
 //!
 //! A release can be left out: its schema still applies, but none of its changes to rows.
 
+use crate::counterparts::{Counterparts, rowid_of, shared_key};
 use crate::file::OpenFile;
-use crate::namesakes::{Namesake, indexes_to_fill, name_in, shared_key};
+use crate::namesakes::{Namesake, indexes_to_fill, name_in};
 use crate::replays::Upgrades;
+use crate::script::Script;
 use crate::{Shared, dropped, failed, tables};
-use rusqlite::{Connection, ErrorCode, params_from_iter};
+use rusqlite::{Connection, ErrorCode};
 use serde::Serialize;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use tidewater_lake::Database;
-use tidewater_model::schema::{Column, ObjectKind, Table};
-use tidewater_model::{Code, ColumnId, Result, TableId, ValueRef, Version};
-use tidewater_schema::sql::{Tokens, cause, commas, mentions, quote};
-use tidewater_schema::{from_sqlite, to_sqlite};
+use tidewater_model::schema::{AppVersion, Column, ObjectKind, Table};
+use tidewater_model::{Code, ColumnId, Result, TableId, Value, ValueRef, Version};
+use tidewater_schema::from_sqlite;
+use tidewater_schema::sql::{cause, commas, mentions, quote};
+use tidewater_transfer::{each_row, select_values};
 
 /// Enough overwritten values to tell whether a release makes different ones alike.
 const REMEMBERED_VALUES: usize = 1 << 20;
@@ -117,12 +120,7 @@ impl Carried {
                         let old = (&old.file, &old.tables[..]);
                         let mut renumbered = app.renumbering(namesake.last_in)?;
                         renumbered.retain(|(it, _)| *it < stop && !without.contains(it));
-                        if let Some(table) = namesake.known_by_rowid([old.1, &tables])
-                            && renumbered.iter().any(|(_, id)| *id == table.id)
-                        {
-                            let cause = format!("{} has no key, and was numbered anew", table.name);
-                            return Err(cannot_leave_out(past, stop, &cause));
-                        }
+                        let renumbered = Vec::from_iter(renumbered.into_iter().map(|(_, id)| id));
                         let refused = |error: rusqlite::Error| match error.sqlite_error_code() {
                             Some(ErrorCode::ConstraintViolation | ErrorCode::TypeMismatch) => {
                                 cannot_leave_out(past, stop, &cause(&error))
@@ -130,6 +128,16 @@ impl Carried {
                             _ => failed(error),
                         };
                         copy.edit(shared, |it| {
+                            let both = [(&old.0.connection, old.1), (it, &tables[..])];
+                            if let Some(table) =
+                                namesake.untraceable(both, &renumbered).map_err(failed)?
+                            {
+                                let cause = format!(
+                                    "{} has rows with no key, and was numbered anew",
+                                    table.name
+                                );
+                                return Err(cannot_leave_out(past, stop, &cause));
+                            }
                             namesake.carry_over(old, (it, &tables)).map_err(refused)
                         })?;
                     }
@@ -161,23 +169,27 @@ impl Carried {
                 }
                 let after = Stop { file: OpenFile::new(shared, &copy.store)?, tables };
                 let mut release = ReleaseReport::new(stop, without.contains(&stop));
-                release
-                    .compare([&earlier[&from], &after], &earlier, &migrated.touched, namesakes)
-                    .map_err(failed)?;
-                if let Some(sql) = app.version(stop).filter(|_| !release.left_out).map(|it| &it.sql)
-                {
-                    release.doubt_updates(sql);
+                release.compare(
+                    [&earlier[&from], &after],
+                    &earlier,
+                    &migrated.touched,
+                    namesakes,
+                )?;
+                if let Some(version) = app.version(stop).filter(|_| !release.left_out) {
+                    release.doubt_updates(version, &after);
                 }
                 if let Some(upgrades) = upgrades.filter(|_| misfit.is_none() && !release.left_out) {
                     release.differs =
                         upgrades.differ(&app, (from, [&earlier[&from], &after]), &release)?;
                 }
+                release.dropped = dropped.remove(&stop).unwrap_or_default();
+                let files = [&earlier[&from], &after].map(|it| &it.file.connection);
+                release.dropped.retain(|name| !dropped::is_refilled(files, name));
                 earlier.retain(|version, _| sources.contains(version));
                 before = after;
                 if misfit.is_some() {
                     break;
                 }
-                release.dropped = dropped.remove(&stop).unwrap_or_default();
                 if release.left_out || !release.tables.is_empty() || !release.dropped.is_empty() {
                     releases.push(release);
                 }
@@ -230,17 +242,14 @@ impl ReleaseReport {
     }
 
     /// A row that it deletes reads as overwritten, if one that it inserts takes the same id.
-    fn doubt_updates(&mut self, sql: &str) {
-        let tokens = Tokens::new(sql);
-        let writes = tokens.statements().into_iter().filter(|it| !tokens.is(it.start, "CREATE"));
-        for at in
-            writes.flatten().filter(|at| tokens.is(*at, "DELETE") && tokens.is(at + 1, "FROM"))
-        {
-            let name = tokens.eat_name(&mut (at + 2));
-            for table in self.tables.iter_mut().filter(|it| it.table.eq_ignore_ascii_case(&name)) {
-                table.loses |= table.overwrites;
-                self.loses |= table.loses;
-            }
+    fn doubt_updates(&mut self, release: &AppVersion, after: &Stop) {
+        let script = Script::new(&release.sql);
+        for effect in self.tables.iter_mut().filter(|it| it.overwrites) {
+            let stored = after.tables.iter().find(|it| it.id == effect.id);
+            let table = release.schema.table(effect.id).or(stored);
+            effect.loses |= script.deletes_from(&effect.table);
+            effect.drops_rows |= table.is_some_and(|it| script.reuses_rowids(it));
+            self.loses |= effect.loses;
         }
     }
 
@@ -250,8 +259,8 @@ impl ReleaseReport {
         earlier: &Earlier,
         touched: &BTreeSet<TableId>,
         namesakes: &[Namesake],
-    ) -> rusqlite::Result<()> {
-        for (stored, new) in compared(after, touched)? {
+    ) -> Result<()> {
+        for (stored, new) in compared(after, touched).map_err(failed)? {
             let new = &new;
             let owner = new.name.rsplit_once('_').filter(|_| new.shadow).map(|(owner, _)| owner);
             let mut effect = TableReport {
@@ -260,7 +269,8 @@ impl ReleaseReport {
                 ..TableReport::default()
             };
             let count = format!("SELECT count(*) FROM {}", quote(&new.name));
-            let rows: i64 = after.file.connection.query_row(&count, [], |row| row.get(0))?;
+            let rows: i64 =
+                after.file.connection.query_row(&count, [], |row| row.get(0)).map_err(failed)?;
             let mut kept = 0;
             let namesake = namesakes.iter().rfind(|it| it.tables[1] == new.id);
             let before = namesake.map_or(before, |it| &earlier[&it.last_in]);
@@ -268,10 +278,13 @@ impl ReleaseReport {
             let pairs: Vec<_> = pairs.flat_map(|it| it.columns.iter().copied()).collect();
             let was = namesake.map_or(new.id, |it| it.tables[0]);
             if let Some(old) = before.tables.iter().find(|old| old.id == was) {
-                let old =
-                    &if stored.name == new.name { old.clone() } else { as_tree(before, old)? };
+                let old = &if stored.name == new.name {
+                    old.clone()
+                } else {
+                    as_tree(before, old).map_err(failed)?
+                };
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
-                kept = effect.follow_rows(sides, &pairs)?;
+                kept = effect.follow(sides, &pairs)?;
             }
             effect.inserted = (rows as u64).saturating_sub(kept);
             // A row that gets a new key counts as both.
@@ -333,31 +346,52 @@ fn as_tree(stop: &Stop, list: &Table) -> rusqlite::Result<Table> {
 
 impl TableReport {
     /// Looks for each old row among the new ones, and returns how many are there.
-    fn follow_rows(
+    fn follow(
         &mut self,
+        sides: [(&Connection, &Table); 2],
+        namesakes: &[[ColumnId; 2]],
+    ) -> Result<u64> {
+        let [(_, old), (_, new)] = sides;
+        let key = shared_key(old, new);
+        if new.id.belongs_to_app() || rowid_of(new).is_none() {
+            return self.follow_by(key, sides, namesakes);
+        }
+        // No release numbers an own table anew, and a cascade may change its keys. But a trigger that
+        // deletes a row and inserts it again gives it another rowid.
+        let mut by_key = self.clone();
+        let kept = self.follow_by(&[], sides, namesakes)?;
+        if !key.is_empty() && self.updated + self.deleted > 0 {
+            let kept = by_key.follow_by(key, sides, namesakes)?;
+            if by_key.deleted == 0 {
+                *self = by_key;
+                return Ok(kept);
+            }
+        }
+        Ok(kept)
+    }
+
+    fn follow_by(
+        &mut self,
+        key: &[ColumnId],
         [(before, old), (after, new)]: [(&Connection, &Table); 2],
         namesakes: &[[ColumnId; 2]],
-    ) -> rusqlite::Result<u64> {
+    ) -> Result<u64> {
         let columns: Vec<_> = new.columns.iter().filter(|it| it.generated.is_none()).collect();
         let was = |column: &&Column| match namesakes.iter().find(|it| it[1] == column.id) {
             Some(namesake) => name_in(old, namesake[0]),
             None => name_in(old, column.id).filter(|_| old.id == new.id),
         };
         let old_names: Vec<_> = columns.iter().map(was).collect();
-        let [old_key, new_key] = shared_key(old, new);
-        let selected = old_names.iter().map(|name| name.as_deref().unwrap_or("NULL"));
-        let selected = commas(selected.chain(old_key.iter().map(String::as_str)));
-        let mut all = before.prepare(&format!("SELECT {selected} FROM {}", quote(&old.name)))?;
-        // Only `=` finds a row of an R*Tree without a scan.
-        let is = if new.primary_key.is_empty() { "=" } else { "IS" };
-        let tests: Vec<_> = new_key.iter().map(|column| format!("{column} {is} ?")).collect();
-        let mut find = after.prepare(&format!(
-            "SELECT {} FROM {} WHERE {}",
+        let select = format!(
+            "SELECT {} FROM {}",
             commas(columns.iter().copied().map(name)),
-            quote(&new.name),
-            tests.join(" AND ")
-        ))?;
-        let (mut rows, mut kept, mut overwritten) = (all.raw_query(), 0, Overwritten::default());
+            quote(&new.name)
+        );
+        let mut rows = Counterparts::new((after, &select), [old, new], key).map_err(failed)?;
+        let selected = old_names.iter().map(|name| name.clone().unwrap_or("NULL".into()));
+        let all =
+            select_values(&quote(&old.name), &Vec::from_iter(selected.chain(rows.old_key.clone())));
+        let (mut kept, mut overwritten) = (0, Overwritten::default());
         // A row that only got a new key is known by its other values.
         let is_value = |place: &usize| {
             let id = columns[*place].id;
@@ -367,24 +401,23 @@ impl TableReport {
         };
         let (values, hasher) =
             (Vec::from_iter((0..columns.len()).filter(is_value)), RandomState::new());
-        let digest = |row: &rusqlite::Row| {
+        let digest = |row: &[Value]| {
             let mut bytes = Vec::new();
-            values.iter().for_each(|at| from_sqlite(row.get_ref_unwrap(*at)).encode(&mut bytes));
+            values.iter().for_each(|at| row[*at].as_ref().encode(&mut bytes));
             hasher.hash_one(bytes)
         };
         let mut deleted = HashMap::<u64, u64>::new();
-        while let Some(was) = rows.next()? {
-            let key = (columns.len()..columns.len() + old_key.len())
-                .map(|place| to_sqlite(from_sqlite(was.get_ref_unwrap(place))));
-            let mut found = find.query(params_from_iter(key))?;
-            let Some(now) = found.next()? else {
+        each_row(before, &all, |was| {
+            let (find, key) = rows.for_row(&was[columns.len()..]);
+            let mut found = find.query(key).map_err(failed)?;
+            let Some(now) = found.next().map_err(failed)? else {
                 self.deleted += 1;
-                *deleted.entry(digest(was)).or_default() += 1;
-                continue;
+                *deleted.entry(digest(&was)).or_default() += 1;
+                return Ok(());
             };
             let mut differs = false;
             for (place, column) in columns.iter().enumerate() {
-                let [was, now] = [was, now].map(|row| from_sqlite(row.get_ref_unwrap(place)));
+                let (was, now) = (was[place].as_ref(), from_sqlite(now.get_ref_unwrap(place)));
                 if old_names[place].is_none() {
                     differs |= now != column.added_default.as_ref();
                 } else if was != now {
@@ -396,16 +429,13 @@ impl TableReport {
                 }
             }
             (kept, self.updated) = (kept + 1, self.updated + u64::from(differs));
-        }
+            Ok(())
+        })?;
         if !deleted.is_empty() && !values.is_empty() {
-            let select = format!(
-                "SELECT {} FROM {}",
-                commas(columns.iter().copied().map(name)),
-                quote(&new.name)
-            );
-            for found in after.prepare(&select)?.query_map([], |row| Ok(digest(row)))? {
-                deleted.entry(found?).and_modify(|count| *count = count.saturating_sub(1));
-            }
+            each_row(after, &select, |row| {
+                deleted.entry(digest(&row)).and_modify(|count| *count = count.saturating_sub(1));
+                Ok(())
+            })?;
         }
         // Rows that were numbered anew have been compared with others.
         let is_paired = deleted.is_empty() && old.primary_key == new.primary_key;

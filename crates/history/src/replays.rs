@@ -5,22 +5,23 @@
 
 use crate::namesakes::name_in;
 use crate::releases::{Carried, ReleaseReport, Stop};
+use crate::script::Script;
 use crate::{Shared, failed, items, tables, wait};
 use rusqlite::{OptionalExtension, Statement, params_from_iter};
 use tidewater_engine::App;
 use tidewater_lake::{Database, LoggedRecord};
-use tidewater_model::schema::Table;
-use tidewater_model::{Code, ColumnId, Lsn, Moment, Result, Value, Version};
+use tidewater_model::schema::{Column, Table};
+use tidewater_model::{Code, Lsn, Moment, Result, Value, Version};
 use tidewater_schema::sql::{Tokens, commas, mentions, quote, rowid_name};
 use tidewater_schema::{from_sqlite, to_sqlite};
+use tidewater_transfer::Scope;
 
 /// The upgrades that a database has made since a moment.
 pub struct Upgrades<'a> {
     shared: &'a Shared,
     past: &'a Database,
     records: Vec<LoggedRecord>,
-    /// Whether the moment's rows are to stand beside some that are there now.
-    is_narrow: bool,
+    scope: &'a Scope,
 }
 
 /// What a release did to one table, on the moment's rows and at the home.
@@ -30,14 +31,17 @@ struct Both<'a> {
     /// Whether a row has the same key before and after.
     keeps_keys: bool,
     is_random: bool,
+    /// Whether the moment's rows are to stand beside some that are there now.
     is_narrow: bool,
+    /// Whether they are to stand beside those of this table, which the release may have numbered.
+    is_numbered: bool,
 }
 
 impl<'a> Upgrades<'a> {
     pub fn between(
         shared: &'a Shared,
         [past, current]: [&'a Database; 2],
-        is_narrow: bool,
+        scope: &'a Scope,
     ) -> Result<Self> {
         let mut records = Vec::<LoggedRecord>::new();
         let all = (past.version < current.version)
@@ -48,7 +52,7 @@ impl<'a> Upgrades<'a> {
                 records.push(record);
             }
         }
-        Ok(Self { shared, past, records, is_narrow })
+        Ok(Self { shared, past, records, scope })
     }
 
     /// `replayed` are the moment's rows at version `from`, and after the release.
@@ -75,6 +79,9 @@ impl<'a> Upgrades<'a> {
             if record.version == release.version { self.state(lsn)? } else { before.clone() };
         let real = [self.stop(&before, from)?, self.stop(&after, release.version)?];
         let renumbered = app.renumbering(from)?;
+        let script = Script::new(sql);
+        let lasts =
+            |name: &str| replayed[1].tables.iter().any(|it| it.name.eq_ignore_ascii_case(name));
         for report in &release.tables {
             let Some(table) = replayed[1].tables.iter().find(|it| it.id == report.id) else {
                 continue;
@@ -98,7 +105,8 @@ impl<'a> Upgrades<'a> {
                 after: [ours, theirs],
                 keeps_keys,
                 is_random,
-                is_narrow: self.is_narrow,
+                is_narrow: !self.scope.is_everything(),
+                is_numbered: self.scope.only_deleted && script.reads_other_rows(&table.name, lasts),
             };
             if both.differ().map_err(failed)? {
                 return Ok(true);
@@ -160,9 +168,13 @@ impl Both<'_> {
             let differs = match find(&mut before, &key)? {
                 _ if is_alike => false,
                 _ if self.is_random => true,
-                _ if !self.keeps_keys => false,
+                _ if !self.keeps_keys => self.is_numbered,
                 // The release inserted it. An id that the home didn't give out may have been taken since.
                 [None, None] => theirs.is_some() || self.is_narrow,
+                // The home had lost it by then, and was free to give its number to another.
+                [Some(was), None] if self.is_numbered => {
+                    ours.as_ref().is_some_and(|is| self.gets_a_number(&was, is))
+                }
                 [ours, theirs] => ours == theirs,
             };
             if differs {
@@ -171,6 +183,27 @@ impl Both<'_> {
         }
         Ok(false)
     }
+
+    /// Whether the release wrote a value with a digit into a row, which is given as [`lookups`] find it.
+    fn gets_a_number(&self, was: &[Value], is: &[Value]) -> bool {
+        let had = shared_columns(self.before);
+        shared_columns(self.after.map(Some)).iter().zip(is).any(|(column, value)| {
+            let place = had.iter().position(|it| it.id == column.id);
+            let has_digit = match value {
+                Value::Integer(_) | Value::Real(_) => true,
+                Value::Text(text) => text.iter().any(u8::is_ascii_digit),
+                _ => false,
+            };
+            has_digit && value != place.map_or(&column.added_default, |at| &was[at])
+        })
+    }
+}
+
+fn shared_columns<'a>(sides: [Option<(&Stop, &'a Table)>; 2]) -> Vec<&'a Column> {
+    let tables = || sides.iter().flatten().map(|(_, table)| *table);
+    let columns = tables().take(1).flat_map(|table| &table.columns);
+    let is_shared = |id| tables().all(|table| name_in(table, id).is_some());
+    columns.filter(|it| it.generated.is_none() && is_shared(it.id)).collect()
 }
 
 fn key_of(table: &Table) -> Vec<String> {
@@ -186,15 +219,11 @@ fn key_of(table: &Table) -> Vec<String> {
 fn lookups<'a>(
     sides: [Option<(&'a Stop, &'a Table)>; 2],
 ) -> rusqlite::Result<[Option<Statement<'a>>; 2]> {
-    let columns = sides.iter().flatten().take(1).flat_map(|(_, table)| &table.columns);
-    let is_shared =
-        |id: &ColumnId| sides.iter().flatten().all(|(_, table)| name_in(table, *id).is_some());
-    let shared = Vec::from_iter(
-        columns.filter(|it| it.generated.is_none()).map(|it| it.id).filter(is_shared),
-    );
+    let shared = shared_columns(sides);
     let [ours, theirs] = sides.map(|side| {
         let (stop, table) = side?;
-        let values = commas(shared.iter().filter_map(|id| name_in(table, *id)).chain(["1".into()]));
+        let names = shared.iter().filter_map(|it| name_in(table, it.id));
+        let values = commas(names.chain(shared.is_empty().then(|| "1".into())));
         let tests =
             Vec::from_iter(key_of(table).iter().map(|it| format!("{it} IS ?"))).join(" AND ");
         Some(

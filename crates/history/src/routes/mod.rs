@@ -24,7 +24,7 @@ pub mod diff;
 mod effects;
 pub mod export;
 mod holdings;
-mod json;
+pub(crate) mod json;
 mod lineage;
 pub mod load;
 mod pairing;

@@ -20,7 +20,7 @@ use tidewater_lake::{Database, StoredRow};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Lsn, Result, TableId, Value, Version};
 use tidewater_schema::sql::quote;
-use tidewater_transfer::Keys;
+use tidewater_transfer::{Keys, Scope};
 
 const TABLES_AT_ONCE: usize = 16;
 
@@ -40,8 +40,7 @@ pub struct Source<'a> {
     pub past: &'a Database,
     pub without_releases: &'a [Version],
     pub running: &'a Running,
-    /// Whether some of the rows that are there now stay.
-    pub is_narrow: bool,
+    pub scope: &'a Scope,
 }
 
 fn has_same_schema(one: &Database, other: &Database) -> bool {
@@ -83,7 +82,7 @@ impl Files {
         {
             return Ok(files);
         }
-        let upgrades = Upgrades::between(shared, [past, &current], source.is_narrow)?;
+        let upgrades = Upgrades::between(shared, [past, &current], source.scope)?;
         let Carried { file: wanted, releases, misfit, .. } =
             Carried::toward(shared, past, current.version, without_releases, Some(&upgrades))?;
         if let Some((version, cause)) = misfit {

@@ -26,6 +26,7 @@
 //! through its disk, as a large upgrade does.
 
 pub mod control;
+mod copies;
 mod files;
 mod reply;
 mod reuse;
@@ -110,10 +111,8 @@ pub(super) async fn post(
         let read = control.router().sql(&name, Some(past.db), read, Forward::Allowed).await?;
         let restore = move |shared: &Shared| {
             let without_releases = &options.without_releases;
-            let scope = Scope { table: options.table.clone(), only_deleted: options.only_deleted };
-            let is_narrow = !scope.is_everything();
-            let source =
-                Source { shared, past: &past, without_releases, running: &running, is_narrow };
+            let scope = &Scope { table: options.table.clone(), only_deleted: options.only_deleted };
+            let source = Source { shared, past: &past, without_releases, running: &running, scope };
             let job = Job { source, options: &options, scope, id: &id, unsure: Mutex::default() };
             job.run(read.reply.position.lsn).map_err(|error| match error.code {
                 Code::TooLarge => too_large(&past, &error),
@@ -132,7 +131,7 @@ pub(super) async fn post(
 struct Job<'a> {
     source: Source<'a>,
     options: &'a Options,
-    scope: Scope,
+    scope: &'a Scope,
     id: &'a str,
     /// The attempts whose commit went unanswered.
     unsure: Mutex<Vec<Attempt>>,
@@ -195,11 +194,11 @@ impl Job<'_> {
     ) -> Restore<'a> {
         let (current, wanted) = (&files.current.connection, &files.wanted.connection);
         let listed = self.options.limit.unwrap_or(0).min(super::diff::MOST_ROWS);
-        Restore { current, wanted, scope: &self.scope, only, since, listed }
+        Restore { current, wanted, scope: self.scope, only, since, listed }
     }
 
     fn plan(&self, files: &Files, only: Option<&Keys>, sink: Sink<'_>) -> Result<Summary> {
-        let since = since(self.source, &files.state, &self.scope)?;
+        let since = since(self.source, &files.state, self.scope)?;
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
         self.restore(files, only, &since).plan(&mut sink)
     }
@@ -229,6 +228,11 @@ impl Job<'_> {
                 let settled = settled.map_err(|error| Code::OutcomeUnknown.error(error.message))?;
                 // The id is used up now, so the same request is not worth sending again.
                 settled.ok_or_else(|| match may_pass(&error) {
+                    true if error.code == Code::OutcomeUnknown => Code::Conflict.error(format!(
+                        "the restore could not commit, and nothing was changed. Its last attempt \
+                         ended with: {}",
+                        error.message
+                    )),
                     true => Code::Conflict.error(interrupted().message),
                     false => error,
                 })?
@@ -350,7 +354,7 @@ impl Job<'_> {
             }
             // Any write may have changed which rows can come back, so those are planned again.
             Some(missed) if !self.scope.only_deleted => {
-                let since = since(self.source, &files.state, &self.scope)?;
+                let since = since(self.source, &files.state, self.scope)?;
                 let restore = self.restore(files, None, &since);
                 transaction
                     .play(&mut Script::record(shared, |sink| restore.correct(missed, sink))?.0)?;
@@ -421,7 +425,7 @@ impl Job<'_> {
                 return Ok(());
             }
         }
-        let effect = match &self.scope {
+        let effect = match self.scope {
             Scope { only_deleted: true, .. } => "undoes only what those writes deleted",
             Scope { table: Some(_), .. } => "undoes those writes too, in that table",
             _ => "undoes those writes too",

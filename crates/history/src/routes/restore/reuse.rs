@@ -35,11 +35,21 @@ pub fn rowid_of(row: &StoredRow) -> i64 {
     json::rowid(row).unwrap_or_default()
 }
 
-fn image(row: &StoredRow, columns: &[Column]) -> u64 {
+pub fn image(row: &StoredRow, columns: &[Column]) -> u64 {
     let (mut bytes, mut hasher) = (Vec::new(), DefaultHasher::new());
     row.values(columns).iter().for_each(|value| value.encode(&mut bytes));
     hasher.write(&bytes);
     hasher.finish()
+}
+
+/// The columns that hold values of their own under one name in both tables.
+pub fn shared_columns([was, table]: [&Table; 2]) -> (Vec<Column>, Vec<Column>) {
+    let in_both = |column: &Column| {
+        let old = was.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&column.name))?;
+        (column.generated.is_none() && old.generated.is_none())
+            .then(|| (old.clone(), column.clone()))
+    };
+    table.columns.iter().filter_map(in_both).unzip()
 }
 
 /// In order of rowid, and then of time.
@@ -56,21 +66,34 @@ fn of_rowid(steps: &[Step], rowid: i64) -> &[Step] {
     &rest[..rest.partition_point(|it| it.rowid == rowid)]
 }
 
+/// An upgrade whose updates may each stand for a delete and an insert, as it logs only net changes.
+pub struct Refill {
+    pub lsn: Lsn,
+    /// Otherwise it updates rows too, and only the last is doubted.
+    pub is_certain: bool,
+}
+
+fn take_apart(step: Step, refills: &[Refill]) -> impl Iterator<Item = Step> {
+    let refill = refills.iter().find(|it| it.lsn == step.at.0 && step.op == Op::Update);
+    let delete = refill.map(|it| {
+        let at = if it.is_certain { (it.lsn, 0) } else { step.at };
+        Step { op: Op::Delete, at, image: 0, ..step }
+    });
+    let op = if delete.is_some() { Op::Insert } else { step.op };
+    delete.into_iter().chain([Step { op, ..step }])
+}
+
 /// `was` is the table that had `table`'s name at the past moment, and `changes` are `table`'s.
 pub fn note_reused(
     (shared, [past, current]): (&Shared, [&Database; 2]),
     [was, table]: [&Table; 2],
-    changes: RowStream,
+    (changes, refills): (RowStream, &[Refill]),
     since: &mut Since,
 ) -> Result<()> {
     let is_replaced = was.id != table.id;
-    let in_both = |column: &Column| {
-        let old = was.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&column.name))?;
-        (column.generated.is_none() && old.generated.is_none())
-            .then(|| (old.clone(), column.clone()))
-    };
-    let (old_columns, columns): (Vec<_>, Vec<_>) = table.columns.iter().filter_map(in_both).unzip();
-    let later = steps(changes, &columns)?;
+    let (old_columns, columns) = shared_columns([was, table]);
+    let later = steps(changes, &columns)?.into_iter().flat_map(|it| take_apart(it, refills));
+    let later = Vec::from_iter(later);
     let is_taken_again = |steps: &&[Step]| {
         (is_replaced || steps[0].op != Op::Insert) && steps.iter().any(|step| step.op == Op::Insert)
     };
@@ -162,7 +185,7 @@ fn below_a_live_row(steps: &[Step], unchanged: Option<i64>) -> BTreeSet<(Lsn, u3
         firsts.filter(|it| it.op != Op::Insert).map(|it| it.rowid).chain(unchanged),
     );
     let (mut in_time, mut found) = (Vec::from_iter(steps), BTreeSet::new());
-    in_time.sort_unstable_by_key(|step| step.at);
+    in_time.sort_unstable_by_key(|step| (step.at, step.op != Op::Delete));
     for step in in_time {
         match step.op {
             Op::Delete => _ = live.remove(&step.rowid),

@@ -1,9 +1,11 @@
 //! Reads the changes since a restore's moment for what its two files can't tell: which rows only
 //! took another's id, and how far the counters have been.
 
+use super::copies::may_have_changed_rows;
 use super::files::{Files, Source, for_each_changed};
-use super::reuse::{note_reused, records_of, rowid_of};
+use super::reuse::{Refill, note_reused, records_of, rowid_of};
 use crate::routes::json;
+use crate::script::Script;
 use crate::{items, tables};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use tidewater_lake::{Database, StoredRow};
@@ -36,9 +38,45 @@ pub fn since(source: Source<'_>, current: &Database, scope: &Scope) -> Result<Si
             return Ok(());
         }
         let was = replaced.get(&table.id).copied().unwrap_or(table);
-        note_reused((shared, [past, current]), [was, table], changes, &mut since)
+        let refills = refills(source, current, table.id)?;
+        note_reused((shared, [past, current]), [was, table], (changes, &refills), &mut since)
     })?;
     Ok(since)
+}
+
+/// The upgrades in which a release that is left out may have given a table's rowids to other rows.
+fn refills(source: Source<'_>, current: &Database, table: TableId) -> Result<Vec<Refill>> {
+    let Source { shared, past, without_releases, .. } = source;
+    let release = shared.release(current.app, current.version)?;
+    let Some(app) = release.app.as_ref().filter(|_| !without_releases.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    let (app, mut found) = (app.unpacked_from(past.version), Vec::new());
+    let read = |version, says: &dyn Fn(&Script<'_>, &Table) -> bool| {
+        app.version(version).is_some_and(|it| {
+            it.schema.table(table).is_some_and(|table| says(&Script::new(&it.sql), table))
+        })
+    };
+    let mut reusing = without_releases.to_vec();
+    reusing.retain(|version| read(*version, &|script, table| script.reuses_rowids(table)));
+    if reusing.is_empty() {
+        return Ok(found);
+    }
+    let has_id = reusing.iter().all(|version| read(*version, &|_, it| !it.primary_key.is_empty()));
+    let mut last = past.version;
+    for record in items(shared.lake.records(Some(past), current)) {
+        let record = record?;
+        let mut versions = (last.0 + 1..=record.version.0).map(Version);
+        last = last.max(record.version);
+        if versions.clone().any(|it| reusing.contains(&it)) {
+            let is_certain =
+                !versions.any(|it| read(it, &|script, table| script.updates(&table.name)));
+            found.extend(
+                (is_certain || has_id).then_some(Refill { lsn: record.position.lsn, is_certain }),
+            );
+        }
+    }
+    Ok(found)
 }
 
 struct Renumbered {
@@ -114,7 +152,7 @@ fn counters(
 }
 
 /// Once a table is numbered anew, a row with no key, or a NULL in it, is known only by its values. One
-/// that was updated since would pass for deleted, and come back beside itself.
+/// that was updated since, or that a copy changed, would pass for deleted, and come back beside itself.
 pub fn check_rows_can_be_paired(
     source: Source<'_>,
     files: &Files,
@@ -128,6 +166,14 @@ pub fn check_rows_can_be_paired(
         {
             continue;
         }
+        let refusal = |cause: String| {
+            Code::Conflict.error(format!(
+                "{name} has rows with no primary key and {cause} may pass for deleted. Nothing was \
+                 changed: name another table, restore {name} without --only-deleted, or take the \
+                 rows from a copy, made with {}",
+                super::fork_command(past)
+            ))
+        };
         let upgrades = records_of(shared, [past, current], |event| *event == Event::Upgrade)?;
         let reseeds = records_of(shared, [past, current], |it| matches!(it, Event::Reseed(_)))?;
         let key = json::key_columns(&table);
@@ -148,13 +194,13 @@ pub fn check_rows_can_be_paired(
                 let cause = release.map_or("it has been made again".into(), |it| {
                     format!("release {it} numbered its rows anew")
                 });
-                return Err(Code::Conflict.error(format!(
-                    "{name} has rows with no primary key and {cause}, so a row that was updated since \
-                     may pass for deleted. Nothing was changed: name another table, restore {name} \
-                     without --only-deleted, or take the rows from a copy, made with {}",
-                    super::fork_command(past)
-                )));
+                return Err(refusal(format!("{cause}, so a row that was updated since")));
             }
+        }
+        if let Some(was) = past.own_schema.as_ref().and_then(|own| own.table(was))
+            && may_have_changed_rows((shared, [past, current]), [was, &table])?
+        {
+            return Err(refusal("it has been made again, so a row that the copy changed".into()));
         }
     }
     Ok(())

@@ -1,0 +1,73 @@
+//! Tells whether the copy that rebuilt an own table may have changed rows that have no key.
+//!
+//! The log has a copy only as inserts. Those may be one that come while the old table is there, and so
+//! may the new table's first, if they come while a newer one with some of its columns is there.
+
+use super::reuse::{image, rowid_of, shared_columns};
+use crate::routes::json;
+use crate::{Shared, items, wait};
+use std::collections::{BTreeSet, HashMap};
+use tidewater_lake::{Database, OwnSchemaRecord};
+use tidewater_model::changes::Op;
+use tidewater_model::schema::Table;
+use tidewater_model::{Lsn, Result, ValueRef};
+
+/// It may have if it lacks one of the moment's rows, and has one that the old table didn't.
+pub fn may_have_changed_rows(
+    (shared, [past, current]): (&Shared, [&Database; 2]),
+    [was, table]: [&Table; 2],
+) -> Result<bool> {
+    let changes = |table: &Table| items(shared.lake.changes(past, current, table.id));
+    let ((old_columns, columns), key) = (shared_columns([was, table]), json::key_columns(table));
+    let mut inserts = Vec::new();
+    for row in changes(table) {
+        let row = row?;
+        let has_no_key = key.is_empty() || row.values(&key).contains(&ValueRef::Null);
+        inserts
+            .extend((row.op == Op::Insert).then(|| (row.lsn, image(&row, &columns), has_no_key)));
+    }
+    let Some(first) = inserts.iter().map(|(lsn, ..)| *lsn).min() else { return Ok(false) };
+    let schemas = wait(shared.lake.own_schemas(current))?;
+    let Some(last) = end_of_copy((past, &schemas), [was, table], first) else { return Ok(false) };
+    inserts.retain(|(lsn, ..)| *lsn <= last);
+
+    let mut uncopied = HashMap::new();
+    for row in items(shared.lake.rows(past, was.id)) {
+        let row = row?;
+        uncopied.insert(rowid_of(&row), image(&row, &old_columns));
+    }
+    let mut known = BTreeSet::from_iter(uncopied.values().copied());
+    for row in changes(was) {
+        let row = row?;
+        match row.op {
+            Op::Delete if row.lsn < first => _ = uncopied.remove(&rowid_of(&row)),
+            Op::Delete => {}
+            _ => _ = known.insert(image(&row, &old_columns)),
+        }
+    }
+    let copied = BTreeSet::from_iter(inserts.iter().map(|(_, image, _)| *image));
+    Ok(inserts.iter().any(|(_, image, has_no_key)| *has_no_key && !known.contains(image))
+        && uncopied.values().any(|image| !copied.contains(image)))
+}
+
+/// The last record that may belong to a copy, if the `first` that inserts rows may.
+fn end_of_copy(
+    (past, schemas): (&Database, &[OwnSchemaRecord]),
+    [was, table]: [&Table; 2],
+    first: Lsn,
+) -> Option<Lsn> {
+    let later = || schemas.iter().filter(|it| it.row.lsn > past.position().lsn);
+    let dropped = later().find(|it| it.schema.table(was.id).is_none()).map(|it| it.row.lsn);
+    let mut seen =
+        BTreeSet::from_iter(past.own_schema.iter().flat_map(|own| &own.tables).map(|it| it.id));
+    let mut holders = BTreeSet::from([was.id]);
+    for record in later().take_while(|it| it.row.lsn < first) {
+        let made = record.schema.tables.iter().filter(|it| seen.insert(it.id) && it.id != table.id);
+        holders.extend(made.filter(|it| !shared_columns([was, it]).0.is_empty()).map(|it| it.id));
+        holders.retain(|id| record.schema.table(*id).is_some());
+        if holders.is_empty() {
+            return None;
+        }
+    }
+    Some(dropped.map_or(first, |dropped| dropped.max(first)))
+}
