@@ -21,3 +21,8 @@ Found by the tester of the fixes of releases and imports. No release had either 
   beat a later part's `NOCASE`. Such a compound is now grouped and sorted by the collation that the home picks.
 - `stop_export_refuses_a_flat_view_of_33_concatenations`: each operator around a mask stated it again, one level deeper. It spreads by
   itself, so it is now stated once.
+
+The tester of the last mends found the first of those in a recursive query too (`wrong_export_recursive_view_loses_the_collation_of_a_later_arm`).
+That has to compare its own rows as it goes, so grouping them afterwards is too late. Its masked results are now put in subqueries, which have no
+collation. JSON is plain text in its queue anyway. A window or a count can't be moved there, so such a view fails with the usual message.
+Stating `NOCASE` in the first part was not taken, as the query's column would then have it too.

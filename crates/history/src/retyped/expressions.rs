@@ -108,7 +108,7 @@ impl Scope<'_> {
         if parts.has_mask && !parts.states_more && collation.name().is_none() {
             collation = Collation::Masked;
         } else if parts.states_more || parts.has_mask {
-            let is_nested = collation == Collation::None && self.may_nest(&forms[1]);
+            let is_nested = collation == Collation::None && self.may_nest(&forms[1], true);
             if collation == Collation::None && !is_nested {
                 collation = Collation::Masked;
             }
@@ -123,7 +123,7 @@ impl Scope<'_> {
 
     /// Whether an expression means the same in a subquery. That would take a window or a count of rows
     /// for its own, and make JSON plain text. Some versions refuse an aggregate there beside a window.
-    fn may_nest(&self, sql: &str) -> bool {
+    pub fn may_nest(&self, sql: &str, keeps_json: bool) -> bool {
         let tokens = Tokens::new(sql);
         let called = tokens.all().filter(|at| tokens.is(at + 1, "("));
         let called = Vec::from_iter(called.map(|at| tokens.name(at).to_ascii_lowercase()));
@@ -131,7 +131,10 @@ impl Scope<'_> {
         let has = |word| tokens.all().any(|at| tokens.is(at, word));
         let is_json = called.iter().any(|it| it.starts_with("json")) || has("->");
         let is_beside_window = calls(&["min", "max", "avg"]) && mentions(self.tokens.sql, "OVER");
-        !(has("OVER") || calls(&["count", "sum", "total"]) || is_json || is_beside_window)
+        !(has("OVER")
+            || calls(&["count", "sum", "total"])
+            || (is_json && keeps_json)
+            || is_beside_window)
     }
 
     fn binding(&self, at: usize) -> Binding {

@@ -113,10 +113,31 @@ impl Query {
 
     /// Whether a part's mask would take the place of a later part's collation.
     pub fn masks_collation(&self) -> bool {
-        (0..self.arms[0].names.len()).any(|place| {
-            let mut first = self.values(place).take_while(|it| it.collation.name().is_none());
-            first.any(|it| it.collation == Collation::Masked) && !is_binary(self.collation(place))
-        })
+        (0..self.arms[0].names.len()).any(|place| self.is_masked(place))
+    }
+
+    fn is_masked(&self, place: usize) -> bool {
+        let mut first = self.values(place).take_while(|it| it.collation.name().is_none());
+        first.any(|it| it.collation == Collation::Masked) && !is_binary(self.collation(place))
+    }
+
+    /// Keeps each such mask in a subquery, as a query that reads itself must compare its own rows.
+    pub fn without_masks(mut self, may_nest: impl Fn(&str) -> bool) -> Option<Self> {
+        if self.order.is_empty() && self.arms.iter().all(|arm| arm.joint == Joint::All) {
+            return Some(self);
+        }
+        for place in Vec::from_iter((0..self.arms[0].names.len()).filter(|it| self.is_masked(*it)))
+        {
+            let values =
+                self.arms.iter_mut().flat_map(|arm| &mut arm.rows).map(|it| &mut it[place]);
+            let first = values.take_while(|it| it.collation.name().is_none());
+            for value in first.filter(|it| it.collation == Collation::Masked) {
+                may_nest(&value.converted).then_some(())?;
+                *value =
+                    Value { collation: Collation::None, ..value.clone().within("(SELECT ", ")") };
+            }
+        }
+        Some(self)
     }
 
     /// Its columns as a subquery, where a name that is repeated gets a number.

@@ -6,6 +6,7 @@
 use super::rows::{Output, Query};
 use super::values::{Field, Kind, Value, with_affinity};
 use std::cell::Cell;
+use std::collections::HashSet;
 use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Edits, Tokens, commas, quote};
 
@@ -22,6 +23,16 @@ struct Column {
     value: Value,
     /// What its name means alone, unless it needs its table's.
     alone: Option<Value>,
+    /// What a later join on its name compares, if a `RIGHT JOIN` has made that another value.
+    compared: Option<Value>,
+    is_in_nested_join: bool,
+}
+
+impl Column {
+    fn new(table: &str, field: &Field, value: Value, alone: Option<Value>) -> Self {
+        let (table, field) = (table.into(), field.clone());
+        Self { table, field, value, alone, compared: None, is_in_nested_join: false }
+    }
 }
 
 /// One level of a statement.
@@ -43,6 +54,10 @@ pub struct Joined {
     expressions: Vec<Span>,
     /// The own name and the new alias of the table or subquery just read, if it was joined to no other.
     only: Option<(String, String)>,
+    /// Whether the tables being read are in parentheses that SQLite makes a subquery of.
+    is_nested: bool,
+    /// Where the columns of the last table or subquery begin.
+    last: usize,
 }
 
 pub struct Deeper<'a>(&'a Cell<u32>);
@@ -77,8 +92,8 @@ impl<'a> Scope<'a> {
     /// Adds a table that goes by `alias` in the new text.
     pub fn add(&mut self, table: &str, alias: &str, fields: &[Field]) {
         self.columns.extend(fields.iter().map(|field| {
-            let (value, table) = (field.of(alias), table.to_owned());
-            Column { table, field: field.clone(), alone: Some(value.clone()), value }
+            let value = field.of(alias);
+            Column::new(table, field, value.clone(), Some(value))
         }));
     }
 
@@ -91,7 +106,7 @@ impl<'a> Scope<'a> {
                 value.kind = value.retyped().map_or(Kind::Computed, Kind::Retyped);
                 value.affinity = None;
             }
-            Column { table: row.into(), field: field.clone(), alone: None, value }
+            Column::new(row, field, value, None)
         }));
     }
 
@@ -137,7 +152,7 @@ impl<'a> Scope<'a> {
         let given = self.columns.iter().filter(|it| !it.field.is_hidden).filter(is_given);
         let output = |it: &Column| Output {
             name: it.field.name.clone(),
-            value: it.alone.as_ref().unwrap_or(&it.value).clone(),
+            value: it.alone.as_ref().filter(|_| table.is_none()).unwrap_or(&it.value).clone(),
         };
         given.map(output).collect()
     }
@@ -147,11 +162,16 @@ impl<'a> Scope<'a> {
         let (tokens, first, _deeper) = (self.tokens, self.columns.len(), self.deeper()?);
         let (mut at, mut joint) = (span.start, span.start..span.start);
         loop {
-            let right = self.columns.len();
+            let (right, previous) = (self.columns.len(), joined.last);
             self.source(outer, &mut at, span.end, joined)?;
             let (rest, has) = (at, |word| joint.clone().find(|at| tokens.is(*at, word)));
             let mut shared = None;
             if let Some(natural) = has("NATURAL") {
+                // SQLite joins two nested joins on names that it makes up too, such as their rowids'.
+                let nests = |part: &[Column]| part.iter().any(|it| it.is_in_nested_join);
+                if nests(&self.columns[first..right]) && nests(&self.columns[right..]) {
+                    return None;
+                }
                 joined.texts.push((natural..natural + 1, String::new()));
                 let names = |part: &[Column]| {
                     let seen = part.iter().filter(|it| it.alone.is_some() && !it.field.is_hidden);
@@ -159,7 +179,9 @@ impl<'a> Scope<'a> {
                 };
                 let (left, mut both) =
                     (names(&self.columns[first..right]), names(&self.columns[right..]));
-                both.retain(|name| left.contains(name));
+                // Of the columns of one name in parentheses, only the first keeps it.
+                let mut seen = HashSet::new();
+                both.retain(|name| left.contains(name) && seen.insert(name.clone()));
                 shared = Some(both);
             } else if tokens.is(at, "USING") {
                 shared = Some(tokens.names_in(at + 1));
@@ -175,6 +197,14 @@ impl<'a> Scope<'a> {
                 let terms = shared.iter().map(|name| self.share(name, [first, right], keeps));
                 let terms = terms.chain([Some("1".into())]).collect::<Option<Vec<_>>>()?;
                 joined.texts.push((rest..at, format!(" ON {} ", terms.join(" AND "))));
+                if joined.is_nested {
+                    // An earlier table's column then has its own value outside, and the join's inside.
+                    let is_earlier = |it: &Column| it.compared.is_some() && !it.table.is_empty();
+                    if self.columns[first..previous].iter().any(is_earlier) {
+                        return None;
+                    }
+                    joined.last += self.put_first(&shared, previous..right);
+                }
             }
             if at >= span.end {
                 joined.only.take_if(|_| !joint.is_empty());
@@ -191,24 +221,32 @@ impl<'a> Scope<'a> {
         let is_it = |it: &Column| it.alone.is_some() && it.field.name.eq_ignore_ascii_case(name);
         let [left, right] = starts
             .map(|start| self.columns[start..].iter().position(is_it).map(|place| start + place));
-        let (other, left) =
-            (self.columns[right?].alone.take()?, self.columns[left?].alone.as_mut()?);
+        let other = self.columns[right?].alone.take()?;
+        let column = &mut self.columns[left?];
+        let left = column.compared.as_ref().or(column.alone.as_ref())?;
         let term = format!("{} = {}", left.compared, other.against(left));
-        let either = |one: &str, other: &str| format!("coalesce({one}, {other})");
-        match keeps {
-            [true, true] => {
-                let converted = either(&left.converted, &other.converted);
-                left.written = either(&left.written, &other.written);
-                left.compared = match left.affinity.filter(|_| left.written != converted) {
-                    Some(affinity) => with_affinity(affinity, &converted),
-                    None => converted.clone(),
-                };
-                (left.converted, left.kind) = (converted, Kind::Computed);
-            }
-            [false, true] => *left = other,
-            _ => {}
+        if keeps[1] {
+            column.compared = Some(either(left, &other));
+            column.alone =
+                Some(if keeps[0] { either(column.alone.as_ref()?, &other) } else { other });
         }
         Some(term)
+    }
+
+    /// In a nested join, `*` gives the columns that the next join is on before those of their table.
+    /// Says how many columns that adds.
+    fn put_first(&mut self, names: &[String], table: Span) -> usize {
+        let moved = Vec::from_iter(names.iter().filter_map(|name| {
+            let is_it = |it: &&mut Column| it.field.name.eq_ignore_ascii_case(name);
+            self.columns[table.clone()].iter_mut().filter(is_it).find_map(|it| {
+                let value = it.alone.take()?;
+                let column = Column::new("", &it.field, value.clone(), Some(value));
+                Some(Column { compared: it.compared.take(), ..column })
+            })
+        }));
+        let count = moved.len();
+        self.columns.splice(table.start..table.start, moved);
+        count
     }
 
     /// One table, subquery or join in parentheses, with its alias.
@@ -226,13 +264,22 @@ impl<'a> Scope<'a> {
             *at = tokens.after(start);
             if !self.is_query(inside.start) {
                 let first = self.columns.len();
-                self.join(outer, inside, joined)?;
                 let (named, has_alias) = (*at, *at < end && tokens.is_alias(*at));
+                let is_first = !tokens.follows(start, &[",", "JOIN"]);
+                let (was_nested, nests) = (joined.is_nested, has_alias || !is_first);
+                joined.is_nested |= nests;
+                self.join(outer, inside, joined)?;
+                joined.is_nested = was_nested;
+                if nests {
+                    joined.last = first;
+                    for column in &mut self.columns[first..] {
+                        (column.compared, column.is_in_nested_join) = (None, joined.only.is_none());
+                    }
+                }
                 let table = has_alias.then(|| {
                     tokens.eat(at, &["AS"]);
                     tokens.eat_name(at)
                 });
-                let is_first = !tokens.follows(start, &[",", "JOIN"]);
                 match (&joined.only, table) {
                     (Some(_), None) if is_first => {}
                     // SQLite forgets the alias that it has inside the parentheses.
@@ -245,8 +292,7 @@ impl<'a> Scope<'a> {
                     (None, Some(table)) => {
                         joined.texts.push((named..*at, String::new()));
                         let again = Vec::from_iter(self.columns[first..].iter().filter_map(|it| {
-                            let (table, field) = (table.clone(), it.field.clone());
-                            Some(Column { table, field, value: it.alone.clone()?, alone: None })
+                            Some(Column::new(&table, &it.field, it.alone.clone()?, None))
                         }));
                         self.columns.extend(again);
                     }
@@ -276,6 +322,7 @@ impl<'a> Scope<'a> {
         }
         let alias = format!("{name} {start}");
         joined.texts.push((named..*at, format!(" AS {} ", quote(&alias))));
+        joined.last = self.columns.len();
         self.add(&name, &alias, &fields);
         joined.only = Some((own, alias));
         _ = tokens.eat(at, &["NOT", "INDEXED"]);
@@ -367,7 +414,19 @@ impl<'a> Scope<'a> {
         let unknown =
             fields(&self.query(first)?).into_iter().map(|it| Field { kind: Kind::Null, ..it });
         let own = fields(&read(unknown.collect())?);
-        let sql = read(own.clone())?.as_recursive(name, &own)?;
+        let query = read(own.clone())?.without_masks(|sql| self.may_nest(sql, false))?;
+        let sql = query.as_recursive(name, &own)?;
         Some((own, sql))
     }
+}
+
+/// The first of two columns that isn't NULL.
+fn either(left: &Value, right: &Value) -> Value {
+    let written = format!("coalesce({}, {})", left.written, right.written);
+    let converted = format!("coalesce({}, {})", left.converted, right.converted);
+    let compared = match left.affinity.filter(|_| written != converted) {
+        Some(affinity) => with_affinity(affinity, &converted),
+        None => converted.clone(),
+    };
+    Value { written, converted, compared, kind: Kind::Computed, ..left.clone() }
 }
