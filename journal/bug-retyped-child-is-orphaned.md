@@ -27,19 +27,24 @@
   as they do a new constraint.
 - **Test:** `wrong_retype_orphans_a_child_that_is_there_already`, and `retypes::a_retype_orphans_no_child_that_is_there_already`.
 
-## Another release's orphans
+## Another release's orphans, a new table, and replays
 
 The tester of fixes found that orphans which another release of the same upgrade left, with foreign keys off, were blamed on the retype.
-They are now counted around that release, and allowed for.
+Neither a table that came in the same upgrade nor a fork or a restore was counted at all.
 
-- **Cost:** Such an upgrade takes the shapes before and after that release, as a busy database does, and reads those children twice more.
-- **Test:** `a_retype_is_not_blamed_for_the_orphans_of_another_release`.
-
-## Still open
-
-The tester of fixes found these, and each is expected to fail. Orphans are counted around a whole upgrade, and only at a home. No fix has been tried.
-
-- `a_retype_orphans_no_child_whose_table_came_in_the_same_upgrade`. A table that the database lacks at the start isn't counted.
-- `wrong_fork_and_restore_across_a_retype_leave_orphans`. Both are replays.
-
-The first isn't a case, as a cluster may upgrade an idle database between two releases.
+- **Failed attempt:** Counting before and after each release with keys off, and allowing for the difference. The tester of the last mends
+  found two regressions. Counting needed the shape of the version before, so a unique index that the release drops was still built, and
+  failed. And a release that both mended the retype's orphans and made others was refused.
+- **Fix:** Values stay as written, so the last shape can tell whose an orphan is: it finds a parent by the types before the retype, and
+  none by those after it or by the newest (`upgrade/parted.rs`). That needs no count and no other shape. A fork and a restore ask once
+  their replay has ended, since it stops between releases, and a later one may retype the other side. The fork is then held back, and the
+  restore refused.
+- **Kept:** The count, where no release on the way turns keys off. It also sees a generated key, whose old values are gone.
+- **Limits:** A version that 0.3.0 or earlier published isn't blamed in a replay, as its home may have those orphans. An orphan that a later
+  release of the same upgrade inserts with keys off is blamed if the old types would have given it a parent. The upgrade then stops
+  before that release, and its next try passes.
+- **Cost:** A fork or a restore across such a retype reads those children once more. A database that has orphans reads their parents three times too.
+- **Tests:** `wrong_fork_and_restore_across_a_retype_leave_orphans`, `stop_release_with_keys_off_cannot_mend_a_failed_retype`,
+  `stop_restore_is_refused_though_a_later_release_retypes_the_parent`, and in
+  `versions/retypes.rs`: `a_retype_orphans_no_child_whose_table_came_in_the_same_upgrade`, `a_retype_is_not_blamed_for_the_orphans_of_another_release`,
+  `a_release_with_keys_off_…` and `a_retype_is_blamed_for_just_the_orphans_that_it_makes`.

@@ -15,8 +15,8 @@ use std::hash::{BuildHasher, RandomState};
 use tidewater_lake::Database;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Value, ValueRef, Version};
-use tidewater_schema::from_sqlite;
 use tidewater_schema::sql::{cause, commas, mentions, quote};
+use tidewater_schema::{Failure, find_parted, from_sqlite};
 use tidewater_transfer::{each_row, select_values};
 
 /// Enough overwritten values to tell whether a release makes different ones alike.
@@ -72,6 +72,29 @@ pub struct Stop {
 type Earlier = HashMap<Version, Stop>;
 
 impl Carried {
+    /// As [`Carried::toward`], for rows that are to go to a home, so no retype may have orphaned one.
+    /// That is judged at the end, as a later release may retype the key's other side.
+    pub fn for_home(
+        shared: &Shared,
+        past: &Database,
+        to: Version,
+        without: &[Version],
+        upgrades: Option<&Upgrades<'_>>,
+    ) -> Result<Self> {
+        let mut carried = Self::toward(shared, past, to, without, upgrades)?;
+        let release = shared.release(past.app, to)?;
+        while let Some(app) = &release.app
+            && let Some(Failure { version, cause, .. }) =
+                find_parted(&carried.file.connection, app, [past.version, carried.version], false)
+                    .map_err(failed)?
+        {
+            let without = Vec::from_iter(without.iter().copied().filter(|it| *it < version));
+            carried = Self::toward(shared, past, Version(version.0 - 1), &without, None)?;
+            carried.misfit = carried.misfit.or(Some((version, cause)));
+        }
+        Ok(carried)
+    }
+
     pub fn toward(
         shared: &Shared,
         past: &Database,

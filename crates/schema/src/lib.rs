@@ -40,6 +40,6 @@ pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, retyped_columns};
 pub use upgrade::wording::Rewording;
 pub use upgrade::{
-    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Recorder, Repeatable, has_heirs,
+    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Recorder, Repeatable, find_parted, has_heirs,
     is_sound_by_itself, may_have_lost_words, net_changes, upgrade, upgrade_large,
 };

@@ -134,7 +134,7 @@ pub(super) async fn fork(
         let newest = wait(versions(&shared.control, app.as_deref()))?.pop();
         let newest = newest.map_or(Version(0), |newest| newest.version);
         let Carried { file, version, releases, misfit } =
-            Carried::toward(shared, &source, newest, &without_releases, None)?;
+            Carried::for_home(shared, &source, newest, &without_releases, None)?;
         let made =
             OpenFile::new(shared, &shared.release(source.app, version)?.new_database(shared)?)?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;

@@ -14,6 +14,7 @@ mod missed_defaults;
 mod orphans;
 mod own_names;
 mod own_triggers;
+mod parted;
 mod rebuild;
 mod repeatable;
 mod reshape;
@@ -38,6 +39,7 @@ pub use heirs::has_heirs;
 pub use inputs::Inputs;
 use keys::TouchedKeys;
 pub use lost_words::{is_sound_by_itself, may_have_lost_words};
+pub use parted::find_parted;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
 use reshape::ReshapeOptions;
@@ -294,16 +296,11 @@ impl<'a> Upgrader<'a> {
         if spares && from > Version(0) && from < to {
             own_names::check(self.connection, &app, &shape.lens, [from, to])?;
         }
-        let mut retyped_keys = match inputs.is_home && from > Version(0) {
+        let retyped_keys = match inputs.is_home && from > Version(0) {
             true => RetypedKeys::count(self.connection, &app, &shape, [from, to])?,
             false => RetypedKeys::default(),
         };
         for version in (from.0 + 1..=to.0).map(Version) {
-            let mut unchecked = None;
-            if retyped_keys.must_excuse(&published(version)?.sql) {
-                shape = self.settle(&shape, shape_of(Version(version.0 - 1))?, way)?;
-                unchecked = Some(retyped_keys.recount(self.connection, &shape)?);
-            }
             if Plan::has_stages(published(version)?) && !inputs.is_bare {
                 self.version = version;
                 let connection = self.connection;
@@ -350,15 +347,14 @@ impl<'a> Upgrader<'a> {
                 self.restore_written(&shape, &|_, _| true)?;
                 steps::drop_temporary_tables(connection)?;
             }
-            if let Some(before) = unchecked {
-                shape = self.settle(&shape, shape_of(version)?, way)?;
-                retyped_keys.excuse(&before, &retyped_keys.recount(self.connection, &shape)?);
-            }
         }
         (self.version, self.line) = (to, None);
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
         if inputs.is_home && from > Version(0) {
             self.refuse_orphaning(&retyped_keys, &last)?;
+            if let Some(failure) = find_parted(self.connection, &app, [from, to], true)? {
+                return Err(misfit(failure.cause));
+            }
             self.refuse_heirs(&app, [from, to])?;
             let logged = if inputs.owes_defaults { Version(0) } else { from };
             self.write_missed_defaults(&app, &last, logged)?;
@@ -378,17 +374,6 @@ impl<'a> Upgrader<'a> {
             emit,
         )?;
         self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true).map(drop)
-    }
-
-    /// Takes a version's own shape, as an upgrade that ends there does.
-    fn settle(
-        &mut self,
-        from: &NamedStorage,
-        to: NamedStorage,
-        way: ReshapeOptions,
-    ) -> rusqlite::Result<NamedStorage> {
-        reshape::reshape(self.connection, from, &to, way, &mut self.touched)?;
-        Ok(to)
     }
 
     fn stage(

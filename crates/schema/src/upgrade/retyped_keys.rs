@@ -24,14 +24,19 @@ const PARENTS: &str = "
 pub struct RetypedKeys(BTreeMap<TableId, u64>);
 
 impl RetypedKeys {
-    /// The database is at `from`, which has this shape.
+    /// The database is at `from`, which has this shape. A count says nothing if a release on the way
+    /// may leave orphans of its own, so only [`find_parted`](super::find_parted) judges then.
     pub fn count(
         connection: &Connection,
         app: &App,
         shape: &NamedStorage,
         [from, to]: [Version; 2],
     ) -> rusqlite::Result<Self> {
-        let altered = (from.0 + 1..=to.0).filter_map(|it| altered_columns(app, Version(it)));
+        let versions = || (from.0 + 1..=to.0).map(Version);
+        if versions().filter_map(|it| app.version(it)).any(|it| turns_keys_off(&it.sql)) {
+            return Ok(Self::default());
+        }
+        let altered = versions().filter_map(|it| altered_columns(app, it));
         let mut parents = BTreeSet::new();
         for (table, column) in altered.flatten() {
             let stored = shape.storage.table(table).filter(|it| it.column(column).is_some());
@@ -47,26 +52,6 @@ impl RetypedKeys {
         let counted = |id| Ok((id, orphans_of(connection, shape, id)?));
         parents.into_iter().map(counted).collect::<Result<_, _>>().map(Self)
     }
-
-    /// Whether this migration may leave orphans that would be blamed on a retype.
-    pub fn must_excuse(&self, sql: &str) -> bool {
-        !self.0.is_empty() && turns_keys_off(sql)
-    }
-
-    /// The same parents, with the orphans that they have now.
-    pub fn recount(&self, connection: &Connection, shape: &NamedStorage) -> rusqlite::Result<Self> {
-        let present = self.0.keys().filter(|id| shape.storage.table(**id).is_some());
-        let counted = present.map(|id| Ok((*id, orphans_of(connection, shape, *id)?)));
-        counted.collect::<Result<_, _>>().map(Self)
-    }
-
-    /// Allows for what happened between two counts.
-    pub fn excuse(&mut self, before: &Self, after: &Self) {
-        for (id, had) in &mut self.0 {
-            let [before, after] = [before, after].map(|it| it.0.get(id).copied().unwrap_or(0));
-            *had = (*had + after).saturating_sub(before);
-        }
-    }
 }
 
 impl Upgrader<'_> {
@@ -79,15 +64,37 @@ impl Upgrader<'_> {
     ) -> rusqlite::Result<()> {
         for (&parent, &had) in before.0.iter().filter(|it| last.storage.table(*it.0).is_some()) {
             if orphans_of(self.connection, last, parent)? > had {
-                return Err(misfit(format!(
-                    "FOREIGN KEY constraint failed: rows would lose their parents in {} once a key \
-                     has another type or collation: change the key on both sides, or those rows first",
-                    last.names.table(parent)
-                )));
+                return Err(misfit(parting(&last.names.table(parent))));
             }
         }
         Ok(())
     }
+}
+
+pub fn parting(parent: &str) -> String {
+    format!(
+        "FOREIGN KEY constraint failed: rows would lose their parents in {parent} once a key has \
+         another type or collation: change the key on both sides, or those rows first"
+    )
+}
+
+pub fn alters_with_keys_on(sql: &str) -> bool {
+    let tokens = Tokens::new(sql);
+    let alters = |mut at| {
+        tokens.eat(&mut at, &["ALTER", "TABLE"]) && {
+            tokens.eat_name(&mut at);
+            tokens.is(at, "ALTER")
+        }
+    };
+    tokens.all().any(alters) && !turns_keys_off(sql)
+}
+
+pub fn collation(column: &StoredColumn) -> String {
+    let clause = column.clauses.iter().rfind(|it| it.kind == ClauseKind::Collate);
+    clause.map_or("BINARY".into(), |clause| {
+        let tokens = Tokens::new(&clause.template);
+        tokens.name(tokens.all().end - 1).to_ascii_uppercase()
+    })
 }
 
 fn orphans_of(connection: &Connection, shape: &NamedStorage, id: TableId) -> rusqlite::Result<u64> {
@@ -97,20 +104,11 @@ fn orphans_of(connection: &Connection, shape: &NamedStorage, id: TableId) -> rus
 /// The columns that compare otherwise after a version, if it alters any with foreign keys on. A rebuild
 /// is tested as SQLite tests it.
 fn altered_columns(app: &App, version: Version) -> Option<Vec<(TableId, ColumnId)>> {
-    let published = app.version(version)?;
-    let tokens = Tokens::new(&published.sql);
-    let alters = |mut at| {
-        tokens.eat(&mut at, &["ALTER", "TABLE"]) && {
-            tokens.eat_name(&mut at);
-            tokens.is(at, "ALTER")
-        }
-    };
-    (tokens.all().any(alters) && !turns_keys_off(&published.sql)).then_some(())?;
+    let published = app.version(version).filter(|it| alters_with_keys_on(&it.sql))?;
     let before = Plan::of(app.version(Version(version.0 - 1))?).ok()?.storage;
     let after = Plan::of(published).ok()?.storage;
     let comparing = |table: &StoredTable, column: &StoredColumn| {
-        let collation = column.clauses.iter().find(|it| it.kind == ClauseKind::Collate);
-        (table.affinity(column, None), collation.cloned())
+        (table.affinity(column, None), collation(column))
     };
     let mut altered = Vec::new();
     for (old, new) in before.tables.iter().filter_map(|it| Some((it, after.table(it.id)?))) {

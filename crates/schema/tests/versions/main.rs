@@ -5,8 +5,6 @@ mod differential;
 mod earlier;
 mod fleet;
 mod forms;
-#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
-mod open_bug;
 mod own;
 mod rebuilds;
 mod refusals;

@@ -1,7 +1,6 @@
 //! A retyped column behaves as its declared type would in stock SQLite, and keeps its values as written.
 
 use crate::fleet::{Fleet, written};
-use crate::open_bug::fails_with;
 use tidewater_model::Version;
 use tidewater_stock::Stock;
 
@@ -491,9 +490,8 @@ fn a_retype_orphans_no_child_whose_table_came_in_the_same_upgrade() {
         "CREATE TABLE jobs(site TEXT REFERENCES sites); INSERT INTO jobs SELECT id FROM sites",
     );
     fleet.publish(RETYPED_CHILD);
-    fails_with("the retype has orphaned a child", || {
-        fleet.upgrade().expect_err("the retype has orphaned a child");
-    });
+    let failure = fleet.upgrade().expect_err("the retype has orphaned a child");
+    assert!(failure.cause.contains("would lose their parents"), "{failure}");
 }
 
 #[test]
@@ -506,4 +504,76 @@ fn a_retype_is_not_blamed_for_the_orphans_of_another_release() {
     fleet.publish(RETYPED_CHILD);
     fleet.publish("PRAGMA foreign_keys = OFF; DELETE FROM sites; PRAGMA foreign_keys = ON");
     fleet.upgrade().unwrap();
+}
+
+const KEYS_OFF: &str = "PRAGMA foreign_keys = OFF";
+
+fn with_two_jobs(code: &str) -> Fleet {
+    let mut fleet = Fleet::new(
+        "CREATE TABLE sites(id TEXT PRIMARY KEY); CREATE TABLE jobs(site TEXT REFERENCES sites, title)",
+    );
+    fleet.sql(1, &format!("INSERT INTO sites VALUES ('{code}'), ('b')"));
+    fleet.sql(1, &format!("INSERT INTO jobs VALUES ('{code}', 'same'), ('b', 'same')"));
+    fleet
+}
+
+#[test]
+fn a_release_with_keys_off_drops_an_index_that_failed_beside_a_retype() {
+    let mut fleet = with_two_jobs("7");
+    fleet.publish(&format!("{RETYPED_CHILD}; CREATE UNIQUE INDEX by_title ON jobs(title)"));
+    fleet.upgrade().unwrap_err();
+    fleet.publish(&format!("{KEYS_OFF}; DROP INDEX by_title"));
+    assert_eq!(fleet.sql(3, "SELECT count(*) FROM jobs"), "2");
+}
+
+#[test]
+fn a_release_with_keys_off_may_mend_a_retypes_orphans_and_make_others() {
+    let mut fleet = with_two_jobs("007");
+    fleet.publish(RETYPED_CHILD);
+    fleet.publish(&format!("{KEYS_OFF}; DELETE FROM sites WHERE id = 'b'"));
+    assert_eq!(fleet.upgrade().unwrap_err().version, Version(2));
+
+    let mut fleet = with_two_jobs("007");
+    fleet.publish(RETYPED_CHILD);
+    fleet.publish(&format!(
+        "{KEYS_OFF}; DELETE FROM jobs WHERE site = 7; DELETE FROM sites WHERE id = 'b'"
+    ));
+    assert_eq!(fleet.sql(3, "SELECT site FROM jobs"), "'b'");
+}
+
+/// A release with keys off comes after each retype, so no count of orphans can judge it.
+#[test]
+fn a_retype_is_blamed_for_just_the_orphans_that_it_makes() {
+    let types = ["TEXT", "TEXT COLLATE NOCASE", "INT", "REAL", ""];
+    let pairs = [("7", "7"), ("'007'", "'007'"), ("7", "'007'"), ("'7'", "7.0"), ("'a'", "'A'")];
+    let key = "FOREIGN KEY (n, code) REFERENCES sites";
+    let with_rows = |[parent, child]: [&str; 2], (code, site): (&str, &str)| {
+        let mut fleet = Fleet::new(&format!(
+            "CREATE TABLE sites(n INT, code {parent}, PRIMARY KEY (n, code));
+             CREATE TABLE jobs(id PRIMARY KEY, n INT, code {child}, {key}) WITHOUT ROWID"
+        ));
+        fleet.sql(1, &format!("INSERT INTO sites VALUES (1, {code}), (1, NULL)"));
+        let jobs = format!("INSERT INTO jobs VALUES (1, 1, {site}), (2, 2, 0), (3, 1, NULL)");
+        let unchecked = format!("{KEYS_OFF}; {jobs}; PRAGMA foreign_keys = ON");
+        fleet.connection.execute_batch(&unchecked).unwrap();
+        fleet
+    };
+    let orphans = |fleet: &mut Fleet| fleet.sql(1, "SELECT count(*) FROM pragma_foreign_key_check");
+    let mut refused = 0;
+    for before in types.iter().flat_map(|parent| types.map(|child| [*parent, child])) {
+        for (table, new) in types.iter().flat_map(|new| [("sites", new), ("jobs", new)]) {
+            let retype = format!("ALTER TABLE {table} ALTER COLUMN code TO code {new}");
+            for pair in pairs {
+                let [mut unchecked, mut fleet] = [0, 1].map(|_| with_rows(before, pair));
+                let had = orphans(&mut unchecked);
+                unchecked.publish(&format!("{KEYS_OFF}; {retype}"));
+                let parts = orphans(&mut unchecked) > had;
+                fleet.publish(&retype);
+                fleet.publish(&format!("{KEYS_OFF}; CREATE TABLE other(a)"));
+                assert_eq!(fleet.upgrade().is_err(), parts, "{before:?}, {pair:?}: {retype}");
+                refused += usize::from(parts);
+            }
+        }
+    }
+    assert!(refused > 0);
 }

@@ -84,7 +84,7 @@ impl Files {
         }
         let upgrades = Upgrades::between(shared, [past, &current], source.scope)?;
         let Carried { file: wanted, releases, misfit, .. } =
-            Carried::toward(shared, past, current.version, without_releases, Some(&upgrades))?;
+            Carried::for_home(shared, past, current.version, without_releases, Some(&upgrades))?;
         if let Some((version, cause)) = misfit {
             return Err(Code::Conflict.error(format!(
                 "the rows that {} had then don't fit release {version} ({cause}), so nothing was \
