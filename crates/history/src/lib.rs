@@ -104,6 +104,7 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
         room: room::Room::new(net.config().lake.query_memory.as_u64()),
     }));
     tokio::spawn(history.clone().keep_tidy());
+    tokio::spawn(history.clone().keep_ending_the_unrebuilt());
     let reader = history.clone();
     net.answer_while_awaited(Service::Past, READS_IN_FLIGHT, move |_, request| {
         reader.clone().read(request)

@@ -159,6 +159,11 @@ impl Lake {
         Ok(self.objects.newest().await?)
     }
 
+    /// It makes no request, so there may be a newer one.
+    pub fn last_seen_head(&self) -> Arc<Head> {
+        self.objects.latest()
+    }
+
     pub async fn tell(&self, groups: &[GroupId], news: GroupNews) -> Result<()> {
         let groups = groups.iter().map(|group| (*group, news)).collect();
         self.ship(self.net.me(), &Shipment { groups, ..Shipment::default() }).await

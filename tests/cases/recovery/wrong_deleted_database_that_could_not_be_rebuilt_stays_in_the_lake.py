@@ -4,12 +4,12 @@
 # or you delete it." No home has it, so the delete makes no record. In the control the store is whole.
 
 import shutil
-import time
 
 from harness import finish, until
 from operator_kit import CONTROL, JOBS, site
 
 MANY = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 15000)"
+COUNTS = "SELECT _db, count(*) FROM jobs GROUP BY 1 ORDER BY 2"
 
 with site({"us-east": 3}) as s:
     s.start()
@@ -37,7 +37,7 @@ with site({"us-east": 3}) as s:
     for file in large:
         shutil.move(s.folder / file.name, file)
     s.start()
-    time.sleep(3)
-    got = s.lake("SELECT _db, count(*) FROM jobs GROUP BY 1 ORDER BY 2")
+    until(lambda: s.lake(COUNTS) == [["acme", 1]], 30)
+    got = s.lake(COUNTS)
     print("status:", s.problems())
     finish(got == [["acme", 1]], f"expected only the new acme's one row in the lake, got {got}")

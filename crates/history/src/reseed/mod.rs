@@ -16,6 +16,7 @@ pub mod home;
 mod keys;
 mod rows;
 pub mod skip;
+mod unrebuilt;
 
 use crate::History;
 use crate::recover::Unrecovered;

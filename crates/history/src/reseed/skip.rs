@@ -42,7 +42,7 @@ pub(crate) async fn skip_lost_records(
 }
 
 /// Any other reseed outranks.
-fn is_a_skip(database: &Database) -> bool {
+pub(super) fn is_a_skip(database: &Database) -> bool {
     matches!(database.last.event, Event::Reseed(_)) && !database.position().epoch.is_outranking()
 }
 

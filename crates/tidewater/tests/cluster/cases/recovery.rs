@@ -52,7 +52,7 @@ cases! {
     wrong_database_moved_and_deleted_during_a_reseed_stays_in_the_lake,
     wrong_database_that_could_not_be_rebuilt_is_not_found,
     wrong_databases_are_not_found_while_a_reseed_rebuilds_them,
-    wrong_deleted_database_that_could_not_be_rebuilt_stays_in_the_lake fails with "['acme', 15000]",
+    wrong_deleted_database_that_could_not_be_rebuilt_stays_in_the_lake,
     wrong_diff_takes_a_new_table_for_a_lost_one_after_a_reseed,
     wrong_feed_drops_live_row_after_reseed,
     wrong_key_runs_twice_after_recovery,
