@@ -30,7 +30,7 @@ impl Control {
                 .bind(json(&config.nodes)),
             Sql::new("INSERT INTO groups (id, region, members, state) VALUES (?, '', ?, 'open')")
                 .bind(GroupId::CATALOG)
-                .bind(json(&config.catalog)),
+                .bind(json(&config.founders())),
         ];
         tables::prepare(self.router(), first_rows).await
     }

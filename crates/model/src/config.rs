@@ -234,6 +234,12 @@ impl ClusterConfig {
         config
     }
 
+    /// Those of the catalog's first members that have not been taken out of the configuration.
+    pub fn founders(&self) -> Vec<NodeId> {
+        let is_edge = |id: &NodeId| self.node(*id).is_some_and(|node| node.role == Role::Edge);
+        self.catalog.iter().copied().filter(is_edge).collect()
+    }
+
     pub fn parse(text: &str) -> Result<Self> {
         let config: Self =
             toml::from_str(text).map_err(|error| Code::BadRequest.error(error.to_string()))?;
@@ -251,8 +257,7 @@ impl ClusterConfig {
                     .error(format!("node {} shares its id or name with another", node.name)));
             }
         }
-        let is_edge = |id: &NodeId| self.node(*id).is_some_and(|node| node.role == Role::Edge);
-        if self.catalog.is_empty() || !self.catalog.iter().any(is_edge) {
+        if self.founders().is_empty() {
             return Err(Code::BadRequest.error("`catalog` must list the ids of three edge nodes"));
         }
         if self.store.endpoints.is_empty() || self.lake.shards == 0 {

@@ -25,7 +25,7 @@ pub async fn found_catalog(net: Net) {
     if !is_new_cluster(&net).await {
         return;
     }
-    let (region, members) = (net.my_config().region.clone(), net.config().catalog.clone());
+    let (region, members) = (net.my_config().region.clone(), net.config().founders());
     let found = NodeCall::FoundGroup(GroupRoute { group: GroupId::CATALOG, region, members });
     while call(&net, net.me(), &found).await.is_none() {
         tokio::time::sleep(ASK_EVERY).await;

@@ -45,6 +45,7 @@ cases! {
     stop_reseed_with_other_shards_never_ships_again,
     stop_restore_cannot_bring_back_lost_writes_of_a_later_version fails with "has been put back to version 1",
     stop_restore_from_backup_fails_if_the_dead_edge_has_seats,
+    stop_restore_from_backup_waits_for_an_evacuated_founder,
     stop_restore_from_backup_waits_for_dead_edge,
     stop_stalled_reseed_resumes_a_sound_lake_again,
     stop_write_off_after_store_put_back_skips_database,
