@@ -35,7 +35,7 @@ enum Finding {
 
 /// What becomes of a shipment that can't be taken as any other is.
 pub(crate) enum Held {
-    Refused(Result<Receipt>),
+    Refused(Box<Result<Receipt>>),
     /// It is for [`Lake::take_uncompared`].
     Uncompared,
 }
@@ -62,10 +62,10 @@ impl Lake {
         let wait = "the lake is comparing this group with the store: ship again shortly";
         let gap = Receipt { rift: Some(Rift::Awaited), ..Receipt::default() };
         match finding {
-            Finding::Unknown => Some(Held::Refused(Err(Code::Unavailable.error(wait)))),
+            Finding::Unknown => Some(Held::Refused(Err(Code::Unavailable.error(wait)).into())),
             Finding::Unreadable => Some(Held::Uncompared),
             Finding::InStep => None,
-            Finding::Gap => Some(Held::Refused(Ok(gap))),
+            Finding::Gap => Some(Held::Refused(Ok(gap).into())),
         }
     }
 

@@ -137,7 +137,7 @@ impl Lake {
             if let Some(held) = self.hold_back_inherited(call.from, &shipment) {
                 let lake = self.clone();
                 match held {
-                    Held::Refused(refusal) => call.reply(&refusal),
+                    Held::Refused(refusal) => call.reply(&*refusal),
                     Held::Uncompared => {
                         self.spawn(async move { call.reply(&lake.take_uncompared(shipment).await) })
                     }
