@@ -1,10 +1,12 @@
-# An Iceberg statement read a new table at a later snapshot (open)
+# An Iceberg statement read a new table at a later snapshot
 
-Found by the tester of clients. Case: `wrong_iceberg_join_with_a_new_table_sees_half_a_transaction`, which is expected to fail.
-
-**How it shows.** A client that polls `jobs` joins it with a table that a release has just added, and finds a row with no parent.
-
-**Cause.** If a series' snapshot lacks the table, `iceberg/series.rs` starts a new series, perhaps in the middle of a statement.
-
-**Considered, and not tried.** Refusing that load would also fail a client that loads the new table alone, and an engine that repeats the
-load by itself would still get two snapshots. Giving the table as empty at the older snapshot would be right for a new table, but not for a renamed one.
+- **Found by:** the tester of clients.
+- **How it showed:** A client that polled `jobs` joined it with a table that a release had just added, and found a row with no parent.
+- **Cause:** If a series' snapshot lacked the table, `iceberg/series.rs` started a new series, perhaps in the middle of a statement.
+- **Fix:** A name means what it meant at the series' snapshot, so a rebuilt table is given as it was. If there was no such table, the load is refused,
+  and doesn't prolong the series.
+- **Tried:** Refusing with 404. DuckDB hides its message, and says `notes does not exist! Did you mean "lake.field.notes"?`. It is now 400, which DuckDB and PyIceberg show.
+- **Not taken:** 503, since an engine that repeats the load by itself would still get two snapshots. An empty table would be wrong for one that was renamed or filled by its release.
+- **Cost:** A client that loads the new table alone is refused too, if it has loaded another within 3 s. One that never pauses is refused for up to two minutes.
+- **Data that it reached:** None is stored. Ask again.
+- **Test:** `wrong_iceberg_join_with_a_new_table_sees_half_a_transaction`.

@@ -4,6 +4,7 @@
 
 import itertools
 import threading
+import time
 
 from connectors_kit import settle_iceberg
 from harness import Cluster, Failure, call, cluster, finish, until
@@ -43,4 +44,6 @@ with cluster("--lakes", 1) as c:
         jobs, notes = load(c, "jobs"), load(c, f"notes{version}")
         if jobs and notes and jobs != notes:
             finish(False, f"one statement has two snapshots: {jobs} and {notes}")
+    time.sleep(3)
+    assert load(c, f"notes{version}"), "the new table is not there after a pause"
     finish(True, "each statement had one snapshot")

@@ -124,14 +124,14 @@ pub async fn table(
     headers: HeaderMap,
 ) -> Reply {
     let newest = catalog.app_of_table(&grant, &app).await?;
-    let id = table_named(&newest, &table)?.id;
+    let table = table_named(&newest, &table)?;
     let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let is_duckdb = agent.to_ascii_lowercase().contains("duckdb");
     // DuckDB takes no snapshot that is younger than its statement, and its threads' statements would
     // age behind a load that waits.
-    let load = catalog.join_series(&grant, client.as_deref(), &newest, id, !is_duckdb).await?;
+    let load = catalog.join_series(&grant, client.as_deref(), &newest, table, !is_duckdb).await?;
     let app = &load.app;
-    let table = app.app.version.schema.table(id).expect("a series is joined where the table is");
+    let table = table_named(app, &table.name)?;
     let key = (app.app.version.app, table.id, app.view.cut.snapshot);
     let publishing = async { catalog.publish(app, table).await.map(Arc::new) };
     let published =

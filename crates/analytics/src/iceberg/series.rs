@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_auth::Grant;
 use tidewater_lake::manifest::Stored;
+use tidewater_model::schema::Table;
 use tidewater_model::{Code, Moment, Result, SnapshotId, TableId, Timestamp};
 
 pub(super) const FOLDER: &str = "series";
@@ -80,15 +81,17 @@ pub struct Load {
 
 impl Catalog {
     /// The app as a load of `table` should see it. `newest` has that table. A load that mayn't
-    /// wait stays in its series.
+    /// wait stays in its series. So does one whose table is newer, which is refused: the statement
+    /// may have loaded others already.
     pub async fn join_series(
         &self,
         grant: &Grant,
         client: Option<&str>,
         newest: &AppAt,
-        table: TableId,
+        table: &Table,
         may_wait: bool,
     ) -> Result<Load> {
+        let (name, table) = (&table.name, table.id);
         let path =
             Folder(format!("{}/{FOLDER}", newest.name())).path(&notes::name_of(grant, client));
         let (snapshot, mut waits) = (newest.view.cut.snapshot, 0);
@@ -112,11 +115,20 @@ impl Catalog {
             }
             let series = series.filter(|it| !it.is_too_old_for(table, now));
             let earlier = match &series {
-                Some(series) => self.app_at(series.snapshot, newest, table).await?,
+                Some(series) => self.app_at(series.snapshot, newest).await?,
                 None => None,
             };
             let (series, app) =
                 series.zip(earlier).unwrap_or_else(|| (Series::new(snapshot, now), newest.clone()));
+            if app.app.version.schema.table_named(name).is_none() {
+                // Engines repeat a load that is unavailable, and hide why one wasn't found.
+                return Err(Code::BadRequest.error(format!(
+                    "this client is still reading snapshot {}, which has no table {name:?} yet: \
+                     pause for {} s, and try again",
+                    series.snapshot,
+                    PAUSE.as_secs()
+                )));
+            }
             if notes::write(&**self.store(), &path, &series.with_load(table, now), mode).await? {
                 return Ok(Load { app, table, path, noted: now });
             }
@@ -150,20 +162,11 @@ impl Catalog {
         Ok(())
     }
 
-    /// `None` if the lake no longer has the snapshot, or the table's name meant another there.
-    async fn app_at(
-        &self,
-        at: SnapshotId,
-        newest: &AppAt,
-        table: TableId,
-    ) -> Result<Option<AppAt>> {
+    /// `None` if the lake no longer has the snapshot, or the app's name meant another there.
+    async fn app_at(&self, at: SnapshotId, newest: &AppAt) -> Result<Option<AppAt>> {
         let reader = self.engine.reader();
-        let name = |app: &AppAt| {
-            let version = &app.app.version;
-            version.schema.table(table).map(|it| (version.app, it.name.clone()))
-        };
         match AppAt::resolve(reader, newest.name(), Some(Moment::Snapshot(at))).await {
-            Ok(app) => Ok(Some(app).filter(|app| name(app) == name(newest))),
+            Ok(app) => Ok(Some(app).filter(|it| it.app.version.app == newest.app.version.app)),
             Err(error) if matches!(error.code, Code::PastRetention | Code::NotFound) => Ok(None),
             Err(error) => Err(error),
         }

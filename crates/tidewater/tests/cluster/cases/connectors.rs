@@ -50,7 +50,7 @@ cases! {
     wrong_feed_of_every_column_lacks_an_added_default fails with "the older row's default is in no change",
     wrong_feed_with_its_bound_in_a_subquery_keeps_rows_of_a_replaced_table fails with "the consumer has {1, 2}",
     wrong_iceberg_files_lack_columns,
-    wrong_iceberg_join_with_a_new_table_sees_half_a_transaction fails with "one statement has two snapshots",
+    wrong_iceberg_join_with_a_new_table_sees_half_a_transaction,
     wrong_iceberg_lacks_a_database_that_waits_for_its_name,
     wrong_iceberg_table_is_empty_at_any_earlier_time,
     wrong_json_reply_sends_nan_as_null,
