@@ -5,11 +5,12 @@
 - **Cause:** A column that has held nothing is given a likely type, which is text for `DATETIME` or no declared type. The dialect took that guess for a fact.
 - **Fix:** Such a column is marked as vacant. Beside numbers it takes their type, and it is an integer for `sum`, `avg` and any call that takes no text.
 - **Not taken:** Reading it as a NULL with no type. A mark that outlived its column, as through a recursive query, would then hide real values.
-- **What failed:** A recursive query with such a column was refused, as DataFusion compares the marks of its planned and scanned columns. So a statement with
-  `RECURSIVE` has no such marks. A `BOOLEAN` column's mark has the same effect, and is open (`stop_recursive_query_cannot_carry_a_boolean_column`).
-- **Still open:** Only the column has the mark, and not its `max`, its `lag` or a subquery for its value
-  (`wrong_maximum_of_a_column_with_no_values_turns_numbers_into_text`). The tester of the fixes of clients and SQL found the same after `nullif`, after a `UNION`
-  of two such columns, and in any statement with `RECURSIVE` (`wrong_column_with_no_values_still_makes_numbers_text`). Both are expected to fail.
+- **What failed:** A recursive query with such a column was refused, as DataFusion compares the marks of its planned and scanned columns. A `BOOLEAN` column's mark had
+  the same effect (`stop_recursive_query_cannot_carry_a_boolean_column`). Leaving the marks out of statements with `RECURSIVE` brought the bug back there.
+  Now both terms lose their marks as they run (`dialect/recursion.rs`). The query is planned with the first term's marks, and again without them if the later term doesn't keep them.
+- **What the first fix missed:** Only the column had the mark, and not its `max`, its `lag` or a subquery for its value
+  (`wrong_maximum_of_a_column_with_no_values_turns_numbers_into_text`). The tester of the fixes of clients and SQL found the same after `nullif` and after a `UNION`
+  of two such columns (`wrong_column_with_no_values_still_makes_numbers_text`). Whatever picks one of several values now has the mark, if each has it or is NULL.
 - **What the fix broke:** That tester found that `coalesce(state, 0) <> 'done'` failed with a cast error. The cast to an integer hid that the value is a stored column's,
   so it wasn't compared as at a home. The cast now passes that on (`stop_column_with_no_values_cannot_be_compared_with_text`).
 - **Cost:** `coalesce(c, 0)` of such a column is an integer, so a cast of it to `date` is refused, as for any integer.

@@ -14,12 +14,15 @@
   renamed passed all these checks, and is now found by its id (`wrong_feed_lacks_values_that_a_release_gave_older_rows`).
 - **What that broke,** found by the tester of the fixes of clients and SQL (`stop_feed_of_every_column_is_refused_for_a_word`): any word of the query counted
   as naming a column, so `SELECT *` was refused for a new column called `order`, or like its table. Now only a column in an expression counts, or any word beside a `USING`.
-- **Still open:** A consumer of `SELECT *` lacks the default (`wrong_feed_of_every_column_lacks_an_added_default`, which is expected to fail).
-  Refusing that too would stop programs that follow 0.3.0's manual at the commonest kind of release, the fault run's reader among them. A change
-  for each older row would have no record to belong to, as a database may sleep through the release.
-- **Also open,** from the tester of clients: a bound that a subquery or a join gives is not checked
-  (`wrong_feed_with_its_bound_in_a_subquery_keeps_rows_of_a_replaced_table`, which is expected to fail). Its value is known only as the query
-  runs, above the scan. Refusing every scan with no constant bound would refuse the whole history of such a table.
+- **A replay of `SELECT *`** (`wrong_replay_of_every_column_lacks_an_added_default`): A query that takes every column and names `_seq`, as the manual's feed does,
+  now counts as naming them all. Its consumer must already handle `PAST_RETENTION`.
+- **Still open:** A consumer of `SELECT *` with no `_seq` lacks the default (`wrong_feed_of_every_column_lacks_an_added_default`, which is expected to fail).
+  The fault run's reader sends just that query across releases that each add a default, and must be answered with each change once. So it would fail by
+  either fix, a refusal or a change for each older row. Such a change would also have no record to belong to, as a database may sleep through the release.
+- **A bound that a subquery or a join gives,** from the tester of clients (`wrong_feed_with_its_bound_in_a_subquery_keeps_rows_of_a_replaced_table`,
+  `wrong_feed_with_a_computed_bound_is_not_checked`): Its value is known only as the query runs, above the scan. `sql/bounds.rs` finds such a comparison, and the scan is then
+  checked against every version that it reaches back to. A bound that is made of `_snapshot` itself doesn't count. Checking the value as the query runs was not taken:
+  with no new changes the comparison is never computed, and the consumer would move on. So the refusal lasts, until the query has a constant bound.
 - **Data that it reached:** A consumer that passed such a release should load its copy again.
 - **Cost:** Any query of history with such a bound is refused, even one that is no feed. A bound on `_time` still works.
 - **Tests:** The cases.

@@ -4,7 +4,8 @@
 - **How it showed:** `SELECT price::text, price … ORDER BY price` sorted by the text. PostgreSQL refuses the name, and SQLite sorts by the column.
 - **Cause:** `sql/sort_keys.rs` never looked for a second item of the name. `06d1571b` had brought that from the Postgres port to HTTP.
 - **Fix:** A name that different items have, or that a star gives too, is left to mean the alias or the column.
-- **Still open:** The statement's text doesn't say whether `j.*` gives a column that the cast names with no table, so the cast is still taken
-  (`wrong_order_by_a_column_of_a_tables_star_sorts_by_its_cast`, which is expected to fail).
+- **The same for `j.*`:** The statement's text doesn't say whether a star gives a column of that name, so `price::text, j.*` still sorted by the cast, and so did
+  `abs(price), *` beside a column `abs`. The key now lists each star's column and then the item, and the binder takes the first that exists. The first attempt
+  forgot `EXCLUDE` and `REPLACE`, and refused queries that had worked. In a subquery, a function beside a star's column of its name is refused, as in PostgreSQL.
 - **Data that it reached:** None is stored. Ask again.
-- **Test:** `wrong_order_by_a_selected_column_sorts_by_an_earlier_cast`.
+- **Tests:** `wrong_order_by_a_selected_column_sorts_by_an_earlier_cast`, `wrong_order_by_a_column_of_a_tables_star_sorts_by_its_cast`.

@@ -1,9 +1,10 @@
-# Three valid queries across databases are refused (open)
+# Valid queries across databases were refused
 
-Found by comparing generated queries with PostgreSQL. Each is an error, and none gives a wrong answer. No fix has been tried.
+The first three were found by comparing generated queries with PostgreSQL, and the last by the tester of clients. None gave a wrong answer, and nothing is stored.
 
-| Case, expected to fail | Cause |
-| --- | --- |
-| `stop_list_cannot_begin_with_a_subquery` | The parser takes the whole list for a subquery in brackets |
-| `stop_with_query_cannot_hide_another_of_its_name` | DataFusion keeps one list of `WITH` queries for all levels |
-| `stop_subquery_in_from_hides_an_outer_table_from_itself` | `dialect/syntax/namesakes.rs` lets a subquery in `FROM` see its own alias |
+| Case | Cause | Fix |
+| --- | --- | --- |
+| `stop_list_cannot_begin_with_a_subquery` | The parser took the whole list for a subquery in brackets | `grammar.rs` looks at what follows those brackets |
+| `stop_with_query_cannot_hide_another_of_its_name` | DataFusion keeps one list of `WITH` queries for all levels | `with_queries.rs` renames the inner one |
+| `stop_subquery_in_from_hides_an_outer_table_from_itself` | `namesakes.rs` let a subquery in `FROM` see its own alias | The alias is set aside while the subquery is visited |
+| `stop_trim_needs_its_letters_before_from` | The parser needs an expression before `FROM` | `grammar.rs` reads that form itself |

@@ -13,6 +13,22 @@ QUERIES = [
     "SELECT max(x) FROM (SELECT quote x FROM jobs UNION ALL SELECT quote FROM jobs"
     " UNION ALL SELECT price FROM jobs) q",
     "WITH RECURSIVE one AS (SELECT 1) SELECT max(coalesce(quote, price)) FROM jobs, one",
+    "SELECT max(coalesce(q, price)) FROM (SELECT min(quote) q FROM jobs) m, jobs",
+    "SELECT max(x) FROM (SELECT coalesce(lag(quote) OVER (ORDER BY id), price) x FROM jobs) q",
+    "SELECT max(coalesce(CASE WHEN id = 1 THEN quote END, price)) FROM jobs",
+    "SELECT max(coalesce(greatest(quote, coalesce(quote, NULL)), price)) FROM jobs",
+    "SELECT max(x) FROM (SELECT NULL x UNION SELECT quote FROM jobs UNION SELECT price FROM jobs) q",
+    """WITH RECURSIVE w AS (SELECT id, quote, price FROM jobs WHERE id = 1 UNION ALL
+       SELECT j.id, j.quote, j.price FROM jobs j JOIN w ON j.id = w.id + 1)
+       SELECT max(coalesce(quote, price)) FROM w""",
+]
+# Here it has met real text, which stays text.
+TEXTS = [
+    "SELECT max(coalesce(coalesce(max_quote, '07'), 0)) FROM (SELECT max(quote) max_quote FROM jobs) m",
+    "SELECT coalesce(lag(quote, 1, '07') OVER (ORDER BY id), 0) FROM jobs ORDER BY id LIMIT 1",
+    "SELECT min(coalesce(x, 9)) FROM (SELECT max(quote) x FROM jobs UNION SELECT '07') q",
+    """WITH RECURSIVE w AS (SELECT id, quote FROM jobs WHERE id = 1 UNION ALL
+       SELECT id + 1, '07' FROM w WHERE id = 1) SELECT min(coalesce(quote, 9)) FROM w""",
 ]
 
 with cluster("--lakes", 1) as c:
@@ -21,6 +37,9 @@ with cluster("--lakes", 1) as c:
     c.rows("acme", "INSERT INTO jobs VALUES (1, NULL, 7), (2, NULL, 10)")
     if "--control" in sys.argv:
         c.rows("acme", "INSERT INTO jobs VALUES (3, 1, 1)")
-    answers = {sql: c.lake("field", sql) for sql in QUERIES}
-    wrong = [f"{sql}: expected [[10]], got {got}" for sql, got in answers.items() if got != [[10]]]
+    wrong = []
+    for queries, expected in [(QUERIES, 10), (TEXTS * ("--control" not in sys.argv), "07")]:
+        for sql in queries:
+            got = c.lake("field", sql)
+            wrong += [f"{sql}: expected {expected!r}, got {got}"] * (got != [[expected]])
     finish(not wrong, "\n".join(wrong) or "each finds 10")

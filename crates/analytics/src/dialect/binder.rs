@@ -5,7 +5,7 @@
 
 use super::overloads::{self, Body};
 use super::types::{Role, Type};
-use super::{Uses, advice, sets, syntax, totals};
+use super::{Uses, advice, casts, sets, syntax, totals};
 use crate::mixed::Spelling;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -25,6 +25,8 @@ pub const TOTAL: &str = "TOTAL";
 pub const COLUMN_OR_ALIAS: &str = "COLUMN OR ALIAS";
 /// The same, but an outer query's column doesn't count.
 pub const OWN_COLUMN_OR_ALIAS: &str = "OWN COLUMN OR ALIAS";
+/// The operation that takes columns and then an item's label, and gives the first that exists.
+pub const COLUMN_OR_ITEM: &str = "COLUMN OR ITEM";
 
 pub fn arguments_function() -> ScalarUDF {
     #[derive(Debug, PartialEq, Eq, Hash)]
@@ -55,6 +57,8 @@ pub struct Binder {
     pub uses: Uses,
     /// Without them, each parameter is given the type that its place asks for.
     pub parameters: Option<ParamValues>,
+    /// Whether a recursive query's columns have its first term's roles. See [`super::roles_hold`].
+    pub carries_roles: bool,
 }
 
 impl Binder {
@@ -83,6 +87,16 @@ impl ExprPlanner for Binder {
                         _ => true,
                     };
                     all.args.swap_remove(usize::from(!is_column))
+                }
+                COLUMN_OR_ITEM => {
+                    let exists = |column: &Expr| {
+                        column.try_as_col().is_some_and(|it| match it.relation {
+                            Some(_) => schema.has_column(it),
+                            None => schema.has_column_with_unqualified_name(&it.name),
+                        })
+                    };
+                    let place = all.args.iter().position(exists);
+                    all.args.swap_remove(place.unwrap_or(all.args.len() - 1))
                 }
                 name => within_size(name, all.args, &call)?,
             },
@@ -138,7 +152,7 @@ pub struct Value {
     pub data_type: DataType,
     /// If it is a parameter with no type, that spells a number.
     pub spelling: Option<Spelling>,
-    /// That of the column which it is.
+    /// That of the column which it is, or whose value it passes on.
     pub role: Option<Role>,
 }
 
@@ -151,6 +165,13 @@ impl Value {
     /// Whether it is a column that has held no value, and so may as well be one of numbers.
     pub fn is_vacant(&self) -> bool {
         self.role == Some(Role::Vacant)
+    }
+
+    /// Whether one that is picked from these is vacant too.
+    pub fn are_vacant(values: &[Self]) -> bool {
+        let is_null =
+            |it: &Self| it.data_type.is_null() && !matches!(it.expr, Expr::Placeholder(_));
+        values.iter().any(Self::is_vacant) && values.iter().all(|it| it.is_vacant() || is_null(it))
     }
 
     /// Its expression, which still shows its spelling.
@@ -207,6 +228,12 @@ impl Call<'_> {
         if value.is_vacant() { self.passed_as(value, Type::Bigint) } else { Ok(value) }
     }
 
+    /// Marks the result of a call that picks one of some values, if [`Value::are_vacant`].
+    pub fn vacant_if(&self, are_vacant: bool, picked: Expr) -> Result<Expr> {
+        let is_vacant = are_vacant && self.value(picked.clone())?.of == Type::Text;
+        Ok(if is_vacant { casts::marked_vacant(picked) } else { picked })
+    }
+
     pub fn values(&self, exprs: impl IntoIterator<Item = Expr>) -> Result<Vec<Value>> {
         exprs.into_iter().map(|expr| self.value(expr)).collect()
     }
@@ -240,8 +267,12 @@ impl Call<'_> {
             (_, Some(Role::Real)) => Type::Double,
             _ => Type::of(field.data_type()),
         };
-        let role = Role::of(&field)
-            .filter(|_| matches!(expr, Expr::Column(_) | Expr::OuterReferenceColumn(..)));
+        use Expr::{Column, OuterReferenceColumn, ScalarFunction, ScalarSubquery};
+        let role = Role::of(&field).filter(|_| match &expr {
+            Column(_) | OuterReferenceColumn(..) | ScalarSubquery(_) => true,
+            ScalarFunction(call) => casts::is_vacancy_mark(&call.func),
+            _ => false,
+        });
         Ok(Value { expr, of, data_type: field.data_type().clone(), spelling, role })
     }
 }

@@ -8,12 +8,12 @@ use super::functions::{json, numerics, reals};
 use super::kernel::{Batch, Kernel, computed, held_as};
 use super::overloads::{self, Body, Overload};
 use super::time::{self, DAY, interval::Span};
-use super::types::{MAX_SCALE, Type, numeric, scale_of};
+use super::types::{MAX_SCALE, Role, Type, numeric, scale_of};
 use crate::cells::{Cells, text_of};
 use bigdecimal::{RoundingMode, ToPrimitive};
 use datafusion::arrow::array::{ArrayRef, AsArray, StringViewArray, new_null_array};
 use datafusion::arrow::compute::cast;
-use datafusion::arrow::datatypes::{DataType, Field, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::{
     Column, Result, ScalarValue, exec_datafusion_err, exec_err, internal_err, plan_err,
 };
@@ -226,9 +226,24 @@ impl Call<'_> {
 pub fn functions() -> impl Iterator<Item = ScalarUDF> {
     let fixed = (0..=MAX_SCALE).map(|scale| numeric(Some(scale)));
     let targets = TARGETS.into_iter().map(Type::data_type).chain(fixed);
-    targets.flat_map(|to| {
+    let casts = targets.flat_map(|to| {
         [Mode::Written, Mode::Tried, Mode::Implicit].map(|it| Cast::function(to.clone(), it))
-    })
+    });
+    casts.chain([vacancy_mark()])
+}
+
+/// A cast of text to text, whose result has [`Role::Vacant`].
+fn vacancy_mark() -> ScalarUDF {
+    let cast = Cast::new(Type::Text.data_type(), Mode::Implicit);
+    Cast { name: "pass_as_vacant".into(), role: Some(Role::Vacant), ..cast }.into()
+}
+
+pub fn marked_vacant(text: Expr) -> Expr {
+    vacancy_mark().call(vec![text])
+}
+
+pub fn is_vacancy_mark(function: &ScalarUDF) -> bool {
+    function.inner().downcast_ref::<Cast>().is_some_and(|it| it.role.is_some())
 }
 
 /// A numeric with no fixed scale leaves as a double, since no format has room for all its digits.
@@ -276,11 +291,16 @@ struct Cast {
     name: String,
     to: DataType,
     mode: Mode,
+    role: Option<Role>,
     signature: Signature,
 }
 
 impl Cast {
     fn function(to: DataType, mode: Mode) -> ScalarUDF {
+        Self::new(to, mode).into()
+    }
+
+    fn new(to: DataType, mode: Mode) -> Self {
         let verb = match mode {
             Mode::Written => "cast",
             Mode::Tried => "try_cast",
@@ -290,7 +310,7 @@ impl Cast {
             DataType::Decimal128(_, scale) => format!("{verb}_as_numeric_{scale}"),
             _ => format!("{verb}_as_{}", Type::of(&to)),
         };
-        Self { name, to, mode, signature: Signature::any(1, Volatility::Immutable) }.into()
+        Self { name, to, mode, role: None, signature: Signature::any(1, Volatility::Immutable) }
     }
 
     fn convert(&self, array: ArrayRef) -> Result<ArrayRef> {
@@ -330,6 +350,11 @@ impl ScalarUDFImpl for Cast {
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
         Ok(self.to.clone())
+    }
+
+    fn return_field_from_args(&self, _: ReturnFieldArgs) -> Result<FieldRef> {
+        let field = Field::new(&self.name, self.to.clone(), true);
+        Ok(self.role.into_iter().fold(field, |it, role| role.given_to(it)).into())
     }
 
     fn simplify(

@@ -16,6 +16,7 @@ mod common;
 mod functions;
 mod kernel;
 mod overloads;
+mod recursion;
 mod sets;
 mod shared;
 mod syntax;
@@ -28,10 +29,13 @@ pub use casts::{implicit_cast, to_boolean, with_plain_results, written_cast};
 pub use functions::logic::{can_fail, never_fails};
 pub use functions::numerics::literal as number_literal;
 pub use functions::patterns::like_pattern;
-pub use sets::check_recursion;
+pub use recursion::{check_recursion, roles_hold, without_roles_in_recursion};
 pub use shared::plan_statement;
 pub(crate) use syntax::supports;
-pub use syntax::{Grammar, Meter, is_isnull, label_at, label_shown, lower, selects, unbracket};
+pub use syntax::{
+    Grammar, Meter, column_or_item, first_items, is_isnull, label_at, label_shown, lower, selects,
+    unbracket, unbracket_sorted,
+};
 pub use time::clock_text;
 pub use time::interval::{interval_keys, interval_text};
 pub use types::{Role, is_json};
@@ -64,5 +68,5 @@ impl Uses {
 /// The functions that bound plans call. Workers look them up by name.
 pub fn functions() -> impl Iterator<Item = ScalarUDF> {
     let computed = overloads::all().filter_map(overloads::Overload::function);
-    computed.chain(casts::functions()).chain([binder::arguments_function()])
+    computed.chain(casts::functions()).chain([binder::arguments_function(), recursion::function()])
 }

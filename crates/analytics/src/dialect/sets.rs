@@ -4,12 +4,12 @@
 //! others afterwards. [`super::syntax`] has put each in a `FROM`, where a planner is asked.
 
 use super::binder::{Binder, Call, Value, exprs};
+use super::casts::Mode;
 use super::common::type_for;
+use super::recursion::first_term;
 use super::syntax::derived;
-use super::types::Type;
+use super::types::{Role, Type};
 use crate::rewrite::columns_of;
-use datafusion::arrow::datatypes::FieldRef;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::planner::*;
 use datafusion::logical_expr::*;
@@ -46,44 +46,6 @@ pub fn plan(
         other => first_term(binder, context.plan(derived(other, None))?)?,
     };
     Ok(RelationPlanning::Planned(PlannedRelation::new(plan, Some(alias)).into()))
-}
-
-/// The first term of a recursive query gives each column its type, which must hold the later ones.
-fn first_term(binder: &Binder, plan: LogicalPlan) -> Result<LogicalPlan> {
-    let call = Call { binder, schema: plan.schema(), name: "UNION" };
-    let roomy = |(value, field): (Value, &FieldRef)| match value.of {
-        Type::Numeric | Type::Text => {
-            Ok(call.fitted(value.clone(), &value.of.data_type())?.expr.alias(field.name()))
-        }
-        _ => Ok(value.expr),
-    };
-    let columns =
-        call.values(columns_of(&plan))?.into_iter().zip(plan.schema().fields()).map(roomy);
-    Projection::try_new(columns.collect::<Result<_>>()?, plan.into()).map(LogicalPlan::Projection)
-}
-
-/// DataFusion has cast the later term of a recursive query to those types, whatever that loses.
-pub fn check_recursion(plan: &LogicalPlan) -> Result<()> {
-    let check = |node: &LogicalPlan| {
-        if let LogicalPlan::RecursiveQuery(query) = node
-            && let LogicalPlan::Projection(later) = &*query.recursive_term
-        {
-            for expr in &later.expr {
-                let Expr::Cast(cast) = expr.clone().unalias() else { continue };
-                let [from, to] =
-                    [&cast.expr.get_type(later.input.schema())?, cast.field.data_type()]
-                        .map(Type::of);
-                if from.cost_as(to).is_none_or(|cost| cost > 4) {
-                    return plan_err!(
-                        "a column of {} begins as {to}, and goes on as {from}: cast its first value",
-                        query.name
-                    );
-                }
-            }
-        }
-        Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_with_subqueries(check).map(drop)
 }
 
 /// A plan's columns. One that selects a quoted literal still takes its type from the other arm.
@@ -125,11 +87,16 @@ fn alike(
         // `INTERSECT` and `EXCEPT` give the left side's values, and 7 isn't '7' there.
         let has = |test: fn(Type) -> bool| pair.iter().any(|it| test(it.of));
         let stay = are_flags || (!is_union && has(|it| it == Type::Text) && has(Type::is_number));
+        let are_vacant = Value::are_vacant(&pair);
         for (side, mut value) in pair.into_iter().enumerate() {
             if let Some(to) = to.as_ref().filter(|_| !stay) {
-                value = calls[side].fitted(value, to)?;
+                // A cast that is written ends a role, which the other side's integers would get.
+                value = match is_union && value.role == Some(Role::Boolean) && to.is_integer() {
+                    true => calls[side].cast(value, to, Mode::Written)?,
+                    false => calls[side].fitted(value, to)?,
+                };
             }
-            selected[side].push(value.expr.alias(&name));
+            selected[side].push(calls[side].vacant_if(are_vacant, value.expr)?.alias(&name));
         }
     }
     let [lefts, rights] = selected;

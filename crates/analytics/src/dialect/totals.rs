@@ -143,6 +143,16 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
     if is_distinct && is_interval && name != "count" {
         return plan_err!("{name} can't take DISTINCT intervals: use extract(epoch FROM c)");
     }
+    let are_vacant = match &values[..] {
+        [value, _, default] if kind == Treatment::Shift => {
+            Value::are_vacant(&[value.clone(), default.clone()])
+        }
+        [value, ..] => {
+            let picks = matches!(name, "min" | "max" | "percentile_disc");
+            value.is_vacant() && (picks || PASS_A_VALUE_ON.contains(&name))
+        }
+        [] => false,
+    };
     let bound = match (kind, &values[..]) {
         // PostgreSQL's is 1 for a level line.
         (Treatment::Takes(types), _) if name == "regr_r2" => {
@@ -203,7 +213,7 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
         }
         _ => return Err(misfit(call, &values)),
     };
-    let value = call.value(bound)?;
+    let value = call.value(call.vacant_if(are_vacant, bound)?)?;
     Ok(if value.of == Type::Bigint { call.passed_as(value, Type::Bigint)? } else { value }.expr)
 }
 

@@ -129,7 +129,7 @@ pub fn numeric(scale: Option<i8>) -> DataType {
 }
 
 /// What a column's values stand for, where their own type doesn't say so.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
     /// The column is a `BOOLEAN`. It stays one of integers, as SQLite lets it hold any.
     Boolean,

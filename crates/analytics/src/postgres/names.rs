@@ -1,6 +1,7 @@
 //! The names that PostgreSQL gives to columns with no alias, by which clients look them up. Where
 //! it has only `?column?`, an expression's text stays its name.
 
+use crate::dialect::first_items;
 use crate::sql::{self, name_of};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::*;
@@ -44,15 +45,6 @@ pub fn as_written(statement: &sql::Statement, schema: &Schema) -> SchemaRef {
         }
     }
     Arc::new(Schema::new(fields))
-}
-
-fn first_items(body: &SetExpr) -> &[SelectItem] {
-    match body {
-        SetExpr::Select(select) => &select.projection,
-        SetExpr::Query(query) => first_items(&query.body),
-        SetExpr::SetOperation { left, .. } => first_items(left),
-        _ => &[],
-    }
 }
 
 fn quoted_name_in(expr: &Expr) -> Option<&Ident> {

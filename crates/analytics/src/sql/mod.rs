@@ -1,5 +1,6 @@
 //! From the text of a query to a plan whose answer never changes.
 
+mod bounds;
 mod catalog;
 mod column_names;
 mod expansion;

@@ -172,10 +172,26 @@ impl Planner {
         }
     }
 
+    /// A recursive query's later term is planned before it is known whether it keeps the first's roles.
     async fn read_as(
         &self,
         statement: &ast::Statement,
         parameters: Option<ParamValues>,
+    ) -> Result<LogicalPlan> {
+        if self.statement.words.contains("recursive")
+            && let Ok(plan) = self.bind(statement, parameters.clone(), true).await
+            && dialect::roles_hold(&plan)
+        {
+            return Ok(plan);
+        }
+        self.bind(statement, parameters, false).await
+    }
+
+    async fn bind(
+        &self,
+        statement: &ast::Statement,
+        parameters: Option<ParamValues>,
+        carries_roles: bool,
     ) -> Result<LogicalPlan> {
         let query = match statement {
             ast::Statement::Explain { statement, .. } => statement,
@@ -195,7 +211,7 @@ impl Planner {
         let mut query = query.clone();
         let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut query, &mut optimizer::HiddenKey);
         let session = match self.uses.clone() {
-            Some(uses) => Binder { uses, parameters }.added_to(self.session.clone()),
+            Some(uses) => Binder { uses, parameters, carries_roles }.added_to(self.session.clone()),
             None => self.session.clone(),
         };
         let plan = dialect::plan_statement(session, query, self.uses.is_some()).await;
@@ -249,7 +265,8 @@ impl Planner {
         }
         let plan = optimizer::with_plain_window_keys(plan)?;
         let plan = repeatable::settle_lists(plan, &self.session.runtime_env().memory_pool)?;
-        repeatable::settle_conditions(repeatable::settle_reals(plan)?)
+        let plan = repeatable::settle_conditions(repeatable::settle_reals(plan)?)?;
+        dialect::without_roles_in_recursion(plan)
     }
 
     fn named_tables(&self) -> impl Iterator<Item = &Table> {

@@ -1,6 +1,7 @@
 //! Parses SQL. Names ignore ASCII case, quoted or not, as in SQLite: all are folded to lower case
 //! here, and the result's columns get their spelling back at the end.
 
+use super::bounds::{SNAPSHOT, computes_bound};
 use super::expansion::{MAX_DEPTH, measure};
 use super::rows::RowValues;
 use super::using::SharedColumns;
@@ -41,7 +42,9 @@ pub struct Words {
     /// Those that stand as a column in an expression.
     columns: HashSet<String>,
     /// Whether it may take columns that it doesn't name, as `SELECT *` does.
-    takes_any: bool,
+    pub takes_any: bool,
+    /// Whether a subquery or a join gives it a lower bound on `_snapshot`.
+    pub computes_bound: bool,
     /// How many words, values and signs it has, or has once all that it repeats is written out.
     pub tokens: usize,
 }
@@ -112,7 +115,8 @@ impl Statement {
         }
         let measured = |(ast, words): (&ast::Statement, Words)| {
             let tokens = words.tokens.max(measure(std::slice::from_ref(ast))?);
-            Ok(Arc::new(Words { tokens, columns: columns_in(ast), ..words }))
+            let computes_bound = words.contains(SNAPSHOT) && computes_bound(ast);
+            Ok(Arc::new(Words { tokens, columns: columns_in(ast), computes_bound, ..words }))
         };
         let words = parsed.iter().zip(words).map(measured).collect::<Result<Vec<_>>>()?;
         if let ControlFlow::Break(error) = ast::Visit::visit(&parsed, &mut SharedColumns) {

@@ -2,7 +2,7 @@
 
 use super::pushdown::Bounds;
 use super::rekeyed::FeedKey;
-use super::remade::check_names;
+use super::remade::Follower;
 use super::{Column, LakeScan, Namesakes, Reader, ScanSpec, Slice, Source};
 use crate::computed::{ClassesHeld, Computed, Generator, ViewQuery, held_by};
 use crate::dialect::Role;
@@ -51,10 +51,7 @@ pub struct LakeTable {
     pub kind: Kind,
     columns: Vec<Column>,
     in_stored_order: bool,
-    /// The columns that the query names.
-    named: Vec<ColumnId>,
-    /// DataFusion refuses a recursive query whose column has a role.
-    is_recursive: bool,
+    follower: Follower,
 }
 
 impl LakeTable {
@@ -75,17 +72,13 @@ impl LakeTable {
             kind,
             columns,
             in_stored_order: false,
-            named: Vec::new(),
-            is_recursive: false,
+            follower: Follower::default(),
         }
     }
 
     /// For a query that has these words.
     pub fn for_words(self, words: &Words) -> Self {
-        let columns = self.table.columns.iter();
-        let named = columns.filter(|it| words.may_name_column(&it.name.to_ascii_lowercase()));
-        let is_recursive = words.contains("recursive");
-        Self { named: named.map(|it| it.id).collect(), is_recursive, ..self }
+        Self { follower: Follower::of(&self.table, words), ..self }
     }
 
     /// How a home would compare each column, under the newest version at the table's moment.
@@ -131,7 +124,7 @@ impl LakeTable {
             let is_guess = shred.class == StorageClass::Text
                 && Affinity::of(declared, false) != Affinity::Text
                 && held.all(|it| it.column != shred.column);
-            return (is_guess && !self.is_recursive).then_some(Role::Vacant);
+            return is_guess.then_some(Role::Vacant);
         }
         if ["BOOL", "BOOLEAN"].iter().any(|name| name.eq_ignore_ascii_case(declared)) {
             return Some(Role::Boolean);
@@ -302,9 +295,9 @@ impl TableProvider for LakeTable {
         };
         let bounds = Bounds::of(filters);
         let mut scan = self.lake_scan(&columns, &bounds);
-        let names = check_names(&self.reader.lake, (&self.app, &self.table), &self.named, &scan);
-        names.await.map_err(from_lake)?;
-        let feed_key = FeedKey::of(&self.reader.lake, &self.app, &self.table, &mut scan).await;
+        let (lake, follower) = (&self.reader.lake, &self.follower);
+        follower.check_names(lake, &self.app, &self.table, &scan).await.map_err(from_lake)?;
+        let feed_key = FeedKey::of(lake, &self.app, &self.table, follower, &mut scan).await;
         let feed_key = feed_key.map_err(from_lake)?;
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
         let computed = self.computed(&ids, &mut scan).map_err(from_lake)?;

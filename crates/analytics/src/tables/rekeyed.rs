@@ -2,6 +2,7 @@
 //! delete lacks it, an update may change it unannounced, and two rows may share it. So a consumer
 //! that replayed them by today's key would go wrong, and is told to read the table again.
 
+use super::remade::Follower;
 use super::stored;
 use crate::errors::from_lake;
 use datafusion::arrow::array::{AsArray, RecordBatch};
@@ -31,10 +32,13 @@ impl FeedKey {
         lake: &Lake,
         app: &App,
         table: &Table,
+        follower: &Follower,
         scan: &mut Scan,
     ) -> Result<Option<Self>, Error> {
         let Rows::Changes { after_snapshot, .. } = scan.rows else { return Ok(None) };
-        let is_in_order = after_snapshot.is_some() || scan.envelope.contains(&Envelope::Sequence);
+        let is_in_order = after_snapshot.is_some()
+            || follower.computes_bound
+            || scan.envelope.contains(&Envelope::Sequence);
         if !is_in_order || !scan.envelope.contains(&Envelope::Op) || scan.shreds.is_empty() {
             return Ok(None);
         }

@@ -54,7 +54,9 @@ pub fn all() -> Vec<Overload> {
         "CASE"(Any) = case;
         "COLLATE C"(Any) = by_bytes;
         "IN SUBQUERY"(Any) = among_rows;
-        "nullif"(Any, Any) = nullif;
+        "nullif"(Any, Any) = |call, values| {
+            call.vacant_if(Value::are_vacant(&values[..1]), nullif(call, values)?)
+        };
         "ifnull" | "nvl"(Any, Any) = |call, values| call.to("coalesce", exprs(values));
         "typeof" | "as_integer" | "as_real" | "as_text" | "as_blob"(Any) = |call, values| {
             let function = mixed::functions().find(|it| it.name() == call.name);
@@ -71,8 +73,12 @@ pub fn all() -> Vec<Overload> {
             Some(value) => plan_err!("a row in count can't hold {}: count the rows of a SELECT DISTINCT", value.of),
             None => Ok(own::r#struct().call(exprs(values))),
         };
-        "coalesce"(Any) = coalesce;
-        "greatest" | "least"(Any) = extreme;
+        "coalesce"(Any) = |call, values| {
+            call.vacant_if(Value::are_vacant(&values), coalesce(call, values)?)
+        };
+        "greatest" | "least"(Any) = |call, values| {
+            call.vacant_if(Value::are_vacant(&values), extreme(call, values)?)
+        };
     };
     single.into_iter().chain(repeating.into_iter().map(Overload::repeating)).collect()
 }
@@ -192,7 +198,8 @@ fn case(call: &Call, values: Vec<Value>) -> Result<Expr> {
         case.when_then_expr.iter_mut().map(|(test, result)| (test, result)).unzip();
     results.extend(&mut case.else_expr);
     let values = |all: &[&mut Box<Expr>]| call.values(all.iter().map(|it| it.as_ref().clone()));
-    let mut alike = call.alike(values(&results)?)?;
+    let choices = values(&results)?;
+    let (are_vacant, mut alike) = (Value::are_vacant(&choices), call.alike(choices)?);
     // DataFusion would turn a `CASE` of booleans into `AND` and `OR`, and compute every branch.
     let as_integers =
         alike.iter().any(|it| it.of == Type::Boolean && !risks_in(&it.expr).is_empty());
@@ -206,7 +213,8 @@ fn case(call: &Call, values: Vec<Value>) -> Result<Expr> {
         let comparable = call.comparable(values(&tests)?)?;
         tests.into_iter().zip(comparable).for_each(|(place, value)| **place = value.expr);
     }
-    Ok(if as_integers { Expr::Case(case).eq(lit(1i64)) } else { Expr::Case(case) })
+    let case = Expr::Case(case);
+    call.vacant_if(are_vacant, if as_integers { case.eq(lit(1i64)) } else { case })
 }
 
 /// `IN`, `ANY` or `ALL` with a subquery.

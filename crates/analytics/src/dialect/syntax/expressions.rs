@@ -1,7 +1,7 @@
 //! Turns each kind of expression into a call, for the binder. Any other kind is refused.
 
 use super::{Lowering, refusal};
-use crate::dialect::binder::{ARGUMENTS, TOTAL};
+use crate::dialect::binder::{ARGUMENTS, COLUMN_OR_ITEM, TOTAL};
 use crate::dialect::types::Type;
 use crate::dialect::{overloads, totals};
 use datafusion::sql::sqlparser::ast::*;
@@ -30,7 +30,7 @@ pub fn first_argument<'a>(expr: &'a Expr, name: &str) -> Option<&'a Expr> {
     None
 }
 
-fn function_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+pub fn function_call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     let args =
         arguments.into_iter().map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it))).collect();
     Expr::Function(Function {
@@ -57,7 +57,7 @@ fn text(text: impl Into<String>) -> Expr {
     Expr::value(Value::SingleQuotedString(text.into()))
 }
 
-fn number(n: impl ToString) -> Expr {
+pub fn number(n: impl ToString) -> Expr {
     Expr::value(Value::Number(n.to_string(), false))
 }
 
@@ -362,7 +362,8 @@ impl Lowering<'_> {
         let total = totals::names().find(|it| *it == written);
         let is_callable = written.starts_with(|it: char| it.is_ascii_lowercase())
             || [ROW, BY_BYTES].contains(&&*written);
-        let is_scalar = is_callable && !overloads::named(&written).is_empty();
+        let is_scalar =
+            written == COLUMN_OR_ITEM || (is_callable && !overloads::named(&written).is_empty());
         if total.is_none() && !is_scalar && written != "unnest" {
             return Err(refusal(&format!("{written}()")));
         }

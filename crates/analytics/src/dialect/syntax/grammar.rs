@@ -24,6 +24,67 @@ pub fn is_isnull(token: &Token) -> bool {
     matches!(token, Token::Word(it) if it.quote_style.is_none() && it.value.eq_ignore_ascii_case("isnull"))
 }
 
+fn keyword(token: &Token) -> Keyword {
+    if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword }
+}
+
+/// The tokens that are left, without whitespace.
+fn ahead<'a>(parser: &'a Parser) -> impl Iterator<Item = &'a Token> {
+    let tokens = (parser.index()..).map(|at| &parser.token_at(at).token);
+    tokens.take_while(|it| **it != Token::EOF).filter(|it| !matches!(it, Token::Whitespace(_)))
+}
+
+/// The parser needs the letters in `trim(BOTH FROM s)`.
+fn is_trim_of_spaces(parser: &Parser) -> bool {
+    use Keyword::{BOTH, FROM, LEADING, TRAILING, TRIM};
+    let [name, open, first, second] = parser.peek_tokens_ref().map(|it| &it.token);
+    (keyword(name), open) == (TRIM, &Token::LParen)
+        && matches!(
+            (keyword(first), keyword(second)),
+            (FROM, _) | (BOTH | LEADING | TRAILING, FROM)
+        )
+}
+
+fn trim_of_spaces(parser: &mut Parser) -> Result<Expr, ParserError> {
+    parser.expect_keyword_is(Keyword::TRIM)?;
+    parser.expect_token(&Token::LParen)?;
+    let has_side = !parser.peek_keyword(Keyword::FROM);
+    let trim_where = has_side.then(|| parser.parse_trim_where()).transpose()?;
+    parser.expect_keyword_is(Keyword::FROM)?;
+    let expr = parser.parse_expr()?.into();
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::Trim { expr, trim_where, trim_what: None, trim_characters: None })
+}
+
+/// The parser would take all of `IN ((SELECT …), 2)` for a subquery in brackets.
+fn is_list_after_brackets(parser: &Parser) -> bool {
+    use Keyword::{EXCEPT, FETCH, FOR, IN, INTERSECT, LIMIT, NOT, OFFSET, ORDER, UNION};
+    let mut tokens = ahead(parser).peekable();
+    tokens.next_if(|it| keyword(it) == NOT);
+    if tokens.next().map(keyword) != Some(IN) || !tokens.by_ref().take(2).eq([&Token::LParen; 2]) {
+        return false;
+    }
+    let mut depth = 1;
+    let close = tokens.find(|it| {
+        depth += i32::from(**it == Token::LParen) - i32::from(**it == Token::RParen);
+        depth == 0
+    });
+    close.and(tokens.next()).is_some_and(|next| {
+        *next != Token::RParen
+            && ![UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH, FOR]
+                .contains(&keyword(next))
+    })
+}
+
+fn in_list(parser: &mut Parser, left: &Expr) -> Result<Expr, ParserError> {
+    let negated = parser.parse_keyword(Keyword::NOT);
+    parser.expect_keyword_is(Keyword::IN)?;
+    parser.expect_token(&Token::LParen)?;
+    let list = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::InList { expr: left.clone().into(), list, negated })
+}
+
 impl Dialect for Grammar {
     /// The generic parser reads the most, so that a refusal can name what it refuses.
     fn dialect(&self) -> TypeId {
@@ -65,6 +126,9 @@ impl Dialect for Grammar {
         if let Err(spent) = self.0.step() {
             return Some(Err(spent));
         }
+        if is_trim_of_spaces(parser) {
+            return Some(trim_of_spaces(parser));
+        }
         let (op, above) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, Precedence::AtTz),
             Token::Plus => (UnaryOperator::Plus, Precedence::AtTz),
@@ -90,6 +154,9 @@ impl Dialect for Grammar {
         if is_isnull(&parser.peek_token_ref().token) {
             parser.advance_token();
             return Some(Ok(Expr::IsNull(left.clone().into())));
+        }
+        if is_list_after_brackets(parser) {
+            return Some(in_list(parser, left));
         }
         let make = match () {
             () if parser.parse_keywords(&[IS, DISTINCT, FROM]) => Expr::IsDistinctFrom,

@@ -9,14 +9,16 @@ mod names;
 mod namesakes;
 mod outer;
 mod windows;
+mod with_queries;
 
-pub use clauses::{all_of, clauses, derived, table_alias};
+pub use clauses::{all_of, clauses, derived, table_alias, unbracket_sorted};
 pub use expressions::{call, first_argument};
 pub(crate) use grammar::supports;
 pub use grammar::{Grammar, is_isnull};
 pub use meter::Meter;
 pub use names::{
-    NAMED, each_own_expr, label_at, label_shown, name_of, plan_named, selects, unbracket,
+    NAMED, column_or_item, each_own_expr, first_items, label_at, label_shown, name_of, plan_named,
+    selects, unbracket,
 };
 pub use outer::{ANY_SCHEMA, tables_of};
 
@@ -29,6 +31,8 @@ use tidewater_model::{Code, Error, Result};
 pub fn lower(statement: &mut Statement, uses: &Uses, keeps_value: bool) -> Result<()> {
     let mut lowering = Lowering { uses, keeps_value, frames: Vec::new(), depth: 0, tables: 0 };
     VisitMut::visit(statement, &mut lowering).break_value().map_or(Ok(()), Err)?;
+    let ControlFlow::Continue(()) =
+        VisitMut::visit(statement, &mut with_queries::HidingQueries::default());
     namesakes::tell_apart(statement);
     let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut outer::OuterTables::default());
     Ok(())

@@ -5,8 +5,8 @@
 //! names get their place added at the end, which [`label_shown`] takes off again.
 
 use super::clauses::{all_of, derived, no_rows, query_of, table_alias};
-use super::expressions::call;
-use crate::dialect::binder::{COLUMN_OR_ALIAS, OWN_COLUMN_OR_ALIAS};
+use super::expressions::{call, function_call, number};
+use crate::dialect::binder::{COLUMN_OR_ALIAS, COLUMN_OR_ITEM, OWN_COLUMN_OR_ALIAS};
 use datafusion::common::Column;
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlannerContext, RelationPlanning,
@@ -105,6 +105,38 @@ pub fn unbracket(key: &mut Expr) {
     }
 }
 
+/// A sort key that means the first of `columns` that exists, or else the item at `place`.
+pub fn column_or_item(columns: Vec<Expr>, place: usize) -> Expr {
+    function_call(COLUMN_OR_ITEM, columns.into_iter().chain([number(place)]))
+}
+
+/// Gives a [`column_or_item`] its item's label. Beside a star, a place is not that in the result.
+fn name_item(key: &mut Expr, items: &[SelectItem]) {
+    if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = key
+        && name.0.last().and_then(|it| it.as_ident()).is_some_and(|it| it.value == COLUMN_OR_ITEM)
+        && let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(last))) = list.args.last_mut()
+        && let Ok(place) = last.to_string().parse::<usize>()
+    {
+        let label = match items.get(place) {
+            Some(SelectItem::ExprWithAlias { alias, .. }) => alias.value.clone(),
+            // A query in brackets is labelled later.
+            Some(item) => label_at(&item.to_string(), place),
+            None => return,
+        };
+        *last = Expr::Identifier(Ident::with_quote('"', label));
+    }
+}
+
+/// The items that name a query's columns.
+pub fn first_items(body: &SetExpr) -> &[SelectItem] {
+    match body {
+        SetExpr::Select(select) => &select.projection,
+        SetExpr::Query(query) => first_items(&query.body),
+        SetExpr::SetOperation { left, .. } => first_items(left),
+        _ => &[],
+    }
+}
+
 /// Labels each expression while it still has its text, and tells repeated names apart.
 pub fn label(query: &mut Query) {
     if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
@@ -140,6 +172,12 @@ pub fn label(query: &mut Query) {
                 rename(item, name);
             }
         }
+        if let Some(Distinct::On(keys)) = &mut select.distinct {
+            keys.iter_mut().for_each(|key| name_item(key, items));
+        }
+    }
+    if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
+        keys.iter_mut().for_each(|key| name_item(&mut key.expr, first_items(&query.body)));
     }
     // After `DISTINCT`, DataFusion finds a key among the columns only by its name.
     if let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =

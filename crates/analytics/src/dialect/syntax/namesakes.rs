@@ -8,6 +8,7 @@
 use super::clauses::table_alias;
 use super::names::each_own_expr;
 use super::outer::{ANY_SCHEMA, add_table, tables_of};
+use super::with_queries::WithQueries;
 use crate::sql::LIVE_SCHEMA;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashSet;
@@ -17,9 +18,10 @@ use std::ops::ControlFlow;
 pub fn tell_apart(statement: &mut Statement) {
     let mut plain = PlainNames::default();
     let ControlFlow::Continue(()) = Visit::visit(statement, &mut plain);
-    let mut live = LiveTables { names: plain.with_live_schema, queries: Vec::new() };
+    let mut live = LiveTables { names: plain.with_live_schema, queries: WithQueries::default() };
     let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut live);
-    let mut namesakes = Namesakes { plain: plain.tables, scopes: Vec::new() };
+    let mut namesakes =
+        Namesakes { plain: plain.tables, scopes: Vec::new(), set_aside: Vec::new() };
     let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut namesakes);
 }
 
@@ -72,36 +74,27 @@ impl Visitor for PlainNames {
 /// Writes the schema before each of the app's tables that has one of these names, and no alias.
 struct LiveTables {
     names: HashSet<String>,
-    /// For each query that is being visited, its `WITH` queries and how many can be seen so far.
-    queries: Vec<(Vec<String>, usize)>,
+    queries: WithQueries,
 }
 
 impl VisitorMut for LiveTables {
     type Break = Infallible;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
-        let named = query.with.iter().flat_map(|it| &it.cte_tables);
-        let sees_itself = query.with.as_ref().is_some_and(|it| it.recursive);
-        self.queries
-            .push((named.map(|it| it.alias.name.value.clone()).collect(), sees_itself.into()));
+        self.queries.enter(query);
         ControlFlow::Continue(())
     }
 
-    /// The `WITH` queries are the first to be visited.
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.queries.pop();
-        if let Some((_, seen)) = self.queries.last_mut() {
-            *seen += 1;
-        }
+        self.queries.leave();
         ControlFlow::Continue(())
     }
 
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
-        let mut named = self.queries.iter().flat_map(|(names, seen)| names.iter().take(*seen));
         if let TableFactor::Table { name, alias: None, args: None, .. } = table
             && let [plain] = &parts(name)[..]
             && self.names.contains(&plain.value)
-            && named.all(|it| *it != plain.value)
+            && self.queries.named(&plain.value) == 0
         {
             *name = vec![Ident::new(LIVE_SCHEMA), plain.clone()].into();
         }
@@ -113,6 +106,8 @@ struct Namesakes {
     plain: HashSet<String>,
     /// For each query and select that is being visited, its tables' names and their schemas.
     scopes: Vec<Vec<(String, Ident)>>,
+    /// For each subquery in `FROM` that is being visited, the scopes as they are outside it.
+    set_aside: Vec<Vec<Vec<(String, Ident)>>>,
 }
 
 impl Namesakes {
@@ -195,7 +190,21 @@ impl VisitorMut for Namesakes {
         ControlFlow::Continue(())
     }
 
+    /// A subquery doesn't see its own alias, which its select and its query both list.
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
+        if let TableFactor::Derived { alias: Some(alias), .. } = table {
+            self.set_aside.push(self.scopes.clone());
+            for scope in self.scopes.iter_mut().rev().take(2) {
+                scope.retain(|it| it.0 != alias.name.value || it.1.value != ANY_SCHEMA);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Infallible> {
+        if let TableFactor::Derived { alias: Some(_), .. } = table {
+            self.scopes = self.set_aside.pop().unwrap_or_default();
+        }
         if let TableFactor::Table { name, alias: alias @ None, .. } = table
             && let [.., schema, table] = &parts(name)[..]
         {

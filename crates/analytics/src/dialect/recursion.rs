@@ -1,0 +1,121 @@
+//! The types and the roles of a recursive query's columns.
+
+use super::binder::{Binder, Call, Value};
+use super::types::{Role, Type};
+use crate::rewrite::columns_of;
+use datafusion::arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, plan_err};
+use datafusion::logical_expr::*;
+use std::sync::Arc;
+
+/// The first term of a recursive query gives each column its type, which must hold the later ones.
+pub fn first_term(binder: &Binder, plan: LogicalPlan) -> Result<LogicalPlan> {
+    let call = Call { binder, schema: plan.schema(), name: "UNION" };
+    let roomy = |(value, field): (Value, &FieldRef)| {
+        let expr = match (value.role, value.of) {
+            (Some(Role::Vacant | Role::Boolean), _) if binder.carries_roles => {
+                return Ok(value.expr);
+            }
+            (Some(Role::Boolean), _) => call.to("+", [value.expr, lit(0i64)])?,
+            (Some(Role::Real), of) | (_, of @ (Type::Numeric | Type::Text)) => {
+                call.fitted(value, &of.data_type())?.expr
+            }
+            _ => return Ok(value.expr),
+        };
+        Ok(expr.alias(field.name()))
+    };
+    let columns =
+        call.values(columns_of(&plan))?.into_iter().zip(plan.schema().fields()).map(roomy);
+    Projection::try_new(columns.collect::<Result<_>>()?, plan.into()).map(LogicalPlan::Projection)
+}
+
+/// Whether each role that a column has taken from one term is that of the other terms too.
+pub fn roles_hold(plan: &LogicalPlan) -> bool {
+    let check = |node: &LogicalPlan| {
+        let is_lost = |term: &&LogicalPlan| {
+            let mut pairs = node.schema().fields().iter().zip(term.schema().fields());
+            pairs.any(|(all, own)| Role::of(all).is_some_and(|it| Role::of(own) != Some(it)))
+        };
+        let has_terms = matches!(node, LogicalPlan::RecursiveQuery(_) | LogicalPlan::Union(_));
+        Ok(match has_terms && node.inputs().iter().any(is_lost) {
+            true => TreeNodeRecursion::Stop,
+            false => TreeNodeRecursion::Continue,
+        })
+    };
+    matches!(plan.apply_with_subqueries(check), Ok(TreeNodeRecursion::Continue))
+}
+
+/// DataFusion has cast the later term of a recursive query to those types, whatever that loses.
+pub fn check_recursion(plan: &LogicalPlan) -> Result<()> {
+    let check = |node: &LogicalPlan| {
+        if let LogicalPlan::RecursiveQuery(query) = node
+            && let LogicalPlan::Projection(later) = &*query.recursive_term
+        {
+            for expr in &later.expr {
+                let Expr::Cast(cast) = expr.clone().unalias() else { continue };
+                let [from, to] =
+                    [&cast.expr.get_type(later.input.schema())?, cast.field.data_type()]
+                        .map(Type::of);
+                if from.cost_as(to).is_none_or(|cost| cost > 4) {
+                    return plan_err!(
+                        "a column of {} begins as {to}, and goes on as {from}: cast its first value",
+                        query.name
+                    );
+                }
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(check).map(drop)
+}
+
+/// DataFusion refuses terms whose columns have other roles as they run than they had in the plan.
+pub fn without_roles_in_recursion(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let has_role = |node: &LogicalPlan| {
+        Ok(node.schema().fields().iter().any(|field| Role::of(field).is_some()))
+    };
+    let plain = |term: &Arc<LogicalPlan>| {
+        let columns = term.schema().columns().into_iter().map(|column| {
+            function()
+                .call(vec![column.clone().into()])
+                .alias_qualified(column.relation, column.name)
+        });
+        Projection::try_new(columns.collect(), term.clone())
+            .map(|it| Arc::new(LogicalPlan::Projection(it)))
+    };
+    let rewrite = |node: LogicalPlan| match &node {
+        LogicalPlan::RecursiveQuery(it) if node.exists(has_role)? => {
+            let (first, later) = (plain(&it.static_term)?, plain(&it.recursive_term)?);
+            let query = RecursiveQuery::try_new(it.name.clone(), first, later, it.is_distinct)?;
+            Ok(Transformed::yes(LogicalPlan::RecursiveQuery(query)))
+        }
+        _ => Ok(Transformed::no(node)),
+    };
+    plan.transform_up(rewrite).data()
+}
+
+/// Gives its argument, with no role.
+pub fn function() -> ScalarUDF {
+    #[derive(Debug, PartialEq, Eq, Hash)]
+    struct WithoutRole(Signature);
+
+    impl ScalarUDFImpl for WithoutRole {
+        fn name(&self) -> &str {
+            "without_role"
+        }
+
+        fn signature(&self) -> &Signature {
+            &self.0
+        }
+
+        fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+            Ok(arguments[0].clone())
+        }
+
+        fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+            Ok(call.args.swap_remove(0))
+        }
+    }
+    WithoutRole(Signature::any(1, Volatility::Immutable)).into()
+}

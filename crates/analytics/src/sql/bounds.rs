@@ -1,0 +1,83 @@
+//! Finds a lower bound on `_snapshot` that no scan can see, since a subquery or a join gives it.
+//!
+//! One that is itself made of `_snapshot`, as in a join of history with history, is no consumer's
+//! place in the feed.
+
+use super::name_of;
+use datafusion::sql::sqlparser::ast::*;
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+pub const SNAPSHOT: &str = "_snapshot";
+
+pub fn computes_bound(statement: &Statement) -> bool {
+    let mut names = Names { ours: [SNAPSHOT.into()].into(), is_borrowed: false };
+    let ControlFlow::Continue(()) = statement.visit(&mut names);
+    any_expr(statement, |expr| match expr {
+        Expr::BinaryOp { left, op, right }
+        | Expr::AnyOp { left, compare_op: op, right, .. }
+        | Expr::AllOp { left, compare_op: op, right } => {
+            use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq};
+            (matches!(op, Gt | GtEq | Eq) && names.is_bounded(left, right))
+                || (matches!(op, Lt | LtEq | Eq) && names.is_bounded(right, left))
+        }
+        Expr::Between { expr, low, .. } => names.is_bounded(expr, low),
+        Expr::InSubquery { expr, subquery, .. } => {
+            names.is_ours(expr) && names.is_foreign(subquery)
+        }
+        _ => false,
+    })
+}
+
+struct Names {
+    /// `_snapshot`, and the aliases of what is made of it.
+    ours: HashSet<String>,
+    /// Whether something else has the alias `_snapshot`.
+    is_borrowed: bool,
+}
+
+impl Names {
+    fn is_ours(&self, expr: &Expr) -> bool {
+        name_of(expr).is_some_and(|name| self.ours.contains(&name))
+    }
+
+    fn are_in(&self, node: &impl Visit) -> bool {
+        any_expr(node, |part| is_column(part) && self.is_ours(part))
+    }
+
+    fn is_foreign(&self, bound: &impl Visit) -> bool {
+        self.is_borrowed || !self.are_in(bound)
+    }
+
+    fn is_bounded(&self, value: &Expr, bound: &Expr) -> bool {
+        self.is_ours(value)
+            && any_expr(bound, |part| is_column(part) || matches!(part, Expr::Subquery(_)))
+            && self.is_foreign(bound)
+    }
+}
+
+impl Visitor for Names {
+    type Break = Infallible;
+
+    fn post_visit_select(&mut self, select: &Select) -> ControlFlow<Infallible> {
+        for item in &select.projection {
+            let SelectItem::ExprWithAlias { expr, alias } = item else { continue };
+            match self.are_in(expr) {
+                true => drop(self.ours.insert(alias.value.clone())),
+                false => self.is_borrowed |= alias.value == SNAPSHOT,
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn is_column(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+}
+
+fn any_expr(node: &impl Visit, test: impl Fn(&Expr) -> bool) -> bool {
+    let stop =
+        |it: &Expr| if test(it) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    visit_expressions(node, stop).is_break()
+}
