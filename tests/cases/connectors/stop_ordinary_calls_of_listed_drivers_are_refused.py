@@ -1,7 +1,7 @@
-"""asyncpg's copy_from_query with an argument, its Cursor.forward, and a catalog query sorted by string_agg are refused."""
+"""asyncpg's copy_from_query with an argument, and its Cursor.forward, are refused."""
 
 # H4, E2. asyncpg writes an argument as '1'::"pg_catalog"."int8", and forward() sends MOVE. The control
-# leaves out the argument, fetches in place of the move, and sorts by the name.
+# leaves out the argument, and fetches in place of the move.
 
 import asyncio
 import io
@@ -30,16 +30,9 @@ async def forward(db: Any) -> None:
         await (cursor.fetch(1) if is_control else cursor.forward(1))
 
 
-async def listing(db: Any) -> None:
-    await db.fetch(
-        "SELECT table_name, string_agg(DISTINCT column_name, ',') FROM information_schema.columns "
-        f"WHERE table_schema = 'public' GROUP BY 1 ORDER BY {1 if is_control else 2}"
-    )
-
-
 async def ask(url: str) -> list[str]:
     db, refused = await asyncpg.connect(url), []
-    for call in [copy, forward, listing]:
+    for call in [copy, forward]:
         try:
             await call(db)
         except asyncpg.PostgresError as error:

@@ -17,7 +17,7 @@ const CATALOG_TYPES: &str = "oid regclass regtype regproc regnamespace";
 const FUNCTIONS: &str = "coalesce nullif lower upper length replace split_part starts_with concat \
     string_to_array array_to_string array_contains array_has array_upper array_lower unnest \
     generate_series count min max sum bool_and bool_or string_agg array_agg row_number \
-    with_backslashes";
+    with_backslashes at_least_zero";
 const TYPES: &str = "text varchar name bool boolean smallint int integer bigint int2 int4 int8";
 
 fn is_in(list: &str, name: &str) -> bool {

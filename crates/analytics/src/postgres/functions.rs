@@ -4,8 +4,8 @@ use super::settings::{SERVER_VERSION, Settings};
 use crate::dialect::like_pattern;
 use crate::errors::from_lake;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int32Array, StringArray};
-use datafusion::arrow::datatypes::DataType::{self, Boolean, Int32, Utf8};
-use datafusion::arrow::datatypes::Int32Type;
+use datafusion::arrow::datatypes::DataType::{self, Boolean, Int32, Int64, Utf8};
+use datafusion::arrow::datatypes::{Int32Type, Int64Type};
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, create_udf,
@@ -46,7 +46,7 @@ const FINDERS: [(&str, &str, Option<i32>); 3] = [
     ("pg_function_oid", "SELECT oid, proname FROM pg_catalog.pg_proc", Some(0)),
 ];
 
-pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 8] {
+pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 11] {
     let version = format!("PostgreSQL {SERVER_VERSION} (Tidewater {})", env!("CARGO_PKG_VERSION"));
     let exporting = settings.clone();
     let export = move |_: &[_]| {
@@ -74,6 +74,11 @@ pub fn of_connection(settings: Arc<Mutex<Settings>>) -> [ScalarUDF; 8] {
         function("current_setting", vec![Utf8], Utf8, move |columns| {
             let values = texts(&columns[0]).map(|name| name.map(&setting).transpose());
             Ok(Arc::new(values.collect::<Result<StringArray, _>>().map_err(from_lake)?))
+        }),
+        super::arrays::equals_any(),
+        Concat(Signature::variadic_any(Volatility::Immutable)).into(),
+        function("at_least_zero", vec![Int64], Int64, |columns| {
+            Ok(Arc::new(columns[0].as_primitive::<Int64Type>().unary::<_, Int64Type>(|n| n.max(0))))
         }),
         function("with_backslashes", vec![Utf8, Utf8], Utf8, |columns| {
             let pairs = texts(&columns[0]).zip(texts(&columns[1]));
@@ -105,6 +110,36 @@ impl ScalarUDFImpl for FormatType {
         let names =
             texts(&names).map(|it| it.map(|it| if it == "oid(705)" { "unknown" } else { it }));
         Ok(ColumnarValue::Array(Arc::new(StringArray::from_iter(names))))
+    }
+}
+
+/// DataFusion's own spells a boolean out, where PostgreSQL writes `t` or `f`.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Concat(Signature);
+
+impl ScalarUDFImpl for Concat {
+    fn name(&self) -> &str {
+        "concat"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(Utf8)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let mut rows = vec![String::new(); call.number_rows];
+        for part in call.args {
+            let is_flag = part.data_type() == Boolean;
+            let part = datafusion::arrow::compute::cast(&part.into_array(rows.len())?, &Utf8)?;
+            for (row, text) in rows.iter_mut().zip(texts(&part)) {
+                row.extend(text.map(|it| if is_flag { &it[..1] } else { it }));
+            }
+        }
+        Ok(ColumnarValue::Array(Arc::new(StringArray::from(rows))))
     }
 }
 

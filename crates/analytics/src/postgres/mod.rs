@@ -5,6 +5,7 @@
 
 mod allowed;
 mod amended;
+mod arrays;
 mod catalog;
 mod connection;
 mod conversation;

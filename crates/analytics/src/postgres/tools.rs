@@ -2,6 +2,7 @@
 //! ask about things that the lake's tables don't have: keys, indexes, defaults and comments.
 
 use super::amended::ADDED;
+use super::arrays;
 use crate::dialect::{label_at, selects};
 use crate::sql;
 use crate::sql::name_of;
@@ -39,6 +40,9 @@ pub fn plannable(statement: Statement) -> Statement {
         plain_cast(expr);
         compare_function(expr);
         spell_out_call(expr);
+        join_as_text(expr);
+        arrays::clamp_subscripts(expr);
+        arrays::spell_out_literal(expr);
         ControlFlow::Continue(())
     });
     let _: ControlFlow<()> = visit_relations_mut(&mut ast, |name| {
@@ -225,6 +229,19 @@ fn spell_out_call(expr: &mut Expr) {
     };
     if let Some(spelled) = spelled {
         *expr = spelled;
+    }
+}
+
+/// DataFusion gives `string_agg` the type that stands for JSON, which can't be sorted.
+fn join_as_text(expr: &mut Expr) {
+    if matches!(expr, Expr::Function(call) if last_name(&call.name) == "string_agg") {
+        *expr = Expr::Cast {
+            kind: CastKind::Cast,
+            expr: expr.clone().into(),
+            data_type: DataType::Text,
+            array: false,
+            format: None,
+        };
     }
 }
 

@@ -209,8 +209,13 @@ fn array_of(item: &DataType, value: ScalarValue) -> Option<ScalarValue> {
     ScalarValue::try_from_array(&cast.ok().filter(|_| fits)?, 0).ok()
 }
 
-/// Reads `{a,"b, \"c\"",NULL}`.
 fn text_array(text: &str) -> Option<ScalarValue> {
+    let items = Vec::from_iter(text_items(text)?.into_iter().map(ScalarValue::Utf8));
+    Some(list_of(&items, &DataType::Utf8))
+}
+
+/// Reads `{a,"b, \"c\"",NULL}`.
+pub fn text_items(text: &str) -> Option<Vec<Option<String>>> {
     let inner = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
     let (mut items, mut letters) = (Vec::new(), inner.chars().peekable());
     while letters.peek().is_some() {
@@ -233,9 +238,9 @@ fn text_array(text: &str) -> Option<ScalarValue> {
         }
         let item = if quoted { &item } else { item.trim_ascii_end() };
         let is_null = !quoted && item.eq_ignore_ascii_case("null");
-        items.push(ScalarValue::Utf8((!is_null).then(|| item.into())));
+        items.push((!is_null).then(|| item.into()));
     }
-    Some(list_of(&items, &DataType::Utf8))
+    Some(items)
 }
 
 /// Drivers send a number in the smallest type that fits it. Sums of such would overflow.
