@@ -26,11 +26,15 @@
   which its queries saw different types. A `COPY` that its connection hasn't described is planned at those moments too, and
   refused if a column differs. That holds for joins, views and expressions. Noting each query's own types was not taken: it costs each
   query a write, and misses a client that wraps its query before it copies. The last types always count, and others for ten minutes,
-  or until the token reads the catalogs. Longer would keep refusing a client that has asked again, as ConnectorX's partitioned read does.
+  or until the copying connection reads the catalogs. Longer would keep refusing a client that has asked again, as ConnectorX's partitioned read does.
   The tester of the fixes showed that it is refused for those ten minutes. That is kept, as the server can't tell it from a client with the old types.
-- **Still open:** A client can be misled if another of its token has since read the catalogs, or has seen the new type and ten minutes
-  have passed (`wrong_binary_copy_after_another_client_of_its_token_read_the_catalogs`). The server sees just what it would of one client
-  that has asked again. Nor is a result remembered if the store takes no write then.
+- **Another client read the catalogs** (`wrong_binary_copy_after_another_client_of_its_token_read_the_catalogs`): That made the token's earlier types stop counting, for all
+  its clients. Now they stop only for the connection that read them. The server sees just the same of one client that lists on one connection and copies on another, so
+  that client is now refused for up to ten minutes after a change of type. `wrong_binary_copy_is_not_in_the_types_that_were_told` expected its `COPY` to work. It now
+  expects the refusal, and the right rows once that connection has read the catalogs.
+- **Still open:** A client can be misled if another of its token has seen the new type and ten minutes have passed
+  (`old_types_count_long_after_another_client_has_seen_the_new`, which is expected to fail). Counting old types for ever would refuse a partitioned read for ever.
+  Nor is a result remembered if the store takes no write then.
 - **Slow views** (`wrong_catalogs_list_a_slow_views_numbers_as_text`, found by the same review): A view that took over 10 s was listed
   with its declared types, so SQLAlchemy joined its counts as text. Its columns are now listed as `unknown`, so tools go by the
   result's types. Failing the query, or waiting, would let one view keep every tool from the catalogs.

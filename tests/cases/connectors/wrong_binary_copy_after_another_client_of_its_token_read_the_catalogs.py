@@ -1,7 +1,6 @@
 """A client that copies by an old result's types misreads them, if its token has seen the new."""
 
-# H4. The server sees just what it would of one client that has read the catalogs again, and whose
-# COPY must work.
+# H4. The other client has read the catalogs, which counts only for its own connection.
 
 from connectors_kit import need, postgres_url, settle
 from harness import cluster, finish

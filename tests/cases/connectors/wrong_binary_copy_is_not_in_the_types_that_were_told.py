@@ -107,9 +107,11 @@ with cluster("--lakes", 1) as c:
     check(partial(copied, asker, asked), f"({FIRST})", [(10, 7)])
     for connection in [db, pooled]:
         check(partial(copied, connection, listed), f"({FIRST})", "read them again")
-    listed = [it for [it] in db.execute(TYPES)]
     for connection in [db, pooled]:
-        check(partial(copied, connection, listed), f"({FIRST})", [(10, 7)])
+        # It may be another client's connection, until it has read the catalogs itself.
+        check(partial(copied, connection, listed), f"({FIRST})", "on this connection")
+        again = [it for [it] in connection.execute(TYPES)]
+        check(partial(copied, connection, again), f"({FIRST})", [(10, 7)])
     second = attached(url)
     check_all(second, "10.0")
     check(second, "SELECT sum(hours), max(later) FROM jobs", [(4.5, 100)])

@@ -47,7 +47,7 @@ pub struct Connection {
     pub cursors: Mutex<Cursors>,
     pub described: Mutex<Described>,
     /// What the catalogs last told it.
-    catalogued: Mutex<Option<Arc<Catalogued>>>,
+    catalogued: Mutex<Option<(Arc<Catalogued>, Arc<Sight>)>>,
     catalog: OnceLock<Result<PgCatalog>>,
     /// From a cycle's first statement until its replies have been sent.
     in_cycle: Mutex<Option<TaskTrackerToken>>,
@@ -228,7 +228,8 @@ impl Connection {
     ) -> PgWireResult<()> {
         let Some(sight) = self.sight(query, statement).map_err(failure)? else { return Ok(()) };
         let engine = &self.server.engine;
-        for moment in sight.other_moments(engine).await.map_err(failure)? {
+        let listed = self.catalogued.lock().clone().map(|it| it.1);
+        for moment in sight.other_moments(engine, listed.as_deref()).await.map_err(failure)? {
             let planning = async {
                 let app = AppAt::resolve(engine.reader(), &self.login()?.app, Some(moment)).await?;
                 engine.planner(app, statement.exact.clone()?).await?.plan(parameters.clone()).await
@@ -310,8 +311,10 @@ impl Connection {
     ) -> Result<Vec<Relation>> {
         let engine = &self.server.engine;
         let relations = self.server.lister.list(engine, app).await?;
-        *self.catalogued.lock() = Some(noted::note(engine, app, caller, &relations).await?.into());
-        Sight::new(app, caller, moment, &relations).replace_earlier(engine).await?;
+        let told = noted::note(engine, app, caller, &relations).await?;
+        let sight = Sight::new(app, caller, moment, &relations);
+        sight.write(engine).await?;
+        *self.catalogued.lock() = Some((told.into(), sight.into()));
         *self.described.lock() = Described::default();
         Ok(relations)
     }
@@ -323,7 +326,7 @@ impl Connection {
         };
         let own = self.catalogued.lock().clone();
         let told = match own {
-            Some(own) => own,
+            Some((own, _)) => own,
             None => {
                 let caller = self.server.authority.verify(self.login()?.token.as_deref())?;
                 noted::read(&self.server.engine, app, &caller).await?.into()

@@ -68,7 +68,7 @@ impl Catalogued {
                     return Err(Code::BadRequest.error(format!(
                         "the column {} has changed its type since this client read the catalogs, \
                          and a binary COPY names no types: read them again, or first run the query \
-                         with LIMIT 0",
+                         with LIMIT 0, on this connection",
                         field.name()
                     )));
                 }

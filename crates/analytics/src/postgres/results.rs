@@ -1,4 +1,4 @@
-//! The moments whose types a token has seen in results. A client may take a query's types from a
+//! The moments whose types a token has seen in results or in the catalogs. A client may take a query's types from a
 //! result on one connection, and run its binary `COPY`, which names no types, on another.
 //!
 //! Noting each query would cost each a write. So a moment is noted for each table that a query names,
@@ -64,7 +64,7 @@ impl Results {
         if sight.tables.iter().all(|it| self.0.contains_key(&key(it))) {
             return;
         }
-        let writing = tokio::time::timeout(WRITE_TIME, sight.write(engine, COUNTED_TIME));
+        let writing = tokio::time::timeout(WRITE_TIME, sight.write(engine));
         if !matches!(writing.await, Ok(Ok(()))) {
             tracing::warn!("the types of a Postgres client's result could not be noted");
         }
@@ -86,39 +86,48 @@ impl Sight {
         Self { path: path.into(), tables: tables.iter().map(seen).collect() }
     }
 
-    /// For a client that has read the catalogs, and now goes by those.
-    pub async fn replace_earlier(&self, engine: &Engine) -> Result<()> {
-        self.write(engine, Duration::ZERO).await
+    pub async fn write(&self, engine: &Engine) -> Result<()> {
+        notes::update(&**engine.reader().lake.store(), &self.path, |note| self.add_to(note)).await
     }
 
-    async fn write(&self, engine: &Engine, others_count: Duration) -> Result<()> {
-        let add = |note: &mut Note| {
-            for (table, seen) in &self.tables {
-                let all = note.0.entry(table.clone()).or_default();
-                let is_same = |it: &Seen| it.columns == seen.columns;
-                let last = all.last().filter(|it| is_same(it) && seen.at.since(it.at) < FRESH_TIME);
-                let last = *last.unwrap_or(seen);
-                all.retain(|it| !is_same(it) && seen.at.since(it.at) < others_count);
-                all.push(last);
-                all.drain(..all.len().saturating_sub(MOMENTS_A_TABLE));
-            }
-        };
-        notes::update(&**engine.reader().lake.store(), &self.path, add).await
+    fn add_to(&self, note: &mut Note) {
+        for (table, seen) in &self.tables {
+            let all = note.0.entry(table.clone()).or_default();
+            let is_same = |it: &Seen| it.columns == seen.columns;
+            let last = all.last().filter(|it| is_same(it) && seen.at.since(it.at) < FRESH_TIME);
+            let last = *last.unwrap_or(seen);
+            all.retain(|it| !is_same(it) && seen.at.since(it.at) < COUNTED_TIME);
+            all.push(last);
+            all.drain(..all.len().saturating_sub(MOMENTS_A_TABLE));
+        }
     }
 
-    /// The moments at which the token has seen one of the tables with other columns.
-    pub async fn other_moments(&self, engine: &Engine) -> Result<Vec<Moment>> {
+    /// The moments at which the token has seen one of the tables with other columns. A connection
+    /// that has itself `listed` the catalogs goes by those, and not by anything earlier.
+    pub async fn other_moments(
+        &self,
+        engine: &Engine,
+        listed: Option<&Self>,
+    ) -> Result<Vec<Moment>> {
         let (note, _) = notes::read::<Note>(&**engine.reader().lake.store(), &self.path).await?;
-        let (note, mut moments) = (note.unwrap_or_default(), Vec::new());
+        Ok(self.others_in(&note.unwrap_or_default(), listed))
+    }
+
+    fn others_in(&self, note: &Note, listed: Option<&Self>) -> Vec<Moment> {
+        let mut moments = Vec::new();
         for (table, now) in &self.tables {
+            let own =
+                listed.and_then(|it| it.tables.iter().find(|it| it.0 == *table)).map(|it| it.1);
             for (later, seen) in note.0.get(table).into_iter().flatten().rev().enumerate() {
-                let counts = later == 0 || now.at.since(seen.at) < COUNTED_TIME;
+                let is_replaced =
+                    own.is_some_and(|it| it.columns != seen.columns && it.at >= seen.at);
+                let counts = later == 0 || (now.at.since(seen.at) < COUNTED_TIME && !is_replaced);
                 if counts && seen.columns != now.columns && !moments.contains(&seen.moment) {
                     moments.push(seen.moment);
                 }
             }
         }
-        Ok(moments)
+        moments
     }
 }
 
@@ -129,11 +138,38 @@ pub fn check_types(then: &Columns, now: &Columns) -> Result<()> {
         let was = if then.len() == now.len() { then.get(place) } else { by_name() };
         if was.is_some_and(|it| it.1 != *of) {
             return Err(Code::BadRequest.error(format!(
-                "the column {name} has changed its type since a result that this token got, and a \
-                 binary COPY names no types: cast the column, or first run the query with LIMIT 0 \
-                 on this connection"
+                "the column {name} has changed its type since this token was told of it, and a \
+                 binary COPY names no types: cast the column, or first read the catalogs or run the \
+                 query with LIMIT 0 on this connection"
             )));
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
+mod open_bug;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::SnapshotId;
+
+    #[test]
+    fn old_types_count_long_after_another_client_has_seen_the_new() {
+        let sight = |columns: u32, minute: i64| {
+            let moment = Moment::Snapshot(SnapshotId(columns.into()));
+            let seen = Seen { columns, moment, at: Timestamp(minute * 60_000_000) };
+            Sight { path: Path::default(), tables: vec![("public.jobs".into(), seen)] }
+        };
+        let mut note = Note::default();
+        sight(1, 0).add_to(&mut note);
+        sight(2, 1).add_to(&mut note);
+        let old = [Moment::Snapshot(SnapshotId(1))];
+        assert_eq!(sight(2, 9).others_in(&note, None), old);
+        open_bug::fails_with("the old types are forgotten", || {
+            assert_eq!(sight(2, 11).others_in(&note, None), old, "the old types are forgotten");
+        });
+    }
 }

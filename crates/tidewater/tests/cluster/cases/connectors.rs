@@ -28,7 +28,7 @@ cases! {
     wrong_asyncpg_integer_parameter_makes_division_fractional,
     wrong_asyncpg_is_told_to_cut_a_price_to_an_integer,
     wrong_asyncpg_without_a_statement_cache_binds_numbers_as_text,
-    wrong_binary_copy_after_another_client_of_its_token_read_the_catalogs fails with "expected the price 10, got [(4621819117588971520,)]",
+    wrong_binary_copy_after_another_client_of_its_token_read_the_catalogs,
     wrong_binary_copy_by_types_from_another_connections_result,
     wrong_binary_copy_is_not_in_the_types_that_were_told,
     wrong_binary_copy_turns_prices_into_huge_integers,
