@@ -12,7 +12,7 @@
   guessed from the headers, and a request that may open a transaction is first redirected there (`gateway/src/database/root.rs`).
   If it arrives, the guess is right. If not, only that request fails, the driver keeps its URL, and `fetch` has sent no token to
   another origin. With no guess it is refused. So no transaction opens unprotected. One that `batch()` opens, in the shape that
-  Python's client has too, is known by a header of Node's and browsers' `fetch`.
+  Python's client has too, is known by its fields: the Rust crate under Python's client gives each batch a `replication_index`, if only a null one.
 - **Not taken:**
   - Using the guess untried. A wrong one would strand the connection, and could send its token in the clear.
   - Refusing every transaction under such a URL. That would break a second name for a balancer.
@@ -26,9 +26,8 @@
   That request is now refused too, and its reply says that the transaction is over. The same tester found that after
   a `COMMIT` whose reply was cut, an unrelated batch was told that it had committed. Only `COMMIT` and `ROLLBACK` now hear
   the old transaction's outcome.
-- **Still open:** Without that header, a transaction that `batch(["BEGIN"])` opens has no URL of its own until the next statement has been
-  answered, or at all under a URL that is no node's. Taking every such batch for the driver's would send Python's client there too.
-  The last test in `faults.test.js` is expected to fail.
+- **Failed attempt at `batch(["BEGIN"])`:** It was first known by `Sec-Fetch-Mode`, which only Node's and browsers' `fetch` send. Elsewhere its
+  transaction had no URL of its own. The last test in `faults.test.js` shows that.
 - **Data that it reached:** Parts that were committed stay.
 - **Cost:** An app may never end a transaction that its driver forgot. Its statements then fail for a
   minute, which is as long as the transaction could have lasted, or until its next `BEGIN`. Under a URL that is no node's,

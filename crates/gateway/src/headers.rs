@@ -10,8 +10,6 @@ pub struct Headers<'a> {
     pub first_host: Option<&'a [u8]>,
     pub first_scheme: Option<&'a [u8]>,
     pub first_prefix: Option<&'a [u8]>,
-    /// The `fetch` of Node and of browsers sends it.
-    pub fetch_mode: Option<&'a [u8]>,
     pub origin: Option<&'a [u8]>,
     pub authorization: Option<&'a [u8]>,
     pub schema: Option<&'a [u8]>,
@@ -26,7 +24,6 @@ impl<'a> Headers<'a> {
             ("x-forwarded-host", &mut self.first_host),
             ("x-forwarded-proto", &mut self.first_scheme),
             ("x-forwarded-prefix", &mut self.first_prefix),
-            ("sec-fetch-mode", &mut self.fetch_mode),
             ("origin", &mut self.origin),
             ("authorization", &mut self.authorization),
             ("tidewater-schema", &mut self.schema),

@@ -85,6 +85,13 @@ pub(crate) struct NamedArg {
 #[derive(Deserialize)]
 pub(crate) struct Batch {
     pub steps: Vec<Step>,
+    #[serde(default, rename = "replication_index", deserialize_with = "is_given")]
+    pub has_replication_index: bool,
+}
+
+/// Even as null.
+fn is_given<'de, D: Deserializer<'de>>(field: D) -> Result<bool, D::Error> {
+    de::IgnoredAny::deserialize(field).map(|_| true)
 }
 
 #[derive(Deserialize)]

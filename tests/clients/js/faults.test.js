@@ -219,11 +219,11 @@ for (const [name, added, message] of MISLEADING) {
   });
 }
 
-test("expected to fail: a BEGIN in a batch holds if fetch doesn't name itself", async (t) => {
+test("a BEGIN in a batch holds if fetch doesn't name itself", async (t) => {
   const { connection, faults, entries } = await throughProxy(t, () => ({ "sec-fetch-mode": "" }));
   await connection.batch(["BEGIN"]);
   faults.push(FAULTS[0]);
   await assert.rejects(connection.run(INSERT, ["first"]));
-  await connection.run(INSERT, ["second"]).catch(() => {});
-  assert.deepEqual(await entries(), ["second"], "the bug is gone: remove this mark");
+  await assert.rejects(connection.run(INSERT, ["second"]), { code: "CONFLICT" });
+  assert.deepEqual(await entries(), []);
 });

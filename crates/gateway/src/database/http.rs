@@ -87,8 +87,8 @@ impl Call<'_> {
         }
         self.rights.db = self.rights.db.or(exchange.database());
 
-        if self.is_version_3 && headers.fetch_mode.is_some() {
-            exchange.note_fetch(&request);
+        if self.is_version_3 {
+            exchange.note_drivers_batch(&request);
         }
         if self.is_version_3 && exchange.may_need_mark(&request) {
             match (self.root(databases, headers), &self.target.tried) {
