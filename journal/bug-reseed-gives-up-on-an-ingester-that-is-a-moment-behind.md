@@ -7,4 +7,5 @@
 - **Fix:** Tries after the second wait 250 ms.
 - **Data that it reached:** None.
 - **Cost:** A record that the lake never takes fails after 10 s, not at once.
-- **Test:** `autoincrement_gives_no_id_again_after_a_rebuild_from_the_lake` met it by chance. No test shows it for certain.
+- **Test:** `autoincrement_gives_no_id_again_after_a_rebuild_from_the_lake` met it by chance. In the lake's tests,
+  `a_record_is_added_though_its_ingester_passes_it_over_for_a_while` fails for certain without the pause.

@@ -10,7 +10,8 @@ use tidewater_model::home::{DatabaseInfo, GroupRoute};
 use tidewater_model::lineage::Rift;
 use tidewater_model::record::{Event, Reseed};
 use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
-use tidewater_model::{Code, DbId, Moment, SnapshotId, Version};
+use tidewater_model::{Code, DbId, Error, Moment, SnapshotId, Version};
+use tidewater_net::Service;
 
 pub async fn cut_off_group() {
     let (node, mut world) = start(1, |_| {}).await;
@@ -127,6 +128,30 @@ fn p5_a_group_that_was_written_off_and_runs_again_changes_nothing() {
         (0..3).for_each(|_| world.log(db, Event::Write));
         assert!(node.lake.end(&[db], |it| it.is_in(&lost)).await.unwrap().is_empty());
         check_nothing_follows(&mut node, &world.shipment(true), db).await;
+    });
+}
+
+/// As one does that has yet to hear of a reseed.
+#[test]
+fn a_record_is_added_though_its_ingester_passes_it_over_for_a_while() {
+    run(async {
+        let (mut node, mut world) = start(1, |_| {}).await;
+        let db = world.create();
+        world.settle(&node).await;
+        let (lake, mut shipments) = (node.lake.clone(), node.net.serve(Service::Ship));
+        let ingester = async {
+            let pass_over = async {
+                while let Some(shipment) = shipments.recv().await {
+                    shipment.reply(&Ok::<_, Error>(Receipt::default()));
+                }
+            };
+            tokio::time::timeout(Duration::from_millis(2100), pass_over).await.unwrap_err();
+            node.restart();
+        };
+        let databases = [db];
+        let (living, ()) = tokio::join!(lake.end(&databases, |_| true), ingester);
+        assert!(living.unwrap().is_empty());
+        assert!(node.lake.database(db, None).await.unwrap().unwrap().is_deleted());
     });
 }
 
