@@ -9,5 +9,7 @@ that named no version then got `UNAVAILABLE` for as long as it was tried, though
 the old unit, with no error. The refusal is clear, loses nothing, and ends with the outage. Clients that name the old version are served throughout.
 
 **What a fix would take.** The upgrade would have to commit at the home while its rows wait outside the buffer, on every member's disk, until the lake is back.
+Small upgrades simply pass the buffer's cap. Letting a large one do so was considered, and not built: it would end the writes of every database on those three edges for the whole
+outage, which `p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again` forbids.
 
 **Test.** `promise_reads_stop_in_an_outage_while_an_upgrade_is_put_off`, which is expected to fail.

@@ -7,4 +7,6 @@
   proves that by restating the members. 0.1.0 didn't.
 - **Considered, and not built:** Taking later entries as proof. A leader appends them before the removal commits, so they prove nothing,
   and the edge that left may hold what an old disk has lost. The catalog can't say either, since it waits too.
+- **Also considered:** Not waiting once every remaining member shows the removal in its log. The edge that left may still lead, and count an
+  acknowledgement that a member's old disk has forgotten. With one more it would commit an entry that only one member holds.
 - **Test:** `a_group_comes_back_without_a_member_whose_removal_was_never_restated`, in `replication`, is expected to fail.

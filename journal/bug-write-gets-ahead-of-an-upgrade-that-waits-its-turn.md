@@ -20,8 +20,11 @@ databases, or through an outage whose buffer can't hold it.
 
 **Still open: clients that name an older version.** Their writes come before the migration. In an outage whose buffer can't hold the upgrade, refusing them
 would break P9, which `p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again` checks, so no fix keeps both. For requests with no version, the fix gives up P9 there.
-Elsewhere a fix is possible, and was not tried. Where the upgrade fits the buffer, as in the marked test, an older client's write could start it and wait. Behind a neighbour it could
-be refused, but every large database of a group would then take no write until its turn. Such writes are of the old version, and the
+
+**Failed attempt.** Every request that may write was treated as one that names no version. The marked test passed. But that P9 test failed, as did
+`p9_without_the_lake_a_backfill_is_put_off_and_an_index_is_not` and `large_databases_of_one_group_take_turns`: a database took no write from any client through an outage with an
+empty buffer, or until all its large neighbours had had their turns. One that is put off for lack of disk would take none either, not even a delete. It was undone.
+Holding the write only where the upgrade fits the buffer would mend the marked test and leave the bug everywhere else. Such writes are of the old version, and the
 migration treats them as it does that client's earlier ones.
 
 **Tests.** Both cases, and in the edge's scenarios `a_write_that_names_no_version_comes_after_an_upgrade_that_is_put_off`. The open part has

@@ -113,6 +113,9 @@ impl Home<'_> {
             self.leader.locks.count_request(&self.replica.state, db);
         }
         if let Some(error) = self.awaited_upgrade(db, request.version) {
+            if let Some(to) = self.step_towards(db, request) {
+                return self.step(db, to, call);
+            }
             self.leader.rewrites.ask_for(db, self.env.now.steady);
             let ticket = self.latest(db).ticket;
             return self.answer(&call, ticket, Err(Refusal::Failed(error)));

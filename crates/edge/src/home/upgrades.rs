@@ -9,12 +9,15 @@ use super::Home;
 use super::commit::{Place, Prepared};
 use crate::entry::Item;
 use crate::env::CallId;
-use crate::leader::{Call, SWEEP_QUOTA, UpgradeFailure, UpgradeTry, Want, is_put_off};
+use crate::leader::{
+    Call, NextTry, PUT_OFF, SWEEP_QUOTA, UpgradeFailure, UpgradeTry, Want, is_put_off,
+};
 use crate::pages::{Fault, View};
 use crate::upgrade_memory::Share;
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
+use tidewater_model::sql::SqlRequest;
 use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
 use tidewater_replication::Disk;
 
@@ -174,7 +177,32 @@ impl Home<'_> {
         })
     }
 
-    /// `known` is the failure of the version after `to`, if that has been tried.
+    /// The version that a request names, if that comes before the newest and may be reached in memory.
+    pub(super) fn step_towards(&mut self, db: DbId, request: &SqlRequest) -> Option<Version> {
+        let (asked, app) = (request.version?, self.app_of(db)?);
+        let is_between = asked < app.newest() && app.admit(asked).is_ok();
+        let may_start = request.session.transaction.is_none() && self.stopped().is_none();
+        (is_between && may_start && self.leader.rewrites.may_step_to(db, asked)).then_some(asked)
+    }
+
+    /// Upgrades a database only as far as `call` needs, while the rest of its upgrade is put off.
+    pub(super) fn step(&mut self, db: DbId, to: Version, call: Call) {
+        if self.lock(db).is_held() {
+            return self.enqueue(db, call);
+        }
+        if let Err(error) = self.claim_for_upgrade(0) {
+            return self.refuse(call.id, error);
+        }
+        // It may be an earlier leader that put it off, and after the step no try would seem due.
+        if !self.leader.rewrites.has(db) {
+            self.leader.rewrites.wait(db, self.env.now.steady, NextTry::Run);
+        }
+        let listed = &self.replica.state.databases[&db].identity.failed_upgrade;
+        let cause = listed.as_ref().filter(|it| is_put_off(Some(it))).map_or(PUT_OFF, |it| &it.1);
+        self.upgrade_slowly(db, to, Some(call), Some((to.next(), cause.into())));
+    }
+
+    /// `known` is the failure of the version after `to`, if that has been tried or is put off.
     pub(super) fn upgrade_slowly(
         &mut self,
         db: DbId,
@@ -230,6 +258,7 @@ impl Home<'_> {
             (self.setting(db), self.next_place(db, true), self.begin_work(db));
         let allowance = Allowance { memory_bytes, ..self.allowance_of(db) };
         let (known, started) = (upgrade.known.clone(), self.env.now.steady);
+        let is_step = is_put_off(known.as_ref());
         let work = move |disk: &dyn Disk| -> Result<Option<(Option<Prepared>, Verdict)>, Fault> {
             let mut pages = view.reader(disk);
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
@@ -237,6 +266,8 @@ impl Home<'_> {
             let newest = (!matches!(upgraded, Upgraded::Refused(_))).then_some(began.newest);
             let (commit, failure) = match (upgraded, pages.fault.take()) {
                 (_, Some(fault)) => return Err(fault),
+                // Whether the upgrade fails is for a try at the whole of it to say.
+                (Upgraded::Done { commit, .. }, _) if is_step => (commit, known),
                 (Upgraded::Done { commit, failure }, _) => (commit, failure.or(known)),
                 (Upgraded::Refused(error), _) => (None, Some((to, error.message))),
                 (Upgraded::TooLarge, _) => return Ok(None),
@@ -267,6 +298,7 @@ impl Home<'_> {
                         });
                     });
                 }
+                Ok(Some((None, _))) if is_step => home.give_up_step(upgrade),
                 Ok(Some((None, verdict))) => {
                     drop(share);
                     if verdict.failure.is_some() && home.env.since(started) > QUICK_FAILURE {
@@ -281,6 +313,7 @@ impl Home<'_> {
                         Some(memory_bytes) => {
                             home.try_upgrade(SlowUpgrade { memory_bytes, ..upgrade })
                         }
+                        None if is_step => home.give_up_step(upgrade),
                         None => home.rewrite(db, upgrade.call),
                     }
                 }
@@ -290,6 +323,12 @@ impl Home<'_> {
                 }
             }
         });
+    }
+
+    fn give_up_step(&mut self, SlowUpgrade { db, to, call, .. }: SlowUpgrade) {
+        self.leader.rewrites.note_no_step(db, to);
+        self.lock(db).release();
+        call.into_iter().for_each(|call| self.dispatch(call));
     }
 
     fn end_slow_upgrade(&mut self, db: DbId, verdict: Verdict, call: Option<Call>) {

@@ -30,6 +30,8 @@ pub struct Rewrites {
     waiting: BTreeMap<DbId, Waiting>,
     /// The upgrades that requests have asked for, and the room that their rows are known to need.
     asked_for: BTreeMap<DbId, u64>,
+    /// The first version that each of these is known not to reach in memory.
+    no_step: BTreeMap<DbId, Version>,
     /// Each holds its database's lock.
     writes: VecDeque<(LargeWrite, Box<Rewrite>, View)>,
 }
@@ -120,6 +122,14 @@ impl Rewrites {
         self.asked_for.get_mut(&db)
     }
 
+    pub fn may_step_to(&self, db: DbId, to: Version) -> bool {
+        self.no_step.get(&db).is_none_or(|first| to < *first)
+    }
+
+    pub fn note_no_step(&mut self, db: DbId, to: Version) {
+        self.no_step.insert(db, to);
+    }
+
     pub fn note_upgraded(&mut self, db: DbId) {
         self.asked_for.remove(&db);
     }
@@ -132,6 +142,9 @@ impl Rewrites {
     pub fn due(&mut self, state: &State, now: Duration) -> Vec<(DbId, NextTry)> {
         self.waiting.retain(|db, _| state.databases.contains_key(db));
         self.asked_for.retain(|db, _| state.databases.contains_key(db));
+        self.no_step.retain(|db, first| {
+            state.databases.get(db).is_some_and(|it| it.identity.version < *first)
+        });
         let mut due = Vec::from_iter(self.waiting.iter().filter(|(_, it)| it.until <= now));
         due.sort_by_key(|(_, waiting)| waiting.until);
         due.into_iter().map(|(db, waiting)| (*db, waiting.next)).collect()

@@ -1,7 +1,7 @@
 //! Upgrades that are too large for memory, with something going wrong at each step.
 
 use crate::fleet::*;
-use crate::serving::{publish, with_app, within};
+use crate::serving::{next_version, publish, with_app, within};
 use std::sync::Arc;
 use tidewater_edge::Reply;
 use tidewater_model::changes::Key;
@@ -325,8 +325,7 @@ fn p4_a_crash_while_a_backfill_is_buffered_leaves_all_of_it_or_none() {
     }
 }
 
-#[test]
-fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again() {
+fn larger_than_the_buffer() -> (Fleet, Vec<Arc<AppVersion>>) {
     let mut fleet =
         Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 1 << 20));
     let mut versions = with_app(&mut fleet, LARGE);
@@ -336,6 +335,12 @@ fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writ
         fleet.sql(A, LARGE, "UPDATE t SET n = id WHERE n IS NULL");
         fleet.wait(2.0);
     }
+    (fleet, versions)
+}
+
+#[test]
+fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again() {
+    let (mut fleet, mut versions) = larger_than_the_buffer();
     fleet.lake.down = true;
     fleet.fill(A, DB, 1);
     publish(&mut fleet, &mut versions, BACKFILL, false);
@@ -349,6 +354,59 @@ fn p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writ
     fleet.lake.down = false;
     check_backfilled(&mut fleet, A, LARGE);
     assert!(fleet.lake.buffered_parts.is_empty());
+}
+
+/// In an outage, the database is on version 2, and versions 3 and 4 come before any request does.
+/// The backfill in one of them doesn't fit the buffer.
+fn put_off_across(third: &str, fourth: &str) -> Fleet {
+    let (mut fleet, mut versions) = larger_than_the_buffer();
+    fleet.lake.down = true;
+    fleet.fill(A, DB, 1);
+    versions.push(next_version(&versions, third, false));
+    publish(&mut fleet, &mut versions, fourth, false);
+    fleet.until("it is put off", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
+    assert_eq!(describe(&mut fleet, A, LARGE).version, Version(2));
+    fleet
+}
+
+fn check_reaches_version_4(fleet: &mut Fleet, sum: i64) {
+    fleet.lake.down = false;
+    fleet.until("it is upgraded", |fleet| describe(fleet, A, LARGE).version == Version(4));
+    assert_eq!(fleet.sql(A, LARGE, SUM), [[sum.into()]]);
+    assert_eq!(describe(fleet, A, LARGE).failed_upgrade, None);
+    fleet.check_members(A, LARGE);
+    fleet.check_lake(A, LARGE);
+}
+
+#[test]
+fn p9_a_version_before_the_one_that_is_put_off_is_served() {
+    for (has_new_leader, is_full) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut fleet = put_off_across("UPDATE t SET n = n + 7 WHERE id = 1", BACKFILL);
+        while is_full && rows(&sql_reply(fleet.run(A, DB, request(&insert(10))))).is_ok() {}
+        if has_new_leader {
+            crash(&mut fleet, false);
+        }
+        assert_eq!(value(as_version(&mut fleet, 3, SUM)), 7.into());
+        assert_eq!(describe(&mut fleet, A, LARGE).failed_upgrade.unwrap().0, Version(4));
+        assert_eq!(code(&as_version(&mut fleet, 4, SUM)), Some(Code::Unavailable));
+        assert_eq!(code(&fleet.run(A, LARGE, request(SUM))), Some(Code::Unavailable));
+        check_reaches_version_4(&mut fleet, ROWS + 7);
+    }
+}
+
+#[test]
+fn p9_a_version_that_is_itself_too_large_is_refused_and_holds_no_writer() {
+    let mut fleet = put_off_across(BACKFILL, "ALTER TABLE t ADD note");
+    while fleet.now().steady.as_secs() < 60 {
+        assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Unavailable));
+        fleet.wait(0.5);
+    }
+    // No further try at it would end.
+    (fleet.stall_jobs, fleet.stall_transactions) = (true, true);
+    assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Unavailable));
+    check_old_writers_are_not_held(&mut fleet);
+    fleet.stall_jobs = false;
+    check_reaches_version_4(&mut fleet, ROWS);
 }
 
 /// Most of a backfill that takes half of the buffer is in there, as the lake is away.

@@ -27,7 +27,7 @@ cases! {
     promise_lock_is_not_in_force_while_an_upgrade_waits_its_turn,
     loss_table_taken_for_a_search_shadow_is_dropped,
     promise_every_reader_agrees_after_each_release,
-    promise_large_release_stops_reads_of_an_older_version fails with "as version 2 within 45 s, got None",
+    promise_large_release_stops_reads_of_an_older_version,
     promise_every_reader_agrees_after_random_releases,
     promise_healthy_database_refuses_reads_while_a_neighbour_upgrades,
     promise_stale_own_view_strands_a_database_on_a_retired_version,
