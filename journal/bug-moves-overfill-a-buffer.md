@@ -22,8 +22,11 @@ No entry is applied differently, and no format changed.
 **Cost.** A database with unconfirmed records stays where it is while any member of its target has a full buffer or disk. So an evacuation
 in a long outage may wait where it used to overfill an edge.
 
-**Left as it is.** A follower reports once a second, so writes can pass its cap by about a second's worth. That seems to be the 27.9 MiB, and a peak of
-30.1 MiB after the fix, but neither was traced. The experiment itself now stays at 22.3 MiB.
+**Writes passed the cap too.** After that fix the experiment stayed at 22.3 MiB, but the check still saw 30.1 MiB, and 26.5 MiB in a shorter run. Only members of the spanning
+group in other regions come near that. They reported their room once a second, and a leader whose own buffer was half empty went by the stale figure. A scenario with
+no move reached 1.23 times the cap that way. They now report at each upkeep, ten times a second, while they are short. What is written in that time and a round trip
+can still pass the last sixteenth of a small buffer, as the manual says. Taking each write off the reported figure was not built: it bounds only one leader of several, and
+would refuse writes for 3 s after a shortage had ended.
 
-**Tests.** In the edge's scenarios: `p9_a_move_into_a_spanning_group_overfills_no_follower`,
+**Tests.** In the edge's scenarios: `p9_quick_writes_to_a_spanning_group_overfill_no_follower`, `p9_a_move_into_a_spanning_group_overfills_no_follower`,
 `p9_records_that_a_full_target_turns_away_take_none_of_its_buffer` and `p9_a_large_commit_just_before_the_seal_overfills_no_target`.

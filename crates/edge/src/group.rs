@@ -211,6 +211,7 @@ impl Group {
         self.tend_copies(env);
         self.audit_successors(env);
         self.repairs.ask(env, &self.replica);
+        self.report_room_left(env);
         if let Some(mut home) = self.home(env) {
             home.upkeep();
         } else if (self.was_behind || env.are_checkpoints_behind())
@@ -221,13 +222,21 @@ impl Group {
         }
     }
 
-    /// A follower can't refuse what its leader sends, so it says when it is short of room.
-    pub fn report_shortage(&self, env: &mut Env, is_short_of_memory: bool) {
+    /// What the leader takes before it hears this may pass the buffer's cap, so each upkeep says it.
+    fn report_room_left(&self, env: &mut Env) {
         let id = self.replica.id;
-        let leader = env.raft.leader(id).filter(|leader| *leader != env.me());
-        if let (Some(leader), Some(left)) = (leader, env.room.shortage()) {
+        if let Some(left) = env.room.shortage()
+            && let Some(leader) = env.raft.leader(id).filter(|leader| *leader != env.me())
+        {
             env.send(leader, PeerMessage::new(id, Body::Shortage(left)));
         }
+    }
+
+    /// A follower can't refuse what its leader sends, so it says when it is short of room.
+    pub fn report_shortage(&self, env: &mut Env, is_short_of_memory: bool) {
+        self.report_room_left(env);
+        let id = self.replica.id;
+        let leader = env.raft.leader(id).filter(|leader| *leader != env.me());
         if let (Some(leader), Some(left)) = (leader, env.room.scarce_headroom()) {
             env.send(leader, PeerMessage::new(id, Body::Headroom(left)));
         }

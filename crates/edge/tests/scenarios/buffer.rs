@@ -98,9 +98,8 @@ fn p9_records_that_a_full_target_turns_away_take_none_of_its_buffer() {
     assert_eq!(move_within_caps(&mut fleet, (B, route(A)), &guests, |_| {}), 0);
 }
 
-#[test]
-fn p9_a_move_into_a_spanning_group_overfills_no_follower() {
-    let mut fleet = Fleet::with(|config| config.buffer_bytes = 256 << 10);
+/// A group whose leader is one of `B`'s members, and whose followers are two of `A`'s.
+fn found_spanning(fleet: &mut Fleet) -> GroupRoute {
     let members = [4, 1, 2].map(NodeId).to_vec();
     let spanning = GroupRoute { group: GroupId(4), region: "wide".into(), members };
     for node in &spanning.members {
@@ -108,6 +107,32 @@ fn p9_a_move_into_a_spanning_group_overfills_no_follower() {
     }
     fleet.until("it registers", |fleet| fleet.lake.complete.len() == 3);
     assert_eq!(fleet.leader(spanning.group), NodeId(4));
+    spanning
+}
+
+#[test]
+fn p9_quick_writes_to_a_spanning_group_overfill_no_follower() {
+    for tenths in [0.0, 3.0, 6.0] {
+        let mut fleet = Fleet::with(|config| config.buffer_bytes = 256 << 10);
+        let (spanning, db) = (found_spanning(&mut fleet).group, DbId(11));
+        fleet.create(spanning, db);
+        fleet.lake.down = true;
+        (0..90).for_each(|_| fleet.fill(A, DB, 4));
+        fleet.wait(2.0 + tenths / 10.0);
+        // About half of the buffer in a second.
+        while rows(&sql_reply(fleet.run(spanning, db, request(&insert(4))))).is_ok() {
+            fleet.wait(0.01);
+        }
+        fleet.wait(1.0);
+        let used = fleet.buffered(NodeId(1));
+        assert!((220 << 10..=256 << 10).contains(&used), "{used} bytes are in a buffer of 256 KiB");
+    }
+}
+
+#[test]
+fn p9_a_move_into_a_spanning_group_overfills_no_follower() {
+    let mut fleet = Fleet::with(|config| config.buffer_bytes = 256 << 10);
+    let spanning = found_spanning(&mut fleet);
     let (heavy, light) = (DbId(11), DbId(12));
     [heavy, light].into_iter().for_each(|db| fleet.create(B, db));
     fleet.lake.down = true;
