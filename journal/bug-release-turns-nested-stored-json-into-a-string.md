@@ -19,5 +19,9 @@
 Found by the tester of the fixes of releases and imports: `stop_release_computes_a_kept_stored_column_and_fails`. A kept column's formula
 can give an error on a row whose JSON is text by now, which failed the upgrade. Now only the formulas that a computed column reads are run.
 
-**Still open:** the same error where it does read that column: `stop_release_reads_a_stored_column_that_cannot_be_computed_again`, which is
-expected to fail. SQLite's programs can't catch an error, and not running the formula quotes JSON in silence, which is worse than a refusal.
+The same error came where it does read that column: `stop_release_reads_a_stored_column_that_cannot_be_computed_again`. Now no formula is run
+if no computed column can tell JSON from text. Nor is one whose outermost call always gives JSON, as its subtype is known.
+
+**Still open:** a formula such as `json_extract(…)`, whose subtype depends on its row, under a column that builds JSON:
+`stop_release_nests_an_extracted_column_that_cannot_be_computed_again`, which is expected to fail. The stored text `{"n":1}` may have been an object
+or a string, and the row no longer says which. A guess would be wrong in silence, which is worse than a refusal. SQLite can't update such a row either.

@@ -20,12 +20,36 @@ static void twRenameListedColumn(Parse *pParse, RenameCtx *p, IdList *pList){
   }
 }
 
+/* Whether every text that a column's formula gives is JSON. */
+static int twIsAlwaysJson(Table *pTab, int iCol){
+  static const char *const azBuilders[] = {
+    "json", "json_array", "json_array_insert", "json_insert", "json_object", "json_patch",
+    "json_quote", "json_remove", "json_replace", "json_set", "->", 0
+  };
+  return twIsCallOf(sqlite3ColumnExpr(pTab, &pTab->aCol[iCol]), azBuilders);
+}
+
+/* Whether a generated column that the copy doesn't give can tell JSON from text. */
+static int twReadsSubtypes(Parse *pParse, Table *pTab){
+  Walker w;
+  int i;
+  memset(&w, 0, sizeof(w));
+  w.xExprCallback = twFindSubtypeReader;
+  w.u.aiCol = (int*)pParse->db;
+  for(i=0; i<pTab->nCol; i++){
+    if( (pTab->aCol[i].colFlags & COLFLAG_GENERATED) && !twIsGiven(pParse, pTab, i)
+     && sqlite3WalkExpr(&w, sqlite3ColumnExpr(pTab, &pTab->aCol[i]))==WRC_Abort ) return 1;
+  }
+  return 0;
+}
+
 /* A stored column that is computed nests another's JSON, which it knows by a subtype that no stored
-** value has. So if it reads one that a copy gives, that formula is run too, for its subtype alone. */
+** value has. So one that it reads, and that a copy gives, needs its subtype again. That may take
+** running its formula, which can fail now that the JSON in its row is plain text. */
 static void twAwaitSubtypes(Parse *pParse, Table *pTab){
   Walker w;
-  TwNeeds *p = pParse->db->twGivesStored ? twNoNeeds(pParse->db, pTab, &w) : 0;
-  int i;
+  int i, isWanted = pParse->db->twGivesStored && twReadsSubtypes(pParse, pTab);
+  TwNeeds *p = isWanted ? twNoNeeds(pParse->db, pTab, &w) : 0;
   if( p==0 ) return;
   for(i=0; i<pTab->nCol; i++){
     if( (pTab->aCol[i].colFlags & COLFLAG_STORED) && !twIsGiven(pParse, pTab, i) ) twNeedColumn(p, i);
@@ -39,12 +63,16 @@ static void twAwaitSubtypes(Parse *pParse, Table *pTab){
 
 /* Says whether the column was given, and is now ready in `reg`. */
 static int twTakeSubtype(Parse *pParse, Table *pTab, int iCol, int reg){
-  int regComputed, regSubtype;
+  int regSubtype;
   if( !twIsGiven(pParse, pTab, iCol) ) return 0;
-  regComputed = ++pParse->nMem;
   regSubtype = ++pParse->nMem;
-  sqlite3ExprCodeGeneratedColumn(pParse, pTab, &pTab->aCol[iCol], regComputed);
-  sqlite3VdbeAddOp2(pParse->pVdbe, OP_GetSubtype, regComputed, regSubtype);
+  if( twIsAlwaysJson(pTab, iCol) ){
+    sqlite3VdbeAddOp2(pParse->pVdbe, OP_Integer, JSON_SUBTYPE, regSubtype);
+  }else{
+    int regComputed = ++pParse->nMem;
+    sqlite3ExprCodeGeneratedColumn(pParse, pTab, &pTab->aCol[iCol], regComputed);
+    sqlite3VdbeAddOp2(pParse->pVdbe, OP_GetSubtype, regComputed, regSubtype);
+  }
   sqlite3VdbeAddOp2(pParse->pVdbe, OP_SetSubtype, regSubtype, reg);
   pTab->aCol[iCol].colFlags &= ~COLFLAG_NOTAVAIL;
   return 1;
