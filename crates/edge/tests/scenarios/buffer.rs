@@ -195,6 +195,20 @@ fn reads_that_need_an_upgrade_go_on_when_the_leaders_disk_is_full() {
 }
 
 #[test]
+fn reads_that_need_a_small_upgrade_go_on_when_two_disks_are_full() {
+    let (mut fleet, db) = (Fleet::with(|config| config.raft.ballast_bytes = 1 << 20), DbId(11));
+    let mut versions = with_app(&mut fleet, db);
+    publish(&mut fleet, &mut versions, "ALTER TABLE t ADD COLUMN more", false);
+    for node in route(A).members.iter().take(2) {
+        fleet.disks[node].set_capacity(Some(fleet.disks[node].used_bytes()));
+    }
+    fleet.wait(5.0);
+    crate::open_bug::fails_with("too full for that", || {
+        assert_eq!(fleet.sql(A, db, "SELECT count(*) FROM t"), [[0.into()]]);
+    });
+}
+
+#[test]
 fn history_is_called_complete_only_up_to_what_the_lake_has() {
     let mut fleet = Fleet::new();
     fleet.lake.takes_no_records = true;
