@@ -24,8 +24,9 @@ in a long outage may wait where it used to overfill an edge.
 
 **Writes passed the cap too.** After that fix the experiment stayed at 22.3 MiB, but the check still saw 30.1 MiB, and 26.5 MiB in a shorter run. Only members of the spanning
 group in other regions come near that. They reported their room once a second, and a leader whose own buffer was half empty went by the stale figure. A scenario with
-no move reached 1.23 times the cap that way. They now report at each upkeep, ten times a second, while they are short. What is written in that time and a round trip
-can still pass the last sixteenth of a small buffer, as the manual says. Taking each write off the reported figure was not built: it bounds only one leader of several, and
+no move reached 1.23 times the cap that way. They now report at each upkeep, ten times a second, while they are short. The scenario stays under its cap. But a follower counts a record
+only once it is applied, so what is written in that time and about two round trips can still pass the last sixteenth of a small buffer, as the manual says. The shorter run, on a
+loaded machine, still reached 26.2 MiB, which shows no gain. Taking each write off the reported figure was not built: it bounds only one leader of several, and
 would refuse writes for 3 s after a shortage had ended.
 
 **Tests.** In the edge's scenarios: `p9_quick_writes_to_a_spanning_group_overfill_no_follower`, `p9_a_move_into_a_spanning_group_overfills_no_follower`,
