@@ -1,7 +1,7 @@
 //! The target's leader: logs each parcel that it is offered, and answers once that is applied.
 
 use super::overlap::Overlap;
-use super::{Answer, Head, Offer, Parcel, Part};
+use super::{Answer, Head, Offer, Outcome, Parcel, Part};
 use crate::entry::{Item, Packed};
 use crate::env::Env;
 use crate::home::{Home, Waiter};
@@ -15,6 +15,8 @@ use tidewater_replication::Disk;
 const WAITING_PARCELS: usize = 64;
 /// Pages whose source has said nothing for this long are dropped. It can always start again.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+/// A source whose time is further ahead than this has had wrong clocks, or else this group has.
+const MOST_AHEAD: Duration = Duration::from_secs(10);
 
 fn answer(env: &mut Env, to: NodeId, source: GroupId, offer: u64, answer: Answer) {
     env.send(to, PeerMessage::new(source, Body::Answer { offer, answer }));
@@ -34,6 +36,10 @@ impl Home<'_> {
     pub fn take_offer(&mut self, from: NodeId, offer: Offer) {
         let Offer { number, ref needs, ref versions, urgent, ref parcel, .. } = offer;
         let source = parcel.source.group;
+        if let Some(declined) = self.decline_if_ahead(&offer) {
+            let outcomes = parcel.parts.iter().map(|_| Outcome::Declined(declined.clone()));
+            return answer(self.env, from, source, number, Answer::Outcomes(outcomes.collect()));
+        }
         // A gap shows up below, as a need.
         let _ = self.publish(versions);
         let have = needs.iter().map(|(app, need)| (*app, self.leader.apps.newest(*app), need));
@@ -57,6 +63,21 @@ impl Home<'_> {
             Some(_) => answer(home.env, from, source, number, Answer::Busy),
             None => home.log_offer(from, offer, &overlap),
         });
+    }
+
+    /// Taking a parcel's time would misdate the writes of every database here, until that time came.
+    /// But a sealed database is served nowhere until its parcel is logged.
+    fn decline_if_ahead(&self, offer: &Offer) -> Option<String> {
+        let now = self.leader.log.trusted_time(self.env).max(self.replica.state.time);
+        let ahead = offer.time.since(now);
+        let is_sealed = offer.parcel.parts.iter().any(|part| part.head.sealed);
+        (ahead > MOST_AHEAD && !is_sealed).then(|| {
+            format!(
+                "the commit times of its home are {} s ahead of the target's clock: check the \
+                 clocks of both, and move it once that time has passed",
+                ahead.as_secs()
+            )
+        })
     }
 
     fn log_offer(&mut self, from: NodeId, offer: Offer, overlap: &Overlap) {

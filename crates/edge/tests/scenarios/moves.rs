@@ -3,6 +3,7 @@
 use crate::counting;
 use crate::fleet::*;
 use crate::serving::{begin, with_app, within};
+use std::time::Duration;
 use tidewater_edge::Reply;
 use tidewater_model::home::{GroupCall, GroupReply, NodeCall, Refusal, Verdict};
 use tidewater_model::record::Event;
@@ -33,6 +34,30 @@ fn seal(fleet: &mut Fleet) -> tidewater_edge::CallId {
     rows(&sql_reply(fleet.run(A, DB, within(session, "COMMIT")))).unwrap();
     fleet.until("it is sealed", |fleet| is_sealed(fleet));
     moving
+}
+
+#[test]
+fn a_move_does_not_spread_the_time_of_clocks_that_were_fast() {
+    let (mut fleet, resident) = (Fleet::new(), DbId(11));
+    fleet.create(B, resident);
+    fleet.ahead.extend(route(A).members.iter().map(|node| (*node, Duration::from_secs(60))));
+    fleet.wait(5.0);
+    fleet.fill(A, DB, 1);
+    fleet.ahead.clear();
+    fleet.wait(5.0);
+    let moved = result(fleet.call(A, move_to(B, DB)));
+    fleet.fill(B, resident, 1);
+    fleet.check_lake(B, resident);
+    assert!(fleet.lake.records[&resident].last().unwrap().time <= fleet.now().wall);
+    assert!(
+        matches!(&moved, Err(Refusal::Failed(it)) if it.message.contains("ahead")),
+        "{moved:?}"
+    );
+
+    fleet.fill(A, DB, 1);
+    fleet.wait(60.0);
+    result(fleet.call(A, move_to(B, DB))).unwrap();
+    assert_eq!(fleet.contents(B, DB).len(), 2);
 }
 
 #[test]
