@@ -151,7 +151,7 @@ impl Router {
     }
 
     /// Corrects a home's `NOT_FOUND`. A delete reaches the catalog first, so a database that is
-    /// still live there has not been deleted, but lost.
+    /// still live there has not been deleted, but lost, unless it has only just arrived.
     pub async fn unless_lost(&self, db: DbId, error: Error) -> Error {
         if error != absent() {
             return error;
@@ -159,12 +159,20 @@ impl Router {
         let sql = Sql::new("SELECT name FROM databases WHERE id = ? AND state = 'live'").bind(db);
         match self.catalog().read(sql, |row| row.get::<String>()).await.as_deref() {
             Ok([]) => error,
+            Ok([name, ..]) if Box::pin(self.is_at_home(db)).await => {
+                Code::Unavailable.error(format!("{name} had yet to reach its home: try again"))
+            }
             Ok([name, ..]) => Code::Unavailable.error(format!(
                 "the home of {name} has lost it: try again once `tidewater lake reseed` has run to \
                  its end"
             )),
             Err(failure) => failure.clone(),
         }
+    }
+
+    async fn is_at_home(&self, db: DbId) -> bool {
+        let Ok(Some(mut home)) = self.find_by_id(db).await else { return false };
+        self.call_home(&mut home, GroupCall::Describe(db), Timeouts::COMMIT).await.is_ok()
     }
 
     pub(crate) async fn find_by_id(&self, db: DbId) -> Result<Option<Home>> {
