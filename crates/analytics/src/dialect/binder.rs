@@ -5,7 +5,7 @@
 
 use super::overloads::{self, Body};
 use super::types::{Role, Type};
-use super::{Uses, advice, casts, sets, syntax, totals};
+use super::{Uses, advice, casts, sets, syntax, tags, totals};
 use crate::mixed::Spelling;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -59,6 +59,8 @@ pub struct Binder {
     pub parameters: Option<ParamValues>,
     /// Whether a recursive query's columns have its first term's roles. See [`super::roles_hold`].
     pub carries_roles: bool,
+    /// Whether calls get [`tags`].
+    pub tags_parts: bool,
 }
 
 impl Binder {
@@ -105,7 +107,7 @@ impl ExprPlanner for Binder {
             }
             (_, left) => within_size(&op.to_string(), vec![left, right], &call)?,
         };
-        Ok(PlannerResult::Planned(bound))
+        Ok(PlannerResult::Planned(if self.tags_parts { tags::with_tags(bound)? } else { bound }))
     }
 }
 

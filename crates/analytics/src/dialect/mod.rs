@@ -20,6 +20,7 @@ mod recursion;
 mod sets;
 mod shared;
 mod syntax;
+mod tags;
 mod time;
 mod totals;
 mod types;
@@ -36,6 +37,7 @@ pub use syntax::{
     Grammar, Meter, column_or_item, first_items, is_isnull, label_at, label_shown, lower, selects,
     unbracket, unbracket_sorted,
 };
+pub use tags::{is_clash, without_tags};
 pub use time::clock_text;
 pub use time::interval::{interval_keys, interval_text};
 pub use types::{Role, is_json};

@@ -6,6 +6,7 @@
 mod distinctness;
 mod filters;
 mod forget;
+mod grouping;
 mod growth;
 mod held;
 mod in_parts;
@@ -18,11 +19,13 @@ mod pause;
 mod projecting;
 mod reordering;
 mod repeats;
+mod sharing;
 mod uniqueness;
 mod window_keys;
 
 pub use distinctness::Distinctness;
 pub use forget::Forget;
+pub use grouping::resolve_grouping;
 pub use growth::check_growth;
 pub use held::{held, released};
 pub use in_parts::InParts;
@@ -78,8 +81,11 @@ macro_rules! passing_methods {
 use passing_methods;
 
 pub fn logical_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let guarded: [Arc<dyn OptimizerRule + Send + Sync>; 2] =
-        [Arc::new(filters::Filters::new()), Arc::new(reordering::Reordering::default())];
+    let guarded: [Arc<dyn OptimizerRule + Send + Sync>; 3] = [
+        Arc::new(filters::Filters::new()),
+        Arc::new(reordering::Reordering::default()),
+        Arc::new(sharing::Sharing::default()),
+    ];
     let mut rules: Vec<Arc<dyn OptimizerRule + Send + Sync>> = Vec::new();
     for rule in Optimizer::new().rules {
         if uniqueness::BELIEVERS.contains(&rule.name()) {

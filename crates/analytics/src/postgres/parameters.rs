@@ -60,6 +60,20 @@ fn cast_of(expr: &Expr) -> Option<(usize, Type)> {
     Some((place_of(expr)?, of))
 }
 
+/// The same for a date, a timestamp or an interval.
+fn time_cast_of(expr: &Expr) -> Option<(usize, Type)> {
+    use ast::{DataType::*, TimezoneInfo};
+    let Expr::Cast { expr, data_type, .. } = expr else { return None };
+    let of = match data_type {
+        Date => Type::DATE,
+        Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::TIMESTAMP,
+        Timestamp(..) => Type::TIMESTAMPTZ,
+        Interval { .. } => Type::INTERVAL,
+        _ => return None,
+    };
+    Some((place_of(expr)?, of))
+}
+
 fn exprs_in(arguments: &[FunctionArg]) -> impl Iterator<Item = &Expr> {
     arguments.iter().filter_map(|argument| match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
@@ -123,7 +137,17 @@ impl Placeholders {
 
     fn note_call(&mut self, name: &ast::ObjectName, arguments: &[FunctionArg]) {
         let is_number = |expr: &Expr| expr.to_string().parse::<i64>().is_ok();
-        let (constants, of) = match &*name.to_string() {
+        let name = name.to_string();
+        // No plan shows these: a series needs its values, and `to_timestamp` takes text too.
+        let typed = exprs_in(arguments).filter_map(|argument| match &*name {
+            "generate_series" | "range" => time_cast_of(argument),
+            "to_timestamp" if arguments.len() == 1 => Some((place_of(argument)?, Type::FLOAT8)),
+            _ => None,
+        });
+        for (place, of) in typed {
+            self.written.entry(place).or_insert(of);
+        }
+        let (constants, of) = match &*name {
             "ntile" => (0..1, Type::INT8),
             "lag" | "lead" | "nth_value" => (1..2, Type::INT8),
             "string_agg" => (1..2, Type::TEXT),

@@ -1,6 +1,6 @@
 //! Feeds an aggregate its values in sorted order, so that it rounds the same way every time.
 //!
-//! This serves the statistical functions, and `DISTINCT` sums. Each takes one or two 64-bit numbers
+//! This serves the statistical functions, `DISTINCT` sums, and bits over a frame that moves. Each takes one or two 64-bit numbers
 //! and skips rows with a NULL. The price is memory: 16 bytes a row, within the query's limit.
 
 use super::sum;
@@ -23,7 +23,7 @@ pub fn is_statistical(function: &str) -> bool {
 pub fn functions() -> impl Iterator<Item = AggregateUDF> {
     let statistical = all_default_aggregate_functions().into_iter();
     let statistical = statistical
-        .filter(|function| is_statistical(function.name()) || function.name() == "bit_xor");
+        .filter(|function| is_statistical(function.name()) || function.name().starts_with("bit_"));
     statistical.chain(sum::functions().map(Arc::new)).map(sorted)
 }
 

@@ -6,7 +6,7 @@
 
 use super::aggregates::{order_free, shows_order};
 use super::order::break_ties;
-use super::sorted::is_statistical;
+use super::sorted::{is_statistical, sorted};
 use crate::rewrite::columns_of;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, plan_err};
@@ -29,6 +29,12 @@ pub fn exact(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
     {
         let params = &mut call.params;
         *function = order_free(function.clone(), &mut params.args, params.distinct, schema)?;
+        // DataFusion's own can't take a row out of a frame.
+        if matches!(function.name(), "bit_and" | "bit_or")
+            && !params.window_frame.start_bound.is_unbounded()
+        {
+            *function = sorted(function.clone()).into();
+        }
     }
     Ok(call.into())
 }

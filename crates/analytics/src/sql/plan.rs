@@ -172,19 +172,36 @@ impl Planner {
         }
     }
 
-    /// A recursive query's later term is planned before it is known whether it keeps the first's roles.
     async fn read_as(
         &self,
         statement: &ast::Statement,
         parameters: Option<ParamValues>,
     ) -> Result<LogicalPlan> {
+        match self.with_roles(statement, parameters.clone(), false).await {
+            Err(error) if self.uses.is_some() && dialect::is_clash(&error.message) => {
+                let plan = self.with_roles(statement, parameters, true).await?;
+                let plan =
+                    optimizer::check_growth(&plan, self.statement.words.tokens).map(|()| plan);
+                plan.and_then(dialect::without_tags).map_err(for_user)
+            }
+            plan => plan,
+        }
+    }
+
+    /// A recursive query's later term is planned before it is known whether it keeps the first's roles.
+    async fn with_roles(
+        &self,
+        statement: &ast::Statement,
+        parameters: Option<ParamValues>,
+        tags_parts: bool,
+    ) -> Result<LogicalPlan> {
         if self.statement.words.contains("recursive")
-            && let Ok(plan) = self.bind(statement, parameters.clone(), true).await
+            && let Ok(plan) = self.bind(statement, parameters.clone(), true, tags_parts).await
             && dialect::roles_hold(&plan)
         {
             return Ok(plan);
         }
-        self.bind(statement, parameters, false).await
+        self.bind(statement, parameters, false, tags_parts).await
     }
 
     async fn bind(
@@ -192,6 +209,7 @@ impl Planner {
         statement: &ast::Statement,
         parameters: Option<ParamValues>,
         carries_roles: bool,
+        tags_parts: bool,
     ) -> Result<LogicalPlan> {
         let query = match statement {
             ast::Statement::Explain { statement, .. } => statement,
@@ -211,7 +229,8 @@ impl Planner {
         let mut query = query.clone();
         let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut query, &mut optimizer::HiddenKey);
         let session = match self.uses.clone() {
-            Some(uses) => Binder { uses, parameters, carries_roles }.added_to(self.session.clone()),
+            Some(uses) => Binder { uses, parameters, carries_roles, tags_parts }
+                .added_to(self.session.clone()),
             None => self.session.clone(),
         };
         let plan = dialect::plan_statement(session, query, self.uses.is_some()).await;
@@ -257,7 +276,10 @@ impl Planner {
         } else if self.parallel && !matches!(plan, LogicalPlan::DescribeTable(_)) {
             plan = repeatable::settle_order(repeatable::settle_repeated_windows(plan)?)?;
         }
-        let plan = dialect::with_plain_results(repeatable::line_up(plan)?)?;
+        let mut plan = dialect::with_plain_results(repeatable::line_up(plan)?)?;
+        if self.statement.words.contains("grouping") {
+            plan = optimizer::resolve_grouping(plan, self.session.config_options())?;
+        }
         let plan = self.session.optimize(&optimizer::guard_lists(plan)?)?;
         let mut plan = optimizer::without_repeated_keys(optimizer::released(plan)?)?;
         if self.parallel {

@@ -115,7 +115,13 @@ fn items(text: &str) -> Option<Vec<Option<String>>> {
 fn is_among(call: &Call, values: Vec<Value>) -> Result<Expr> {
     let [value, array] = <[Value; 2]>::try_from(values).expect("it takes two");
     let listed = match (&array.expr, array.text()) {
-        (Expr::Placeholder(it), _) if matches!(value.of, Type::Bigint | Type::Double) => {
+        (Expr::Placeholder(it), _)
+            if matches!(value.of, Type::Bigint | Type::Double | Type::Boolean) =>
+        {
+            let value = match value.of {
+                Type::Boolean => call.passed_as(value, Type::Boolean)?,
+                _ => value,
+            };
             let field = Field::new("", DataType::new_list(value.data_type, true), true);
             let array = Placeholder::new_with_field(it.id.clone(), Some(field.into()));
             return Ok(own::array_has(Expr::Placeholder(array), value.expr));

@@ -417,7 +417,16 @@ impl Lowering<'_> {
             FunctionArg::Unnamed(FunctionArgExpr::Wildcard) if written == "count" => Ok(number(1)),
             other => Err(refusal(&format!("the argument {other}"))),
         });
-        let arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
+        // PostgreSQL's takes only seconds, so a quoted number is no date.
+        if let ("to_timestamp", [only @ Expr::Value(_)]) = (&*written, &mut arguments[..])
+            && only
+                .to_string()
+                .strip_prefix('\'')
+                .is_some_and(|it| it.trim_end_matches('\'').trim().parse::<f64>().is_ok())
+        {
+            *only = self.cast(only.clone(), &DataType::DoublePrecision, false)?;
+        }
         if is_scalar {
             return Ok(call(&written, arguments));
         }

@@ -6,6 +6,7 @@ cases! {
     loss_feed_skips_changes_as_current_setting_moves_the_snapshot,
     promise_bound_values_and_formats_agree,
     stop_asyncpg_cannot_bind_a_parameter_that_is_used_twice,
+    stop_asyncpg_cannot_bind_dates_to_a_series_or_a_list,
     stop_asyncpg_cannot_bind_ordinary_parameters,
     stop_asyncpg_cannot_compute_with_a_wide_integer,
     stop_catalog_query_cannot_sort_by_string_agg,
