@@ -53,7 +53,12 @@ impl Lake {
         }
         let oldest = self.database_at(db, Cut::at(horizon)).await?;
         let message = match oldest.map_or(Lsn(0), |oldest| oldest.position().lsn) {
-            oldest if oldest == lsn => return Ok(Cut::at(horizon)),
+            // Any other is read at the last snapshot that has that state.
+            oldest if oldest == lsn => {
+                let next = self.snapshot_of(&newest, Lsn(lsn.0 + 1), horizon).await?;
+                let before = next.map(|next| head.at_or_before(SnapshotId(next.0 - 1)));
+                return Ok(Cut::at(before.map_or(horizon, |before| before.max(horizon))));
+            }
             oldest if oldest > lsn => Code::PastRetention.error(format!(
                 "record {lsn} is past retention: the lake keeps this database from r{oldest}"
             )),

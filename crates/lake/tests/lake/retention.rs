@@ -81,6 +81,32 @@ fn p5_nineteen_months_cross_the_default_retention() {
 }
 
 #[test]
+fn p5_a_state_named_by_an_expired_record_is_read_while_the_horizon_moves() {
+    run(async {
+        let (node, mut world) =
+            start(1, |options| options.config.retention = jiff::Span::new().days(10)).await;
+        let (idle, busy) = (world.create(), world.create());
+        world.log(idle, Event::Write);
+        let lsn = world.databases[&idle].log.last().unwrap().record.lsn;
+        let mut found = None;
+        for day in 0..18 {
+            world.log(if day == 14 { idle } else { busy }, Event::Write);
+            world.settle(&node).await;
+            node.lake.maintain().await.unwrap();
+            if day == 14 {
+                let moment = Moment::Record { lsn, db: None };
+                found = node.lake.database(idle, Some(moment)).await.unwrap();
+            }
+            world.clock.advance(DAY);
+        }
+        let found = found.unwrap();
+        assert_eq!(found.position().lsn, lsn);
+        node.lake.rows(&found, TABLES[0]).try_concat().await.unwrap();
+        check::record(&node.lake, &world, idle, lsn).await;
+    });
+}
+
+#[test]
 fn p5_a_long_settled_run_is_cut_as_it_expires() {
     run(async {
         let (mut node, mut world) = start(10, |options| {
