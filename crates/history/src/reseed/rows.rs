@@ -43,11 +43,6 @@ impl Sink<'_> {
         if change.table != self.table {
             self.flush()?;
         }
-        *(if change.op == Op::Delete {
-            &mut self.counts.deleted
-        } else {
-            &mut self.counts.inserted
-        }) += 1;
         if self.record.is_some() {
             change.encode(&mut self.waiting.0);
             (self.waiting.1, self.table) = (self.waiting.1 + 1, change.table);
@@ -55,7 +50,9 @@ impl Sink<'_> {
         Ok(())
     }
 
+    /// `table` is `None` if the lake shows it as dropped. Its rows are then no loss.
     fn delete(&mut self, row: &StoredRow, table: Option<&Table>) -> Result<()> {
+        self.counts.deleted += u64::from(table.is_some());
         let (mut fields, columns) = (Vec::new(), table.map_or(&[][..], |table| &table.columns));
         for (column, value) in columns.iter().zip(row.values(columns)) {
             if table.is_some_and(|table| table.primary_key.contains(&column.id)) {
@@ -222,6 +219,7 @@ impl Sides<'_> {
                     sink.flush_if_full()?;
                     sink.delete(&held, definition(&held))?;
                 }
+                sink.counts.inserted += 1;
                 sink.add(Change { table: id, op: Op::Insert, key, row })
             })?;
         }

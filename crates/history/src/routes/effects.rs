@@ -72,8 +72,10 @@ pub fn of(
         for (lsn, tally) in tally(shared, span, eras)? {
             if reshapings.contains_key(&lsn) {
                 written.insert((lsn, id));
-            } else {
-                let held = &as_of(eras, lsn).held;
+            } else if let Era { held, until, .. } = as_of(eras, lsn)
+                // A reseed clears away the rows of dropped tables.
+                && until.is_none_or(|until| lsn < until)
+            {
                 effects.entry(lsn).or_default().tables.extend(tally.describe(&held.name(), held));
             }
         }
@@ -100,6 +102,8 @@ struct Tables(BTreeMap<TableId, Vec<Era>>);
 
 struct Era {
     since: Lsn,
+    /// The record that dropped it.
+    until: Option<Lsn>,
     held: Held,
     columns: Vec<Column>,
     key: Vec<usize>,
@@ -108,14 +112,20 @@ struct Era {
 
 impl Tables {
     fn note(&mut self, holdings: &Holdings) {
+        let since = holdings.state.position().lsn;
+        let ids = BTreeSet::from_iter(holdings.tables.iter().map(|held| held.table.id));
+        let gone = self.0.iter_mut().filter(|(id, _)| !ids.contains(id));
+        for era in gone.filter_map(|(_, eras)| eras.last_mut()) {
+            era.until.get_or_insert(since);
+        }
         for held in &holdings.tables {
             let eras = self.0.entry(held.table.id).or_default();
-            if eras.last().is_none_or(|era| era.held != *held) {
-                let (since, columns) = (holdings.state.position().lsn, held.columns());
+            if eras.last().is_none_or(|era| era.held != *held || era.until.is_some()) {
+                let columns = held.columns();
                 let key = key_places(&held.table, &columns);
                 let strays_by = if held.is_stored_by_key() { Vec::new() } else { key.clone() };
                 let pairing = Pairing { key: strays_by, values: Vec::new() };
-                eras.push(Era { since, held: held.clone(), columns, key, pairing });
+                eras.push(Era { since, until: None, held: held.clone(), columns, key, pairing });
             }
         }
     }

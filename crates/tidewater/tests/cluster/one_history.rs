@@ -129,7 +129,7 @@ fn a_group_that_is_put_back_stops_until_it_is_reseeded() {
     }
     let stopped = now();
     let expected = json!({
-        "acme": ["reseed", 30_003, 3],
+        "acme": ["reseed", 30_002, 3],
         "born": ["recover", null, null],
         "gone": ["delete", null, null],
         "moved": ["drop_copy", null, null],

@@ -79,5 +79,6 @@ cases! {
     wrong_restored_lake_keeps_a_lost_schema_version,
     wrong_running_lake_node_keeps_a_lost_schema_version,
     wrong_stalled_lake_node_answers_from_old_store,
+    wrong_timeline_says_a_reseed_deleted_rows_of_a_dropped_table,
     wrong_whole_cluster_put_back_reuses_snapshots,
 }
