@@ -17,11 +17,6 @@
 **Cost:** More restores ask for `--with-release` or `--without-release`. One across a release that changes rows also reads those own
 tables, and keeps up to a million more hashes.
 
-**Still open,** and expected to fail:
-
-- `stop_restore_cannot_leave_out_a_release_that_refills_a_search_table`. The statement that fills the new virtual table stays, and the scratch
-  table that it reads doesn't. No fix has been tried.
-
 The tester's name for the sixth case is `wrong_restore_without_release_breaks_a_foreign_key_and_converts_values`. The new column's type still converts the values, as an insert would, and the manual says so.
 
 ## What the tester of these fixes found
@@ -52,3 +47,16 @@ Refusing only on a clash with the home's numbers was not taken, as the app may g
 taken for a newer one.
 
 **Cost:** `--only-deleted` asks for a choice across a release that fills a number from other rows of the same table, such as a count of children.
+
+## A virtual table that is refilled from a scratch table
+
+`--without-release` failed with "no such table", as the statement that fills the new virtual table stayed, and the scratch table that it reads didn't
+(`stop_restore_cannot_leave_out_a_release_that_refills_a_search_table`). Now the statements that write such a table stay too. A first attempt followed it by
+name, and left the virtual table empty after a rename (`stop_restore_cannot_leave_out_a_release_that_passes_documents_on`). If the release also replaced a
+column or table, it is refused, since the scratch table may have missed the old values.
+
+A release that was left out and still lost values was refused with no cause, and with the advice to leave it out
+(`promise_restore_advises_leaving_out_a_release_that_is_left_out`). The refusal now names it, and advises only `--with-release`.
+
+**Still open:** `stop_restore_cannot_leave_out_a_release_whose_trigger_fills_a_scratch_table`, which is expected to fail. Keeping a scratch table that a trigger
+names was tried. That left the virtual table empty, or let the trigger change the app's rows. So that is refused as before, and so is one that is itself rebuilt.

@@ -66,7 +66,7 @@ pub fn between(
 /// table is changed by making it again, and may then get its rows back.
 pub fn is_refilled([before, after]: [&Connection; 2], name: &str) -> bool {
     let Ok(all) = before.prepare(&format!("SELECT * FROM {}", quote(name))) else { return false };
-    let columns = commas(all.column_names().into_iter().map(|it| format!("t.{}", quote(it))));
+    let columns = commas(all.column_names().map(|it| format!("t.{}", quote(it))));
     let select = format!("SELECT {columns} FROM {} t", quote(name));
     let (mut lacking, hasher) = (HashMap::<u64, i64>::new(), RandomState::new());
     let mut count = |file, step| {

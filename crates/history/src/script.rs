@@ -87,6 +87,14 @@ impl<'a> Script<'a> {
         false
     }
 
+    pub fn made_tables(&self) -> Vec<String> {
+        let ordinary = self.statements.iter().filter(|it| !self.tokens.is(it.start + 1, "VIRTUAL"));
+        ordinary
+            .filter(|it| !self.tokens.is(it.start + 1, "VIEW"))
+            .filter_map(|it| self.made(it))
+            .collect()
+    }
+
     fn names(&self, table: &str) -> Names {
         let rename = |statement: &Span| {
             let mut at = statement.start;

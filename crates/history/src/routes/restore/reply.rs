@@ -95,18 +95,29 @@ pub fn in_the_way(name: &str, blocking: &[Version], all: &[ReleaseReport]) -> Er
             }
             false => "",
         };
-        format!("release {} {}{differs}", release.version, Vec::from_iter(tables).join(", and "))
+        let still = if release.left_out { ", though it is left out," } else { "" };
+        format!(
+            "release {}{still} {}{differs}",
+            release.version,
+            Vec::from_iter(tables).join(", and ")
+        )
     };
-    let changing = all.iter().filter(|it| !it.left_out && !it.tables.is_empty());
+    let is_told = |it: &&ReleaseReport| !it.left_out || blocking.contains(&it.version);
+    let changing = all.iter().filter(is_told).filter(|it| !it.tables.is_empty());
     let effects: Vec<_> = changing.map(describe).collect();
-    let options = |option: &str| {
-        Vec::from_iter(blocking.iter().map(|it| format!("--{option}-release {it}"))).join(" ")
+    let options = |option: &str, versions: &[Version]| {
+        Vec::from_iter(versions.iter().map(|it| format!("--{option}-release {it}"))).join(" ")
+    };
+    let mut applied = blocking.to_vec();
+    applied.retain(|version| all.iter().any(|it| it.version == *version && !it.left_out));
+    let leave_out = match applied[..] {
+        [] => String::new(),
+        _ => format!("`{}` to leave that out, or ", options("without", &applied)),
     };
     Code::Conflict.error(format!(
         "the rows would not come back as they were, so {name} is unchanged. On their way from that \
-         moment, {}. Add `{}` to leave that out, or `{}` to accept it",
+         moment, {}. Add {leave_out}`{}` to accept it",
         effects.join("; "),
-        options("without"),
-        options("with")
+        options("with", blocking)
     ))
 }
