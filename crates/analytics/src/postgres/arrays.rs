@@ -46,6 +46,17 @@ pub fn spell_out_literal(expr: &mut Expr) {
     }
 }
 
+/// The library would take the rows of `= ANY (SELECT …)` for an array.
+pub fn among_rows(expr: &mut Expr) {
+    if let Expr::AnyOp { left, compare_op: op @ BinaryOperator::Eq, right, .. }
+    | Expr::AllOp { left, compare_op: op @ BinaryOperator::NotEq, right } = &*expr
+        && let Expr::Subquery(rows) = &**right
+    {
+        let negated = *op == BinaryOperator::NotEq;
+        *expr = Expr::InSubquery { expr: left.clone(), subquery: rows.clone(), negated };
+    }
+}
+
 /// The function that the library writes for `= ANY`, and negates for `<> ALL`.
 pub fn equals_any() -> ScalarUDF {
     EqualsAny(array_has_udf()).into()

@@ -43,6 +43,7 @@ pub fn plannable(statement: Statement) -> Statement {
         join_as_text(expr);
         arrays::clamp_subscripts(expr);
         arrays::spell_out_literal(expr);
+        arrays::among_rows(expr);
         ControlFlow::Continue(())
     });
     let _: ControlFlow<()> = visit_relations_mut(&mut ast, |name| {

@@ -10,6 +10,7 @@ cases! {
     stop_asyncpg_cannot_bind_ordinary_parameters,
     stop_asyncpg_cannot_compute_with_a_wide_integer,
     stop_catalog_query_cannot_sort_by_string_agg,
+    stop_catalog_query_with_any_of_a_subquery_is_refused,
     stop_catalog_query_with_isnull_is_refused,
     stop_duckdb_cannot_list_databases_with_numeric_names,
     stop_feed_is_refused_for_a_column_named_like_a_function,
