@@ -403,6 +403,8 @@ impl Lowering<'_> {
                 .contains(&&*written);
         let misfits = |name: &str| match name {
             "IGNORE NULLS" => !picks,
+            // It gives the least value, whatever the order.
+            "ORDER BY in a call" if written == "any_value" => true,
             "FILTER" | "DISTINCT in a call" => {
                 total.is_none() || (is_window_only && over.is_some())
             }
@@ -412,9 +414,11 @@ impl Lowering<'_> {
             return Err(Code::BadRequest
                 .error(format!("{written}() takes no {}", clause.trim_end_matches(" in a call"))));
         }
+        let takes_star =
+            written == "count" && *duplicate_treatment != Some(DuplicateTreatment::Distinct);
         let arguments = args.iter().map(|argument| match argument {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr.clone()),
-            FunctionArg::Unnamed(FunctionArgExpr::Wildcard) if written == "count" => Ok(number(1)),
+            FunctionArg::Unnamed(FunctionArgExpr::Wildcard) if takes_star => Ok(number(1)),
             other => Err(refusal(&format!("the argument {other}"))),
         });
         let mut arguments = arguments.collect::<Result<Vec<_>>>()?;

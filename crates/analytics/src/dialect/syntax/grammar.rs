@@ -171,6 +171,7 @@ impl Dialect for Grammar {
         supports_bitwise_shift_operators supports_comma_separated_trim supports_empty_projections
         supports_explain_with_utility_options supports_filter_during_aggregation
         supports_from_first_select supports_group_by_expr supports_group_by_with_modifier
+        supports_interval_options
         supports_left_associative_joins_without_parens supports_limit_comma supports_nested_comments
         supports_notnull_operator supports_numeric_literal_underscores supports_parens_around_table_factor supports_pipe_operator
         supports_projection_trailing_commas supports_select_wildcard_except
