@@ -15,4 +15,4 @@ pub mod tables;
 pub use leader::Timeouts;
 pub use names::{Incarnation, no_such_database};
 pub use router::{Forward, Home, Routed, Router};
-pub use sql::{Catalog, Row, Sql, json};
+pub use sql::{CATALOG_CLOCK, Catalog, Row, Sql, json};

@@ -10,6 +10,9 @@ use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::sql::{Access, Command, Condition, Output, SqlRequest, Statement, Step};
 use tidewater_model::{Code, DbId, Error, GroupId, Result, Value};
 
+/// SQL for the time at the catalog's leader. The node that asks may have a wrong clock.
+pub const CATALOG_CLOCK: &str = "(CAST(round(unixepoch('subsec') * 1000) AS INTEGER) * 1000)";
+
 /// A statement and its arguments.
 #[derive(Clone, Debug)]
 pub struct Sql(Statement);

@@ -12,7 +12,7 @@ use futures::{StreamExt, future::join_all, stream};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use tidewater_catalog::batch::Batches;
-use tidewater_catalog::{Sql, Timeouts, json};
+use tidewater_catalog::{CATALOG_CLOCK, Sql, Timeouts, json};
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase};
 use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp, check_name};
 
@@ -57,7 +57,7 @@ const TAKE_NAMES: &str = "
     )
     INSERT INTO databases (id, name, app, first_home, home, state, hidden, since)
     SELECT max(?5, (SELECT max(id) FROM databases)) + row_number() OVER (ORDER BY wanted.name),
-        wanted.name, apps.id, open.id, open.id, 'creating', ?2, ?3
+        wanted.name, apps.id, open.id, open.id, 'creating', ?2, iif(?2, {clock}, ?3)
     FROM wanted
     JOIN open ON open.region = wanted.region AND open.place = wanted.turn % open.places
     LEFT JOIN apps ON apps.name = wanted.app
@@ -131,7 +131,11 @@ impl Control {
         hidden: bool,
     ) -> Result<(BTreeSet<DbId>, HashMap<String, Entry>)> {
         let rows: Vec<_> = wanted.iter().map(|w| (&w.name, &w.region, &w.app)).collect();
-        let take = Sql::new(TAKE_NAMES).bind(json(&rows)).bind(hidden).bind(Timestamp::now());
+        // A copy's claim goes by the catalog's clock from the start.
+        let take = Sql::new(TAKE_NAMES.replace("{clock}", CATALOG_CLOCK))
+            .bind(json(&rows))
+            .bind(hidden)
+            .bind(Timestamp::now());
         let take = take.bind(rand::random::<u16>()).bind(least_database(Timestamp::now()));
         let names: Vec<_> = wanted.iter().map(|wanted| &wanted.name).collect();
         let select = Entry::select("d.name IN (SELECT value FROM json_each(?))").bind(json(&names));

@@ -7,7 +7,7 @@ use crate::create::why_not;
 use crate::databases::{Described, Entry, State};
 use crate::{Control, Wanted};
 use std::time::Duration;
-use tidewater_catalog::{Home, Sql, Timeouts};
+use tidewater_catalog::{CATALOG_CLOCK, Home, Sql, Timeouts};
 use tidewater_model::home::{GroupCall, GroupReply, WholeCopy};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{AppId, Code, DbId, Position, Result, Timestamp, Version};
@@ -77,10 +77,11 @@ impl Control {
 
     async fn keep_claim(self, db: DbId) {
         loop {
-            let sql = Sql::new(
-                "UPDATE databases SET since = ? WHERE id = ? AND state IN ('creating', 'loading')",
-            );
-            let renew = sql.bind(Timestamp::now().plus(CLAIM)).bind(db);
+            let sql = Sql::new(format!(
+                "UPDATE databases SET since = {CATALOG_CLOCK} + ?
+                 WHERE id = ? AND state IN ('creating', 'loading')"
+            ));
+            let renew = sql.bind(Timestamp(0).plus(CLAIM)).bind(db);
             let renewed = self.catalog().write([renew]).await.is_ok();
             tokio::time::sleep(CLAIM / if renewed { 3 } else { 30 }).await;
         }

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
 use tidewater_auth::{Grant, Life, Revocation, Scope};
-use tidewater_catalog::{Router, Sql, Timeouts};
+use tidewater_catalog::{CATALOG_CLOCK, Router, Sql, Timeouts};
 use tidewater_model::limits::CLOCK_SKEW;
 use tidewater_model::{AppId, Code, Error, NodeId, Result, Timestamp, check_name};
 
@@ -60,7 +60,7 @@ async fn create(
 /// take those calls, but only one whose clock agrees with its peers' leads the catalog.
 async fn catalog_time(router: &Router) -> Result<Timestamp> {
     let asked = Instant::now();
-    let sql = Sql::new("SELECT CAST(round(unixepoch('subsec') * 1000) AS INTEGER) * 1000");
+    let sql = Sql::new(format!("SELECT {CATALOG_CLOCK}"));
     let earliest: Timestamp = router.catalog().read(sql, |row| row.get()).await?[0];
     // SQLite gives whole milliseconds, so this node's clock fills in the rest if it can.
     let latest = earliest.plus(asked.elapsed() + Duration::from_millis(1));
