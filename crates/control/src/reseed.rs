@@ -180,6 +180,11 @@ impl Control {
         }
     }
 
+    /// The id, name and newest version of each app that a group has.
+    pub async fn apps_of(&self, group: GroupId) -> Result<Vec<(AppId, String, Version)>> {
+        self.apps_in(group, Timeouts::COMMIT).await
+    }
+
     pub(crate) async fn apps_in(
         &self,
         group: GroupId,
@@ -411,7 +416,7 @@ impl Control {
         );
         let group = group.bind(route.group).bind(&route.region).bind(json(&route.members));
         self.catalog().write([region, group]).await?;
-        for (app, name, newest) in self.apps_in(route.group, Timeouts::COMMIT).await? {
+        for (app, name, newest) in self.apps_of(route.group).await? {
             let next = self.newest_version(&name).await?.next();
             for version in self.versions_in(route.group, app, (next, newest)).await? {
                 self.record(&version).await?;

@@ -79,6 +79,13 @@ fn was_put_back(status: &GroupStatus) -> bool {
     status.rests_on_copies || status.rift.is_some_and(Rift::is_of_an_old_copy)
 }
 
+/// Whether a catalog with this rift, which `held` describes, is behind the lake's copy.
+pub(super) fn is_older(rift: Option<Rift>, held: Option<&DatabaseInfo>, last: &Database) -> bool {
+    // One that has lost only what never reached the lake may still be ahead of it.
+    matches!(rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
+        || held.is_none_or(|it| it.written_at < last.last.time && it.position < last.position())
+}
+
 impl Reseeding {
     /// A catalog that is behind the lake takes the lake's rows, since those name what the groups hold.
     pub(super) async fn reseed_catalog(
@@ -94,13 +101,7 @@ impl Reseeding {
             self.control().holdings(route).await?.pop(),
             self.in_lake.get(&DbId::CATALOG).cloned(),
         );
-        let is_behind = |last: &Database| {
-            // One that has lost only what never reached the lake may still be ahead of it.
-            matches!(rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
-                || held.as_ref().is_none_or(|held| {
-                    held.written_at < last.last.time && held.position < last.position()
-                })
-        };
+        let is_behind = |last: &Database| is_older(rift, held.as_ref(), last);
         let is_same =
             |last: &Database| held.as_ref().is_some_and(|held| held.ends_with(last.last.link()));
         let Some(database) = last.filter(|last| is_behind(last) && !is_same(last)) else {

@@ -14,6 +14,7 @@ mod deletes;
 mod group;
 pub mod home;
 mod keys;
+mod newcomer;
 mod rows;
 pub mod skip;
 mod unrebuilt;
@@ -141,7 +142,7 @@ async fn reseed(
     *has_begun = was_adopted || was_emptied;
     let (was_behind, (stored, head)) = (lake.is_behind().await?, lake.as_stored().await?);
     let mut run = Reseeding {
-        lake: if preview { stored } else { lake.clone() },
+        lake: if preview { stored.clone() } else { lake.clone() },
         history,
         is_preview: preview,
         may_discard: yes != Some(false),
@@ -169,6 +170,9 @@ async fn reseed(
     run.was_behind = was_behind;
     if was_behind {
         run.check_shards(&groups, lake.shards(&head)).await?;
+    }
+    if was_behind && !is_catalog_new {
+        run.check_catalog_knows(&stored, &groups, consent).await?;
     }
     if was_behind && !preview {
         *has_begun = true;
@@ -285,13 +289,17 @@ impl Reseeding {
     /// A group's status, with the rift that the lake would find in its next shipment. One that is
     /// idle, stopped or just started may not have heard of that.
     async fn judge(&self, group: GroupId) -> Result<GroupStatus> {
+        self.judge_by(&self.lake, group).await
+    }
+
+    async fn judge_by(&self, lake: &Lake, group: GroupId) -> Result<GroupStatus> {
         for _ in 0..WAITING.1 {
             let mut status = self.control().status_of(group).await?;
             let Some(sender) = &status.sender else {
                 tokio::time::sleep(WAITING.0).await;
                 continue;
             };
-            let found = self.lake.head().await?.lineage.as_ref().and_then(|it| it.rift(sender));
+            let found = lake.head().await?.lineage.as_ref().and_then(|it| it.rift(sender));
             status.rift = match (status.rift, found) {
                 (None, Some(Rift::Awaited))
                 | (None | Some(Rift::Awaited | Rift::Reseeding), Some(Rift::LakeAhead(_))) => found,

@@ -1,0 +1,12 @@
+# A reseed preferred a new, empty catalog to the backup's
+
+- **Found by:** the tester of the operator's tools.
+- **How it showed:** After a total loss the nodes started on empty folders and an empty bucket. The backup was then put in, and a plain reseed succeeded. The audit trail and
+  the past of deleted databases were gone. If the app had been published again meanwhile, its databases never came back, and analysts got no rows.
+- **Cause:** The home's catalog wins unless it is older than the lake's, and one that was just founded is later. The reseed relearns only live databases, and apps by their names.
+- **Fix:** Before it changes anything, a reseed refuses a catalog that would win and lists none of the store's databases, and says to empty the edges' folders (`history/src/reseed/newcomer.rs`).
+  A catalog that waits to be vouched for can't be read, and is judged by having fewer records. A cluster that has made databases since may keep them with `--yes`, as before, unless an app clashes.
+- **Not taken:** Letting the backup's catalog win. The new groups would keep the new app's versions beside the old one's under one name, and may have ids that the backup has retired.
+- **Data that it reached:** Restore the backup again, with every edge's folder empty.
+- **Cost:** A reseed of a store that is behind reads all positions once more. If the catalog can't be read and has more records than the backup's, it still wins.
+- **Test:** `loss_reseed_prefers_a_new_empty_catalog_to_the_backups`, which has the tester's two cases in one, and expects the refusal and its remedy.
