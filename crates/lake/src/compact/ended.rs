@@ -71,15 +71,18 @@ impl Job {
         Ok((LeftOut { rows: Some(Arc::new(ended)), own_columns }, latest))
     }
 
-    /// A version from which on no live version knows a table that the newest one lacks.
+    /// The first version from which on no live version knows a table that the newest one lacks.
     async fn dropped_in(&self, app: AppId, table: TableId) -> Outcome<Option<Version>> {
-        let newest = self.lake.version(app, self.table.version).await?;
-        for live in (newest.oldest_live.0.max(1)..newest.version.0).map(Version) {
-            if self.lake.version(app, live).await?.schema.table(table).is_some() {
-                return Ok(None);
+        let mut later = Vec::<(Version, Version)>::new();
+        for number in (1..=self.table.version.0).rev().map(Version) {
+            let version = self.lake.version(app, number).await?;
+            if version.schema.table(table).is_some() {
+                let retiring = later.iter().rfind(|(_, oldest_live)| *oldest_live > number);
+                return Ok(retiring.map(|(version, _)| *version));
             }
+            later.push((number, version.oldest_live));
         }
-        Ok(Some(newest.version))
+        Ok(Some(self.table.version))
     }
 
     async fn for_each_row(

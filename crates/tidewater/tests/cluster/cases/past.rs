@@ -2,6 +2,7 @@
 
 cases! {
     leak_dropped_own_column_outlasts_retention,
+    leak_dropped_table_outlasts_retention_while_releases_go_on,
     leak_only_deleted_indexes_a_row_that_was_taken_out_of_search,
     leak_restore_hands_a_row_anothers_random_token,
     leak_table_restore_indexes_rows_kept_out_of_search,
