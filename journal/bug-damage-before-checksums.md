@@ -29,3 +29,7 @@ doesn't have.
 a client could have written.
 
 **Test:** `wrong_damaged_file_of_old_release_gets_checksum`, which is expected to fail.
+
+**Why no fix is possible for the test's first query.** Take two histories. In one a client wrote 2.625, and in the other it wrote 2.5 and the bit flipped. The bucket has the same bytes
+in both, so a lake that answers from the bucket gives both the same answer, and one is wrong. It could refuse both, but every sound file of 0.2.0 is the first history of some such pair, so
+it would refuse all retained moments of that age, which the manual promises to answer. Only the home tells the two apart, and only for a row that still lives unchanged.

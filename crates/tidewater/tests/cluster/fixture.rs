@@ -266,6 +266,26 @@ fn an_upgrade_from_0_2_0_on_an_old_store_resumes_with_the_newest() {
     });
 }
 
+/// In this fixture every node was killed while `acme` was being forked as `copy`.
+///
+/// An open bug: 0.2.0 logged a copy as any other database, so the lake can't tell that it isn't whole.
+#[test]
+fn analysts_never_see_a_fork_that_0_2_0_left_half_loaded() {
+    let options = [&["--regions", "1"], &OPTIONS[2..]].concat();
+    let mut cluster = Cluster::prepare(PROGRAM, &options, &[]).unwrap();
+    tar(cluster.dir(), "-xzf", &folder().join("half-forked/0.2.0.tar.gz"), &[]);
+    let upgraded_at = json!(now());
+    cluster.start_again().unwrap();
+    let (client, names) = (cluster.client(), "SELECT DISTINCT _db FROM jobs ORDER BY 1");
+    eventually("the fork is given up", || {
+        (query_now(&client, "field", names) == json!([["acme"]])).then_some(())
+    });
+    let then = client.patiently(|it| it.query("field", names, upgraded_at.clone())).unwrap();
+    crate::open_bug::fails_with("analysts see half a fork", || {
+        assert_eq!(then["rows"], json!([["acme"]]), "analysts see half a fork");
+    });
+}
+
 /// In this fixture the lake has row 1 of `acme`, and only eu-west, which was written off, has row 2.
 #[test]
 fn a_region_that_an_old_release_wrote_off_can_be_exported() {

@@ -23,6 +23,7 @@ cases! {
     stop_third_region_of_one_edge_blocks_write_off,
     stop_two_drains_at_once_are_accepted_and_never_end,
     wrong_read_at_a_time_has_later_write_without_earlier fails with "no shipment without its order",
+    wrong_lake_clock_freezes_now_after_it_is_mended fails with "expected 2 rows in the last 5 minutes, got 0",
     wrong_refused_move_happens_later,
     wrong_transaction_commits_under_a_clock_known_to_be_wrong,
 }
