@@ -36,7 +36,7 @@ pub(crate) fn start_in_lake(shared: &Shared, listing: &Listing, lost: GroupId) -
     let home = &HomeCopy::of(shared, lost, &info, &store)?;
     let region = wait(shared.control.listed_route(lost)).map(|it| it.region).unwrap_or_default();
     let sides = Sides { shared, lake, app, home, in_lake: None };
-    wait(lake.add_records(&[sides.record(&region, lost_after, now)?.0]))?;
+    wait(lake.add_records(&[sides.record(&region, listing.epoch, lost_after, now)?.0]))?;
     let started = wait(lake.database(listing.db, None))?;
     started.ok_or_else(|| Code::Unavailable.error("the lake has lost it again: try again"))
 }

@@ -19,7 +19,7 @@ use tidewater_model::mend::{Fix, Mend, Mended, Rejoin};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{Code, DbId, GroupId, Moment, Result, Timestamp};
+use tidewater_model::{Code, DbId, Epoch, GroupId, Moment, Result, Timestamp};
 
 /// How many databases' records go to the lake together.
 const BATCH: usize = 128;
@@ -37,6 +37,8 @@ struct Comparison {
     info: DatabaseInfo,
     app: Option<App>,
     in_lake: Option<Database>,
+    /// The epoch in which the catalog has it.
+    listed: Epoch,
 }
 
 impl Comparison {
@@ -58,7 +60,8 @@ impl Comparison {
                 let latest = head.completeness().map(|(_, time)| Timestamp(time.0 + 1)).max();
                 let now = Timestamp::now().max(latest.unwrap_or_default());
                 let lost_after = head.lost_after(in_lake.map_or(group, |it| it.group), group);
-                let (record, counts) = sides.record(&self.route.region, lost_after, now)?;
+                let (record, counts) =
+                    sides.record(&self.route.region, self.listed, lost_after, now)?;
                 let keys = sides.lost_keys(now)?;
                 let (mut last, rest) = with_keys(record, &keys);
                 for record in rest {
@@ -169,7 +172,12 @@ impl Reseeding {
         let is_doubted = self.may_share_a_loss(group, status).await?;
         let must_skip = |it: &DatabaseInfo| {
             let is_leaving = |last: &Database| matches!(last.last.event, Event::Seal { .. });
-            is_doubted && !it.is_hidden && !self.in_lake.get(&it.db).is_some_and(is_leaving)
+            let has_lost_a_move = was_put_back(status)
+                && group != GroupId::CATALOG
+                && self.listings.get(&it.db).is_some_and(|listed| listed.epoch > it.position.epoch);
+            (is_doubted || has_lost_a_move)
+                && !it.is_hidden
+                && !self.in_lake.get(&it.db).is_some_and(is_leaving)
         };
         held.retain(|it| {
             !dropped.contains(&it.db) && (must_skip(it) || !it.ends_with(self.last_of(it.db)))
@@ -397,7 +405,8 @@ impl Reseeding {
                 let (app, in_lake) =
                     (apps[&(info.app, info.version)].clone(), self.in_lake.get(&info.db).cloned());
                 let (lake, route, head) = (self.lake.clone(), route.clone(), head.clone());
-                let comparison = Comparison { lake, route, head, info, app, in_lake };
+                let listed = self.listings.get(&info.db).map(|it| it.epoch).unwrap_or_default();
+                let comparison = Comparison { lake, route, head, info, app, in_lake, listed };
                 comparing.push(self.history.on_thread(move |shared| comparison.run(shared)));
             }
             let compared: Vec<_> =
@@ -409,6 +418,10 @@ impl Reseeding {
                 self.lake.add_records(&records).await?;
                 let fixes = records.iter().map(|record| Fix::Reseeded(record.db, record.link()));
                 self.control().mend(group, Mend::Fix(fixes.collect())).await?;
+                // The catalog may know of a later move, which is lost, and which only this outranks.
+                let homes = records.iter().filter(|it| it.db != DbId::CATALOG);
+                let homes: Vec<_> = homes.map(|it| (it.db, group, it.epoch)).collect();
+                self.control().forget_lost(&[], &[], &homes).await?;
             }
         }
         Ok(())

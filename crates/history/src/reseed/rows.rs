@@ -13,7 +13,7 @@ use tidewater_lake::{Database, Lake, StoredRow};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
 use tidewater_model::record::{Event, Record, Reseed};
 use tidewater_model::schema::Table;
-use tidewater_model::{Result, TableId, Timestamp, ValueRef};
+use tidewater_model::{Epoch, Result, TableId, Timestamp, ValueRef};
 
 /// Changes up to this size travel in the record, and others ahead of it.
 const RECORD_BYTES: usize = 256 << 10;
@@ -96,10 +96,12 @@ impl Sides<'_> {
         Ok(self.compare(None)?.counts)
     }
 
-    /// Its position is past any that either history can have given out, and its time is `now`.
+    /// Its position is past any that either history can have given out or the catalog has `listed`,
+    /// and its time is `now`.
     pub fn record(
         &self,
         region: &str,
+        listed: Epoch,
         lost_after: Timestamp,
         now: Timestamp,
     ) -> Result<(Record, Counts)> {
@@ -118,7 +120,7 @@ impl Sides<'_> {
         };
         let mut record = Record {
             db: home.db,
-            epoch: home.position().epoch.max(last.position.epoch).outranking(),
+            epoch: home.position().epoch.max(last.position.epoch).max(listed).outranking(),
             lsn: lsn_past(highest, known.min().unwrap_or(time), time),
             time,
             follows: last.time,
