@@ -146,6 +146,7 @@ cases! {
     wrong_past_drops_a_row_whose_key_was_minus_zero,
     wrong_past_forgets_name_used_1000_times,
     wrong_past_keeps_a_stored_least_real,
+    wrong_past_keeps_deleted_row_with_retyped_minus_zero_key fails with "past [[-0.0, 'deleted']]",
     wrong_past_misses_added_default,
     wrong_past_recomputes_a_stored_json_column,
     wrong_past_recomputes_rows_of_case_sensitive_session,
