@@ -6,9 +6,10 @@
 use crate::{Router, Timeouts};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value as Json;
+use std::time::{Duration, Instant};
 use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::sql::{Access, Command, Condition, Output, SqlRequest, Statement, Step};
-use tidewater_model::{Code, DbId, Error, GroupId, Result, Value};
+use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp, Value};
 
 /// SQL for the time at the catalog's leader. The node that asks may have a wrong clock.
 pub const CATALOG_CLOCK: &str = "(CAST(round(unixepoch('subsec') * 1000) AS INTEGER) * 1000)";
@@ -89,6 +90,17 @@ impl Router {
 }
 
 impl Catalog<'_> {
+    /// The present, by the one clock that dates releases, a database's tokens and their revocations. Any
+    /// node may take those calls, but only one whose clock agrees with its peers' leads the catalog.
+    pub async fn now(&self) -> Result<Timestamp> {
+        let asked = Instant::now();
+        let sql = Sql::new(format!("SELECT {CATALOG_CLOCK}"));
+        let earliest: Timestamp = self.read(sql, |row| row.get()).await?[0];
+        // SQLite gives whole milliseconds, so this node's clock fills in the rest if it can.
+        let latest = earliest.plus(asked.elapsed() + Duration::from_millis(1));
+        Ok(Timestamp::now().clamp(earliest, latest))
+    }
+
     #[must_use]
     pub fn within(self, timeouts: Timeouts) -> Self {
         Self { timeouts, ..self }

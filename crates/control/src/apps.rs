@@ -160,7 +160,7 @@ impl Control {
             self.check_nothing_is_stuck(name, app.id, before).await?;
         }
         let earliest = last.map_or(Timestamp::default(), |last| Timestamp(last.published_at.0 + 1));
-        let published_at = Timestamp::now().max(earliest);
+        let published_at = self.catalog().now().await?.max(earliest);
         let migration = Migration {
             app: app.id,
             app_name: name.into(),

@@ -9,9 +9,8 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use std::time::{Duration, Instant};
 use tidewater_auth::{Grant, Life, Revocation, Scope};
-use tidewater_catalog::{CATALOG_CLOCK, Router, Sql, Timeouts};
+use tidewater_catalog::{Router, Sql, Timeouts};
 use tidewater_model::limits::CLOCK_SKEW;
 use tidewater_model::{AppId, Code, Error, NodeId, Result, Timestamp, check_name};
 
@@ -48,23 +47,12 @@ async fn create(
     let scope = wanted.scope(&router, &caller).await?;
     caller.check_may_make(&scope)?;
     let now = match scope {
-        Scope::Database { .. } => catalog_time(&router).await?,
+        Scope::Database { .. } => router.catalog().now().await?,
         _ => Timestamp::now(),
     };
     let (authority, name) = (revocations.authority(), wanted.name.as_deref());
     let (token, grant) = authority.issue_at(now, &caller, name, scope, life.0);
     Ok(Json(grant.describe(&token)))
-}
-
-/// The present, by the one clock that dates a database's tokens and their revocations. Any node may
-/// take those calls, but only one whose clock agrees with its peers' leads the catalog.
-async fn catalog_time(router: &Router) -> Result<Timestamp> {
-    let asked = Instant::now();
-    let sql = Sql::new(format!("SELECT {CATALOG_CLOCK}"));
-    let earliest: Timestamp = router.catalog().read(sql, |row| row.get()).await?[0];
-    // SQLite gives whole milliseconds, so this node's clock fills in the rest if it can.
-    let latest = earliest.plus(asked.elapsed() + Duration::from_millis(1));
-    Ok(Timestamp::now().clamp(earliest, latest))
 }
 
 impl NewToken {
@@ -160,7 +148,7 @@ async fn revoke(
 async fn revoke_all(router: &Router, revocations: &Revocations, name: &str) -> Result<Value> {
     let known = router.incarnations(name).await?;
     // The catalog's last leader may have had a clock ahead of this one's.
-    let before = catalog_time(router).await?.plus(CLOCK_SKEW);
+    let before = router.catalog().now().await?.plus(CLOCK_SKEW);
     let spread = known.iter().map(|one| revocations.revoke(Revocation::Database(one.db, before)));
     let spread = futures::future::try_join_all(spread.collect::<Vec<_>>());
     let at_home = async {

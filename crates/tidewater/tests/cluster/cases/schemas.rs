@@ -22,6 +22,7 @@ cases! {
     loss_own_table_takes_a_live_versions_name,
     loss_rebuild_from_a_kept_backup_sends_old_writes_astray,
     loss_rebuild_with_backup_sends_old_writes_astray,
+    loss_release_through_a_fast_clock_deletes_live_rows,
     loss_release_turns_nested_stored_json_into_a_string,
     loss_write_gets_ahead_of_an_upgrade_that_waits_its_turn,
     promise_lock_is_not_in_force_while_an_upgrade_waits_its_turn,
