@@ -77,6 +77,7 @@ cases! {
     wrong_replay_picks_other_rowids_than_the_home,
     wrong_retype_orphans_a_child_that_is_there_already,
     wrong_retyped_child_is_orphaned_with_foreign_keys_on,
+    wrong_sqlite_sequence_lists_other_versions_names fails with "got [['jobs'], ['tasks']]",
     wrong_table_info_gives_another_order_and_default,
     wrong_table_made_again_inherits_the_old_counter,
     wrong_table_with_the_mark_of_an_order_reads_another_table,
