@@ -26,6 +26,8 @@ each record against the promises, with the checker unchanged. All runs used unop
 | After the fix of P9, by its author: `buffers` four times, and `destroy-evacuated` | 30106 | 197,976 | 14 | None. The fullest buffer had 30.1 MiB, where the check allows 36 |
 | `a18de66`, every default phase | 30107 | 931,815 | 182 | P8 in `bulk-load`, with a lag of 54 s. For 80 s its tester had pinned other load to the lake's one core |
 | The same, `bulk-load` alone, twice | 30107 | Not noted | Not noted | None. The longest lags were 16.5 s and 20.7 s |
+| The same, by the tester of the core: every default phase but `store-put-back`, which it didn't reach | 40107 | 684,389 | 183 | P1 and R1 in `stalled-lake`, by the fault of the check that is told below: the "old" copy and the newest both ended at snapshot 1570. P8 held |
+| The same, `stalled-lake` and `store-put-back` | 40107 | 71,127 | Not noted | None |
 
 A run with spare edges and a short retention (seed 90614), on the code of seed 90613, broke nothing.
 
