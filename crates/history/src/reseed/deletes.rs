@@ -48,9 +48,13 @@ impl Reseeding {
         Ok(deleted.into_iter().collect())
     }
 
-    /// Those of these databases that a group has deleted, and of which none has more for the lake.
+    /// Those of these databases that have been deleted, and of which no group has more for the lake.
     pub(super) async fn never_to_end(&self, mut alive: Vec<Database>) -> Result<Vec<Database>> {
-        alive.retain(|it| self.deleted.contains(&it.db));
+        // The group that deleted it may have lost that. Until a delete has finished, one may hold it.
+        let is_finished = |it: &Listing| it.is_deleted() && !it.is_being_deleted();
+        alive.retain(|it| {
+            self.deleted.contains(&it.db) || self.listings.get(&it.db).is_some_and(is_finished)
+        });
         for group in self.routes.keys() {
             if alive.is_empty() {
                 return Ok(alive);

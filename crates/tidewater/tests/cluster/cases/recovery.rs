@@ -53,7 +53,7 @@ cases! {
     stop_write_off_after_store_put_back_skips_database,
     stop_write_off_never_ends_if_a_database_goes_back_to_its_first_home,
     wrong_database_moved_and_deleted_during_a_reseed_stays_in_the_lake,
-    wrong_database_moved_and_deleted_in_an_outage_stays_in_the_lake fails with "got [['acme', 1]] and []",
+    wrong_database_moved_and_deleted_in_an_outage_stays_in_the_lake,
     wrong_database_that_could_not_be_rebuilt_is_not_found,
     wrong_databases_are_not_found_while_a_reseed_rebuilds_them,
     wrong_deleted_database_that_could_not_be_rebuilt_stays_in_the_lake,
