@@ -28,6 +28,7 @@ cases! {
     promise_command_gives_no_code_for_unknown_outcome,
     promise_refused_reseed_is_applied_and_not_audited,
     stop_delete_never_ends_after_a_reseed_of_two_former_homes,
+    promise_status_is_silent_about_a_database_that_was_not_rebuilt fails with "expected status to name acme",
     stop_drained_edge_hides_emptied_groups_from_reseed,
     stop_drained_edge_that_missed_a_reseed_takes_no_seat,
     stop_emptied_catalog_cannot_be_reseeded,
