@@ -1,10 +1,23 @@
-# A member from before its group was rebuilt joins the new log (open)
+# A member from before its group was rebuilt joined the new log (fixed once the reseed has ended)
 
-**Found by** the tester of the operator's tools. Every edge is emptied and reseeded, and one is later put back from an image of before that. In two of four runs it panicked, as a write didn't follow its database's position.
+**Found by** the tester of the operator's tools. Every edge is emptied and reseeded, and one is later put back from an image of before that. It panicked, as a write didn't follow its database's position.
+If its terms were the higher it was elected, the two sound members panicked at every start, and acknowledged writes were gone from the home.
 
-**Cause,** from the code and that message. An emptied group is founded again under its id, with terms and indexes from 1. The old member's entries then match the new log's, and it applies the rest to its old state.
-Only an assertion caught that, so a replica might also differ in silence.
+**Cause.** An emptied group is founded again under its id, with terms and indexes from 1. The old member's entries then match the new log's, or outrank them.
+A group that is put back and reseeded has the same fault beside a member with the newer disk that was given up.
 
-**Not attempted.** A log would have to name its history, or a group that is founded again start at a later term. Both change the protocol.
+**Fix.** A reseeded group's leader leaps to a term that is the reseed's time in microseconds (`replication/src/group/leap.rs`). That is only another value in the same messages and files.
+Each member checkpoints when it applies the leap, and drops the log before it, where ids are ambiguous. So a member with no later entry gets a copy.
+The receiver now compares a copy's term as well as its index, since the old log may be the longer, and mends no copy from a replica of before a leap.
 
-**Test.** `stop_member_from_before_a_rebuild_joins_the_new_log`. It fails in about half of its runs, so CI leaves it out.
+**Not taken.** Starting every founded group at the clock's term. Emptied edges found a catalog by themselves, and that would then overwrite the real one when their disks came back one at a time.
+
+**Data that it reached.** A group that an earlier release reseeded leaps when it next has a leader. A member that has already mixed two logs isn't detected: start it on an empty folder.
+
+**Cost.** An urgent checkpoint for each reseeded group, a whole copy for a member that was down meanwhile, and 7 more bytes for each term in that group's messages and log.
+
+**Still open.** From the founding until the checkpoint after the reseed, the two logs can't be told apart. That needs a name for each history in Raft's messages.
+Requests for damaged pages name no history either, so an old member could answer one before its copy arrives. That was not reproduced.
+
+**Tests.** In the edge's scenarios, `r5_members_from_before_a_rebuild_take_the_new_history` and `r5_a_member_with_writes_that_a_reseed_gave_up_takes_the_new_history`, and the case `stop_member_from_before_a_rebuild_joins_the_new_log`.
+`a_member_that_is_put_back_before_its_emptied_group_is_reseeded_agrees_with_the_rest` is expected to fail.

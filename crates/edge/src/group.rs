@@ -108,8 +108,15 @@ impl Group {
     }
 
     pub fn apply(&mut self, env: &mut Env, id: LogId, data: &Bytes) {
+        let (last, was_halted) =
+            (self.replica.last_applied(), self.replica.state.lineage.is_halted());
         if let Err(error) = self.replica.apply(id, data) {
             return env.stop(error);
+        }
+        env.wants_checkpoint |= id.has_leapt_since(last);
+        // A reseed is an operator's word for the group as it is now. The lead may pass on at once.
+        if was_halted && !self.replica.state.lineage.is_halted() && self.is_leading() {
+            env.raft.vouch(self.replica.id);
         }
         env.applied_bytes +=
             data.len() as u64 + std::mem::take(&mut self.replica.buffer.new_schema_bytes);

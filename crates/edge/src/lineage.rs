@@ -65,6 +65,12 @@ impl Lineage {
         }
     }
 
+    /// The term to which the group leaps after a reseed. It is that reseed's time, which is later
+    /// than all that the lake knows of the group's other histories.
+    pub fn least_term(&self) -> Term {
+        Term(self.reseeded_at.0.try_into().unwrap_or(0))
+    }
+
     /// The time of the last entry that had something for the lake.
     pub fn last_mark(&self) -> Timestamp {
         self.mark

@@ -2,7 +2,7 @@
 
 # R5, R1. A reseed founds emptied groups again under their ids, with terms and indexes from 1. A member
 # whose disk is then put back from before that takes the new log for a continuation of its own.
-# It shows in about half of the runs. The control's image is taken after the rebuild.
+# The control's image is taken after the rebuild.
 
 import shutil
 import time

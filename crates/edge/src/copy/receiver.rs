@@ -12,7 +12,7 @@ use crate::replica::{self, Replica};
 use crate::sealed;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::{GroupId, NodeId};
-use tidewater_replication::{Base, Disk, Index};
+use tidewater_replication::{Base, Disk, LogId};
 
 pub struct Receiving {
     from: NodeId,
@@ -116,7 +116,11 @@ impl Group {
     }
 
     fn salvage(&mut self, env: &mut Env, mut salvage: Box<Salvage>) {
-        let (id, applied) = (self.replica.id, self.replica.applied);
+        let (id, applied) = (self.replica.id, self.replica.last_applied());
+        // Another history has other pages and records under the same numbers.
+        if salvage.checkpoint.base.id.has_leapt_since(applied) {
+            return self.write_copy(env, move |disk| store(disk, id, *salvage, applied));
+        }
         env.raft.learn_committed(id, &std::mem::take(&mut salvage.committed));
         let was_empty = env.raft.status(id).is_some_and(|status| status.last.index == 0);
         if was_empty || salvage.is_done() {
@@ -173,9 +177,9 @@ fn store(
     disk: &dyn Disk,
     group: GroupId,
     Salvage { checkpoint, packs, .. }: Salvage,
-    applied: Index,
+    applied: LogId,
 ) -> Result<Written, Failure> {
-    if checkpoint.base.id.index <= applied {
+    if checkpoint.base.id <= applied {
         return Err(io::Error::other("the member has caught up without it").into());
     }
     let copied = checkpoint.into_replica(group, |_| Ok(packs));

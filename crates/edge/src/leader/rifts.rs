@@ -63,15 +63,14 @@ impl Rifts {
         if !self.can_ship(log) || self.is_at_rest(replica) {
             return;
         }
+        if env.raft.term(replica.id) < lineage.least_term() && !lineage.is_halted() {
+            return env.raft.leap(replica.id, lineage.least_term());
+        }
         if lineage.stopped.is_none() && env.raft.is_written_off(replica.id) {
             return Self::stop(env, replica, log, Rift::WrittenOff, replica.state.time);
         }
         if lineage.stopped.is_none() {
             return self.seek_witness(env, replica, log);
-        }
-        // A reseed is an operator's word for the group as it is now.
-        if !lineage.is_halted() {
-            env.raft.vouch(replica.id);
         }
         env.raft.resign(replica.id);
     }

@@ -15,5 +15,6 @@ mod moves;
 mod open_bug;
 mod packs;
 mod planted;
+mod reseeds;
 mod serving;
 mod storage;

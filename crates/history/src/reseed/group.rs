@@ -490,6 +490,7 @@ impl Reseeding {
             let status = self.control().status_of(group).await?;
             if status.rift.is_none()
                 && status.is_checked
+                && !status.rests_on_copies
                 && (status.registered || group == GroupId::CATALOG)
             {
                 return Ok(());
@@ -497,7 +498,7 @@ impl Reseeding {
             tokio::time::sleep(WAITING.0).await;
         }
         Err(Code::OutcomeUnknown.error(format!(
-            "group {group} has been reseeded, but is not reaching the lake: see `tidewater status`, \
+            "group {group} has been reseeded, but is not serving or not reaching the lake: see `tidewater status`, \
              and run this again"
         )))
     }

@@ -40,7 +40,7 @@ impl RaftGroup {
         cx.wake_by(self.election_at);
     }
 
-    fn campaign(&mut self, pre_vote: bool, cx: &mut Context) {
+    pub(super) fn campaign(&mut self, pre_vote: bool, cx: &mut Context) {
         let (me, last) = (cx.config.me, self.log.last());
         let retry = timing::CAMPAIGN_RETRY + self.round_trip(cx) * 2;
         self.election_at = cx.now + retry.mul_f32(cx.rng.random_range(1.0..2.0));

@@ -4,6 +4,7 @@ mod election;
 mod floor;
 mod follower;
 mod leader;
+mod leap;
 mod membership;
 mod rounds;
 mod vouching;
@@ -244,6 +245,7 @@ impl RaftGroup {
 
     /// Drops what no member needs any more.
     pub fn trim_spare(&mut self) {
+        self.trim_to_leap();
         self.trim(self.everywhere);
     }
 

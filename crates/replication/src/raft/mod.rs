@@ -312,6 +312,15 @@ impl Raft {
         });
     }
 
+    /// Ends this node's term as leader, and has the next come after `term`. That must be far beyond
+    /// the terms of every other history that the group has had. Checkpoint once an entry follows it.
+    pub fn leap(&mut self, group: GroupId, term: Term) {
+        let _ = self.as_leader(group, |group, cx| {
+            group.leap(term, cx);
+            Ok(())
+        });
+    }
+
     /// Hands over every group that this node leads, and leads no more: for a clean stop.
     pub fn abdicate(&mut self) {
         self.cx.abdicated = true;
