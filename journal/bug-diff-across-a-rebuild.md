@@ -23,3 +23,5 @@ moments, over random renames, copies and rebuilds of an own table.
 | Rows that were deleted from a table which then took a dropped one's name showed nowhere | Its former self was compared with nothing | That is compared with it too, for deletes and updates, and listed as `staged (now orders)`. Such a table is read twice | `wrong_diff_hides_rows_deleted_from_a_table_that_took_a_name`, `a_table_that_took_a_name_shows_the_rows_that_it_lost_under_its_own` |
 | A new `CHECK` beside a new column got no sentence, and a renamed table's children had "another definition" | Definitions were compared whole, and only where nothing else was said | They are compared without types, added and dropped columns, and renames (`routes/rules.rs`) | `wrong_diff_says_nothing_of_a_new_check_beside_a_new_column`, `a_diff_speaks_of_a_definition_only_if_more_than_names_and_columns_changed` |
 | "Nothing differs" after an insert into a contentless index with `columnsize=0` | It has no `_docsize` table, which stood for its rows | Its raw index is compared | `an_index_with_neither_text_nor_sizes_shows_that_it_changed` |
+| A changed `UNIQUE` got no sentence if another table's column was renamed with the same two names | The fix above pooled all tables' renames | A rename counts only for its own table, and where a `REFERENCES` names that | `wrong_diff_hides_a_changed_constraint_beside_another_tables_rename` |
+| A user's `notes_data` beside a contentless FTS4 table `notes` read as dropped | The fix above went by the name alone | It must be a shadow table | `wrong_diff_takes_a_table_for_part_of_a_contentless_index` |

@@ -28,6 +28,9 @@
   the old transaction's outcome.
 - **Failed attempt at `batch(["BEGIN"])`:** It was first known by `Sec-Fetch-Mode`, which only Node's and browsers' `fetch` send. Elsewhere its
   transaction had no URL of its own. The last test in `faults.test.js` shows that.
+- **What going by fields broke,** from the tester of fixes: a plain client that spelled out the same fields was redirected
+  (`stop_plain_hrana_batch_is_taken_for_the_serverless_driver`). The batch must now have the driver's chain of conditions too. A client
+  that matches in all of that can't be told from it, and is still redirected under a URL that is no node's.
 - **Data that it reached:** Parts that were committed stay.
 - **Cost:** An app may never end a transaction that its driver forgot. Its statements then fail for a
   minute, which is as long as the transaction could have lasted, or until its next `BEGIN`. Under a URL that is no node's,

@@ -8,7 +8,7 @@ use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
 use crate::cursor::Cursor;
 use crate::in_vain::InVain;
-use crate::mark::{DEAD_END, Mark, drivers_sql, is_drivers_batch, may_need_mark};
+use crate::mark::{Mark, drivers_sql, has_drivers_fields, is_drivers_batch, may_need_mark};
 use crate::read::{self, RequestKind, malformed, required};
 use crate::salvage::salvage;
 use crate::standing::{Outline, Results, Sent, Standing};
@@ -53,10 +53,8 @@ pub struct Exchange {
     mark: Option<Mark>,
     /// Whether the client needs a [`Mark`] while it has a transaction or pragmas.
     forgets: bool,
-    /// Whether it has a batch that is written as that client writes one.
-    has_drivers_batch: bool,
-    /// The stream closes on a transaction that its client is told is open.
-    is_cut_short: bool,
+    /// Whether it has a batch with the fields that that client writes.
+    has_drivers_fields: bool,
     base_url: Option<String>,
     /// By how much stored SQL has made the request longer than its body.
     pub copied_bytes: usize,
@@ -146,8 +144,7 @@ impl Exchange {
             in_vain: None,
             mark: None,
             forgets: false,
-            has_drivers_batch: false,
-            is_cut_short: false,
+            has_drivers_fields: false,
             base_url: None,
             copied_bytes: 0,
         }
@@ -155,9 +152,6 @@ impl Exchange {
 
     fn arrive_at(&mut self, mut mark: Mark, commands: &[Command]) {
         if !self.resumed {
-            if mark.is_closed {
-                self.stream.standing = Standing::closed();
-            }
             if let Some(transaction) = mark.transaction {
                 self.stream.standing = Standing::forgotten(transaction);
                 mark.forgotten_at.get_or_insert_with(Timestamp::now);
@@ -172,8 +166,7 @@ impl Exchange {
 
     /// For a request in Hrana 3, which is all that the driver that forgets speaks.
     pub fn note_drivers_batch(&mut self, request: &SqlRequest) {
-        self.forgets |= self.has_drivers_batch
-            && matches!(request.commands[..], [Command::Batch(_), Command::GetAutocommit]);
+        self.forgets |= self.has_drivers_fields && is_drivers_batch(&request.commands);
     }
 
     /// Whether the request may begin a transaction or set a pragma, after which its client has to be
@@ -192,15 +185,14 @@ impl Exchange {
     }
 
     /// Sends a client that forgets to a URL that names its transaction and its pragmas, and back
-    /// when it has neither. Sends one that has closed its stream on a transaction to a URL that says so.
+    /// when it has neither.
     /// `root` is the database's URL as the client knows it, with no closing slash.
     pub fn steer(&mut self, root: impl FnOnce() -> Option<String>) {
-        if self.mark.is_none() && !self.forgets && !self.is_cut_short {
+        if self.mark.is_none() && !self.forgets {
             return;
         }
-        let mut mark = Mark { is_closed: self.is_cut_short, ..Mark::default() };
-        // A client that has come from closing its stream keeps its baton.
-        if !self.close && !self.mark.as_ref().is_some_and(|it| it.is_closed) {
+        let mut mark = Mark::default();
+        if !self.close {
             mark.transaction = self.stream.standing.open_transaction();
             mark.pragmas.clone_from(&self.stream.standing.session.pragmas);
             let known = self.mark.as_ref().filter(|it| it.transaction == mark.transaction);
@@ -208,8 +200,7 @@ impl Exchange {
         }
         self.base_url = match mark == Mark::default() {
             true => self.mark.as_ref().and_then(|_| root()).map(|root| root + "/"),
-            false => (root().map(|root| format!("{root}/{}/{mark}/", Mark::SEGMENT)))
-                .or_else(|| mark.is_closed.then(|| DEAD_END.into())),
+            false => root().map(|root| format!("{root}/{}/{mark}/", Mark::SEGMENT)),
         };
     }
 
@@ -232,7 +223,8 @@ impl Exchange {
                     Some("close")
                 }
                 _ => {
-                    self.has_drivers_batch |= request.batch.as_ref().is_some_and(is_drivers_batch);
+                    self.has_drivers_fields |=
+                        request.batch.as_ref().is_some_and(has_drivers_fields);
                     commands.push(expansion.command(request, stored)?);
                     None
                 }
@@ -265,9 +257,7 @@ impl Exchange {
         if let Some(in_vain) = self.in_vain {
             in_vain.refuse(&mut results, &session);
         }
-        let results = self.stream.standing.succeed(take(&mut self.sent), results, session);
-        self.is_cut_short = self.close && hides_rollback(&results);
-        results
+        self.stream.standing.succeed(take(&mut self.sent), results, session)
     }
 
     /// The results for a request that was refused whole, or the error if the HTTP status is to tell
@@ -319,19 +309,14 @@ impl Exchange {
 
 /// Closing a stream rolls back a transaction that a failed `COMMIT` or a script has left open.
 /// Python's client asks between its batch and the close, and would send no `BEGIN` for its next one.
+/// But it hides every error of a script. So if none of one's steps failed, only the failure of the
+/// `COMMIT` that follows can tell the app that its savepoint is gone.
 fn end_with_stream(results: &mut Results) {
-    if !hides_rollback(results)
-        && let [.., Ok(Output::Batch(_)), Ok(Output::Autocommit(is_autocommit))] = &mut results[..]
+    if let [.., Ok(Output::Batch(steps)), Ok(Output::Autocommit(is_autocommit))] = &mut results[..]
+        && steps.iter().flatten().any(Result::is_err)
     {
         *is_autocommit = true;
     }
-}
-
-/// Whether a batch left a transaction open, and none of its steps failed. Python's client hides every
-/// error of a script, so only the failure of what follows can tell the app that its savepoint is gone.
-fn hides_rollback(results: &Results) -> bool {
-    matches!(&results[..], [.., Ok(Output::Batch(steps)), Ok(Output::Autocommit(false))]
-        if steps.iter().flatten().all(Result::is_ok))
 }
 
 pub struct Reply {

@@ -5,9 +5,7 @@
 //! that names the transaction for as long as it is open, and a request that comes there with no
 //! baton is part of a lost one. It names the session's pragmas too, and such a request gets them back.
 //!
-//! No other client gets such a URL: Python's and Go's would keep it for their next streams. That serves
-//! in one case. Python's closes its stream with a script that leaves a savepoint open, and goes on as if
-//! in a transaction. It is sent to a URL that says so, where its next stream starts in a lost one.
+//! No other client gets such a URL: Python's and Go's would keep it for their next streams.
 
 use crate::Ending;
 use crate::in_vain::{has, texts};
@@ -29,11 +27,6 @@ const PRAGMAS: [&str; 5] = [
 const ON: [&str; 4] = ["ON", "1", "TRUE", "YES"];
 /// As many as `PRAGMA main.foreign_keys = ON` has.
 const PRAGMA_TOKENS: usize = 6;
-const CLOSED: &str = "closed";
-/// In place of that mark, if the client's URL isn't known. The client sends nothing more, and quotes
-/// the scheme in its errors.
-pub(crate) const DEAD_END: &str =
-    "reconnect-as-the-open-savepoint-of-a-script-was-rolled-back://closed.invalid/";
 
 /// What follows [`Mark::SEGMENT`] in a database's URL.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -42,8 +35,6 @@ pub struct Mark {
     pub(crate) pragmas: Vec<(String, i64)>,
     /// When the client first came without its baton.
     pub(crate) forgotten_at: Option<Timestamp>,
-    /// The client has closed its stream on a transaction. Such a mark has nothing else.
-    pub(crate) is_closed: bool,
 }
 
 impl Mark {
@@ -81,11 +72,21 @@ pub(crate) fn drivers_sql(commands: &[Command]) -> Option<&str> {
 
 /// That driver gives each statement all of these fields. So do the clients that are built on the Rust
 /// crate, such as Python's, but they also give each batch a `replication_index`.
-pub(crate) fn is_drivers_batch(batch: &read::Batch) -> bool {
+pub(crate) fn has_drivers_fields(batch: &read::Batch) -> bool {
     let is_full = |it: &read::Stmt| {
         it.sql.is_some() && it.args.is_some() && it.named_args.is_some() && it.want_rows.is_some()
     };
     !batch.has_replication_index && batch.steps.iter().all(|step| is_full(&step.stmt))
+}
+
+/// Each of that driver's steps waits for the one before, but for an atomic batch's `ROLLBACK`.
+pub(crate) fn is_drivers_batch(commands: &[Command]) -> bool {
+    let [Command::Batch(steps), Command::GetAutocommit] = commands else { return false };
+    steps.iter().skip(1).enumerate().all(|(before, step)| match step.condition {
+        Some(Condition::Ok(awaited)) => awaited as usize == before,
+        Some(Condition::And(_)) => before + 2 == steps.len(),
+        _ => false,
+    })
 }
 
 /// Whether one of that driver's requests may leave a transaction open, or set a pragma that matters.
@@ -115,9 +116,6 @@ pub(crate) fn may_need_mark(commands: &[Command]) -> bool {
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.is_closed {
-            return f.write_str(CLOSED);
-        }
         self.transaction.iter().try_for_each(|id| write!(f, "{:x}", id.0))?;
         self.forgotten_at.iter().try_for_each(|at| write!(f, "-{}", at.0))?;
         self.pragmas.iter().try_for_each(|(name, value)| write!(f, "~{name}={value}"))
@@ -134,9 +132,6 @@ impl FromStr for Mark {
             is_name.then_some((name.into(), value.parse().ok()?))
         };
         let read = || {
-            if text == CLOSED {
-                return Some(Self { is_closed: true, ..Self::default() });
-            }
             let mut parts = text.split('~');
             let (first, pragmas) = (parts.next()?, parts.map(pragma).collect::<Option<_>>()?);
             if first.is_empty() {
@@ -146,7 +141,7 @@ impl FromStr for Mark {
             let transaction = Some(TransactionId(u128::from_str_radix(id, 16).ok()?));
             let micros = time.map(str::parse::<u64>).transpose().ok()?;
             let forgotten_at = micros.map(i64::try_from).transpose().ok()?.map(Timestamp);
-            Some(Self { transaction, pragmas, forgotten_at, is_closed: false })
+            Some(Self { transaction, pragmas, forgotten_at })
         };
         read().ok_or_else(|| {
             Code::NotFound.error("this URL names no transaction: use the database's own, /db/NAME/")

@@ -55,11 +55,6 @@ impl Standing {
         Self { session, lost: Some(Lost { may_have_committed: true, is_left: false }) }
     }
 
-    /// For a client that has closed its stream on a transaction. No home has one with this id.
-    pub fn closed() -> Self {
-        Self { lost: Some(Lost::default()), ..Self::forgotten(TransactionId(u128::MAX)) }
-    }
-
     /// Lets the next statement start afresh, if the transaction is lost.
     pub fn leave(&mut self) {
         self.lost.iter_mut().for_each(|lost| lost.is_left = true);

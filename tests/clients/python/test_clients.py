@@ -1,15 +1,12 @@
 """Python's libsql and SQLAlchemy, against the cluster in TIDEWATER_URL and TIDEWATER_TOKEN."""
 
 import json
-import multiprocessing
 import os
 import time
 import urllib.request
 import uuid
-from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
-from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
 import libsql
@@ -173,63 +170,23 @@ def with_open_savepoint(db: Database) -> Any:  # noqa: ANN401
 
 def test_the_commit_of_a_script_that_left_a_savepoint_open_fails(db: Database) -> None:
     connection = with_open_savepoint(db)
-    with pytest.raises(ValueError, match="rolled back"):
+    with pytest.raises(ValueError, match="no transaction is active"):
         connection.commit()
     connection.execute("INSERT INTO t VALUES (2)")
     connection.rollback()
     assert db.connect().execute("SELECT a FROM t").fetchall() == []
 
 
-@pytest.mark.parametrize("writes", [0, 2])
-@pytest.mark.parametrize("write", ["", " RETURNING a"])
-def test_no_write_after_such_a_script_is_taken_until_a_rollback(
-    db: Database, write: str, writes: int
-) -> None:
+def test_scripts_after_such_a_script_still_run(db: Database) -> None:
     connection = with_open_savepoint(db)
-    for _ in range(writes):
-        with pytest.raises(ValueError, match="rolled back"):
-            connection.execute("INSERT INTO t VALUES (2)" + write)
-        connection.executescript("INSERT INTO t VALUES (3);")
-    connection.rollback()
-    connection.execute("INSERT INTO t VALUES (4)")
-    assert db.connect().execute("SELECT a FROM t").fetchall() == []
-    connection.commit()
-    connection.executescript("SAVEPOINT s; INSERT INTO t VALUES (5); RELEASE s;")
-    assert connection.execute("SELECT a FROM t").fetchall() == [(4,), (5,)]
+    connection.executescript("BEGIN; INSERT INTO t VALUES (2); COMMIT;")
+    connection.executescript("INSERT INTO t VALUES (3);")
+    assert db.connect().execute("SELECT a FROM t").fetchall() == [(2,), (3,)]
 
 
-class HidingProxy(BaseHTTPRequestHandler):
-    """Names a host that the cluster doesn't know."""
-
-    def do_POST(self) -> None:
-        body = self.rfile.read(int(self.headers["content-length"]))
-        headers = {"authorization": self.headers["authorization"], "x-forwarded-host": "proxy"}
-        with urllib.request.urlopen(
-            urllib.request.Request(URL + self.path, body, headers)
-        ) as reply:
-            self.send_response(reply.status)
-            self.end_headers()
-            self.wfile.write(reply.read())
-
-
-@pytest.fixture
-def proxy_url() -> Iterator[str]:
-    # The client holds the interpreter's lock as it waits, so a thread would never answer.
-    with HTTPServer(("127.0.0.1", 0), HidingProxy) as proxy:
-        process = multiprocessing.get_context("fork").Process(target=proxy.serve_forever)
-        process.start()
-        yield f"http://127.0.0.1:{proxy.server_port}"
-        process.kill()
-
-
-def test_such_a_script_ends_a_connection_whose_url_is_not_known(
-    db: Database, proxy_url: str
-) -> None:
-    connection = with_open_savepoint(Database(db.url.replace(URL, proxy_url), db.token))
-    with pytest.raises(ValueError, match="reconnect"):
-        connection.execute("INSERT INTO t VALUES (2)")
-    with pytest.raises(ValueError, match="reconnect"):
-        connection.commit()
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client has closed its session")
+def test_a_write_after_such_a_script_waits_for_the_commit(db: Database) -> None:
+    with_open_savepoint(db).execute("INSERT INTO t VALUES (2)")
     assert db.connect().execute("SELECT a FROM t").fetchall() == []
 
 

@@ -74,7 +74,9 @@ impl Held {
         if let Some((tree, table)) = Tree::of(schema, object) {
             return Some(Self::new(table, Kind::Tree(tree.into())));
         }
-        let part = |suffix| schema.table_named(&format!("{}_{suffix}", object.name));
+        let part = |suffix| {
+            schema.table_named(&format!("{}_{suffix}", object.name)).filter(|it| it.shadow)
+        };
         let sizes = ["docsize", "data", "segdir"].into_iter().find_map(part)?;
         tables::is_contentless(&object.sql).then(|| Self::new(sizes.clone(), Kind::Sizes))
     }

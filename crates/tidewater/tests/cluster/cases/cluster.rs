@@ -17,6 +17,7 @@ cases! {
     promise_slow_puts_make_lake_nodes_oust_each_other,
     stop_create_under_a_full_buffer_blocks_evacuation,
     stop_drained_edge_is_seated_after_its_drain_returned,
+    stop_evacuation_never_ends_after_clocks_were_fast fails with "no end or refusal",
     stop_evacuation_strands_database_at_its_former_home,
     stop_large_writes_over_a_slow_link_outlive_their_lease,
     stop_spare_never_replaces_a_founder,
