@@ -11,3 +11,6 @@
 **Data that it reached, and cost.** None.
 
 **Test.** `promise_write_during_a_create_is_told_to_reseed`.
+
+**What that fix missed,** from the tester of fixes: a database that was deleted before the second ask. The catalog is now read again after it
+(`promise_write_to_a_short_lived_database_is_told_to_reseed`).

@@ -156,12 +156,21 @@ impl Router {
         if error != absent() {
             return error;
         }
-        let sql = Sql::new("SELECT name FROM databases WHERE id = ? AND state = 'live'").bind(db);
-        match self.catalog().read(sql, |row| row.get::<String>()).await.as_deref() {
-            Ok([]) => error,
-            Ok([name, ..]) if Box::pin(self.is_at_home(db)).await => {
-                Code::Unavailable.error(format!("{name} had yet to reach its home: try again"))
+        let live = || {
+            let sql = Sql::new("SELECT name FROM databases WHERE id = ? AND state = 'live'");
+            async move { self.catalog().read(sql.bind(db), |row| row.get::<String>()).await }
+        };
+        let mut names = live().await;
+        if let Ok([name, ..]) = names.as_deref() {
+            if Box::pin(self.is_at_home(db)).await {
+                let message = format!("{name} had yet to reach its home: try again");
+                return Code::Unavailable.error(message);
             }
+            // It may have been deleted meanwhile.
+            names = live().await;
+        }
+        match names.as_deref() {
+            Ok([]) => error,
             Ok([name, ..]) => Code::Unavailable.error(format!(
                 "the home of {name} has lost it: try again once `tidewater lake reseed` has run to \
                  its end"

@@ -91,8 +91,17 @@ pub fn took_a_free_name(schemas: &[OwnSchemaRecord], table: TableId) -> Option<L
         let old = schemas[..born].iter().rev().find_map(|it| it.schema.table_named(name));
         old.is_some_and(|old| schemas[born].schema.table(old.id).is_none())
     };
+    // A table that is dropped under a new name, while another has its old one, was only put aside.
+    let end = schemas[born..].windows(2).find(|pair| pair[1].schema.table(table).is_none());
+    let is_put_aside = |was: &Table, is: &Table| {
+        end.is_some_and(|pair| {
+            pair[0].schema.table(table).is_some_and(|last| last.name == is.name)
+                && pair[1].schema.table_named(&was.name).is_some()
+        })
+    };
     schemas[born..].windows(2).rev().find_map(|pair| {
         let (was, is) = (pair[0].schema.table(table)?, pair[1].schema.table(table)?);
-        (was.name != is.name && was_free(&is.name)).then_some(pair[1].row.lsn)
+        let took = was.name != is.name && was_free(&is.name) && !is_put_aside(was, is);
+        took.then_some(pair[1].row.lsn)
     })
 }

@@ -9,6 +9,7 @@ cases! {
     promise_keyed_repeat_is_told_that_a_healthy_group_has_no_leader,
     promise_python_cannot_execute_rollback_of_a_lost_transaction,
     promise_write_during_a_create_is_told_to_reseed,
+    promise_write_to_a_short_lived_database_is_told_to_reseed,
     stop_plain_hrana_batch_is_taken_for_the_serverless_driver,
     stop_python_connection_is_tied_to_an_evacuated_region,
     stop_retry_module_hangs_on_a_stalled_edge,
