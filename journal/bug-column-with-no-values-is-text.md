@@ -16,3 +16,11 @@
 - **Cost:** `coalesce(c, 0)` of such a column is an integer, so a cast of it to `date` is refused, as for any integer.
 - **Data that it reached:** None is stored. Ask again.
 - **Tests:** `wrong_column_with_no_values_yet_turns_numbers_into_text`, `stop_sum_over_a_view_is_refused_while_the_view_is_empty`.
+- **What carrying roles through recursion broke,** found by the tester of the fixes of SQL across databases:
+  - If an empty column went on as text, the query was planned again with no roles, so its `BOOLEAN` columns became integers and `done = 'true'` found nothing
+    (`wrong_recursive_query_forgets_a_boolean_beside_an_empty_column`). It is now first planned again with only its booleans.
+  - `string_agg(DISTINCT c ORDER BY c) FILTER (…)` of an empty column was refused, as only the argument was cast
+    (`stop_distinct_list_with_a_filter_is_refused_for_an_empty_column`). The key now gets the same cast.
+  - **Still open:** If one `BOOLEAN` column goes on as an integer, all become integers (`wrong_recursive_query_forgets_a_boolean_beside_one_that_counts`, which is expected to fail).
+    0.3.0 refused that query. Roles would have to be given up a column at a time, but DataFusion's error for the first plan doesn't lead back to the first term.
+    Refusing two booleans in the last plan was not taken, since that would hide the cause of any other mistake in the query.

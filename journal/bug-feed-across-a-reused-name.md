@@ -26,3 +26,8 @@
 - **Data that it reached:** A consumer that passed such a release should load its copy again.
 - **Cost:** Any query of history with such a bound is refused, even one that is no feed. A bound on `_time` still works.
 - **Tests:** The cases.
+- **What the check of computed bounds broke,** found by the tester of the fixes of SQL across databases (`stop_history_query_with_a_window_over_snapshots_is_taken_for_a_feed`):
+  The alias of anything that mentioned `_snapshot`, as in a window's order, was taken for it. Now only that of the column, its cast, its `min` or `max`, or it plus or minus a constant is.
+- **What it missed,** from the same tester: A bound in a row, under `NOT` or beside `_snapshot - 1` is now seen (`wrong_feed_with_a_bound_in_a_row_or_under_not_is_not_checked`).
+- **Still open:** A bound that a column list calls `_snapshot` (`wrong_feed_with_a_bound_from_a_column_list_is_not_checked`, which is expected to fail), and other computations
+  of `_snapshot`. No fix was tried. The check reads only the text, where `p(_snapshot)` may as well pass on history's own column, and a false refusal lasts for good. It needs the plan's columns.

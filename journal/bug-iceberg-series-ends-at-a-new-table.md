@@ -10,3 +10,5 @@
 - **Cost:** A client that loads the new table alone is refused too, if it has loaded another within 3 s. One that never pauses is refused for up to two minutes.
 - **Data that it reached:** None is stored. Ask again.
 - **Test:** `wrong_iceberg_join_with_a_new_table_sees_half_a_transaction`.
+- **What that broke,** found by the tester of the fixes of SQL across databases (`stop_busy_iceberg_client_has_a_renamed_table_under_neither_name`): A renamed table's old name
+  was gone at the newest snapshot, and its new one wasn't at the client's. A name that the client's snapshot lacks is now looked up there by its table's id.

@@ -9,3 +9,5 @@
   forgot `EXCLUDE` and `REPLACE`, and refused queries that had worked. In a subquery, a function beside a star's column of its name is refused, as in PostgreSQL.
 - **Data that it reached:** None is stored. Ask again.
 - **Tests:** `wrong_order_by_a_selected_column_sorts_by_an_earlier_cast`, `wrong_order_by_a_column_of_a_tables_star_sorts_by_its_cast`.
+- **What that broke,** found by the tester of the fixes of SQL across databases (`wrong_order_by_an_items_name_takes_an_outer_querys_column`): In a subquery the item has its name as an alias,
+  and `hide_aliases` treated the key's label as any name in an expression, for which an outer query's column comes first. The label now always means the item.

@@ -57,8 +57,8 @@ pub struct Binder {
     pub uses: Uses,
     /// Without them, each parameter is given the type that its place asks for.
     pub parameters: Option<ParamValues>,
-    /// Whether a recursive query's columns have its first term's roles. See [`super::roles_hold`].
-    pub carries_roles: bool,
+    /// The roles that a recursive query's columns take from its first term. See [`super::roles_hold`].
+    pub carried_roles: &'static [Role],
     /// Whether calls get [`tags`].
     pub tags_parts: bool,
 }

@@ -14,7 +14,7 @@ pub fn first_term(binder: &Binder, plan: LogicalPlan) -> Result<LogicalPlan> {
     let call = Call { binder, schema: plan.schema(), name: "UNION" };
     let roomy = |(value, field): (Value, &FieldRef)| {
         let expr = match (value.role, value.of) {
-            (Some(Role::Vacant | Role::Boolean), _) if binder.carries_roles => {
+            (Some(role), _) if binder.carried_roles.contains(&role) => {
                 return Ok(value.expr);
             }
             (Some(Role::Boolean), _) => call.to("+", [value.expr, lit(0i64)])?,
@@ -53,10 +53,19 @@ pub fn check_recursion(plan: &LogicalPlan) -> Result<()> {
             && let LogicalPlan::Projection(later) = &*query.recursive_term
         {
             for expr in &later.expr {
-                let Expr::Cast(cast) = expr.clone().unalias() else { continue };
+                let expr = expr.clone().unalias();
+                // A subquery's cast is put inside it, with no alias.
+                let (expr, input) = match &expr {
+                    Expr::ScalarSubquery(it)
+                        if let LogicalPlan::Projection(own) = &*it.subquery =>
+                    {
+                        (&own.expr[0], &own.input)
+                    }
+                    other => (other, &later.input),
+                };
+                let Expr::Cast(cast) = expr else { continue };
                 let [from, to] =
-                    [&cast.expr.get_type(later.input.schema())?, cast.field.data_type()]
-                        .map(Type::of);
+                    [&cast.expr.get_type(input.schema())?, cast.field.data_type()].map(Type::of);
                 if from.cost_as(to).is_none_or(|cost| cost > 4) {
                     return plan_err!(
                         "a column of {} begins as {to}, and goes on as {from}: cast its first value",

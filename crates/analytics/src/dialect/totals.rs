@@ -202,6 +202,13 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
         (Treatment::Shift, [_] | [_, _] | [_, _, _]) => shift(call, &total, values)?,
         (Treatment::Joined, [value, separator]) if separator.expr.as_literal().is_some() => {
             let text = call.cast(value.clone(), &Type::Text.data_type(), Mode::Implicit)?;
+            // With `DISTINCT` a sort key must be the argument, whose cast only ends its role.
+            if let Expr::AggregateFunction(it) = &mut total.0
+                && value.is_vacant()
+            {
+                let keys = it.params.order_by.iter_mut().filter(|key| key.expr == value.expr);
+                keys.for_each(|key| key.expr = text.expr.clone());
+            }
             let joined = total.of([text.expr, lit(separator.text().unwrap_or_default())])?;
             call.cast(call.value(joined)?, &Type::Text.data_type(), Mode::Implicit)?.expr
         }

@@ -131,7 +131,8 @@ pub async fn table(
     // age behind a load that waits.
     let load = catalog.join_series(&grant, client.as_deref(), &newest, table, !is_duckdb).await?;
     let app = &load.app;
-    let table = table_named(app, &table.name)?;
+    let table = super::series::table_in(app, &table.name, table.id)
+        .expect("a series is joined where the table is");
     let key = (app.app.version.app, table.id, app.view.cut.snapshot);
     let publishing = async { catalog.publish(app, table).await.map(Arc::new) };
     let published =

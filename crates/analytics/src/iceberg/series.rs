@@ -71,6 +71,12 @@ impl Series {
     }
 }
 
+/// The table that has this name at a series' snapshot, or else the one that has since been given it.
+pub fn table_in<'a>(app: &'a AppAt, name: &str, id: TableId) -> Option<&'a Table> {
+    let named = app.tables().find(|it| it.name.eq_ignore_ascii_case(name));
+    named.or_else(|| app.tables().find(|it| it.id == id))
+}
+
 /// A table's place in a series.
 pub struct Load {
     pub app: AppAt,
@@ -120,7 +126,7 @@ impl Catalog {
             };
             let (series, app) =
                 series.zip(earlier).unwrap_or_else(|| (Series::new(snapshot, now), newest.clone()));
-            if app.app.version.schema.table_named(name).is_none() {
+            if table_in(&app, name, table).is_none() {
                 // Engines repeat a load that is unavailable, and hide why one wasn't found.
                 return Err(Code::BadRequest.error(format!(
                     "this client is still reading snapshot {}, which has no table {name:?} yet: \

@@ -14,6 +14,7 @@ use datafusion::arrow::compute::{CastOptions, cast_with_options};
 use datafusion::arrow::datatypes::{
     DataType, Field, Float64Type, Int64Type, Schema, Time64MicrosecondType,
 };
+use datafusion::arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use datafusion::common::{Result, exec_err};
 use pgwire::api::Type;
 use pgwire::api::portal::Format;
@@ -60,6 +61,10 @@ pub fn encode(
                     times.iter().map(|at| at.map(|it| clock_text(it.unsigned_abs()))),
                 )),
             };
+        } else if lists_end_of_day(&array) {
+            return Err(failure(
+                Code::BadRequest.error("an array with the time 24:00 can't be sent: unnest it"),
+            ));
         } else if field.format() == FieldFormat::Text {
             array = for_text_format(field.name(), array)?;
         }
@@ -149,4 +154,18 @@ fn for_text_format(name: &str, array: ArrayRef) -> PgWireResult<ArrayRef> {
         }
     }
     Ok(array)
+}
+
+/// The library would send that time as NULL.
+fn lists_end_of_day(array: &ArrayRef) -> bool {
+    let has_it = |items: ArrayRef| {
+        items
+            .as_primitive::<Time64MicrosecondType>()
+            .iter()
+            .any(|it| it == Some(MICROSECONDS_IN_DAY))
+    };
+    let lists = array.as_list_opt::<i32>();
+    let of_times =
+        lists.filter(|it| it.values().as_primitive_opt::<Time64MicrosecondType>().is_some());
+    of_times.is_some_and(|it| it.iter().flatten().any(has_it))
 }

@@ -36,6 +36,12 @@ pub fn of(
     let is_text = |place| portal.parameter_format.is_text(place);
     let is_ours = |place: usize| match &types[place] {
         &Type::NUMERIC | &Type::NUMERIC_ARRAY | &Type::OID_ARRAY => true,
+        // `to_timestamp` asks for seconds, but takes a time as text too.
+        &Type::FLOAT8 if is_text(place) && portal.statement.parameter_types[place].is_none() => {
+            let text = portal.parameters[place].as_deref().map(String::from_utf8_lossy);
+            prepared.placeholders.written_type(place) == Some(Type::FLOAT8)
+                && text.is_some_and(|it| it.trim().parse::<f64>().is_err())
+        }
         of if !is_text(place) || PLAIN.contains(of) => false,
         // A time that the client gave no type is read as a quoted literal in its place would be.
         of if TIMES.contains(of) => {

@@ -11,6 +11,7 @@
 //! Rows that still tie are equal, so their order can't be seen. What is left is refused.
 
 mod aggregates;
+mod bits;
 mod checked;
 mod conditions;
 mod exact;

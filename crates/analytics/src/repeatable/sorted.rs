@@ -1,8 +1,9 @@
 //! Feeds an aggregate its values in sorted order, so that it rounds the same way every time.
 //!
-//! This serves the statistical functions, `DISTINCT` sums, and bits over a frame that moves. Each takes one or two 64-bit numbers
+//! This serves the statistical functions, and `DISTINCT` sums. Each takes one or two 64-bit numbers
 //! and skips rows with a NULL. The price is memory: 16 bytes a row, within the query's limit.
 
+use super::bits::MovingBits;
 use super::sum;
 use datafusion::arrow::array::*;
 use datafusion::arrow::buffer::ScalarBuffer;
@@ -72,6 +73,13 @@ impl AggregateUDFImpl for Sorted {
             fields: args.expr_fields.into(),
             rows: VecDeque::new(),
         }))
+    }
+
+    fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        match MovingBits::of(self.inner.name()) {
+            Some(bits) => Ok(Box::new(bits)),
+            None => self.accumulator(args),
+        }
     }
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {

@@ -1,7 +1,7 @@
 //! Plans one read-only statement against an app at one moment.
 
 use super::{AppAt, LIVE_SCHEMA, Statement};
-use crate::dialect::{self, Binder, Uses};
+use crate::dialect::{self, Binder, Role, Uses};
 use crate::errors::{for_user, from_lake};
 use crate::memory::claim_for_sql;
 use crate::tables::{Kind, LakeTable, Source, columns_of};
@@ -195,20 +195,24 @@ impl Planner {
         parameters: Option<ParamValues>,
         tags_parts: bool,
     ) -> Result<LogicalPlan> {
-        if self.statement.words.contains("recursive")
-            && let Ok(plan) = self.bind(statement, parameters.clone(), true, tags_parts).await
-            && dialect::roles_hold(&plan)
-        {
-            return Ok(plan);
+        const TRIES: [&[Role]; 2] = [&[Role::Vacant, Role::Boolean], &[Role::Boolean]];
+        if self.statement.words.contains("recursive") {
+            for roles in TRIES {
+                if let Ok(plan) = self.bind(statement, parameters.clone(), roles, tags_parts).await
+                    && dialect::roles_hold(&plan)
+                {
+                    return Ok(plan);
+                }
+            }
         }
-        self.bind(statement, parameters, false, tags_parts).await
+        self.bind(statement, parameters, &[], tags_parts).await
     }
 
     async fn bind(
         &self,
         statement: &ast::Statement,
         parameters: Option<ParamValues>,
-        carries_roles: bool,
+        carried_roles: &'static [Role],
         tags_parts: bool,
     ) -> Result<LogicalPlan> {
         let query = match statement {
@@ -229,7 +233,7 @@ impl Planner {
         let mut query = query.clone();
         let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut query, &mut optimizer::HiddenKey);
         let session = match self.uses.clone() {
-            Some(uses) => Binder { uses, parameters, carries_roles, tags_parts }
+            Some(uses) => Binder { uses, parameters, carried_roles, tags_parts }
                 .added_to(self.session.clone()),
             None => self.session.clone(),
         };

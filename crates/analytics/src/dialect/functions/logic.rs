@@ -265,6 +265,15 @@ fn nullif(call: &Call, values: Vec<Value>) -> Result<Expr> {
         let both = [first, second].map(|it| mixed::to_mixed(it.expr.clone()));
         return when(own::nullif().call(both.into()).is_not_null(), first.expr.clone()).end();
     }
+    if matches!((first.of, second.of), (Type::Bigint | Type::Double | Type::Text, Type::Mixed))
+        && first.spelling.is_none()
+    {
+        // `=` follows the collation, but may convert text.
+        let is_text = call.to("typeof", [second.expr.clone()])?.eq(lit("text"));
+        let is_alike = if first.of == Type::Text { is_text } else { !is_text };
+        let is_equal = call.to("=", [first.expr.clone(), second.expr.clone()])?;
+        return when(is_equal.and(is_alike).is_not_true(), first.expr.clone()).end();
+    }
     let kept = match (first.of, second.of) {
         (Type::Unknown, _)
         | (Type::Bigint | Type::Numeric, Type::Double)

@@ -40,6 +40,7 @@ pub fn all() -> Vec<Overload> {
             scaled(call, if call.name == "round" { "ROUND" } else { "TRUNC" }, exprs(values), scale)
         };
         "div"(Numeric, Numeric) = |call, values| scaled(call, "DIV", exprs(values), Some(0));
+        "factorial"(Bigint) = |call, values| scaled(call, "FACTORIAL", exprs(values), Some(0));
         "NUMBER"(Any) = |_, values| Ok(literal(values[0].text().unwrap_or_default()));
     };
     let computed = computed! {

@@ -234,7 +234,8 @@ fn translate(pattern: &str, ignores_case: bool) -> Result<(String, bool)> {
                     ":upper:" => "\\p{Uppercase}".into(),
                     ":lower:" => "\\p{Lowercase}".into(),
                     ":space:" => "\\s".into(),
-                    ":digit:" | ":xdigit:" | ":punct:" | ":blank:" => format!("[{name}]"),
+                    ":punct:" => "[^\\p{Alphabetic}\\p{Nd}\\s\\p{Cc}\\p{Cn}]".into(),
+                    ":digit:" | ":xdigit:" | ":blank:" => format!("[{name}]"),
                     _ => return exec_err!("a regular expression can't have [{name:.100}] here"),
                 };
             }

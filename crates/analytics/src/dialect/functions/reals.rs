@@ -41,7 +41,7 @@ pub fn all() -> Vec<Overload> {
         "gcd"(a: Bigint, b: Bigint) -> Bigint = i64::try_from(gcd(a, b)).map_err(|_| overflow())?;
         "lcm"(a: Bigint, b: Bigint) -> Bigint =
             i64::try_from((i128::from(a) * i128::from(b)).abs() / i128::from(gcd(a, b).max(1))).map_err(|_| overflow())?;
-        "factorial"(n: Bigint) -> Bigint = {
+        "FACTORIAL"(n: Bigint) -> Bigint = {
             within(n as f64, n >= 0, "factorial")?;
             (1..=n).try_fold(1, i64::checked_mul).ok_or_else(overflow)?
         };

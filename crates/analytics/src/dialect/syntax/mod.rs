@@ -31,8 +31,8 @@ use tidewater_model::{Code, Error, Result};
 pub fn lower(statement: &mut Statement, uses: &Uses, keeps_value: bool) -> Result<()> {
     let mut lowering = Lowering { uses, keeps_value, frames: Vec::new(), depth: 0, tables: 0 };
     VisitMut::visit(statement, &mut lowering).break_value().map_or(Ok(()), Err)?;
-    let ControlFlow::Continue(()) =
-        VisitMut::visit(statement, &mut with_queries::HidingQueries::default());
+    let mut hiding = with_queries::HidingQueries::default();
+    VisitMut::visit(statement, &mut hiding).break_value().map_or(Ok(()), Err)?;
     namesakes::tell_apart(statement);
     let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut outer::OuterTables::default());
     Ok(())

@@ -127,6 +127,18 @@ fn name_item(key: &mut Expr, items: &[SelectItem]) {
     }
 }
 
+/// The label in a [`column_or_item`] that has been lowered. It never means a column.
+fn item_of(key: &mut Expr) -> Option<&mut Expr> {
+    if let Expr::BinaryOp { left, op: BinaryOperator::Custom(called), .. } = key
+        && called == COLUMN_OR_ITEM
+        && let Expr::Function(Function { args: FunctionArguments::List(list), .. }) = &mut **left
+        && let FunctionArg::Unnamed(FunctionArgExpr::Expr(last)) = list.args.last_mut()?
+    {
+        return Some(last);
+    }
+    None
+}
+
 /// The items that name a query's columns.
 pub fn first_items(body: &SetExpr) -> &[SelectItem] {
     match body {
@@ -263,6 +275,11 @@ pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
         keys.extend(on);
     }
     for key in keys {
+        if let Some(item) = item_of(key)
+            && let Some(alias) = alias_for(item)
+        {
+            *item = alias;
+        }
         match alias_for(key) {
             Some(alias) => *key = alias,
             None => each_own_expr(key, either),

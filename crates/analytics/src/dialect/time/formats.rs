@@ -295,6 +295,11 @@ pub fn read(whole: &str, format: &str) -> Result<i64> {
             return Err(misfit());
         }
     }
+    // What is left over is ignored, but the last number may not be cut in two.
+    let is_digit = |it: char| it.is_ascii_digit();
+    if text.starts_with(is_digit) && whole[..whole.len() - text.len()].ends_with(is_digit) {
+        return Err(misfit());
+    }
     if let Some(half) = half {
         hour = (1..=12).contains(&hour).then_some(hour % 12 + 12 * half).ok_or_else(misfit)?;
     }
