@@ -11,3 +11,6 @@ delete, and the timeline gave them to the table as it last was.
 
 **Test:** `wrong_timeline_says_a_reseed_deleted_rows_of_a_dropped_table`.
 `a_group_that_is_put_back_stops_until_it_is_reseeded` had counted the one row of a dropped table, and now expects one fewer.
+
+`a_group_that_is_put_back_stops_until_it_is_reseeded` no longer counts such a row. An independent review found that this lost its proof that the row is cleared away, so
+its dropped table has a second row, which nothing overwrites.

@@ -107,7 +107,7 @@ fn a_group_that_is_put_back_stops_until_it_is_reseeded() {
     query_now(&client, "field", JOBS);
     cluster.back_up(&["eu-west"]).unwrap();
     let lost = "UPDATE jobs SET title = 'new' WHERE id = 2; DELETE FROM tags WHERE tag = 'A';
-                CREATE TABLE dropped(a); INSERT INTO dropped VALUES (1);
+                CREATE TABLE dropped(a); INSERT INTO dropped VALUES (1), (2);
                 WITH n(i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM n WHERE i < 30002)
                 INSERT INTO jobs SELECT i, 'lost' FROM n";
     client.script("acme", lost).unwrap();
