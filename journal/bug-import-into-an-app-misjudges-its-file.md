@@ -19,3 +19,6 @@ read once more.
 (`wrong_import_into_app_changes_rowids_under_an_index_on_a_view`). It now follows views, and refuses the file if one names both the table and a rowid.
 Asking SQLite's authorizer would be exact, but needs the connection for itself. The test is wider than it need be: any virtual table with no
 content table can get such a file refused.
+
+That also refused a view that reads another table's rowid (`stop_import_is_refused_for_a_view_that_reads_another_tables_rowid`). A rowid that follows
+another table's name no longer counts.

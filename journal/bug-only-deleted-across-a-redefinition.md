@@ -18,4 +18,9 @@ The copy is logged as inserts, and the refusal looked only for updates. Inserts 
 columns, was still there. The restore is refused if such a copy lacks one of the moment's rows and has one that the old table didn't. Converting the old
 values by the new types would not have covered a copy that computes others.
 
-**Its cost:** One transaction that drops such a table, makes it again and inserts other rows reads the same as a copy, so that is refused too.
+**Its cost:** One transaction that drops such a table, makes it again and inserts other rows reads the same as a copy, so that is refused too
+(`stop_only_deleted_takes_a_fresh_start_of_a_keyless_table_for_a_copy`, which is expected to fail). So is a rotation by rename. The refusal stays, as doubled rows are worse.
+
+**What the tester of that fix found:** Rows were still doubled by a copy in parts from a holding table, or onto a value that another row had
+(`wrong_only_deleted_doubles_keyless_rows_that_a_copy_in_parts_converted`). A copy now lasts until its holders are dropped, and equal rows are counted.
+A row that was deleted between two exact rebuilds passed for converted (`stop_only_deleted_is_refused_after_two_exact_rebuilds`), so the tables between are read too.

@@ -12,3 +12,6 @@
 **Data that it has reached:** `PRAGMA integrity_check` lists such a row. Each restore is in the history, and can be undone.
 
 **Cost:** None beyond the trial of the rows of such a table.
+
+**What the tester of these fixes found:** It still failed whole on an index that isn't unique (`stop_only_deleted_fails_on_a_row_for_which_a_plain_index_fails`).
+Rows are now tried if any index is partial or on an expression.

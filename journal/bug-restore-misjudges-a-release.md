@@ -48,15 +48,34 @@ taken for a newer one.
 
 **Cost:** `--only-deleted` asks for a choice across a release that fills a number from other rows of the same table, such as a count of children.
 
-## A virtual table that is refilled from a scratch table
+## What the tester of those mends found
 
-`--without-release` failed with "no such table", as the statement that fills the new virtual table stayed, and the scratch table that it reads didn't
-(`stop_restore_cannot_leave_out_a_release_that_refills_a_search_table`). Now the statements that write such a table stay too. A first attempt followed it by
-name, and left the virtual table empty after a rename (`stop_restore_cannot_leave_out_a_release_that_passes_documents_on`). If the release also replaced a
-column or table, it is refused, since the scratch table may have missed the old values.
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `--only-deleted` was refused, or with `--without-release` left out the last row's children, though no id was reused | Any `DELETE` before an insert counted | Not under `AUTOINCREMENT`, nor if as many rows are new as the release spells out | `stop_only_deleted_is_refused_across_a_release_that_reuses_no_id`, `loss_only_deleted_takes_the_last_updated_row_for_a_stranger` |
+| It doubled rows that a trigger had updated | Each update passed for a delete and an insert | Triggers and foreign keys' actions count as updating | `wrong_only_deleted_without_release_doubles_rows_that_a_trigger_updated` |
+| It was refused across a plain backfill | Any second reading of the table, or any window, counted as numbering | The reading must count, rank or give out ids, and a window must reach the table | `stop_only_deleted_takes_a_backfill_for_a_running_number`, `stop_only_deleted_takes_a_new_view_with_a_window_for_a_running_number` |
+| A restore was refused across a rebuild that emptied its old or new table | That `DELETE` counted under a joined name | Not straight after its `CREATE`, or before its `DROP` | `stop_restore_blames_a_rebuild_that_empties_its_old_table` |
+| A dropped table went unnamed if another had had its name | Its name was looked up on either side of one release | The moment's rows are compared with the final ones | `loss_restore_is_silent_about_a_dropped_table_whose_name_lives_on` |
+| A fork with `--without-release` had all of the release's damage, as in 0.3.0 | It stayed at the version before, and its home then upgraded it | It is refused | `wrong_fork_runs_a_release_that_it_cannot_leave_out` |
+
+**Limits:** A number that comes from a plain join of the table with itself is not seen. A release that deletes nothing, inserts with `SELECT` and
+updates the table still has its last row doubted (`stop_only_deleted_doubts_the_last_row_after_an_insert_from_a_query`, which is expected to fail).
+The log has only net changes, so it can't tell. Dropping the doubt would again give children to a stranger, in silence.
 
 A release that was left out and still lost values was refused with no cause, and with the advice to leave it out
 (`promise_restore_advises_leaving_out_a_release_that_is_left_out`). The refusal now names it, and advises only `--with-release`.
 
-**Still open:** `stop_restore_cannot_leave_out_a_release_whose_trigger_fills_a_scratch_table`, which is expected to fail. Keeping a scratch table that a trigger
-names was tried. That left the virtual table empty, or let the trigger change the app's rows. So that is refused as before, and so is one that is itself rebuilt.
+## A virtual table that is refilled from a scratch table (open)
+
+`--without-release` is refused with "no such table", as the statement that fills the new virtual table stays, and the scratch table that it reads doesn't.
+These are expected to fail: `stop_restore_cannot_leave_out_a_release_that_refills_a_search_table`, `stop_restore_cannot_leave_out_a_release_that_passes_documents_on`,
+`stop_restore_cannot_leave_out_a_release_that_refills_beside_a_replaced_column` and `stop_restore_cannot_leave_out_a_release_whose_trigger_fills_a_scratch_table`.
+
+**Tried, and undone:** Keeping the statements that write such a table. The same tester showed that it lost or doubled documents, where the refusal changes nothing:
+
+- The release's damage to the scratch table ran too (`loss_restore_without_release_replays_its_damage_to_a_scratch_table`).
+- The scratch table read rows that were left out (`loss_restore_without_release_empties_a_search_table_refilled_from_left_out_rows`).
+- The refill numbered the documents anew (`wrong_only_deleted_doubles_a_document_across_a_refill_that_renumbers`).
+
+Keeping a scratch table that a trigger names left the virtual table empty, or let the trigger change the app's rows.

@@ -14,3 +14,6 @@ Seeking an own table's rows by key alone was not taken: a cascade that changes a
 **Data that it has reached:** Each restore is in the history, and can be repeated.
 
 **Cost:** An own table that a release changes is compared twice. `--without-release` is refused for rows with a NULL key that were numbered anew.
+
+**What the tester of this fix found:** A rebuild that closed a gap in the rowids read as deleting such a row
+(`stop_restore_blames_a_rebuild_for_deleting_a_row_with_a_null_key`). Rowids are now used only if some rows do share a key, which takes one more query of each side.

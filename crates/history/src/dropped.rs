@@ -62,7 +62,7 @@ pub fn between(
     Ok(dropped)
 }
 
-/// Whether a table of that name has, after a release, every row that one had before it. A virtual
+/// Whether a table of that name has, after the releases, every row that one had before. A virtual
 /// table is changed by making it again, and may then get its rows back.
 pub fn is_refilled([before, after]: [&Connection; 2], name: &str) -> bool {
     let Ok(all) = before.prepare(&format!("SELECT * FROM {}", quote(name))) else { return false };

@@ -6,7 +6,6 @@
 
 use crate::counterparts::{Counterparts, has_id, rowid_of, shared_key};
 use crate::file::OpenFile;
-use crate::script::Script;
 use rusqlite::{Connection, params_from_iter};
 use tidewater_engine::App;
 use tidewater_model::schema::{AppVersion, Column, ObjectKind, Table};
@@ -160,7 +159,12 @@ impl Namesake {
             });
         }
         let update = format!("UPDATE OR ABORT {table} SET ({}) = ({values})", commas(&to));
-        let mut rows = Counterparts::new((after, &update), [old, new], shared_key(old, new))?;
+        let mut rows = Counterparts::new(
+            &before.connection,
+            (after, &update),
+            [old, new],
+            shared_key(old, new),
+        )?;
         from.extend_from_slice(&rows.old_key);
         each_row(&from, &mut |row| {
             let (update, values) = rows.for_row(row);
@@ -215,9 +219,6 @@ pub fn indexes_to_fill(
     };
     let virtual_tables = new.schema.objects.iter().filter(|it| it.kind == ObjectKind::VirtualTable);
     let made = virtual_tables.filter(|it| !last.schema.objects.contains(it) || is_freed(&it.name));
-    // One of these may have passed such values on.
-    let mut scratch = Script::new(&new.sql).made_tables();
-    scratch.retain(|name| new.schema.table_named(name).is_none());
     for index in made {
         let fills = |it: &Span| {
             !tokens.is(it.start, "CREATE")
@@ -225,10 +226,9 @@ pub fn indexes_to_fill(
         };
         for statement in tokens.statements().into_iter().filter(fills) {
             let has = |name: &str| statement.clone().any(|at| tokens.names(at, name));
-            let reads_scratch = scratch.iter().any(|it| has(it));
             if has("rebuild") {
                 indexes.push(index.name.clone());
-            } else if let Some(table) = carried.iter().find(|it| has(&it.name) || reads_scratch) {
+            } else if let Some(table) = carried.iter().find(|table| has(&table.name)) {
                 return Err(format!(
                     "it fills {} from what it put into {}",
                     index.name, table.name

@@ -206,17 +206,18 @@ impl Carried {
                         upgrades.differ(&app, (from, [&earlier[&from], &after]), &release)?;
                 }
                 release.dropped = dropped.remove(&stop).unwrap_or_default();
-                let files = [&earlier[&from], &after].map(|it| &it.file.connection);
-                release.dropped.retain(|name| !dropped::is_refilled(files, name));
-                earlier.retain(|version, _| sources.contains(version));
+                earlier.retain(|version, _| sources.contains(version) || *version == past.version);
                 before = after;
                 if misfit.is_some() {
                     break;
                 }
-                if release.left_out || !release.tables.is_empty() || !release.dropped.is_empty() {
-                    releases.push(release);
-                }
+                releases.push(release);
             }
+            let ends = [&earlier[&past.version], &before].map(|it| &it.file.connection);
+            releases.retain_mut(|release| {
+                release.dropped.retain(|name| !dropped::is_refilled(ends, name));
+                release.left_out || !release.tables.is_empty() || !release.dropped.is_empty()
+            });
             file = Ok(before.file);
         }
         Ok(Self { file: file?, version, releases, misfit })
@@ -232,7 +233,7 @@ fn within_reach(database: &Database) -> impl Iterator<Item = TableId> {
     })
 }
 
-fn cannot_leave_out(past: &Database, release: Version, cause: &str) -> tidewater_model::Error {
+pub fn cannot_leave_out(past: &Database, release: Version, cause: &str) -> tidewater_model::Error {
     Code::Conflict.error(format!(
         "release {release} can't be left out, as the rows that {} had then don't fit what it made \
          ({cause}). Nothing was changed: export that moment to read them",
@@ -271,7 +272,10 @@ impl ReleaseReport {
             let stored = after.tables.iter().find(|it| it.id == effect.id);
             let table = release.schema.table(effect.id).or(stored);
             effect.loses |= script.deletes_from(&effect.table);
-            effect.drops_rows |= table.is_some_and(|it| script.reuses_rowids(it));
+            effect.drops_rows |= table.is_some_and(|it| script.reuses_rowids(it))
+                && script
+                    .inserted_rows(&effect.table)
+                    .is_none_or(|rows| effect.inserted < rows as u64);
             self.loses |= effect.loses;
         }
     }
@@ -410,7 +414,8 @@ impl TableReport {
             commas(columns.iter().copied().map(name)),
             quote(&new.name)
         );
-        let mut rows = Counterparts::new((after, &select), [old, new], key).map_err(failed)?;
+        let mut rows =
+            Counterparts::new(before, (after, &select), [old, new], key).map_err(failed)?;
         let selected = old_names.iter().map(|name| name.clone().unwrap_or("NULL".into()));
         let all =
             select_values(&quote(&old.name), &Vec::from_iter(selected.chain(rows.old_key.clone())));

@@ -4,17 +4,36 @@
 
 use crate::routes::json::is_keyed_by_rowid;
 use std::collections::BTreeSet;
-use tidewater_model::schema::Table;
-use tidewater_schema::sql::Tokens;
+use tidewater_model::schema::{ObjectKind, Schema, Table};
 use tidewater_schema::sql::tokens::Span;
+use tidewater_schema::sql::{Tokens, mentions};
 
 /// In lower case.
 type Names = BTreeSet<String>;
+
+/// A query with none of these hardly gives a row its place among others.
+const COUNTING: &[&str] = &[
+    "OVER",
+    "LIMIT",
+    "UNION",
+    "count",
+    "sum",
+    "total",
+    "max",
+    "min",
+    "group_concat",
+    "string_agg",
+    "json_group_array",
+    "rowid",
+    "_rowid_",
+    "oid",
+];
 
 pub struct Script<'a> {
     tokens: Tokens<'a>,
     /// All but those that make triggers.
     statements: Vec<Span>,
+    triggers: Vec<Span>,
 }
 
 impl<'a> Script<'a> {
@@ -23,13 +42,12 @@ impl<'a> Script<'a> {
         let makes_trigger = |it: &Span| {
             tokens.is(it.start, "CREATE") && (1..=2).any(|n| tokens.is(it.start + n, "TRIGGER"))
         };
-        let statements = tokens.statements().into_iter().filter(|it| !makes_trigger(it)).collect();
-        Self { tokens, statements }
+        let (triggers, statements) = tokens.statements().into_iter().partition(makes_trigger);
+        Self { tokens, statements, triggers }
     }
 
     pub fn deletes_from(&self, table: &str) -> bool {
-        let names = self.names(table);
-        self.statements.iter().any(|it| self.deletes(it, &names))
+        self.first_delete(table).is_some()
     }
 
     /// Whether SQLite may give a new row a deleted one's rowid, where that is what tells rows apart.
@@ -38,36 +56,75 @@ impl<'a> Script<'a> {
         let id =
             columns.find(|(_, it)| table.primary_key == [it.id]).map(|(at, it)| (at, &*it.name));
         (table.primary_key.is_empty() || is_keyed_by_rowid(table))
+            && !self.keeps_counter(table)
             && self.inserts_after_a_delete(&table.name, id)
+    }
+
+    /// How many rows it inserts, if it spells them all out. With that many new ids, none took an old one.
+    pub fn inserted_rows(&self, table: &str) -> Option<usize> {
+        let (tokens, names) = (&self.tokens, self.names(table));
+        let inserts = self
+            .statements
+            .iter()
+            .filter(|it| self.after(it, &["INTO"]).is_some_and(|it| names.contains(&it)));
+        let rows = |insert: &Span| {
+            let level = || tokens.level(insert.clone());
+            let commas = level().filter(|at| tokens.is(*at, ",")).count();
+            level().all(|at| !tokens.is(at, "SELECT")).then_some(1 + commas)
+        };
+        inserts.map(rows).sum()
+    }
+
+    /// A table that is made again may count from a lower id.
+    fn keeps_counter(&self, table: &Table) -> bool {
+        let names = self.names(&table.name);
+        let resets = |it: &Span| {
+            self.has(it, "sqlite_sequence") || self.made(it).is_some_and(|it| names.contains(&it))
+        };
+        mentions(&table.sql, "AUTOINCREMENT") && !self.statements.iter().any(resets)
     }
 
     /// `id` is the column that has the rowid, with its place. A rebuild's copy adds no row.
     fn inserts_after_a_delete(&self, table: &str, id: Option<(usize, &str)>) -> bool {
         let names = self.names(table);
-        let mut later = self.statements.iter().skip_while(|it| !self.deletes(it, &names));
-        later.any(|it| {
+        let Some(first) = self.first_delete(table) else { return false };
+        self.statements[first..].iter().any(|it| {
             self.after(it, &["INTO"]).is_some_and(|target| names.contains(&target))
                 && !self.copies(it, &names)
                 && id.is_none_or(|id| !self.gives(it, id))
         })
     }
 
-    /// Whether it may change values in rows that stay.
-    pub fn updates(&self, table: &str) -> bool {
-        let names = self.names(table);
-        self.statements.iter().any(|it| {
-            let target = self
-                .updated(it)
-                .or_else(|| self.after(it, &["DO", "UPDATE"]).and(self.after(it, &["INTO"])));
-            target.is_some_and(|it| names.contains(&it)) || self.copies(it, &names)
-        })
+    /// Whether it may change values in rows that stay. So may a foreign key's action, or a trigger
+    /// that it makes or that one of `schemas` has.
+    pub fn updates(&self, table: &Table, schemas: &[&Schema]) -> bool {
+        let names = self.names(&table.name);
+        let acts = |sql: &str| {
+            let tokens = Tokens::new(sql);
+            tokens.all().any(|at| {
+                tokens.is(at, "SET") || (tokens.is(at, "UPDATE") && tokens.follows(at, &["ON"]))
+            })
+        };
+        let objects = schemas.iter().flat_map(|it| &it.objects);
+        let triggers =
+            objects.filter(|it| it.kind == ObjectKind::Trigger).map(|it| it.sql.as_str());
+        let mut triggers =
+            triggers.chain(self.triggers.iter().map(|it| self.tokens.text(it.clone())));
+        acts(&table.sql)
+            || triggers.any(|sql| acts(sql) && names.iter().any(|it| mentions(sql, it)))
+            || self.statements.iter().any(|it| {
+                let target = self
+                    .updated(it)
+                    .or_else(|| self.after(it, &["DO", "UPDATE"]).and(self.after(it, &["INTO"])));
+                target.is_some_and(|it| names.contains(&it)) || self.copies(it, &names)
+            })
     }
 
     /// Whether what it gives a row may depend on the table's other rows, as a running number does.
     /// Tables that don't last may pass that on.
     pub fn reads_other_rows(&self, table: &str, lasts: impl Fn(&str) -> bool) -> bool {
         let names = self.names(table);
-        let mut holders = names.clone();
+        let (mut holders, mut ranked, mut counts) = (names.clone(), Names::new(), false);
         for statement in &self.statements {
             let updated = self.updated(statement);
             let filled = self.after(statement, &["INTO"]).or_else(|| self.made(statement));
@@ -76,23 +133,21 @@ impl<'a> Script<'a> {
                 continue;
             }
             let reads = self.sources(statement).filter(|it| holders.contains(it)).count();
-            let has_window = statement.clone().any(|at| self.tokens.is(at, "OVER"));
+            let is_window = |at| self.tokens.is(at, "OVER") && self.tokens.follows(at, &[")"]);
+            let has_window = statement.clone().any(is_window)
+                || self.sources(statement).any(|it| ranked.contains(&it));
+            // An insert into a scratch table may give each row an id.
+            let gives_ids = !names.contains(&target) && self.after(statement, &["INTO"]).is_some();
+            counts |= reads > 0 && (gives_ids || COUNTING.iter().any(|it| self.has(statement, it)));
             // A copy reads its own row.
-            let reads_more = names.contains(&target) && (updated.is_some() || reads > 1);
-            if reads > 0 && (has_window || reads_more) {
+            let reads_more = updated.is_some() || reads > 1;
+            if reads > 0 && names.contains(&target) && (has_window || (reads_more && counts)) {
                 return true;
             }
+            ranked.extend((reads > 0 && has_window).then(|| target.clone()));
             holders.extend((reads > 0).then_some(target));
         }
         false
-    }
-
-    pub fn made_tables(&self) -> Vec<String> {
-        let ordinary = self.statements.iter().filter(|it| !self.tokens.is(it.start + 1, "VIRTUAL"));
-        ordinary
-            .filter(|it| !self.tokens.is(it.start + 1, "VIEW"))
-            .filter_map(|it| self.made(it))
-            .collect()
     }
 
     fn names(&self, table: &str) -> Names {
@@ -120,8 +175,26 @@ impl<'a> Script<'a> {
         places.find_map(|mut at| self.tokens.eat(&mut at, words).then(|| self.name(&mut at)))
     }
 
-    fn deletes(&self, statement: &Span, names: &Names) -> bool {
-        self.after(statement, &["DELETE", "FROM"]).is_some_and(|it| names.contains(&it))
+    fn has(&self, statement: &Span, name: &str) -> bool {
+        statement.clone().any(|at| self.tokens.is(at, name) || self.tokens.names(at, name))
+    }
+
+    /// Its place. A rebuild loses nothing by emptying its new table first, or its old one last.
+    fn first_delete(&self, table: &str) -> Option<usize> {
+        let (names, all) = (self.names(table), &self.statements);
+        let is_idle = |at: usize, name: &str| {
+            let last = all[..at].iter().rfind(|it| self.has(it, name));
+            let next = all[at + 1..].iter().find(|it| self.has(it, name));
+            last.is_some_and(|it| self.made(it).as_deref() == Some(name) && !self.has(it, "SELECT"))
+                || next.is_some_and(|it| {
+                    self.tokens.is(it.start, "DROP") && self.tokens.is(it.start + 1, "TABLE")
+                })
+        };
+        (0..all.len()).find(|at| {
+            self.after(&all[*at], &["DELETE", "FROM"]).is_some_and(|it| {
+                it.eq_ignore_ascii_case(table) || (names.contains(&it) && !is_idle(*at, &it))
+            })
+        })
     }
 
     /// Whether it fills a table from another that has or gets its name.
@@ -212,7 +285,13 @@ mod tests {
             "CREATE TEMP TABLE s(k INTEGER PRIMARY KEY, id); INSERT INTO s(id) SELECT id FROM t;
              UPDATE t SET n = (SELECT k FROM s WHERE s.id = t.id)",
             "UPDATE old SET n = (SELECT count(*) FROM old o); ALTER TABLE old RENAME TO t",
+            "CREATE TEMP TABLE s AS SELECT id FROM t ORDER BY k;
+             UPDATE t SET n = (SELECT rowid FROM s WHERE s.id = t.id)",
+            "CREATE TEMP TABLE s AS SELECT t.id, count(*) k FROM t, t o WHERE o.id <= t.id GROUP BY 1;
+             UPDATE t SET n = (SELECT k FROM s WHERE s.id = t.id)",
             &rebuild("row_number() OVER ()"),
+            "CREATE TABLE s AS SELECT id, rank() OVER (ORDER BY k) FROM t;
+             INSERT INTO new SELECT * FROM s; DROP TABLE t; ALTER TABLE new RENAME TO t",
             &rebuild("(SELECT count(*) FROM t o WHERE o.id <= t.id)"),
         ] {
             assert!(reads(sql), "{sql}");
@@ -222,6 +301,7 @@ mod tests {
             "INSERT INTO u(name) SELECT DISTINCT name FROM t; UPDATE t SET n = (SELECT id FROM u)",
             "CREATE TRIGGER r AFTER INSERT ON t BEGIN UPDATE t SET n = (SELECT max(n) FROM t); END",
             "DELETE FROM t WHERE id IN (SELECT id FROM t); UPDATE t SET n = 1",
+            "UPDATE t SET n = k * 100 WHERE id IN (SELECT id FROM t WHERE k > 0)",
             &rebuild("n * 100"),
         ] {
             assert!(!reads(sql), "{sql}");

@@ -4,7 +4,6 @@ use crate::App;
 use crate::plan::{Action, Plan, PlanStep, Stage};
 use crate::sql::{Tokens, mentions};
 use crate::storage::TreeKey;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, ObjectKind, Schema, Table};
 use tidewater_model::{Result, TableId, Version};
@@ -51,8 +50,7 @@ impl App {
 }
 
 /// Steps make, rename and drop virtual tables, and fill the new ones. Those stay, and run at the end,
-/// unless they read a table that the release goes on to alter. So do the steps that fill a scratch
-/// table for them.
+/// unless they read a table that the release goes on to alter.
 fn for_virtual_tables(
     plan: &mut Plan,
     version: &AppVersion,
@@ -86,14 +84,10 @@ fn for_virtual_tables(
         let into = tokens.level(tokens.all()).find(|at| tokens.is(*at, "INTO"));
         into.is_some_and(|at| made.contains(&tokens.eat_name(&mut (at + 1)).to_ascii_lowercase()))
     };
-    let mut staying = Vec::from_iter(plan.stages.iter().flat_map(|it| &it.steps).map(&mut stays));
-    let ends = before.map(|it| [&it.schema, &version.schema]);
-    let scratch = ends.map(|ends| keep_scratch_tables(&plan.stages, &mut staying, ends));
-    let scratch = scratch.unwrap_or_default();
-    let (mut stages, mut steps, mut staying) = (Vec::new(), Vec::new(), staying.into_iter());
+    let (mut stages, mut steps) = (Vec::new(), Vec::new());
     for mut stage in plan.stages.drain(..) {
-        stage.steps.retain(|_| staying.next() == Some(true));
-        let runs_here = ends.is_some_and(|ends| must_stop(&stage, ends, &scratch));
+        stage.steps.retain(&mut stays);
+        let runs_here = before.is_some_and(|it| must_stop(&stage, [&it.schema, &version.schema]));
         steps.append(&mut stage.steps);
         if runs_here {
             stages.push(Stage {
@@ -116,66 +110,8 @@ fn for_virtual_tables(
     stages.into_iter().chain(last).collect()
 }
 
-/// `staying` has a flag for each step. Those that write a scratch table which a later one reads stay
-/// too. Returns the scratch tables that are not temporary.
-fn keep_scratch_tables(
-    stages: &[Stage],
-    staying: &mut [bool],
-    [before, after]: [&Schema; 2],
-) -> BTreeSet<TableId> {
-    let steps =
-        || stages.iter().flat_map(|stage| stage.steps.iter().map(move |it| (stage, sql_of(it))));
-    let tables = steps().filter(|(_, sql)| Tokens::new(sql).is_any(1, &["TEMP", "TEMPORARY"]));
-    let mut temporary = Vec::from_iter(tables.filter_map(|(_, sql)| written_table(sql)));
-    temporary.retain(|name| after.table_named(name).is_none());
-    // Neither a rebuild nor the statements that fire a trigger stay.
-    let is_entangled = |id: TableId, stage: &Stage| {
-        let mut triggers = stage.schema.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
-        stage.merge.as_ref().is_some_and(|merge| merge.table == id)
-            || stage
-                .schema
-                .table(id)
-                .is_some_and(|table| triggers.any(|it| mentions(&it.sql, &table.name)))
-    };
-    let is_scratch = |table: &&Table| {
-        !table.shadow
-            && before.table(table.id).or(after.table(table.id)).is_none()
-            && after.table_named(&table.name).is_none()
-            && !stages.iter().any(|stage| is_entangled(table.id, stage))
-    };
-    let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
-    for ((stage, sql), stays) in steps().rev().zip(staying.iter_mut().rev()) {
-        *stays |= written_table(sql).is_some_and(|name| match stage.schema.table_named(&name) {
-            Some(table) => ids.contains(&table.id),
-            None => names.contains(&name),
-        });
-        if *stays {
-            let scratch = stage.schema.tables.iter().filter(is_scratch);
-            ids.extend(scratch.filter(|it| mentions(sql, &it.name)).map(|it| it.id));
-            names.extend(temporary.iter().filter(|name| mentions(sql, name)).cloned());
-        }
-    }
-    ids
-}
-
-fn sql_of(step: &PlanStep) -> &str {
-    if let Action::Run { sql, .. } = &step.action { sql } else { "" }
-}
-
-/// The one that a statement makes, drops or changes the rows of, in lower case.
-fn written_table(sql: &str) -> Option<String> {
-    let tokens = Tokens::new(sql);
-    let mut words = tokens.level(tokens.all());
-    let mut at = words.find(|at| tokens.is_any(*at, &["INTO", "UPDATE", "DELETE", "TABLE"]))? + 1;
-    at += if tokens.is(at, "OR") { 2 } else { 0 };
-    for words in [&["FROM"][..], &["IF", "EXISTS"], &["IF", "NOT", "EXISTS"]] {
-        tokens.eat(&mut at, words);
-    }
-    Some(tokens.eat_name(&mut at).to_ascii_lowercase())
-}
-
 /// Whether a stage's steps name a table that is not so at the end, and rows can stop there unharmed.
-fn must_stop(stage: &Stage, [before, after]: [&Schema; 2], scratch: &BTreeSet<TableId>) -> bool {
+fn must_stop(stage: &Stage, [before, after]: [&Schema; 2]) -> bool {
     let is_named = |table: &&Table| {
         let names = |step: &PlanStep| matches!(&step.action, Action::Run { sql, .. } if mentions(sql, &table.name));
         !table.shadow && stage.steps.iter().any(names)
@@ -186,10 +122,8 @@ fn must_stop(stage: &Stage, [before, after]: [&Schema; 2], scratch: &BTreeSet<Ta
             .table(table.id)
             .is_none_or(|it| (&it.name, &it.columns) != (&table.name, &table.columns))
     };
-    // Any other table that only passes through would have been filled by the steps that are left out.
-    let has_rows = |table: &&Table| {
-        before.table(table.id).or(after.table(table.id)).is_some() || scratch.contains(&table.id)
-    };
+    // A table that only passes through would have been filled by the steps that are left out.
+    let has_rows = |table: &&Table| before.table(table.id).or(after.table(table.id)).is_some();
     let keeps_values = |old: &Table| {
         let Some(new) = after.table(old.id).filter(|_| !old.shadow) else { return true };
         let mut lasting =

@@ -134,7 +134,7 @@ impl Restore<'_> {
             let tried = self.leave_out_clashes(rows, deleted);
             return self.current.pragma_update(None, pragma, was).map_err(unreadable).and(tried);
         }
-        if rows.has_unique_values { self.leave_out_clashes(rows, deleted) } else { Ok(()) }
+        if rows.may_refuse_rows { self.leave_out_clashes(rows, deleted) } else { Ok(()) }
     }
 
     /// Tries the rows in the current file, since a unique index may be partial or on an expression.

@@ -155,8 +155,16 @@ fn reads_rowid(objects: &[Object], view: &str, table: &str) -> bool {
         let tokens = Tokens::new(sql);
         // A view may give another column that name.
         let mut query = tokens.all().skip_while(|at| !tokens.is(*at, "AS"));
+        let is_anothers = |at: usize| {
+            let mut tables = objects
+                .iter()
+                .filter(|it| it.kind == "table" && !it.name.eq_ignore_ascii_case(table));
+            tokens.follows(at, &["."]) && tables.any(|it| tokens.names(at - 2, &it.name))
+        };
         if mentions(sql, table)
-            && query.any(|at| is_rowid(&tokens.name(at)) && !tokens.follows(at, &["AS"]))
+            && query.any(|at| {
+                is_rowid(&tokens.name(at)) && !tokens.follows(at, &["AS"]) && !is_anothers(at)
+            })
         {
             return true;
         }

@@ -21,8 +21,8 @@ pub struct ComparedTable {
     pub identity: Identity,
     /// The places of the primary key in a row.
     pub primary_key: Vec<usize>,
-    /// Whether two rows can clash on anything but their key.
-    pub has_unique_values: bool,
+    /// Whether two rows can clash on anything but their key, or an index's expression can fail for one.
+    pub may_refuse_rows: bool,
     /// Whether the moment's rows may break a `CHECK` that it has gained since, or that means something else now.
     pub has_new_check: bool,
     by_key: String,
@@ -56,6 +56,10 @@ impl ComparedTable {
             "SELECT c.coll FROM temp.pragma_index_list(?) i, temp.pragma_index_xinfo(i.name) c
              WHERE i.origin = 'pk' AND c.key GROUP BY c.cid ORDER BY min(c.seqno)",
         );
+        let computed = texts(
+            "SELECT i.name FROM temp.pragma_index_list(?) i, temp.pragma_index_xinfo(i.name) c
+             WHERE i.partial OR c.cid = -2",
+        );
         let rowids = sql.width() - columns.len();
         let place = |name: &String| Some(rowids + columns.iter().position(|it| it == name)?);
         let primary_key: Vec<_> = key.iter().filter_map(place).collect();
@@ -67,7 +71,8 @@ impl ComparedTable {
         };
         Ok(Self {
             name: name.into(),
-            has_unique_values: unique.iter().any(|origin| origin != "pk"),
+            may_refuse_rows: unique.iter().any(|origin| origin != "pk")
+                || !computed.map_err(unreadable)?.is_empty(),
             has_new_check: false,
             by_key: sql.select(),
             by_primary_key: sql.select_by(&primary_key, &collations.map_err(unreadable)?),

@@ -188,7 +188,10 @@ impl TableSql {
         let test = |(&place, argument): (&usize, usize)| {
             let (column, value) = (&self.columns[place], format!("?{}", argument + 1));
             let same = same_value(column, &value);
-            let sign = format!("({value} <> 0 OR atan2({column}, -1) IS atan2({value}, -1))");
+            // Math functions get a retyped column converted. This one returns it as it was written.
+            let written =
+                if self.has_rowid() { column.clone() } else { format!("fts5_insttoken({column})") };
+            let sign = format!("({value} <> 0 OR atan2({written}, -1) IS atan2({value}, -1))");
             format!("{column} = {value} AND {same} AND {sign}")
         };
         self.key.iter().zip(arguments).map(test).collect::<Vec<_>>().join(" AND ")

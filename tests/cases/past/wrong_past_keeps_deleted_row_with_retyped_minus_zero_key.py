@@ -1,7 +1,5 @@
 """A deleted row is back in the past and in forks, if its retyped WITHOUT ROWID key was -0.0."""
 
-# `has_key` (transfer/src/table.rs) compares `atan2(column, -1)` with that of the key. A function
-# gets a retyped column's converted value, which is the text '0.0', so the row is never found.
 # In the control the key is 2.5.
 
 import sys

@@ -21,7 +21,7 @@
 
 use super::{At, at_least, bare, chain, check, may_pass};
 use crate::file::OpenFile;
-use crate::releases::Carried;
+use crate::releases::{Carried, cannot_leave_out};
 use crate::retyped::Retyped;
 use crate::{History, Shared, tables, wait};
 use axum::Json;
@@ -135,6 +135,12 @@ pub(super) async fn fork(
         let newest = newest.map_or(Version(0), |newest| newest.version);
         let Carried { file, version, releases, misfit } =
             Carried::for_home(shared, &source, newest, &without_releases, None)?;
+        // The copy would stay at the version before, and its home would then run all of the release.
+        if let Some((version, cause)) =
+            misfit.as_ref().filter(|it| without_releases.contains(&it.0))
+        {
+            return Err(cannot_leave_out(&source, *version, cause));
+        }
         let made =
             OpenFile::new(shared, &shared.release(source.app, version)?.new_database(shared)?)?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;

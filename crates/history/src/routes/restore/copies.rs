@@ -6,13 +6,14 @@
 use super::reuse::{image, rowid_of, shared_columns};
 use crate::routes::json;
 use crate::{Shared, items, wait};
+use itertools::Itertools;
 use std::collections::{BTreeSet, HashMap};
 use tidewater_lake::{Database, OwnSchemaRecord};
 use tidewater_model::changes::Op;
 use tidewater_model::schema::Table;
 use tidewater_model::{Lsn, Result, ValueRef};
 
-/// It may have if it lacks one of the moment's rows, and has one that the old table didn't.
+/// It may have if it lacks one of the moment's rows, and has one more often than the old table did.
 pub fn may_have_changed_rows(
     (shared, [past, current]): (&Shared, [&Database; 2]),
     [was, table]: [&Table; 2],
@@ -36,18 +37,35 @@ pub fn may_have_changed_rows(
         let row = row?;
         uncopied.insert(rowid_of(&row), image(&row, &old_columns));
     }
-    let mut known = BTreeSet::from_iter(uncopied.values().copied());
+    let mut known = uncopied.values().copied().counts();
     for row in changes(was) {
         let row = row?;
         match row.op {
             Op::Delete if row.lsn < first => _ = uncopied.remove(&rowid_of(&row)),
             Op::Delete => {}
-            _ => _ = known.insert(image(&row, &old_columns)),
+            _ => *known.entry(image(&row, &old_columns)).or_default() += 1,
         }
     }
-    let copied = BTreeSet::from_iter(inserts.iter().map(|(_, image, _)| *image));
-    Ok(inserts.iter().any(|(_, image, has_no_key)| *has_no_key && !known.contains(image))
-        && uncopied.values().any(|image| !copied.contains(image)))
+    let mut uncopied = uncopied.into_values().counts();
+    // Earlier rebuilds made these. A row that was deleted from one is not lacking.
+    let later = schemas.iter().filter(|it| it.row.lsn > past.position().lsn);
+    let between = later.filter_map(|it| it.schema.table_named(&table.name)).unique_by(|it| it.id);
+    for between in between.filter(|it| ![was.id, table.id].contains(&it.id) && !it.without_rowid) {
+        let (columns, mut rows) = (shared_columns([between, table]).0, HashMap::new());
+        for row in changes(between) {
+            let row = row?;
+            if row.op != Op::Delete {
+                rows.insert(rowid_of(&row), image(&row, &columns));
+            } else if let Some(image) = rows.remove(&rowid_of(&row)).filter(|_| row.lsn < first) {
+                uncopied.entry(image).and_modify(|count| *count = count.saturating_sub(1));
+            }
+        }
+    }
+    let copied = inserts.iter().map(|(_, image, _)| *image).counts();
+    Ok(inserts
+        .iter()
+        .any(|(_, image, has_no_key)| *has_no_key && copied.get(image) > known.get(image))
+        && uncopied.iter().any(|(image, count)| count > copied.get(image).unwrap_or(&0)))
 }
 
 /// The last record that may belong to a copy, if the `first` that inserts rows may.
@@ -57,7 +75,6 @@ fn end_of_copy(
     first: Lsn,
 ) -> Option<Lsn> {
     let later = || schemas.iter().filter(|it| it.row.lsn > past.position().lsn);
-    let dropped = later().find(|it| it.schema.table(was.id).is_none()).map(|it| it.row.lsn);
     let mut seen =
         BTreeSet::from_iter(past.own_schema.iter().flat_map(|own| &own.tables).map(|it| it.id));
     let mut holders = BTreeSet::from([was.id]);
@@ -69,5 +86,12 @@ fn end_of_copy(
             return None;
         }
     }
-    Some(dropped.map_or(first, |dropped| dropped.max(first)))
+    // It reads the old table if that is still there, and otherwise those that hold its rows.
+    if holders.contains(&was.id) {
+        holders = BTreeSet::from([was.id]);
+    }
+    let dropped = later()
+        .filter(|it| it.row.lsn >= first)
+        .find(|it| holders.iter().all(|id| it.schema.table(*id).is_none()));
+    Some(dropped.map_or(first, |it| it.row.lsn))
 }

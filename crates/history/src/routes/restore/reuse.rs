@@ -71,9 +71,11 @@ pub struct Refill {
     pub lsn: Lsn,
     /// Otherwise it updates rows too, and only the last is doubted.
     pub is_certain: bool,
+    /// How many rows it inserts, if that is known. None took an old rowid if all are logged as inserts.
+    pub inserts: Option<usize>,
 }
 
-fn take_apart(step: Step, refills: &[Refill]) -> impl Iterator<Item = Step> {
+fn take_apart(step: Step, refills: &[&Refill]) -> impl Iterator<Item = Step> {
     let refill = refills.iter().find(|it| it.lsn == step.at.0 && step.op == Op::Update);
     let delete = refill.map(|it| {
         let at = if it.is_certain { (it.lsn, 0) } else { step.at };
@@ -92,8 +94,12 @@ pub fn note_reused(
 ) -> Result<()> {
     let is_replaced = was.id != table.id;
     let (old_columns, columns) = shared_columns([was, table]);
-    let later = steps(changes, &columns)?.into_iter().flat_map(|it| take_apart(it, refills));
-    let later = Vec::from_iter(later);
+    let later = steps(changes, &columns)?;
+    let logged = |lsn| later.iter().filter(|it| it.op == Op::Insert && it.at.0 == lsn).count();
+    let refills = Vec::from_iter(
+        refills.iter().filter(|it| it.inserts.is_none_or(|rows| logged(it.lsn) < rows)),
+    );
+    let later = Vec::from_iter(later.into_iter().flat_map(|it| take_apart(it, &refills)));
     let is_taken_again = |steps: &&[Step]| {
         (is_replaced || steps[0].op != Op::Insert) && steps.iter().any(|step| step.op == Op::Insert)
     };

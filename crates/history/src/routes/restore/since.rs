@@ -69,11 +69,24 @@ fn refills(source: Source<'_>, current: &Database, table: TableId) -> Result<Vec
         let mut versions = (last.0 + 1..=record.version.0).map(Version);
         last = last.max(record.version);
         if versions.clone().any(|it| reusing.contains(&it)) {
-            let is_certain =
-                !versions.any(|it| read(it, &|script, table| script.updates(&table.name)));
-            found.extend(
-                (is_certain || has_id).then_some(Refill { lsn: record.position.lsn, is_certain }),
-            );
+            let rows = |version| {
+                let version = app.version(version)?;
+                Script::new(&version.sql).inserted_rows(&version.schema.table(table)?.name)
+            };
+            let inserts = versions.clone().map(rows).sum();
+            let is_certain = !versions.any(|it| {
+                let ends = [it.0 - 1, it.0].map(|it| app.version(Version(it)));
+                let own = [past, current].map(|it| it.own_schema.as_deref());
+                let schemas =
+                    ends.iter().flatten().map(|it| &it.schema).chain(own.into_iter().flatten());
+                let schemas = Vec::from_iter(schemas);
+                read(it, &|script, table| script.updates(table, &schemas))
+            });
+            found.extend((is_certain || has_id).then_some(Refill {
+                lsn: record.position.lsn,
+                is_certain,
+                inserts,
+            }));
         }
     }
     Ok(found)
