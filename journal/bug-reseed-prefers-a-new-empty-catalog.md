@@ -5,8 +5,9 @@
   the past of deleted databases were gone. If the app had been published again meanwhile, its databases never came back, and analysts got no rows.
 - **Cause:** The home's catalog wins unless it is older than the lake's, and one that was just founded is later. The reseed relearns only live databases, and apps by their names.
 - **Fix:** Before it changes anything, a reseed refuses a catalog that would win and lists none of the store's databases, and says to empty the edges' folders (`history/src/reseed/newcomer.rs`).
-  A catalog that waits to be vouched for can't be read, and is judged by having fewer records. A cluster that has made databases since may keep them with `--yes`, as before, unless an app clashes.
+  A catalog that waits to be vouched for runs no query, so its pages are fetched and read. A cluster that has made databases since may keep them with `--yes`, as before, unless an app clashes.
+- **Failed attempt:** Such a catalog was first judged by having fewer records than the backup's. The tester of the lake's fixes gave it more, and it won.
 - **Not taken:** Letting the backup's catalog win. The new groups would keep the new app's versions beside the old one's under one name, and may have ids that the backup has retired.
 - **Data that it reached:** Restore the backup again, with every edge's folder empty.
-- **Cost:** A reseed of a store that is behind reads all positions once more. If the catalog can't be read and has more records than the backup's, it still wins.
-- **Test:** `loss_reseed_prefers_a_new_empty_catalog_to_the_backups`, which has the tester's two cases in one, and expects the refusal and its remedy.
+- **Cost:** A reseed of a store that is behind reads all positions once more. It also fetches a catalog that runs no query.
+- **Test:** `loss_reseed_prefers_a_new_empty_catalog_to_the_backups`, which has the tester's two cases in one, and expects the refusal and its remedy, and `loss_reseed_prefers_a_new_catalog_that_waits_and_has_more_records`.

@@ -5,8 +5,11 @@
 
 use super::Reseeding;
 use super::group::is_older;
+use super::home::HomeCopy;
+use crate::{Shared, failed};
+use std::collections::BTreeSet;
 use tidewater_lake::Lake;
-use tidewater_model::home::{GroupRoute, GroupStatus};
+use tidewater_model::home::{DatabaseInfo, GroupRoute, GroupStatus};
 use tidewater_model::{Code, DbId, GroupId, Result};
 
 impl Reseeding {
@@ -59,10 +62,32 @@ impl Reseeding {
         let Some(held) = held.filter(|held| !is_older(rift, Some(held), &last)) else {
             return Ok(false);
         };
-        // No row ever leaves a catalog. One that waits to be vouched for shows only its position.
-        Ok(match self.control().listings().await {
-            Ok(listed) => !in_lake.keys().any(|db| listed.contains_key(db)),
-            Err(_) => held.position < last.position(),
-        })
+        // No row ever leaves a catalog.
+        let listed = self.listed_ids(held).await?;
+        Ok(!in_lake.keys().any(|db| listed.contains(db)))
     }
+
+    /// A catalog that waits to be vouched for, or has stopped, runs no query, but hands out its pages.
+    async fn listed_ids(&self, catalog: DatabaseInfo) -> Result<BTreeSet<DbId>> {
+        let ask = async || Result::Ok(self.control().listings().await?.into_keys().collect());
+        if let Ok(listed) = ask().await {
+            return Ok(listed);
+        }
+        match self.history.on_thread(move |shared| ids_in_pages(shared, &catalog)).await {
+            // It may have begun to serve, and been written.
+            Err(_) => ask().await,
+            listed => listed,
+        }
+    }
+}
+
+fn ids_in_pages(shared: &Shared, catalog: &DatabaseInfo) -> Result<BTreeSet<DbId>> {
+    let copy = HomeCopy::fetch(shared, GroupId::CATALOG, catalog)?;
+    let connection = &copy.file.connection;
+    if !connection.table_exists(Some("main"), "databases").map_err(failed)? {
+        return Ok(BTreeSet::new());
+    }
+    let mut select = connection.prepare("SELECT id FROM databases").map_err(failed)?;
+    let ids = select.query_map([], |row| Ok(DbId(row.get::<_, i64>(0)? as u64)));
+    ids.and_then(Iterator::collect).map_err(failed)
 }
