@@ -11,3 +11,4 @@
 - **Data that it reached:** Restore the backup again, with every edge's folder empty.
 - **Cost:** A reseed of a store that is behind reads all positions once more. It also fetches a catalog that runs no query.
 - **Test:** `loss_reseed_prefers_a_new_empty_catalog_to_the_backups`, which has the tester's two cases in one, and expects the refusal and its remedy, and `loss_reseed_prefers_a_new_catalog_that_waits_and_has_more_records`.
+- **Still open:** The tester of the lake's fixes showed that `--yes` gives that consent without naming the loss. Refusing always was weighed and not tried: it would leave no way to keep the new databases. `loss_reseed_with_yes_drops_a_backups_catalog_for_one_empty_database` is expected to fail.

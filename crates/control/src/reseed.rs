@@ -146,6 +146,22 @@ impl Control {
         }
     }
 
+    /// The databases that a group has sealed for any of `targets`.
+    pub async fn sealed_in(
+        &self,
+        group: GroupId,
+        targets: Vec<GroupId>,
+    ) -> Result<Vec<DatabaseInfo>> {
+        match self
+            .router()
+            .call_group(group, GroupCall::SealedFor(targets), Timeouts::COMMIT)
+            .await?
+        {
+            (GroupReply::Databases(sealed), _) => Ok(sealed),
+            (other, _) => unreachable!("{other:?} in reply to SealedFor"),
+        }
+    }
+
     pub async fn buffered(&self, group: GroupId) -> Result<Buffered> {
         match self.mend(group, Mend::Buffered).await? {
             GroupReply::Mended(Mended::Buffered(buffered)) => Ok(buffered),

@@ -25,7 +25,14 @@ pub async fn found_catalog(net: Net) {
     if !is_new_cluster(&net).await {
         return;
     }
-    let (region, members) = (net.my_config().region.clone(), net.config().founders());
+    let config = net.config();
+    if config.with_role(Role::Edge).count() < config.catalog.len() {
+        return tracing::error!(
+            "no cluster is founded, as too few edges are left in the configuration to keep three \
+             copies of each write: add edges, and restart this node"
+        );
+    }
+    let (region, members) = (net.my_config().region.clone(), config.founders());
     let found = NodeCall::FoundGroup(GroupRoute { group: GroupId::CATALOG, region, members });
     while call(&net, net.me(), &found).await.is_none() {
         tokio::time::sleep(ASK_EVERY).await;

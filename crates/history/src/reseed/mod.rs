@@ -15,6 +15,7 @@ mod group;
 pub mod home;
 mod keys;
 mod newcomer;
+mod outranked;
 mod rows;
 pub mod skip;
 mod unrebuilt;
@@ -97,6 +98,8 @@ struct Reseeding {
     listings: BTreeMap<DbId, Listing>,
     /// The highest epoch in which any group holds each database.
     owners: BTreeMap<DbId, (Epoch, GroupId)>,
+    /// For each group, the databases that the survey also found in another, with that later epoch.
+    outranked: BTreeMap<GroupId, BTreeMap<DbId, Epoch>>,
     /// Databases that no group holds, and that one still has the next records of, or has been given.
     seen_to: BTreeSet<DbId>,
     /// Databases that a group has deleted, though the catalog may not know.
@@ -151,6 +154,7 @@ async fn reseed(
         in_lake: BTreeMap::new(),
         listings: BTreeMap::new(),
         owners: BTreeMap::new(),
+        outranked: BTreeMap::new(),
         seen_to: BTreeSet::new(),
         deleted: BTreeSet::new(),
         strays: Vec::new(),
@@ -222,6 +226,9 @@ async fn reseed(
                 troubled.push(describe(route, status));
             } else if run.lacks_databases(route.group).await? {
                 let cause = "lacks databases, which are rebuilt from the lake";
+                troubled.push(json!({"id": route.group, "region": route.region, "cause": cause}));
+            } else if run.serves_what_has_moved(route.group).await? {
+                let cause = "serves a database that has moved to another group";
                 troubled.push(json!({"id": route.group, "region": route.region, "cause": cause}));
             } else {
                 continue;
@@ -435,6 +442,15 @@ impl Reseeding {
             let held = control.holdings(route).await?;
             held.iter().for_each(|info| self.note_owner(route.group, info));
             holdings.push((route, held));
+        }
+        for (route, held) in &holdings {
+            for info in held.iter().filter(|it| !it.is_hidden) {
+                if let Some(owner) =
+                    self.owners.get(&info.db).filter(|it| it.0 > info.position.epoch)
+                {
+                    self.outranked.entry(route.group).or_default().insert(info.db, owner.0);
+                }
+            }
         }
         self.listings = match control.listings().await {
             Err(_) if self.is_preview => BTreeMap::new(),
