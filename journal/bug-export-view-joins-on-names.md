@@ -10,3 +10,6 @@
   nested joins, which compares their rowids too, and a nested `RIGHT` or `FULL JOIN` on a column of a table before the last.
 - **Data that it reached:** None, as no release had the bug.
 - **Cost:** Those two forms fail even where their rows happened to agree.
+
+**What the tester of this fix found:** After a `RIGHT JOIN`, the next join compared a `coalesce`, which has no collation or affinity
+(`wrong_export_view_loses_a_keys_collation_after_a_right_join`). For a key that is not retyped, it compares the right table's column again, as before.

@@ -48,3 +48,17 @@ Neither a table that came in the same upgrade nor a fork or a restore was counte
   `stop_restore_is_refused_though_a_later_release_retypes_the_parent`, and in
   `versions/retypes.rs`: `a_retype_orphans_no_child_whose_table_came_in_the_same_upgrade`, `a_retype_is_not_blamed_for_the_orphans_of_another_release`,
   `a_release_with_keys_off_…` and `a_retype_is_blamed_for_just_the_orphans_that_it_makes`.
+
+## What the tester of that fix found
+
+- A fork that a retype held back went on to run a release that it was to leave out (`loss_fork_that_a_retype_holds_back_runs_the_release_that_it_leaves_out`).
+  A fork that is held back before such a release is now refused.
+- Any release with keys off ended the count of orphans, and values that an `UPDATE` has converted can't be judged otherwise
+  (`wrong_retype_orphans_a_tidied_child_beside_any_release_with_keys_off`). Now it does so only if it, or a trigger, names the parent or a child.
+
+These are open, and expected to fail. No fix has been tried, as none could have been tested by someone else.
+
+- `wrong_fork_and_restore_orphan_a_child_that_a_home_would_not`. Only `find_parted` judges a replay. It misses converted values, and a key that one version lacks.
+- `wrong_retype_orphans_a_child_whose_key_is_generated`. Only a key's own columns are looked at, and not those that they are computed from.
+- `stop_restore_of_one_table_is_refused_for_a_retype_of_another`. The whole past is judged, whatever the scope. This came with the fix, which stays, as orphans are worse.
+- `stop_harmless_retype_is_blamed_for_a_later_release_with_keys_off`. Today's values are looked up by the old types, though a later release changed them. This came with the fix too.

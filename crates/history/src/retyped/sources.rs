@@ -226,7 +226,9 @@ impl<'a> Scope<'a> {
         let left = column.compared.as_ref().or(column.alone.as_ref())?;
         let term = format!("{} = {}", left.compared, other.against(left));
         if keeps[1] {
-            column.compared = Some(either(left, &other));
+            // `coalesce` would lose the collation and affinity of a key that is not retyped.
+            column.compared =
+                Some(either(left, &other)).filter(|it| keeps[0] || it.written != it.converted);
             column.alone =
                 Some(if keeps[0] { either(column.alone.as_ref()?, &other) } else { other });
         }

@@ -135,11 +135,12 @@ pub(super) async fn fork(
         let newest = newest.map_or(Version(0), |newest| newest.version);
         let Carried { file, version, releases, misfit } =
             Carried::for_home(shared, &source, newest, &without_releases, None)?;
-        // The copy would stay at the version before, and its home would then run all of the release.
-        if let Some((version, cause)) =
-            misfit.as_ref().filter(|it| without_releases.contains(&it.0))
+        // The copy would stay at an earlier version, and its home would then run all of the release.
+        if let Some((version, cause)) = &misfit
+            && let Some(release) = without_releases.iter().filter(|it| *it >= version).min()
         {
-            return Err(cannot_leave_out(&source, *version, cause));
+            let cause = format!("at version {version}: {cause}");
+            return Err(cannot_leave_out(&source, *release, &cause));
         }
         let made =
             OpenFile::new(shared, &shared.release(source.app, version)?.new_database(shared)?)?;

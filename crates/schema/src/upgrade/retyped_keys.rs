@@ -5,11 +5,12 @@ use super::{NamedStorage, Upgrader, misfit, orphans};
 use crate::App;
 use crate::plan::Plan;
 use crate::publish::turns_keys_off;
-use crate::sql::Tokens;
 use crate::sql::definition::ClauseKind;
+use crate::sql::{Tokens, mentions};
 use crate::storage::{StoredColumn, StoredTable};
 use rusqlite::Connection;
 use std::collections::{BTreeMap, BTreeSet};
+use tidewater_model::schema::ObjectKind;
 use tidewater_model::{ColumnId, TableId, Version};
 
 /// The parents of the foreign keys that have one column of a table on either side.
@@ -33,9 +34,6 @@ impl RetypedKeys {
         [from, to]: [Version; 2],
     ) -> rusqlite::Result<Self> {
         let versions = || (from.0 + 1..=to.0).map(Version);
-        if versions().filter_map(|it| app.version(it)).any(|it| turns_keys_off(&it.sql)) {
-            return Ok(Self::default());
-        }
         let altered = versions().filter_map(|it| altered_columns(app, it));
         let mut parents = BTreeSet::new();
         for (table, column) in altered.flatten() {
@@ -49,6 +47,7 @@ impl RetypedKeys {
                 parents.extend(ids.filter(|id| shape.names.table(*id).eq_ignore_ascii_case(&name)));
             }
         }
+        parents.retain(|id| !versions().any(|it| may_leave_orphans(app, it, *id)));
         let counted = |id| Ok((id, orphans_of(connection, shape, id)?));
         parents.into_iter().map(counted).collect::<Result<_, _>>().map(Self)
     }
@@ -69,6 +68,23 @@ impl Upgrader<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether a release turns keys off, and it or a trigger names this parent or one of its children.
+fn may_leave_orphans(app: &App, version: Version, parent: TableId) -> bool {
+    let Some(release) = app.version(version).filter(|it| turns_keys_off(&it.sql)) else {
+        return false;
+    };
+    [version.0 - 1, version.0].into_iter().filter_map(|it| app.version(Version(it))).any(|end| {
+        let Some(parent) = end.schema.table(parent) else { return true };
+        let is_named = |name: &str| {
+            let mut triggers =
+                end.schema.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
+            mentions(&release.sql, name) || triggers.any(|it| mentions(&it.sql, name))
+        };
+        let mut children = end.schema.tables.iter().filter(|it| mentions(&it.sql, &parent.name));
+        is_named(&parent.name) || children.any(|it| is_named(&it.name))
+    })
 }
 
 pub fn parting(parent: &str) -> String {
