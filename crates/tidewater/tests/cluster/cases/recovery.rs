@@ -15,6 +15,7 @@ cases! {
     loss_reseed_after_plain_outage_loses_history,
     loss_reseed_deletes_database_that_catalog_lacks,
     loss_reseed_deletes_database_that_was_loading_in_the_copy,
+    loss_reseed_of_a_newer_backup_keeps_the_older_ones_catalog fails with "and 1 audited delete, got",
     loss_reseed_prefers_a_new_catalog_that_waits_and_has_more_records,
     loss_reseed_prefers_a_new_empty_catalog_to_the_backups,
     loss_reseed_prefers_copy_that_had_moved_away,
