@@ -62,3 +62,4 @@ These are open, and expected to fail. No fix has been tried, as none could have 
 - `wrong_retype_orphans_a_child_whose_key_is_generated`. Only a key's own columns are looked at, and not those that they are computed from.
 - `stop_restore_of_one_table_is_refused_for_a_retype_of_another`. The whole past is judged, whatever the scope. This came with the fix, which stays, as orphans are worse.
 - `stop_harmless_retype_is_blamed_for_a_later_release_with_keys_off`. Today's values are looked up by the old types, though a later release changed them. This came with the fix too.
+- `stop_idle_database_cannot_upgrade_past_a_harmless_retype`. The same, at a home that takes both releases at once.

@@ -37,6 +37,7 @@ cases! {
     stop_create_that_cannot_finish_blocks_evacuation,
     stop_dropped_table_with_generated_column_breaks_the_past,
     stop_failed_upgrade_on_retired_version_serves_nobody,
+    stop_idle_database_cannot_upgrade_past_a_harmless_retype fails with "could not upgrade past schema version 2",
     stop_idle_database_is_stranded_on_a_retired_version,
     stop_locked_app_cannot_mend_a_name_clash,
     stop_lossy_cast_has_no_way_on_but_editing_each_database,
