@@ -50,4 +50,5 @@ shared value. They now expect a history that begins at the copy, and says so.
 after the old one was dropped, and then renamed, isn't made beside it, so its rows' histories began there in silence. They still aren't joined, as joining
 strangers was worse. But a row that such a table had when it took the name now says that it may be a copy.
 That first said so of a table that was only put aside under a name that had served before, as the tester of fixes found
-(`wrong_row_history_calls_an_original_row_a_copy`). Such a rename no longer counts.
+(`wrong_row_history_calls_an_original_row_a_copy`). Such a rename no longer counts. That in turn took a second rebuild under one passing name for a putting aside
+(`wrong_row_history_drops_its_warning_after_a_second_rebuild`), until it also asked which name the other table ends with.

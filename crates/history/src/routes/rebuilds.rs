@@ -91,12 +91,16 @@ pub fn took_a_free_name(schemas: &[OwnSchemaRecord], table: TableId) -> Option<L
         let old = schemas[..born].iter().rev().find_map(|it| it.schema.table_named(name));
         old.is_some_and(|old| schemas[born].schema.table(old.id).is_none())
     };
-    // A table that is dropped under a new name, while another has its old one, was only put aside.
+    // A table that is dropped under a new name, while another has its old one, was only put aside,
+    // unless that other goes on to take the new name too.
     let end = schemas[born..].windows(2).find(|pair| pair[1].schema.table(table).is_none());
     let is_put_aside = |was: &Table, is: &Table| {
         end.is_some_and(|pair| {
             pair[0].schema.table(table).is_some_and(|last| last.name == is.name)
-                && pair[1].schema.table_named(&was.name).is_some()
+                && pair[1].schema.table_named(&was.name).is_some_and(|other| {
+                    let mut later = schemas.iter().filter_map(|it| it.schema.table(other.id));
+                    later.next_back().is_some_and(|last| last.name != is.name)
+                })
         })
     };
     schemas[born..].windows(2).rev().find_map(|pair| {

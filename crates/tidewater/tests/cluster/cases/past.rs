@@ -194,6 +194,7 @@ cases! {
     wrong_restored_parent_is_taken_for_a_stranger,
     wrong_row_history_begins_anew_after_a_copy_through_two_tables,
     wrong_row_history_calls_an_original_row_a_copy,
+    wrong_row_history_drops_its_warning_after_a_second_rebuild,
     wrong_row_history_of_a_whole_real_key_is_empty,
     wrong_row_history_of_text_key_1_10_is_that_of_1_1,
     wrong_table_restore_joins_children_to_a_stranger,
