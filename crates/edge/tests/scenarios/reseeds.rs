@@ -94,6 +94,20 @@ fn r5_a_member_with_writes_that_a_reseed_gave_up_takes_the_new_history() {
     check_put_back(&mut fleet, newest);
 }
 
+/// A reseed leaves alone a group that is in step with the lake, so that one doesn't leap.
+#[test]
+fn a_member_from_before_an_idle_group_was_put_back_takes_the_new_history() {
+    let mut fleet = fleet();
+    let backup = images(&fleet, 3);
+    for turn in 1..=6 {
+        fleet.lead_from(A, route(A).members[turn % 3]);
+    }
+    let newest = images(&fleet, 1);
+    backup.into_iter().for_each(|(node, image)| put_in(&mut fleet, node, image));
+    write(&mut fleet, 3);
+    crate::open_bug::fails_with("until a leader is elected", || check_put_back(&mut fleet, newest));
+}
+
 #[test]
 fn a_member_that_was_down_during_a_reseed_catches_up() {
     let mut fleet = fleet();
