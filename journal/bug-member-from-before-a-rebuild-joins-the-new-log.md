@@ -26,7 +26,7 @@ Requests for damaged pages name no history either, so an old member could answer
 
 - Only a reseeded group leaps. One that was idle when its region was put back, or that is newer than a restored backup, reuses its ids all the same
   (`stop_member_from_before_a_reseed_stops_the_groups_that_were_idle`, and in CI `a_member_from_before_an_idle_group_was_put_back_takes_the_new_history`).
-  The old member used to crash at once on the reseeded group's log, which spared the idle ones. Now it lives, and leaves them with no leader. In one run of three, a restart then
-  crashed the sound members. The fix stays, as the old bug did that too, and lost writes. Having every group on a put-back edge leap should mend it.
+  The old member used to crash at once on the reseeded group's log, which spared the idle ones. Now it lives, and leaves them with no leader. In two runs of six, a restart then
+  crashed the sound members, at every later start too. The fix stays, as the old bug did that too, and lost writes. Having every group on a put-back edge leap should mend it.
 - An edge that had left a group joins again only once the log is as long as when it left, whatever the term (`raft/inbox.rs`,
   `stop_edge_put_back_from_when_it_was_drained_never_rejoins`). It should also join if the term has leapt.
