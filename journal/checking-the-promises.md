@@ -11,7 +11,7 @@ each record against the promises, with the checker unchanged. All runs used unop
 | The same code, with spare edges and a short retention | 60612 | 207,057 | Not noted | P4, where a name was used again. Since fixed |
 | The same code, the other phases | 60615 | 265,207 | Not noted | None |
 | After the fix of P8, by its author: `buffers` and `bulk-load` | 41 | 161,416 | 5 | None. The longest lag was 15 s |
-| The same phases later, while another test's two lake nodes and three busy loops shared the lake's one core | 42 | 168,224 | 5 | P8, with a lag of 48 s. See [the bug](bug-bulk-load-outruns-the-lake.md) |
+| The same phases later, while another test's two lake nodes and three busy loops shared the lake's one core | 42 | 168,224 | 5 | P8, with a lag of 48 s. See [the bug](bugs/bulk-load-outruns-the-lake.md) |
 | The same, without that test | 42 | 142,057 | 5 | None. The longest lag was 15 s |
 | After the fixes of reseeds and reused names, by their authors: all phases but the last | 20106 | 989,240 | 177 | P1 and R1, by the same fault of the check. The longest lag was 17 s |
 | `7ce5712`, by its authors: all phases but `stalled-lake` | 20107 | 729,576 | 181 | None. The longest lag was 16 s |
@@ -19,7 +19,7 @@ each record against the promises, with the checker unchanged. All runs used unop
 | The same, by the tester of the core: every default phase | 60417 | 527,784 | 222 | R1, once: a lake node stayed down when `dev start` came 0.2 s after its kill |
 | The same, `mixed`, `stalled-lake` and `storm` with the mended check, spare edges and a short retention | 60418 | 280,879 | 199 | None |
 | The same, `calm` | 60420 | 84,965 | 0 | None |
-| `acff9ce`, every default phase, `--seconds 75` | 30106 | 916,427 | 175 | P9, in 2 of 9,582 checks, in `buffers`: us-east-1 used 44.7 MiB of its 24.0 MiB. The longest lag was 16.0 s. The record was lost. [Since fixed](bug-moves-overfill-a-buffer.md) |
+| `acff9ce`, every default phase, `--seconds 75` | 30106 | 916,427 | 175 | P9, in 2 of 9,582 checks, in `buffers`: us-east-1 used 44.7 MiB of its 24.0 MiB. The longest lag was 16.0 s. The record was lost. [Since fixed](bugs/moves-overfill-a-buffer.md) |
 | The same, `buffers` four times, to find that cause | 30106 | 201,926 | 12 | None, which clears nothing: the bug needs an evacuation at the right moment |
 | The same, by the tester of the core: every default phase but `store-put-back`, which it didn't reach | 90417 | 1,044,860 | 176 | P1 and R1 in `stalled-lake`, by the fault of the check that is told below. X1, for a request that the next phase's kill cut. Both are the tester's reading, and the record was not kept |
 | The same, `store-put-back`, `stalled-lake` and `mixed`, with spare edges and a short retention | 90418 | 164,134 | 18 | None |

@@ -31,7 +31,7 @@ that a client can write names a lake file directly. The price is that bytes pass
 ## Added defaults
 
 Format 2 has no defaults, so a reader would show NULL in old files. The catalog serves the column after the
-file's own bytes until its default is written: see [the bug](bug-iceberg-lacks-columns.md).
+file's own bytes until its default is written: see [the bug](bugs/iceberg-lacks-columns.md).
 
 At first it showed the whole table under the newest version whose defaults were all written. The fault run found that
 wrong. An older version has columns that were dropped since, which newer rows lack, so readers got NULL in a column that

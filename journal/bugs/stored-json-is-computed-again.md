@@ -1,0 +1,30 @@
+# A stored JSON column had another value in the past and in copies
+
+**Found by:** the tester of the core.
+
+**How it showed:** `json_object('body', body) STORED` nested a body that was inserted as `json(…)`. The past, a fork and a restore
+had it as a quoted string.
+
+**Cause:** SQLite marks a JSON function's result only until it is stored, and a load computed the column again from the stored row.
+
+**Fix:** A load copies each stored column that depends on a function which builds JSON, as it did for `LIKE`. A restore now
+writes those columns too. A release that writes such a table anew [keeps them](copy-computes-a-stored-column-again.md).
+
+**Not taken:** Copying every stored column. Earlier releases left some stale in the lake, which computing them mends. For a
+column that is computed from the real -2^63, see [that bug](load-converts-a-real.md).
+
+**Data that it has reached:** The past is right from now on. Repeat a fork or a restore. If an earlier release rebuilt the table, the past
+has the value from before that, as analysts do, until the row is updated.
+
+**Cost:** A release that rewrites a table with a stored column compares its rows.
+
+**The first fix** made such a release quadratic if the table's key has another collation than its column, as the tester of fixes found
+(`stop_release_compares_a_stored_column_row_by_row`). Rows are now paired in the key's collation too, and by each table's type if the
+key is retyped (`stop_retyping_a_key_without_rowid_runs_out_of_time`).
+It also copied values that earlier releases had left stale. A row that holds no JSON has its columns computed again, as that can't
+differ (`the_past_computes_a_stale_json_value_again_if_its_row_has_no_json`). One that holds some keeps a stale value until it is updated.
+That stays open (`the_past_has_no_stale_json_value_in_a_row_that_holds_json`, which is expected to fail). The lake doesn't have the home's
+value. Where 0.3.0 quoted what had been nested, its row is the very one that a sound write leaves. Comparing the two forms without their quotes
+would tell some other stale values, but would spoil sound columns that are derived from JSON, such as its length.
+
+**Test:** `wrong_past_recomputes_a_stored_json_column`.
