@@ -81,7 +81,7 @@ fn write_fixture() {
     let label = std::fs::read_to_string(home.join("cluster")).unwrap();
     std::fs::write(cluster.dir().join("keys/cluster.id"), label.split_once(' ').unwrap().0)
         .unwrap();
-    let left_out = ["keys/*.key", "keys/*.pem", "logs", "dev.log", "cluster.json"]
+    let left_out = ["keys/*.key", "keys/*.pem", "*/ballast", "logs", "dev.log", "cluster.json"]
         .map(|name| format!("--exclude=./{name}"));
     let rest: Vec<_> = left_out.iter().map(String::as_str).chain(["."]).collect();
     tar(cluster.dir(), "-czf", &archive, &rest);
