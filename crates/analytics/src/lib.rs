@@ -23,6 +23,7 @@ mod spread;
 mod sql;
 mod subqueries;
 mod tables;
+mod walk;
 
 pub use dialect::accepted;
 pub use engine::{Answer, Engine, Resources};

@@ -4,6 +4,7 @@
 //! So it gets only those that give PostgreSQL's answers for names, flags and whole numbers.
 
 use super::tools::{last_name, type_name};
+use crate::walk;
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 use tidewater_model::{Code, Result};
@@ -30,7 +31,7 @@ pub fn is_catalogs(name: &str) -> bool {
 }
 
 pub fn check(statement: &Statement) -> Result<()> {
-    let ControlFlow::Break(what) = statement.visit(&mut AllowList) else { return Ok(()) };
+    let ControlFlow::Break(what) = walk::visit(statement, &mut AllowList) else { return Ok(()) };
     Err(Code::BadRequest.error(format!(
         "{what:.100} can't be used in a query of the catalogs: ask for it in a query of its own"
     )))

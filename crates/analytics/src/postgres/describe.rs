@@ -10,6 +10,7 @@ use super::{failure, values};
 use crate::mixed::is_mixed;
 use crate::sql::AppAt;
 use crate::tables::Room;
+use crate::walk;
 use arrow_pg::datatypes::into_pg_type;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
@@ -160,7 +161,7 @@ fn with_roomy_sums(statement: &ClientStatement) -> Option<ClientStatement> {
     statement.exact.as_ref().ok().filter(|it| it.words.contains("sum"))?;
     let (mut widened, one) = (statement.clone(), expression("CAST(1 AS DOUBLE PRECISION)")?);
     let _: ControlFlow<()> =
-        ast::visit_expressions_mut(&mut widened.exact.as_mut().ok()?.ast, |it| {
+        walk::visit_expressions_mut(&mut widened.exact.as_mut().ok()?.ast, |it| {
             if matches!(it, ast::Expr::Function(call) if last_name(&call.name) == "sum") {
                 let (left, right) = (it.clone().into(), one.clone().into());
                 let product =

@@ -3,6 +3,7 @@
 
 use crate::dialect::first_items;
 use crate::sql::{self, name_of};
+use crate::walk;
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashMap;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 
 pub fn as_in_postgres(statement: &Statement, schema: &Schema) -> SchemaRef {
     let mut names = ByText::default();
-    let ControlFlow::Continue(()) = Visit::visit(statement, &mut names);
+    let ControlFlow::Continue(()) = walk::visit(statement, &mut names);
     let renamed = |field: &Arc<Field>| {
         Field::clone(field).with_name(names.0.get(field.name()).unwrap_or(field.name()))
     };

@@ -2,10 +2,10 @@
 
 use super::reading::ClientStatement;
 use super::values::item_type;
+use crate::walk;
 use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, FunctionArg, FunctionArgExpr, SelectItem, Visit, Visitor, VisitorMut,
-    visit_expressions_mut,
+    self, Expr, FunctionArg, FunctionArgExpr, SelectItem, Visitor, VisitorMut,
 };
 use pgwire::api::Type;
 use std::collections::HashMap;
@@ -131,7 +131,7 @@ impl Visitor for Placeholders {
 impl Placeholders {
     pub fn of(statement: &ast::Statement) -> Self {
         let mut found = Self::default();
-        let ControlFlow::Continue(()) = statement.visit(&mut found);
+        let ControlFlow::Continue(()) = walk::visit(statement, &mut found);
         found
     }
 
@@ -170,7 +170,7 @@ impl Placeholders {
     /// The statement with an example for each parameter that must be a constant.
     pub fn with_constants(&self, mut statement: ClientStatement) -> ClientStatement {
         if let Ok(exact) = &mut statement.exact {
-            let _: ControlFlow<()> = visit_expressions_mut(&mut exact.ast, |expr| {
+            let _: ControlFlow<()> = walk::visit_expressions_mut(&mut exact.ast, |expr| {
                 if let Some(example) = place_of(expr).and_then(|place| self.constant_at(place)) {
                     *expr = Expr::value(match example {
                         ScalarValue::Int64(_) => ast::Value::Number(example.to_string(), false),
@@ -192,8 +192,8 @@ impl Placeholders {
     ///
     /// The dialect has no casts to arrays. That of a parameter is done to its value, as it is bound.
     pub fn bind_early(&self, statement: &mut ast::Statement) {
-        let ControlFlow::Continue(()) = ast::VisitMut::visit(statement, &mut SelectedAlone);
-        let _: ControlFlow<()> = visit_expressions_mut(statement, |expr| {
+        let ControlFlow::Continue(()) = walk::visit_mut(statement, &mut SelectedAlone);
+        let _: ControlFlow<()> = walk::visit_expressions_mut(statement, |expr| {
             if let Some((place, of)) = cast_of(expr)
                 && item_type(&of).is_some()
                 && self.written_type(place) == Some(of)

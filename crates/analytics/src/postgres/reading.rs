@@ -7,7 +7,8 @@ use super::{allowed, tools};
 use crate::sql::{
     AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Statement, is_within_limits, parse_as_postgres,
 };
-use datafusion::sql::sqlparser::ast::{self, Expr, visit_expressions, visit_relations};
+use crate::walk;
+use datafusion::sql::sqlparser::ast::{self, Expr};
 use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
@@ -137,7 +138,7 @@ fn is_apps(app: &AppAt, name: &str) -> bool {
 
 /// `is_wanted` gets a schema, if one is named, and a table, in lower case.
 fn reads(statement: &ast::Statement, is_wanted: impl Fn(Option<&str>, &str) -> bool) -> bool {
-    let found = visit_relations(statement, |name| {
+    let found = walk::visit_relations(statement, |name| {
         let parts = name.0.iter().rev().filter_map(|part| part.as_ident());
         let mut parts = parts.map(|part| part.value.to_ascii_lowercase());
         let (table, schema) = (parts.next().unwrap_or_default(), parts.next());
@@ -147,7 +148,7 @@ fn reads(statement: &ast::Statement, is_wanted: impl Fn(Option<&str>, &str) -> b
 }
 
 fn calls_catalogs(statement: &ast::Statement) -> bool {
-    let found = visit_expressions(statement, |expr| {
+    let found = walk::visit_expressions(statement, |expr| {
         stop_if(match expr {
             Expr::Function(call) => allowed::is_catalogs(&tools::last_name(&call.name)),
             Expr::Cast { data_type, .. } => allowed::is_catalogs(&tools::type_name(data_type)),

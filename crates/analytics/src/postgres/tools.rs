@@ -6,6 +6,7 @@ use super::arrays;
 use crate::dialect::{label_at, selects};
 use crate::sql;
 use crate::sql::name_of;
+use crate::walk;
 use datafusion::sql::sqlparser::ast::*;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -33,7 +34,7 @@ const ARRAY_TYPES: &str = "SELECT oid, 'pg_catalog' AS ns, typname AS name, typt
 pub fn plannable(statement: Statement) -> Statement {
     let mut ast = in_other_words(&statement).unwrap_or(statement);
     name_columns(&mut ast);
-    let _: ControlFlow<()> = visit_expressions_mut(&mut ast, |expr| {
+    let _: ControlFlow<()> = walk::visit_expressions_mut(&mut ast, |expr| {
         no_details(expr);
         escape_with_backslash(expr);
         name_type(expr);
@@ -46,7 +47,7 @@ pub fn plannable(statement: Statement) -> Statement {
         arrays::among_rows(expr);
         ControlFlow::Continue(())
     });
-    let _: ControlFlow<()> = visit_relations_mut(&mut ast, |name| {
+    let _: ControlFlow<()> = walk::visit_relations_mut(&mut ast, |name| {
         if name.0.len() == 1 && ADDED.iter().any(|it| it.0 == last_name(name)) {
             name.0.insert(0, ObjectNamePart::Identifier("pg_catalog".into()));
         }

@@ -4,6 +4,7 @@
 //! place in the feed.
 
 use super::name_of;
+use crate::walk;
 use datafusion::sql::sqlparser::ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, Minus, Plus};
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashSet;
@@ -15,7 +16,7 @@ pub const SNAPSHOT: &str = "_snapshot";
 pub fn computes_bound(statement: &Statement) -> bool {
     let ours = HashSet::from([SNAPSHOT.into()]);
     let mut names = Names { derived: ours.clone(), ours, is_borrowed: false };
-    let ControlFlow::Continue(()) = statement.visit(&mut names);
+    let ControlFlow::Continue(()) = walk::visit(statement, &mut names);
     any_expr(statement, |expr| match expr {
         Expr::BinaryOp { left, op, right }
         | Expr::AnyOp { left, compare_op: op, right, .. }
@@ -118,5 +119,5 @@ fn first_of_row(expr: &Expr) -> &Expr {
 fn any_expr(node: &impl Visit, test: impl Fn(&Expr) -> bool) -> bool {
     let stop =
         |it: &Expr| if test(it) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    visit_expressions(node, stop).is_break()
+    walk::visit_expressions(node, stop).is_break()
 }

@@ -1,6 +1,7 @@
 //! The names that PostgreSQL gives to columns with no alias, by which a query can refer to them.
 
 use crate::dialect::selects;
+use crate::walk;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -10,12 +11,12 @@ use std::ops::ControlFlow;
 /// that wrap a query do.
 pub fn name_inner_columns(statement: &mut Statement) {
     let mut inner = InnerColumns::default();
-    let ControlFlow::<Infallible>::Continue(()) = visit_expressions(statement, |expr| {
+    let ControlFlow::<Infallible>::Continue(()) = walk::visit_expressions(statement, |expr| {
         let is_column = matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
         inner.referred_to.extend(is_column.then(|| name_of(expr)).flatten());
         ControlFlow::Continue(())
     });
-    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut inner);
+    let ControlFlow::Continue(()) = walk::visit_mut(statement, &mut inner);
 }
 
 #[derive(Default)]

@@ -3,6 +3,7 @@
 //! Planning writes each `WITH` query, alias and named window out where it is used, and spells out
 //! row values and grouping sets. A short text can so stand for a plan that fills any memory.
 
+use crate::walk;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashMap;
 use std::ops::ControlFlow;
@@ -22,7 +23,7 @@ const MAX_COPIED_PARTS: usize = 100_000;
 /// Gives the number of expressions that the statements have once they are written out.
 pub fn measure(statements: &[Statement]) -> Result<usize> {
     let mut measuring = Measuring::default();
-    let outcome = statements.iter().try_for_each(|it| it.visit(&mut measuring));
+    let outcome = statements.iter().try_for_each(|it| walk::visit(it, &mut measuring));
     outcome.break_value().map_or(Ok(measuring.total.parts), Err)
 }
 
@@ -160,7 +161,7 @@ impl Measuring {
             }
         }
         keys.into_iter().chain(&select.having).chain(&select.qualify).try_for_each(|clause| {
-            visit_expressions(clause, |part| match part {
+            walk::visit_expressions(clause, |part| match part {
                 Expr::Identifier(name) if let Some(size) = by_name.get(&name.value) => {
                     self.copy(*size, 1)
                 }
@@ -187,8 +188,8 @@ impl Measuring {
             Expr::Function(Function { over: Some(_), .. }) => self.copy(all, 1),
             _ => ControlFlow::Continue(()),
         };
-        visit_expressions(select, &mut copy)?;
-        visit_expressions(&query.order_by, &mut copy)
+        walk::visit_expressions(select, &mut copy)?;
+        walk::visit_expressions(&query.order_by, &mut copy)
     }
 }
 

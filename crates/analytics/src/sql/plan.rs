@@ -5,6 +5,7 @@ use crate::dialect::{self, Binder, Role, Uses};
 use crate::errors::{for_user, from_lake};
 use crate::memory::claim_for_sql;
 use crate::tables::{Kind, LakeTable, Source, columns_of};
+use crate::walk;
 use crate::{mixed, optimizer, repeatable, subqueries};
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::*;
@@ -231,7 +232,7 @@ impl Planner {
             return Err(read_only());
         }
         let mut query = query.clone();
-        let ControlFlow::Continue(()) = ast::VisitMut::visit(&mut query, &mut optimizer::HiddenKey);
+        let ControlFlow::Continue(()) = walk::visit_mut(&mut query, &mut optimizer::HiddenKey);
         let session = match self.uses.clone() {
             Some(uses) => Binder { uses, parameters, carried_roles, tags_parts }
                 .added_to(self.session.clone()),

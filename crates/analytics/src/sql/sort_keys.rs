@@ -3,12 +3,13 @@
 
 use super::name_of;
 use crate::dialect::{column_or_item, unbracket, unbracket_sorted};
+use crate::walk;
 use datafusion::sql::sqlparser::ast::*;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 pub fn sort_by_result_names(statement: &mut Statement) {
-    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut SortKeys);
+    let ControlFlow::Continue(()) = walk::visit_mut(statement, &mut SortKeys);
 }
 
 struct SortKeys;

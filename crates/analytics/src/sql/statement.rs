@@ -7,6 +7,7 @@ use super::rows::RowValues;
 use super::using::SharedColumns;
 use crate::dialect::{Grammar, Meter, is_isnull};
 use crate::memory::{claim_bytes, claim_for_sql};
+use crate::walk;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -119,10 +120,10 @@ impl Statement {
             Ok(Arc::new(Words { tokens, columns: columns_in(ast), computes_bound, ..words }))
         };
         let words = parsed.iter().zip(words).map(measured).collect::<Result<Vec<_>>>()?;
-        if let ControlFlow::Break(error) = ast::Visit::visit(&parsed, &mut SharedColumns) {
+        if let ControlFlow::Break(error) = walk::visit(&parsed, &mut SharedColumns) {
             return Err(error);
         }
-        if let ControlFlow::Break(error) = ast::VisitMut::visit(&mut parsed, &mut RowValues) {
+        if let ControlFlow::Break(error) = walk::visit_mut(&mut parsed, &mut RowValues) {
             return Err(error);
         }
         Ok(parsed.into_iter().zip(words).map(|(ast, words)| Self { ast, words }).collect())
@@ -131,7 +132,7 @@ impl Statement {
 
 fn columns_in(statement: &ast::Statement) -> HashSet<String> {
     let mut columns = HashSet::new();
-    let _: ControlFlow<()> = ast::visit_expressions(statement, |expr| {
+    let _: ControlFlow<()> = walk::visit_expressions(statement, |expr| {
         let name = match expr {
             ast::Expr::Identifier(name) => Some(name),
             ast::Expr::CompoundIdentifier(parts) => parts.last(),

@@ -9,6 +9,7 @@ mod names;
 
 use super::binder::ARGUMENTS;
 use super::syntax::{all_of, derived, selects, table_alias};
+use crate::walk;
 use datafusion::common::{
     DFSchema, DFSchemaRef, DataFusionError, Result, SchemaError, internal_err, plan_datafusion_err,
 };
@@ -139,7 +140,7 @@ fn each_joining_by_name(
             ControlFlow::Continue(())
         }
     }
-    VisitMut::visit(statement, &mut Each(0, visit)).break_value().map_or(Ok(()), Err)
+    walk::visit_mut(statement, &mut Each(0, visit)).break_value().map_or(Ok(()), Err)
 }
 
 /// Leaves a select with one table: all that it had, in their order, joined by nothing.

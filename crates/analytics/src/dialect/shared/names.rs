@@ -2,6 +2,7 @@
 
 use super::joins::{Shown, plain_name};
 use crate::dialect::syntax::{call, first_argument, label_at, name_of, tables_of};
+use crate::walk;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::Expr as Planned;
 use datafusion::sql::sqlparser::ast::*;
@@ -128,7 +129,7 @@ fn shared<'a>(columns: &'a [Shown], name: &Ident) -> Option<&'a Shown> {
 
 pub fn qualify(node: &mut impl VisitMut, columns: &[Shown]) {
     let mut names = BareNames { columns, nearer: Vec::new(), keys: HashSet::new() };
-    let ControlFlow::Continue(()) = node.visit(&mut names);
+    let ControlFlow::Continue(()) = walk::visit_mut(node, &mut names);
 }
 
 struct BareNames<'a> {

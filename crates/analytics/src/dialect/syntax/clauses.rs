@@ -4,6 +4,7 @@
 use super::expressions::{call, condition};
 use super::{Lowering, each_own_expr, refusal};
 use crate::dialect::{sets, totals};
+use crate::walk;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::*;
 use tidewater_model::Result;
@@ -360,7 +361,7 @@ pub fn lower_query(query: &mut Query) {
     let recursive =
         query.with.iter_mut().filter(|it| it.recursive).flat_map(|it| &mut it.cte_tables);
     for table in recursive {
-        let refers_to_itself = visit_relations(&table.query, |name| {
+        let refers_to_itself = walk::visit_relations(&table.query, |name| {
             match name.0.last().and_then(|it| it.as_ident()) {
                 Some(name) if name.value == table.alias.name.value => {
                     std::ops::ControlFlow::Break(())

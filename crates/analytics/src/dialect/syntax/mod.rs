@@ -23,6 +23,7 @@ pub use names::{
 pub use outer::{ANY_SCHEMA, tables_of};
 
 use super::{Uses, advice};
+use crate::walk;
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 use tidewater_model::{Code, Error, Result};
@@ -30,11 +31,11 @@ use tidewater_model::{Code, Error, Result};
 /// With `keeps_value`, a series' column is called `value`, and not as its table is.
 pub fn lower(statement: &mut Statement, uses: &Uses, keeps_value: bool) -> Result<()> {
     let mut lowering = Lowering { uses, keeps_value, frames: Vec::new(), depth: 0, tables: 0 };
-    VisitMut::visit(statement, &mut lowering).break_value().map_or(Ok(()), Err)?;
+    walk::visit_mut(statement, &mut lowering).break_value().map_or(Ok(()), Err)?;
     let mut hiding = with_queries::HidingQueries::default();
-    VisitMut::visit(statement, &mut hiding).break_value().map_or(Ok(()), Err)?;
+    walk::visit_mut(statement, &mut hiding).break_value().map_or(Ok(()), Err)?;
     namesakes::tell_apart(statement);
-    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut outer::OuterTables::default());
+    let ControlFlow::Continue(()) = walk::visit_mut(statement, &mut outer::OuterTables::default());
     Ok(())
 }
 

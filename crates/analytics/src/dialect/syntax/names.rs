@@ -7,6 +7,7 @@
 use super::clauses::{all_of, derived, no_rows, query_of, table_alias};
 use super::expressions::{call, function_call, number};
 use crate::dialect::binder::{COLUMN_OR_ALIAS, COLUMN_OR_ITEM, OWN_COLUMN_OR_ALIAS};
+use crate::walk;
 use datafusion::common::Column;
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlannerContext, RelationPlanning,
@@ -65,7 +66,7 @@ pub fn each_own_expr(node: &mut impl VisitMut, visit: impl FnMut(&mut Expr)) {
             ControlFlow::Continue(())
         }
     }
-    let ControlFlow::Continue(()) = node.visit(&mut Own(0, visit));
+    let ControlFlow::Continue(()) = walk::visit_mut(node, &mut Own(0, visit));
 }
 
 pub fn name_of(item: &SelectItem) -> Option<&Ident> {

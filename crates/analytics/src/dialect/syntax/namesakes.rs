@@ -10,6 +10,7 @@ use super::names::each_own_expr;
 use super::outer::{ANY_SCHEMA, add_table, tables_of};
 use super::with_queries::WithQueries;
 use crate::sql::LIVE_SCHEMA;
+use crate::walk;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -17,12 +18,12 @@ use std::ops::ControlFlow;
 
 pub fn tell_apart(statement: &mut Statement) {
     let mut plain = PlainNames::default();
-    let ControlFlow::Continue(()) = Visit::visit(statement, &mut plain);
+    let ControlFlow::Continue(()) = walk::visit(statement, &mut plain);
     let mut live = LiveTables { names: plain.with_live_schema, queries: WithQueries::default() };
-    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut live);
+    let ControlFlow::Continue(()) = walk::visit_mut(statement, &mut live);
     let mut namesakes =
         Namesakes { plain: plain.tables, scopes: Vec::new(), set_aside: Vec::new() };
-    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut namesakes);
+    let ControlFlow::Continue(()) = walk::visit_mut(statement, &mut namesakes);
 }
 
 #[derive(Default)]

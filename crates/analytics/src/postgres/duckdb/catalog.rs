@@ -7,6 +7,7 @@ use crate::postgres::listing::{Relation, computed, unless_slow_view};
 use crate::postgres::tools::expression;
 use crate::sql::{self, AppAt};
 use crate::tables::{ColumnTypes, Kind, Listed, Typing};
+use crate::walk;
 use crate::{Engine, notes};
 use datafusion::arrow::datatypes::{Field, Schema};
 use datafusion::common::ParamValues;
@@ -76,7 +77,7 @@ pub async fn list(
 
 /// It asks again for any name that it doesn't know.
 fn only_table(statement: &Statement) -> Option<String> {
-    let found = visit_expressions(statement, |expr| match expr {
+    let found = walk::visit_expressions(statement, |expr| match expr {
         Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
             if ["relname", "table_name"].contains(&&*left.to_string())
                 && let Expr::Value(name) = &**right =>

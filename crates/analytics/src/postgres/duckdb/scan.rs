@@ -10,6 +10,7 @@ use crate::postgres::listing::{Relation, path_of};
 use crate::postgres::told::only_table;
 use crate::sql::{AppAt, Statement};
 use crate::tables::{ColumnTypes, Listed, Typing};
+use crate::walk;
 use datafusion::arrow::datatypes::{DataType as Arrow, Schema};
 use datafusion::sql::sqlparser::ast::{self, *};
 use std::collections::HashSet;
@@ -41,7 +42,7 @@ pub async fn adapt_scan(engine: &Engine, app: AppAt, scan: &mut Statement) -> Re
         Some(_) => return Err(Code::BadRequest.error("run RESET pg_pages_per_task in DuckDB")),
     };
     let mut named = HashSet::new();
-    let _: ControlFlow<()> = visit_expressions(&*select, |expr| {
+    let _: ControlFlow<()> = walk::visit_expressions(&*select, |expr| {
         named.extend(name_in(expr).map(String::from));
         ControlFlow::Continue(())
     });
@@ -135,7 +136,7 @@ fn take_pages(select: &mut Select) -> Option<(u64, u64)> {
         let text = expr.to_string().to_ascii_lowercase();
         text.strip_prefix("'(")?.strip_suffix(",0)'::tid")?.parse().ok()
     };
-    let found = visit_expressions_mut(&mut select.selection, |expr| match expr {
+    let found = walk::visit_expressions_mut(&mut select.selection, |expr| match expr {
         Expr::Between { low, high, .. } if let Some(pages) = page(low).zip(page(high)) => {
             *expr = Expr::value(Value::Boolean(true));
             ControlFlow::Break(pages)
