@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_catalog::{Sql, Timeouts};
 use tidewater_engine::{Context, Engine, MemoryPages};
+use tidewater_formats::stored::DEFINITION;
 use tidewater_model::home::{GroupCall, GroupRoute};
 use tidewater_model::lineage::Rift;
 use tidewater_model::schema::AppVersion;
@@ -22,8 +23,6 @@ use tidewater_threads::workers::{self, Priority};
 
 /// How many apps a new group is given at a time.
 const APPS_AT_ONCE: usize = 8;
-/// The first byte of a stored definition.
-const DEFINITION_FORMAT: u8 = 1;
 /// How many versions are read from the catalog, or sent to a group, at a time.
 const PAGE: usize = 16;
 /// How many races with other publishers one call may lose.
@@ -181,7 +180,7 @@ impl Control {
     /// Returns the groups that must log the version, or nothing if another publisher came first.
     pub(crate) async fn record(&self, version: &AppVersion) -> Result<Option<Vec<GroupRoute>>> {
         let AppVersion { app, app_name, version: number, .. } = version;
-        let definition = postcard::to_extend(version, vec![DEFINITION_FORMAT]).expect("it encodes");
+        let definition = DEFINITION.encode(version);
         let make = Sql::new("INSERT OR IGNORE INTO apps (id, name) VALUES (?, ?)");
         let add = Sql::new(
             "INSERT INTO versions SELECT id, ?3, ?4 FROM apps
@@ -318,10 +317,9 @@ pub(crate) fn no_such_app(name: &str) -> Error {
 }
 
 fn decode(definition: &[u8]) -> Result<Arc<AppVersion>> {
-    let Some((&DEFINITION_FORMAT, body)) = definition.split_first() else {
-        return Err(Code::Unavailable.error("a newer build published this app: upgrade this node"));
-    };
-    Ok(postcard::from_bytes(body).expect("a checksummed definition decodes"))
+    DEFINITION.decode(definition).map_err(|why| {
+        Code::Unavailable.error(format!("a version of this app can't be read: {why}"))
+    })
 }
 
 pub(crate) fn check_same(version: &AppVersion, again: &Publication) -> Result<(), Error> {

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{ops::Range, sync::Arc};
 use tidewater_engine::Commit;
+use tidewater_formats::{Unreadable, codec, earlier, stored::ENTRY};
 use tidewater_model::home::{GroupRoute, NewDatabase, WholeCopy};
 use tidewater_model::lineage::{Heard, Rift, Standing};
 use tidewater_model::mend::{Fix, Piece, Rejoin};
@@ -16,7 +17,6 @@ use tidewater_model::record::Record;
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
 
-const FORMAT: u8 = 1;
 pub const HEADER_BYTES: usize = 9;
 
 /// The order of the variants is part of the format: add new ones at the end.
@@ -214,12 +214,11 @@ impl<'a> Effect<'a> {
 
 impl Item<'_> {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        postcard::to_io(self, out).expect("writing to memory can't fail");
+        codec::append(out, self);
     }
 
     pub fn to_vec(&self) -> Vec<u8> {
-        let size = postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default());
-        let mut bytes = Vec::with_capacity(size.expect("an item encodes"));
+        let mut bytes = Vec::with_capacity(codec::size(self));
         self.encode(&mut bytes);
         bytes
     }
@@ -227,24 +226,31 @@ impl Item<'_> {
 
 /// The database that an item writes to, from the item's first bytes, if it is an [`Item::Write`].
 pub fn written_database(start: &[u8]) -> Option<DbId> {
-    let ((variant, db), _) = postcard::take_from_bytes::<(u32, DbId)>(start).ok()?;
+    let (variant, db) = codec::first_field(start)?;
     (variant == 0).then_some(db)
 }
 
-pub fn items(mut bytes: &[u8]) -> impl Iterator<Item = Item<'_>> {
-    std::iter::from_fn(move || {
-        let item;
-        (item, bytes) = (!bytes.is_empty())
-            .then(|| postcard::take_from_bytes(bytes).expect("checksums guard the log"))?;
-        Some(item)
-    })
+pub fn items(bytes: &[u8]) -> impl Iterator<Item = Result<Item<'_>, Unreadable>> {
+    codec::series(bytes)
 }
 
 pub fn join(time: Timestamp, items: &[u8]) -> Bytes {
-    tidewater_replication::spare::concat(&[&[FORMAT], &time.0.to_le_bytes(), items])
+    tidewater_replication::spare::concat(&[&[ENTRY.version], &time.0.to_le_bytes(), items])
 }
 
-/// The time of an entry, or `None` if a later release wrote it. Its items follow the header.
-pub fn time(entry: &[u8]) -> Option<Timestamp> {
-    Some(Timestamp(i64::from_le_bytes(*entry.strip_prefix(&[FORMAT])?.first_chunk()?)))
+/// The format and the time of an entry. Its items follow this header.
+pub fn header(entry: &[u8]) -> Result<(u8, Timestamp), Unreadable> {
+    let [format, time @ ..] = *entry.first_chunk::<HEADER_BYTES>().ok_or(Unreadable::Damaged)?;
+    if format > ENTRY.version {
+        return Err(Unreadable::Newer { found: format, known: ENTRY.version });
+    }
+    Ok((format, Timestamp(i64::from_le_bytes(time))))
+}
+
+/// Items in today's format. A large item's chunks are all of one term, and so of one format.
+pub fn in_current_format(format: u8, items: Bytes) -> Result<Bytes, Unreadable> {
+    if format == ENTRY.version {
+        return Ok(items);
+    }
+    earlier::items(&items).map(Bytes::from).ok_or(Unreadable::Damaged)
 }

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::{io, sync::Arc};
 use tidewater_engine::Delta;
+use tidewater_formats::Unreadable;
 use tidewater_model::changes::Changes;
 use tidewater_model::home::{NewDatabase, Verdict, WholeCopy};
 use tidewater_model::memory::NO_DATABASE;
@@ -128,12 +129,17 @@ impl Replica {
             self.drop_parts();
         }
         if !data.is_empty() {
-            let unknown = "the log has an entry that only a newer release can read";
-            let time = entry::time(data).ok_or_else(|| io::Error::other(unknown))?;
+            let unreadable = |why| {
+                io::Error::other(format!(
+                    "entry {} of a group's log can't be read: {why}",
+                    id.index
+                ))
+            };
+            let (format, time) = entry::header(data).map_err(unreadable)?;
             assert!(time > self.state.time, "a group's clock only rises");
             self.state.time = time;
             let before = self.shippable();
-            self.apply_items(&data.slice(entry::HEADER_BYTES..));
+            self.apply_items(format, data.slice(entry::HEADER_BYTES..)).map_err(unreadable)?;
             if self.shippable() != before {
                 self.state.lineage.mark(time, id.term);
             }
@@ -147,10 +153,24 @@ impl Replica {
         records + self.state.versions.count() as u64
     }
 
-    fn apply_items(&mut self, bytes: &Bytes) {
-        for item in entry::items(bytes) {
-            self.apply_item(item, bytes);
+    fn apply_items(&mut self, format: u8, items: Bytes) -> Result<(), Unreadable> {
+        let bytes = entry::in_current_format(format, items)?;
+        for item in entry::items(&bytes) {
+            match item? {
+                Item::Unstage { id, apply: true } => self.unstage(format, id)?,
+                item => self.apply_item(item, &bytes),
+            }
         }
+        Ok(())
+    }
+
+    fn unstage(&mut self, format: u8, id: u64) -> Result<(), Unreadable> {
+        let staged = self.state.staged.remove(&id).unwrap_or_default();
+        match staged.counted_bytes() {
+            0 => self.new_copied_bytes += staged.start().len() as u64,
+            counted => self.new_large_bytes += counted,
+        }
+        self.apply_items(format, staged.finish())
     }
 
     fn apply_item(&mut self, item: Item<'_>, bytes: &Bytes) {
@@ -205,16 +225,7 @@ impl Replica {
             Item::Chunk { id, total, bytes: chunk } => {
                 self.add_chunk(id, bytes.slice_ref(chunk), total as usize);
             }
-            Item::Unstage { id, apply } => {
-                let staged = self.state.staged.remove(&id).unwrap_or_default();
-                if apply {
-                    match staged.counted_bytes() {
-                        0 => self.new_copied_bytes += staged.start().len() as u64,
-                        counted => self.new_large_bytes += counted,
-                    }
-                    self.apply_items(&staged.finish());
-                }
-            }
+            Item::Unstage { id, .. } => drop(self.state.staged.remove(&id)),
             Item::Seal { db, epoch, target } => self.seal(db, epoch, &target),
             Item::Release { db, epoch } => self.release(db, epoch),
             Item::Resume { db, epoch } => _ = self.resume(db, epoch, epoch.next()),

@@ -77,16 +77,17 @@ impl<'de> Deserialize<'de> for Staged {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tidewater_formats::codec;
 
     #[test]
     fn a_snapshot_is_stored_as_plain_bytes_and_can_be_carried_on_from() {
         let mut staged = Staged::default();
         [&b"ab"[..], b"c"].into_iter().for_each(|chunk| staged.add(chunk.into(), 4));
-        let stored = postcard::to_stdvec(&staged.snapshot()).unwrap();
-        assert_eq!(stored, b"\x03abc");
-        let mut loaded: Staged = postcard::from_bytes(&stored).unwrap();
+        let stored = codec::encode(&staged.snapshot());
+        assert_eq!(stored, b"\xc4\x03abc");
+        let mut loaded: Staged = codec::decode(&stored).unwrap();
         loaded.add(b"d"[..].into(), 4);
-        assert_eq!(postcard::to_stdvec(&loaded).unwrap(), b"\x04abcd");
+        assert_eq!(codec::encode(&loaded), b"\xc4\x04abcd");
         assert_eq!(loaded.finish(), b"abcd"[..]);
     }
 }

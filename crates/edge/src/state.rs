@@ -7,9 +7,8 @@ use crate::pages::{FileId, Stored};
 use crate::staged::Staged;
 use crate::tracked::Tracked;
 use crate::versions::Logged;
-use serde::de::{Error as _, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::{collections::BTreeMap, fmt};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tidewater_model::home::GroupRoute;
 use tidewater_model::{AppId, DbId, Epoch, Position, Term, Timestamp, Version};
 
@@ -37,11 +36,7 @@ pub struct State {
     pub births: u64,
     /// Files whose blocks the next checkpoint drops.
     pub trash: Vec<FileId>,
-    /// A checkpoint has it after the rest, unless 0.2.0 or earlier wrote it.
-    #[serde(skip)]
     pub lineage: Lineage,
-    /// A checkpoint has them after that, unless 0.3.0 or earlier wrote it.
-    #[serde(skip)]
     pub pending_parts: Vec<PendingPart>,
 }
 
@@ -55,7 +50,7 @@ pub struct Database {
 }
 
 /// What a database takes along when it moves, beside its pages and records.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identity {
     pub name: Box<str>,
     pub app: Option<AppId>,
@@ -69,63 +64,11 @@ pub struct Identity {
     pub changed_at: Timestamp,
 }
 
-/// Two empty names come first. 0.3.0 has one and no `changed_at`, and earlier releases have neither time.
-impl Serialize for Identity {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { name, app, version, hidden, tokens_revoked_before, failed_upgrade, .. } = self;
-        let rest = (app, version, hidden, tokens_revoked_before, failed_upgrade);
-        ("", "", (name, self.written_at, self.changed_at), rest).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Identity {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(4, EitherIdentity)
-    }
-}
-
-struct EitherIdentity;
-
-impl<'de> Visitor<'de> for EitherIdentity {
-    type Value = Identity;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("a database's identity")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Identity, A::Error> {
-        let cut_short = || A::Error::custom("the identity is cut short");
-        let mut name: Box<str> = fields.next_element()?.ok_or_else(cut_short)?;
-        let (mut written_at, mut changed_at) = Default::default();
-        if name.is_empty() {
-            name = fields.next_element()?.ok_or_else(cut_short)?;
-            if name.is_empty() {
-                (name, written_at, changed_at) = fields.next_element()?.ok_or_else(cut_short)?;
-            } else {
-                written_at = fields.next_element()?.ok_or_else(cut_short)?;
-                changed_at = written_at;
-            }
-        }
-        let (app, version, hidden, tokens_revoked_before, failed_upgrade) =
-            fields.next_element()?.ok_or_else(cut_short)?;
-        Ok(Identity {
-            name,
-            app,
-            version,
-            hidden,
-            tokens_revoked_before,
-            failed_upgrade,
-            written_at,
-            changed_at,
-        })
-    }
-}
-
 /// Who may not see a database yet, because it is a copy that is being filled.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Hidden {
     No,
-    /// 0.2.0 began it, and stored this as `true`. The lake has its rows as any other database's.
+    /// 0.2.0 began it. The lake has its rows as any other database's.
     FromClients,
     FromAll,
 }

@@ -3,10 +3,8 @@
 //! A group keeps every version, since a database may have slept through any number of them. Those
 //! that are retired are packed, and all of a node's groups share one copy.
 
-use serde::de::{Error as _, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::fmt;
 use std::sync::Arc;
 use tidewater_engine::App;
 use tidewater_model::schema::AppVersion;
@@ -28,7 +26,7 @@ pub fn newest_version(apps: &Apps, app: AppId) -> Version {
 }
 
 /// Every version that a group has logged.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Logged {
     pub apps: Apps,
     order: Vec<(AppId, Version, Timestamp)>,
@@ -76,52 +74,13 @@ impl Logged {
     }
 }
 
-/// Stands where the first format has the length of its list of whole versions.
-const PACKED_FORMAT: u64 = u64::MAX;
-
-impl Serialize for Logged {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (PACKED_FORMAT, (&self.apps, &self.order)).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Logged {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(usize::MAX, EitherFormat)
-    }
-}
-
-struct EitherFormat;
-
-impl<'de> Visitor<'de> for EitherFormat {
-    type Value = Logged;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("a group's app versions")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Logged, A::Error> {
-        let cut_short = || A::Error::custom("the versions are cut short");
-        let count: u64 = fields.next_element()?.ok_or_else(cut_short)?;
-        let mut logged = Logged::default();
-        if count == PACKED_FORMAT {
-            (logged.apps, logged.order) = fields.next_element()?.ok_or_else(cut_short)?;
-            return Ok(logged);
-        }
-        for _ in 0..count {
-            let (version, time) = fields.next_element()?.ok_or_else(cut_short)?;
-            logged.add(&version, time);
-        }
-        Ok(logged)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tidewater_formats::codec;
 
     #[test]
-    fn packed_versions_come_back_whole_from_either_format() {
+    fn packed_versions_come_back_whole() {
         let version = |n: u32| AppVersion {
             app: AppId(n % 2),
             app_name: "app".into(),
@@ -134,10 +93,11 @@ mod tests {
             plan: Default::default(),
         };
         let all: Vec<_> = (2..540).map(|n| (Arc::new(version(n)), Timestamp(n.into()))).collect();
-        let whole = postcard::to_stdvec(&all).unwrap();
-        let packed = postcard::to_stdvec(&postcard::from_bytes::<Logged>(&whole).unwrap()).unwrap();
-        assert!(packed.len() < whole.len() / 10);
-        let logged: Logged = postcard::from_bytes(&packed).unwrap();
+        let mut logged = Logged::default();
+        all.iter().for_each(|(version, time)| logged.add(version, *time));
+        let packed = codec::encode(&logged);
+        assert!(packed.len() < codec::size(&all) / 10);
+        let logged: Logged = codec::decode(&packed).unwrap();
         assert_eq!(logged.select(0, |_, _, _| true), all);
         assert_eq!(logged.select(300, |at, _, _| at < 302), all[300..302]);
     }

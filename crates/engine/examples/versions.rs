@@ -144,8 +144,9 @@ fn main() {
         (2..=versions + 1).map(|version| release(&mut app, migration(version))).collect();
     let mean = publishes.iter().sum::<Duration>() / versions;
     println!("compiling a version: mean {mean:?}, the last {:?}", publishes[publishes.len() - 1]);
-    let [packed, whole] = [&app, &app.unpacked_from(Version(1))].map(postcard::to_stdvec);
-    let [packed, whole] = [packed, whole].map(|bytes| bytes.unwrap().len() >> 10);
+    let [packed, whole] =
+        [&app, &app.unpacked_from(Version(1))].map(tidewater_formats::codec::size);
+    let [packed, whole] = [packed, whole].map(|bytes| bytes >> 10);
     println!("definitions: {packed} KiB, or {whole} KiB unpacked, in {:.0} MiB", resident_mib());
     let mut wakes =
         [0; 5].map(|_| timed(|| wake(&engine, &app, &mut MemoryPages(pages.0.clone()))).1);

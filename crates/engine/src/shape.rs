@@ -54,6 +54,7 @@ impl Own {
         schema
     }
 
+    /// As the fingerprint has it. Stored fingerprints are compared with new ones, so this never changes.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("writing to memory can't fail")
     }

@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 use rusqlite::OptionalExtension;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use tidewater_formats::Unreadable;
+use tidewater_formats::stored::{OWN, REPLY};
 use tidewater_model::changes::UsedKey;
 use tidewater_model::sql::{Access, Output, Session, SqlError, SqlRequest, TransactionId};
 use tidewater_model::{Code, Epoch, Error, Position, Timestamp, limits};
@@ -45,10 +47,13 @@ pub type Results = Vec<Result<Output, SqlError>>;
 
 #[derive(Serialize, Deserialize)]
 struct Remembered<R, S> {
+    #[serde(with = "serde_bytes")]
     request: [u8; 16],
     results: R,
     session: S,
     position: Position,
+    /// Up to 0.2.0 there was none, but every key lasted a day.
+    made: Option<Timestamp>,
 }
 
 impl Side {
@@ -61,12 +66,12 @@ impl Side {
             return Ok(Own::default());
         }
         let (own, _) = self.get(host, OWN_SCHEMA_KEY)?.ok_or_else(damaged)?;
-        postcard::from_bytes(&own).map_err(|_| damaged())
+        OWN.decode(&own).map_err(|_| damaged())
     }
 
     pub fn set_own(&self, host: &Host<'_>, own: &Own) -> Result<(), Stop> {
         host.draft.borrow_mut().header.has_own_schema = true;
-        self.put(host, OWN_SCHEMA_KEY, i64::MAX, &own.encode())
+        self.put(host, OWN_SCHEMA_KEY, i64::MAX, &OWN.encode(own))
     }
 
     /// The first reply to this request, if it is a repeat.
@@ -116,10 +121,11 @@ impl Side {
         session: &Session,
     ) -> Result<(), Stop> {
         let Some(key) = &request.idempotency_key else { return Ok(()) };
-        let first = Remembered { request: digest(request), results, session, position: host.next };
         // The token may come from a node whose clock is ahead, and must still get its own reply.
-        let made = host.now().max(request.token_earliest.unwrap_or_default());
-        let (value, expires) = (encode(&(first, made)), host.now().plus(self.key_life));
+        let made = Some(host.now().max(request.token_earliest.unwrap_or_default()));
+        let first =
+            Remembered { request: digest(request), results, session, position: host.next, made };
+        let (value, expires) = (REPLY.encode(&first), host.now().plus(self.key_life));
         let hash = short_hash(key.as_bytes());
         host.capture.borrow_mut().used_key = Some(UsedKey { hash, expires });
         self.put(host, &hash, expires.0, &value)
@@ -237,16 +243,14 @@ fn open(exists: bool) -> rusqlite::Result<Handle> {
     Ok(handle)
 }
 
-/// A reply, and when it was made. Up to 0.2.0 no time follows it, but every key lasted a day.
+/// A reply, and when it was made.
 fn decode_reply(
     value: &[u8],
     expires: i64,
-) -> postcard::Result<(Remembered<Results, Session>, Timestamp)> {
-    const DAY_MICROS: i64 = 86_400_000_000;
-    Ok(match postcard::take_from_bytes(value)? {
-        (reply, []) => (reply, Timestamp(expires - DAY_MICROS)),
-        (reply, made) => (reply, postcard::from_bytes(made)?),
-    })
+) -> Result<(Remembered<Results, Session>, Timestamp), Unreadable> {
+    let reply: Remembered<_, _> = REPLY.decode(value)?;
+    let made = reply.made.unwrap_or(Timestamp(expires).minus(Duration::from_hours(24)));
+    Ok((reply, made))
 }
 
 /// A transaction's id begins with the epoch in which it was given out.

@@ -7,9 +7,8 @@ use crate::commands::StoredSql;
 use crate::standing::Standing;
 use base64::prelude::*;
 use serde::{Deserialize, Serialize};
+use tidewater_formats::stored::BATON;
 use tidewater_model::{Code, DbId, Error, Result};
-
-const FORMAT: u8 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Stream {
@@ -31,7 +30,7 @@ impl Batons {
     }
 
     pub(crate) fn seal(&self, stream: &Stream, binding: &str) -> String {
-        let mut bytes = postcard::to_extend(stream, vec![FORMAT]).expect("memory takes any write");
+        let mut bytes = BATON.encode(stream);
         let signature = self.sign(&bytes, binding);
         bytes.extend(signature.as_bytes());
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
@@ -44,11 +43,10 @@ impl Batons {
         if self.sign(signed, binding) != blake3::Hash::from_bytes(*signature) {
             return Err(foreign());
         }
-        match signed.split_first() {
-            Some((&FORMAT, state)) => postcard::from_bytes(state).map_err(|_| foreign()),
-            _ => Err(Code::BadRequest
-                .error("this baton comes from another release of Tidewater: open a new stream")),
-        }
+        BATON.decode(signed).map_err(|_| {
+            Code::BadRequest
+                .error("this baton comes from another version of Tidewater: open a new stream")
+        })
     }
 
     fn sign(&self, bytes: &[u8], binding: &str) -> blake3::Hash {

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tidewater_formats::{Format, stored};
 use tidewater_model::record::{PartKey, Record};
 use tidewater_model::shipping::{Part, Receipt};
 use tidewater_model::{Code, DbId, Lsn, Result, ShardId, SnapshotId, TableId};
@@ -42,8 +43,7 @@ pub struct StoredPart {
 }
 
 impl Stored for StoredPart {
-    const MAGIC: &[u8; 4] = b"TWUP";
-    const FORMAT: u8 = 2;
+    const FORMAT: Format = stored::PART;
 }
 
 impl StoredPart {

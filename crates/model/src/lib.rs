@@ -4,7 +4,6 @@
 
 pub mod changes;
 pub mod config;
-pub mod envelope;
 pub mod error;
 pub mod home;
 pub mod hosts;

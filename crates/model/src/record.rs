@@ -8,11 +8,10 @@ use crate::planted::planted;
 use crate::schema::Schema;
 use crate::{AppId, DbId, Epoch, GroupId, Lsn, Position, Timestamp, Version};
 use bytes::Bytes;
-use serde::de::{Error as _, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::{fmt, sync::Arc};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub db: DbId,
     pub epoch: Epoch,
@@ -90,68 +89,6 @@ impl Record {
                     && (is_chained || planted("trust-the-lsn"))
             }
         }
-    }
-}
-
-/// Stands where an unchained record, of 0.2.0 or earlier, has its database's id.
-const CHAINED: DbId = DbId(0);
-
-impl Serialize for Record {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { db, epoch, lsn, time, follows, app, version, writer, .. } = self;
-        let rest = (epoch, lsn, time, app, version, writer, &self.event, &self.own_schema);
-        (CHAINED, (db, time.0.wrapping_sub(follows.0)), rest, &self.changes).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Record {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(4, EitherFormat)
-    }
-}
-
-struct EitherFormat;
-
-impl<'de> Visitor<'de> for EitherFormat {
-    type Value = Record;
-
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("a record")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Record, A::Error> {
-        let cut_short = || A::Error::custom("the record is cut short");
-        let (db, age): (DbId, Option<i64>) = match fields.next_element()?.ok_or_else(cut_short)? {
-            CHAINED => {
-                fields.next_element()?.map(|(db, age)| (db, Some(age))).ok_or_else(cut_short)?
-            }
-            db => (db, None),
-        };
-        let (epoch, lsn, time, app, version, writer, event, own_schema): (
-            _,
-            _,
-            Timestamp,
-            _,
-            _,
-            _,
-            _,
-            _,
-        ) = fields.next_element()?.ok_or_else(cut_short)?;
-        let follows = Timestamp(age.map_or(0, |age| time.0.wrapping_sub(age)));
-        let changes = fields.next_element()?.ok_or_else(cut_short)?;
-        Ok(Record {
-            db,
-            epoch,
-            lsn,
-            time,
-            follows,
-            app,
-            version,
-            writer,
-            event,
-            own_schema,
-            changes,
-        })
     }
 }
 

@@ -6,6 +6,7 @@ use crate::{Net, tls};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
 use std::{io, path::PathBuf, time::Duration};
+use tidewater_formats::codec;
 use tidewater_model::{NodeId, lineage::ClusterId};
 use tidewater_threads::Socket;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -15,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The version of all messages between nodes.
-const PROTOCOL: u32 = 4;
+const PROTOCOL: u32 = 5;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// For this long after a failed dial, calls fail at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
@@ -162,7 +163,7 @@ async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Reader, 
     };
     let mut greeting = vec![0; reader.read_u16().await?.into()];
     reader.read_exact(&mut greeting).await?;
-    let greeting: Greeting = postcard::from_bytes(&greeting).map_err(io::Error::other)?;
+    let greeting: Greeting = codec::decode(&greeting).map_err(io::Error::other)?;
     if greeting.protocol != PROTOCOL {
         return Err(io::Error::other(format!("it speaks protocol {}", greeting.protocol)));
     }

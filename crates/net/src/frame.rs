@@ -1,8 +1,9 @@
-//! What goes over a connection: a length, a kind, a service, a call number and a postcard body.
+//! What goes over a connection: a length, a kind, a service, a call number and a body.
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{self, Write};
+use tidewater_formats::codec;
 
 /// A record is at most [`tidewater_model::limits::TRANSACTION_BYTES`], and is shipped whole.
 const MAX_FRAME_BYTES: usize = 2 * tidewater_model::limits::TRANSACTION_BYTES;
@@ -114,11 +115,13 @@ pub(crate) struct Frame {
 }
 
 pub(crate) fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_io(value, Vec::with_capacity(512)).expect("a message encodes").into()
+    let mut bytes = Vec::with_capacity(512);
+    codec::append(&mut bytes, value);
+    bytes.into()
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(body: &[u8]) -> Option<T> {
-    postcard::from_bytes(body)
+    codec::decode(body)
         .inspect_err(|error| {
             tracing::error!(%error, kind = std::any::type_name::<T>(), "unreadable peer message");
         })
@@ -159,7 +162,7 @@ impl Frame {
         let start = out.len();
         out.extend_from_slice(&[0; 4]);
         let bounded = Bounded(out, start.saturating_add(room));
-        if postcard::to_io(&(kind, service, call, body), bounded).is_err() {
+        if codec::write(bounded, &((kind, service, call), body)).is_err() {
             out.truncate(start);
             return None;
         }
@@ -183,8 +186,8 @@ impl Frame {
         }
         buffer.advance(4);
         let frame = buffer.split_to(length).freeze();
-        let ((kind, service, call), body) =
-            postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
+        let ((kind, service, call), body) = codec::split_pair(&frame)
+            .ok_or_else(|| io::Error::other("unknown kind of frame or service"))?;
         Ok(Some(Self { kind, service, call, body: frame.slice_ref(body) }))
     }
 }

@@ -8,6 +8,7 @@ use crate::{Net, Service};
 use bytes::Bytes;
 use serde::Serialize;
 use std::sync::Arc;
+use tidewater_formats::codec;
 use tidewater_model::NodeId;
 use tidewater_model::memory::MEMORY;
 
@@ -22,8 +23,7 @@ impl Net {
         reply: &T,
     ) {
         let overflow = self.connection(asked_on.peer, Traffic::Overflow);
-        let size = postcard::serialize_with_flavor(reply, postcard::ser_flavors::Size::default());
-        let claim = MEMORY.claim_in_transit(size.expect("a reply encodes"));
+        let claim = MEMORY.claim_in_transit(codec::size(reply));
         let sent = overflow.call(Kind::Parcel, service, &(call, reply));
         self.0.runtime.spawn(async move {
             if let Ok((_pending, receipt)) = sent {
@@ -35,7 +35,7 @@ impl Net {
     }
 
     pub(crate) fn take_parcel(&self, from: NodeId, parcel: &Bytes) {
-        let Ok((call, reply)) = postcard::take_from_bytes(parcel) else { return };
+        let Some((call, reply)) = codec::split_pair(parcel) else { return };
         let connections = self.0.connections.lock();
         let mut to_peer = connections.iter().filter(|connection| connection.peer == from);
         if let Some(waiter) = to_peer.find_map(|connection| connection.take_waiter(call)) {

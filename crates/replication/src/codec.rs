@@ -1,13 +1,14 @@
-//! The encoding that messages and the shared log have in common: small values in postcard, with
-//! entries' data laid between them as it is.
+//! The encoding that messages and the shared log have in common: small values, with entries'
+//! data laid between them as it is.
 
 use crate::log::{Entry, Payload};
 use crate::{Members, spare};
 use serde::{Serialize, de::DeserializeOwned};
+use tidewater_formats::codec;
 use tidewater_model::Term;
 
 pub(crate) fn put(buffer: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::to_io(value, buffer).expect("writing to memory succeeds");
+    codec::append(buffer, value);
 }
 
 pub(crate) fn put_entries<'a>(
@@ -21,7 +22,10 @@ pub(crate) fn put_entries<'a>(
                 put(buffer, &(entry.term, data.len()));
                 buffer.extend_from_slice(data);
             }
-            Payload::Members(members) => put(buffer, &(entry.term, 0usize, members)),
+            Payload::Members(members) => {
+                put(buffer, &(entry.term, 0usize));
+                put(buffer, members);
+            }
         }
     }
 }
@@ -41,9 +45,9 @@ impl<'a> Reader<'a> {
     }
 
     pub fn take<T: DeserializeOwned>(&mut self) -> Option<T> {
-        let (value, rest) = postcard::take_from_bytes(self.rest).ok()?;
-        self.rest = rest;
-        Some(value)
+        let report =
+            |error: &_| tracing::warn!(%error, kind = std::any::type_name::<T>(), "unreadable");
+        codec::take(&mut self.rest).inspect_err(report).ok()
     }
 
     pub fn take_entries(&mut self) -> Option<Vec<Entry>> {

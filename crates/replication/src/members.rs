@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 use tidewater_model::NodeId;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
 pub struct Members {
     pub voters: Vec<NodeId>,
     /// They get the log, and count towards nothing.
@@ -15,29 +14,6 @@ pub struct Members {
     /// without the first and without the second, as in Raft's joint consensus. So the members that
     /// stay can do without both, who are often in one region.
     pub swap: Option<[NodeId; 2]>,
-}
-
-/// The form on disk. No voter is a learner, so two that follow the learners are a swap.
-#[derive(Serialize, Deserialize)]
-struct Stored {
-    voters: Vec<NodeId>,
-    learners_and_swap: Vec<NodeId>,
-    wanted: Vec<NodeId>,
-}
-
-impl From<Members> for Stored {
-    fn from(Members { voters, mut learners, wanted, swap }: Members) -> Self {
-        learners.extend(swap.into_iter().flatten());
-        Self { voters, learners_and_swap: learners, wanted }
-    }
-}
-
-impl From<Stored> for Members {
-    fn from(Stored { voters, learners_and_swap, wanted }: Stored) -> Self {
-        let (swap, learners): (Vec<_>, _) =
-            learners_and_swap.into_iter().partition(|node| voters.contains(node));
-        Self { voters, learners, wanted, swap: swap.try_into().ok() }
-    }
 }
 
 impl Members {

@@ -6,7 +6,7 @@ use crate::{Base, Index, LogId, Round};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{NodeId, Term};
 
-pub(crate) const VERSION: u8 = 1;
+pub(crate) const VERSION: u8 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {

@@ -120,7 +120,8 @@ impl Peers {
             let echo = peer.heard.map(|(theirs, at)| (theirs, stamp.wrapping_sub(at)));
             let mut batch = std::mem::take(&mut peer.batch);
             let note = ClockNote { stamp, wall: now.wall, echo, lateness: self.own_lateness };
-            put(&mut batch, &(None::<()>, note));
+            put(&mut batch, &None::<Message>);
+            put(&mut batch, &note);
             peer.sent_at = now.steady;
             (to, batch.into())
         };

@@ -11,6 +11,7 @@ use crate::sql::{Tokens, mentions, quote, same_value, type_tests};
 use crate::storage::Storage;
 use crate::{App, passing};
 use serde::Deserialize;
+use tidewater_formats::stored::PLAN;
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Version};
 
@@ -34,9 +35,9 @@ struct EarlierMerge {
 }
 
 /// `sql` is the migration that the plan was made from.
-pub fn decode(body: &[u8], sql: &str) -> Option<Plan> {
+pub fn decode(format: u8, body: &[u8], sql: &str) -> Option<Plan> {
     let (storage, ids, stages): (Storage, Ids, Vec<EarlierStage>) =
-        postcard::from_bytes(body).ok()?;
+        PLAN.decode_body(format, body).ok()?;
     // The values that a rebuild retypes reach its later statements unconverted.
     let may_rebuild = !stages.is_empty() && drops_a_table(sql);
     let step = |(line, sql, foreign_keys): (u32, String, bool)| PlanStep {

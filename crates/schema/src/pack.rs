@@ -4,6 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use tidewater_formats::codec;
 use tidewater_model::schema::AppVersion;
 
 pub const PACKED_VERSIONS: usize = 64;
@@ -14,13 +15,13 @@ pub struct VersionPack(Bytes);
 
 impl VersionPack {
     pub fn new(versions: &[Arc<AppVersion>]) -> Self {
-        let plain = postcard::to_stdvec(versions).expect("writing to memory can't fail");
+        let plain = codec::encode(versions);
         let packed = zstd::bulk::compress(&plain, LEVEL).expect("writing to memory can't fail");
         Self(packed.into_boxed_slice().into())
     }
 
     pub fn versions(&self) -> Vec<Arc<AppVersion>> {
         let plain = zstd::decode_all(&*self.0).expect("a checksummed pack decodes");
-        postcard::from_bytes(&plain).expect("a checksummed pack decodes")
+        codec::decode(&plain).expect("a checksummed pack decodes")
     }
 }

@@ -9,13 +9,15 @@ use crate::retypes::Retypes;
 use crate::storage::Storage;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_formats::{codec, stored::PLAN};
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Code, ColumnId, Result, TableId};
 
-const MAGIC: &[u8] = b"TWSP";
-/// The keys of format 1 have no stamps, so they are ordered by values as written.
-const FORMAT: u8 = 4;
-/// The first format whose stages are as today's. It has no secret.
+const MAGIC: &[u8] = PLAN.magic;
+/// The first format that only 0.3.1 and later have run. It has a secret.
+const KEYED: u8 = 4;
+/// The first format whose stages are as today's. The keys of format 1 have no stamps, so they are
+/// ordered by values as written.
 const STAGED: u8 = 3;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -23,11 +25,8 @@ pub struct Plan {
     pub storage: Storage,
     pub ids: Ids,
     pub stages: Vec<Stage>,
-    /// Stored after the rest.
-    #[serde(skip)]
     pub retypes: Retypes,
-    /// Keys the migration's random numbers. Stored last.
-    #[serde(skip)]
+    /// Keys the migration's random numbers.
     pub secret: Option<[u8; 32]>,
 }
 
@@ -117,30 +116,20 @@ pub struct Pairing {
 
 impl Plan {
     pub fn encode(&self) -> Bytes {
-        let body = postcard::to_stdvec(&(self, &self.retypes, self.secret));
-        let body = body.expect("writing to memory can't fail");
-        let head = [FORMAT, u8::from(!self.stages.is_empty())];
+        let body = codec::encode(self);
+        let head = [PLAN.version, u8::from(!self.stages.is_empty())];
         [MAGIC, &head, &lz4_flex::compress_prepend_size(&body)].concat().into()
     }
 
     pub fn of(version: &AppVersion) -> Result<Self> {
         let decode = || {
-            let [format @ 1..=FORMAT, _, body @ ..] = version.plan.strip_prefix(MAGIC)? else {
+            let [format, _, body @ ..] = version.plan.strip_prefix(MAGIC)? else {
                 return None;
             };
             let body = lz4_flex::decompress_size_prepended(body).ok()?;
             match *format {
-                FORMAT => {
-                    let (plan, retypes, secret) = postcard::from_bytes(&body).ok()?;
-                    Some(Self { retypes, secret, ..plan })
-                }
-                STAGED => match postcard::take_from_bytes(&body).ok()? {
-                    (plan, []) => Some(plan),
-                    (plan, rest) => {
-                        Some(Self { retypes: postcard::from_bytes(rest).ok()?, ..plan })
-                    }
-                },
-                _ => earlier::decode(&body, &version.sql),
+                STAGED.. => PLAN.decode_body(*format, &body).ok(),
+                _ => earlier::decode(*format, &body, &version.sql),
             }
         };
         decode().ok_or_else(|| {
@@ -157,9 +146,9 @@ impl Plan {
         version.plan.get(MAGIC.len()) < Some(&STAGED)
     }
 
-    /// Whether it is of today's format, so that no earlier release has ever run it.
+    /// Whether it is of format 4 or later, so that neither 0.3.0 nor anything earlier has run it.
     pub fn is_current(version: &AppVersion) -> bool {
-        version.plan.get(MAGIC.len()) == Some(&FORMAT)
+        version.plan.get(MAGIC.len()) >= Some(&KEYED)
     }
 
     /// Whether the migration changes rows, read without decoding the plan.

@@ -16,6 +16,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tidewater_formats::{Format, stored};
 use tidewater_lake::manifest::{File, Stored};
 use tidewater_lake::{ALL_DATABASES, AddedDefault, Picked, Rows, Scan};
 use tidewater_model::schema::Table;
@@ -67,15 +68,13 @@ pub struct Index {
     pub time: Timestamp,
     /// The lake's file behind each `data-N.parquet`.
     files: Vec<(ShardId, File)>,
-    /// What is served after each of them. Format 1 has none.
+    /// What is served after each of them.
     appendices: Vec<Option<Appendix>>,
-    /// Formats 1 and 2 have none.
     pub namesakes: Namesakes,
 }
 
 impl Stored for Index {
-    const MAGIC: &[u8; 4] = b"TWIN";
-    const FORMAT: u8 = 3;
+    const FORMAT: Format = stored::ICEBERG_INDEX;
 }
 
 /// Any other file of a publication, as the store holds it. Clients get the bytes inside.
@@ -83,7 +82,7 @@ impl Stored for Index {
 pub struct Wrapped(pub Bytes);
 
 impl Stored for Wrapped {
-    const MAGIC: &[u8; 4] = b"TWIF";
+    const FORMAT: Format = stored::ICEBERG_FILE;
 }
 
 /// `APP/PUBLICATION`, both in the store and in clients' URLs.

@@ -12,6 +12,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_auth::Grant;
+use tidewater_formats::{Format, stored};
 use tidewater_lake::manifest::Stored;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Moment, Result, SnapshotId, TableId, Timestamp};
@@ -34,13 +35,12 @@ struct Series {
     last_load: Timestamp,
     /// In the order of their first loads.
     tables: Vec<TableId>,
-    /// The table of the last load, and when another was last loaded. Format 1 has none.
+    /// The table of the last load, and when another was last loaded.
     last_table: Option<(TableId, Timestamp)>,
 }
 
 impl Stored for Series {
-    const MAGIC: &[u8; 4] = b"TWIS";
-    const FORMAT: u8 = 2;
+    const FORMAT: Format = stored::ICEBERG_SERIES;
 }
 
 impl Series {

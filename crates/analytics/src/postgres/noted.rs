@@ -13,6 +13,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_auth::Grant;
+use tidewater_formats::{Format, stored};
 use tidewater_lake::manifest::Stored;
 use tidewater_model::{Code, Result};
 
@@ -21,7 +22,7 @@ use tidewater_model::{Code, Result};
 pub struct Catalogued(BTreeMap<String, ColumnTypes>);
 
 impl Stored for Catalogued {
-    const MAGIC: &[u8; 4] = b"TWPC";
+    const FORMAT: Format = stored::CATALOGUED_TYPES;
 }
 
 fn path(app: &AppAt, caller: &Grant) -> Path {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_auth::Grant;
+use tidewater_formats::{Format, stored};
 use tidewater_lake::manifest::Stored;
 use tidewater_model::{Code, Moment, Result, Timestamp};
 
@@ -38,7 +39,7 @@ struct Seen {
 struct Note(BTreeMap<String, Vec<Seen>>);
 
 impl Stored for Note {
-    const MAGIC: &[u8; 4] = b"TWPR";
+    const FORMAT: Format = stored::SEEN_TYPES;
 }
 
 /// Some tables' columns at one moment, as one token sees them.

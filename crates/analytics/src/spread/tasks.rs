@@ -15,6 +15,7 @@ use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConve
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::sync::Arc;
+use tidewater_formats::codec;
 
 /// Raised when [`Task`] changes. During an upgrade, a query then runs on one node.
 const FORMAT: u32 = 6;
@@ -86,7 +87,7 @@ impl PhysicalExtensionCodec for ScanCodec {
             }
             None => Task::Scan(node.downcast_ref::<LakeScan>().ok_or_else(unsent)?.spec.clone()),
         };
-        postcard::to_io(&(FORMAT, task), out).map(drop).map_err(|_| unsent())
+        codec::write(out, &(FORMAT, task)).map_err(|_| unsent())
     }
 
     fn try_decode(
@@ -96,7 +97,7 @@ impl PhysicalExtensionCodec for ScanCodec {
         context: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        match postcard::from_bytes(bytes) {
+        match codec::decode(bytes) {
             Ok((FORMAT, Task::Scan(spec))) => {
                 Ok(Arc::new(LakeScan::new(self.0.clone(), Arc::unwrap_or_clone(spec))))
             }

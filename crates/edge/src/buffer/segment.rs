@@ -4,15 +4,13 @@
 
 use super::parts::blank;
 use super::{is_blank, weight};
-use crate::sealed::{self, Magic};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{io, ops::Range};
+use tidewater_formats::stored::SPOOL;
 use tidewater_model::record::Record;
 use tidewater_model::{DbId, Timestamp};
 use tidewater_replication::Disk;
-
-const MAGIC: Magic = *b"TWSPOL\x00\x01";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Segment {
@@ -44,7 +42,7 @@ impl Segment {
         }
         let mut file = Vec::new();
         let blocks = by_database.into_iter().map(|(db, records)| {
-            sealed::seal(MAGIC, &records, &mut file);
+            SPOOL.seal(&records, &mut file);
             let weight = records.iter().map(|(_, record)| weight(record)).sum::<u64>() as u32;
             Block { db, end: file.len() as u32, weight }
         });
@@ -141,7 +139,7 @@ impl Segment {
         let mut records = Vec::new();
         for index in blocks {
             let block = &bytes[offset(index) - start..offset(index + 1) - start];
-            records.append(&mut sealed::open(MAGIC, block).map_err(io::Error::other)?);
+            records.append(&mut SPOOL.open(block).map_err(io::Error::other)?);
         }
         Ok(records)
     }

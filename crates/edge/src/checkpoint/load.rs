@@ -1,18 +1,16 @@
-//! Reads groups' checkpoints, in this release's format or in that of 0.1.0 and 0.2.0.
+//! Reads groups' checkpoints.
 
-use super::{Checkpoint, MAGIC, Saving, path, warn_of_leftovers};
+use super::{Checkpoint, Saving, path, warn_of_leftovers};
 use crate::ledger::Ledger;
 use crate::packs::{Index, Pack, Packs};
 use crate::replica::{self, Replica};
-use crate::sealed::{self, Magic, Unreadable};
+use crate::sealed::Unreadable;
 use crate::state::State;
 use std::io;
+use tidewater_formats::stored::CHECKPOINT;
 use tidewater_model::GroupId;
 use tidewater_replication::disk::damage;
-use tidewater_replication::{Base, Disk, LogId};
-
-/// It has the whole state, and each database has a file of its own.
-const LOOSE_MAGIC: Magic = *b"TWCKPT\x00\x01";
+use tidewater_replication::{Base, Disk};
 
 /// `None` if the group has no checkpoint. `seed` is for [`Packs::new`].
 pub fn load(
@@ -23,14 +21,8 @@ pub fn load(
     let Some(damage::Remains { bytes, .. }) = damage::read_remains(disk, &path(group))? else {
         return Ok(None);
     };
-    let (checkpoint, ledger, packs) = if bytes.starts_with(&LOOSE_MAGIC) {
-        let (generation, base, _, state, queues): (_, _, LogId, _, _) =
-            sealed::open(LOOSE_MAGIC, &bytes)?;
-        (Checkpoint { generation, base, state, queues, unencoded: None }, None, Vec::new())
-    } else {
-        let (checkpoint, ledger, packs): (_, Ledger, Vec<Pack>) = sealed::open(MAGIC, &bytes)?;
-        (checkpoint, Some(ledger), packs)
-    };
+    let (checkpoint, ledger, packs): (Checkpoint, Option<Ledger>, Vec<Pack>) =
+        CHECKPOINT.open(&bytes)?;
     let folder = replica::folder(group, checkpoint.generation);
     let complete = |state: &mut State| {
         let index = match ledger {

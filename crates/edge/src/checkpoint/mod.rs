@@ -19,23 +19,22 @@ use crate::files::Failure;
 use crate::ledger::Ledger;
 use crate::packs::{Pack, Packs};
 use crate::replica::Replica;
-use crate::sealed::{self, Magic, Unreadable};
+use crate::sealed::Unreadable;
 use crate::state::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
+use tidewater_formats::{codec, stored::CHECKPOINT};
 use tidewater_model::GroupId;
 use tidewater_replication::{Base, Disk, LogId};
-
-const MAGIC: Magic = *b"TWCKPT\x00\x02";
 
 /// A group as of one entry, but for its pages.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub generation: u64,
     pub base: Base,
-    /// An encoded [`State`], then the ends of the latest terms, its lineage and its pending parts. In
-    /// the `checkpoint` file the state lacks what the ledger holds.
+    /// An encoded [`State`], with the ends of the latest terms. In the `checkpoint` file the state
+    /// lacks what the ledger holds.
     state: Bytes,
     queues: Vec<buffer::Queue>,
     /// What `state` will be made of as it is stored. The chunks of a large write may be in it, and
@@ -49,8 +48,7 @@ pub fn path(group: GroupId) -> String {
 }
 
 fn encode_state(state: &State, term_ends: &[LogId]) -> Bytes {
-    let all = (state, term_ends, &state.lineage, &state.pending_parts);
-    postcard::to_stdvec(&all).expect("the state encodes").into()
+    codec::encode(&(state, term_ends)).into()
 }
 
 impl Checkpoint {
@@ -93,17 +91,7 @@ impl Checkpoint {
         group: GroupId,
         complete: impl FnOnce(&mut State) -> Result<Arc<Packs>, Unreadable>,
     ) -> Result<(Replica, Base), Unreadable> {
-        let (mut state, mut rest) = postcard::take_from_bytes::<State>(&self.state)?;
-        let mut term_ends = Vec::new();
-        if !rest.is_empty() {
-            (term_ends, rest) = postcard::take_from_bytes(rest)?;
-        }
-        if !rest.is_empty() {
-            (state.lineage, rest) = postcard::take_from_bytes(rest)?;
-        }
-        if !rest.is_empty() {
-            state.pending_parts = postcard::from_bytes(rest)?;
-        }
+        let (mut state, term_ends) = codec::decode(&self.state)?;
         let (packs, buffer) = (complete(&mut state)?, Buffer::new(self.queues));
         let mut replica =
             Replica::new(group, self.generation, self.base.id.index, state, buffer, packs);
@@ -123,7 +111,7 @@ impl Checkpoint {
             self.state = encode_state(state, term_ends);
         }
         let mut bytes = Vec::new();
-        sealed::seal(MAGIC, &(&*self, ledger, packs), &mut bytes);
+        CHECKPOINT.seal(&(&*self, ledger, packs), &mut bytes);
         self.state = Bytes::new();
         disk.replace(&path(group), &bytes).map_err(|error| match error.kind() {
             // Nothing relies on the new file until it has been stored without error.

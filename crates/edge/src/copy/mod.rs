@@ -12,7 +12,6 @@ use crate::env::{Env, JobKind};
 use crate::group::Group;
 use crate::packs::Block;
 use crate::peer::{Body, PeerMessage};
-use crate::sealed::Magic;
 use bytes::Bytes;
 use rand::Rng;
 use reader::Reader;
@@ -33,7 +32,6 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(15);
 const HELD_LOG_BYTES: u64 = 2 << 30;
 /// What the checkpoint is called while it travels with the files.
 const CHECKPOINT: &str = "copied-checkpoint";
-const MAGIC: Magic = *b"TWCOPY\x00\x01";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {

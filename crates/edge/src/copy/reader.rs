@@ -1,14 +1,14 @@
 //! Walks through a group's stored checkpoint for a copy, checking what it reads.
 
-use super::{CHECKPOINT, MAGIC, Piece};
+use super::{CHECKPOINT, Piece};
 use crate::buffer::Segment;
 use crate::checkpoint::{self, Checkpoint};
 use crate::packs::{Block, Packs, Reach, Source};
 use crate::pages::FileId;
-use crate::sealed;
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::{io, sync::Arc};
+use tidewater_formats::stored::COPY;
 use tidewater_model::GroupId;
 use tidewater_replication::disk::{Disk, damage};
 
@@ -33,7 +33,7 @@ impl Reader {
         let loaded = checkpoint::load(disk, group, 0).map_err(io::Error::other)?;
         let (replica, base) = loaded.ok_or(io::ErrorKind::NotFound)?;
         let (checkpoint, mut bytes) = (Checkpoint::whole(&replica, base), Vec::new());
-        sealed::seal(MAGIC, &checkpoint, &mut bytes);
+        COPY.seal(&checkpoint, &mut bytes);
         Ok(Self {
             blocks: Some((replica.pages.packs, FileId::default(), 0)),
             arriving: replica.state.arriving.iter().map(|(db, it)| it.stored.file(*db)).collect(),

@@ -1,7 +1,7 @@
 //! Takes a copy's chunks, and swaps the copy in once it is whole and checked.
 
 use super::salvage::Salvage;
-use super::{CHECKPOINT, Chunk, Copies, LONGEST_SILENCE, MAGIC, Piece};
+use super::{CHECKPOINT, Chunk, Copies, LONGEST_SILENCE, Piece};
 use crate::checkpoint::Checkpoint;
 use crate::env::{Env, JobKind};
 use crate::files::Failure;
@@ -9,8 +9,8 @@ use crate::group::Group;
 use crate::packs::Packs;
 use crate::peer::{Body, PeerMessage};
 use crate::replica::{self, Replica};
-use crate::sealed;
 use std::{io, sync::Arc, time::Duration};
+use tidewater_formats::stored::COPY;
 use tidewater_model::{GroupId, NodeId};
 use tidewater_replication::{Base, Disk, LogId};
 
@@ -167,7 +167,7 @@ fn write_chunk(
     let path = format!("{folder}/{CHECKPOINT}");
     let bytes = disk.read(&path)?.unwrap_or_default();
     disk.remove(&path)?;
-    let mut checkpoint: Checkpoint = sealed::open(MAGIC, &bytes).map_err(io::Error::other)?;
+    let mut checkpoint: Checkpoint = COPY.open(&bytes).map_err(io::Error::other)?;
     checkpoint.generation = chunk.copy;
     let copied = checkpoint.clone().into_replica(group, |_| Ok(packs.clone()));
     Ok(Written::Arrived(Box::new(Salvage::new(checkpoint, &copied.map_err(io::Error::other)?.0))))

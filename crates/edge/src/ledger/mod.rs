@@ -6,16 +6,16 @@
 use crate::files::Failure;
 use crate::packs::{Head, Index, Writer};
 use crate::pages::FileId;
-use crate::sealed::{self, Magic, Unreadable};
+use crate::sealed::Unreadable;
 use crate::state::State;
 use crate::tracked::Rows;
 use crate::versions::Logged;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::io;
+use tidewater_formats::stored::LEDGER;
 use tidewater_replication::disk::{Disk, File, damage};
 
-const MAGIC: Magic = *b"TWLDGR\x00\x01";
 /// A ledger is renewed once it is this many times as long as it began, and longer than the least.
 const GROWTH: u64 = 3;
 const FRAME_HEADS: usize = 2048;
@@ -91,7 +91,7 @@ struct Appending {
 impl Appending {
     fn add(&mut self, frame: &Frame) -> Result<(), Failure> {
         let mut bytes = vec![0; 4];
-        sealed::seal(MAGIC, frame, &mut bytes);
+        LEDGER.seal(frame, &mut bytes);
         let length = bytes.len() as u32 - 4;
         bytes[..4].copy_from_slice(&length.to_le_bytes());
         self.file.write_at(&bytes, self.end)?;
@@ -190,7 +190,7 @@ impl Ledger {
                 Some(start + length).filter(|end| *end <= self.bytes).ok_or(Unreadable::Damaged)?;
             let mut frame = vec![0; length as usize];
             damage::read_around(file, &mut frame, start)?;
-            visit(sealed::open(MAGIC, &frame)?);
+            visit(LEDGER.open(&frame)?);
         }
         Ok(())
     }

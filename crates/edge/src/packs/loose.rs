@@ -8,8 +8,8 @@ use super::index::{Head, Index, Place};
 use super::{BLOCK_PAGES, slots::SLOT_BYTES};
 use crate::pages::{FileId, Stored};
 use std::io;
+use tidewater_formats::envelope;
 use tidewater_model::DbId;
-use tidewater_model::envelope;
 use tidewater_replication::disk::{Disk, File, damage};
 
 /// Stands for the pack of a loose image, whose offset is then the revision that its file must have.

@@ -1,11 +1,12 @@
 //! Encoded values of databases, in the order in which they were set.
 
 use serde::{Serialize, de::DeserializeOwned};
+use tidewater_formats::{Unreadable, codec};
 use tidewater_model::DbId;
 
 /// Rows are kept in lots of about this size, so that adding one never copies many.
 const LOT_BYTES: usize = 64 << 10;
-/// A row is a database's id, the length of the rest, and an optional value in postcard.
+/// A row is a database's id, the length of the rest, and an optional value.
 const HEADER_BYTES: usize = 12;
 
 #[derive(Default)]
@@ -27,7 +28,7 @@ impl Rows {
         lot.extend_from_slice(&db.0.to_le_bytes());
         lot.extend_from_slice(&[0; 4]);
         let start = lot.len();
-        postcard::to_io(&value, &mut *lot).expect("writing to memory can't fail");
+        codec::append(lot, &value);
         let length = (lot.len() - start) as u32;
         lot[start - 4..start].copy_from_slice(&length.to_le_bytes());
     }
@@ -58,9 +59,9 @@ impl Rows {
 
     pub fn decode<V: DeserializeOwned, All: FromIterator<(DbId, V)>>(
         &self,
-    ) -> postcard::Result<All> {
+    ) -> Result<All, Unreadable> {
         let decode = |(db, row): (DbId, &[u8])| {
-            let value: postcard::Result<Option<V>> = postcard::from_bytes(&row[HEADER_BYTES..]);
+            let value: Result<Option<V>, _> = codec::decode(&row[HEADER_BYTES..]);
             value.map(|value| Some((db, value?))).transpose()
         };
         self.latest().filter_map(decode).collect()

@@ -348,7 +348,7 @@ fn a_large_record_is_offered_once_however_long_the_target_takes_to_log_it() {
     fleet.lake.down = true;
     fleet.sql(A, DB, "INSERT INTO t VALUES (1, randomblob(6000000))");
     assert_eq!(result(fleet.call(A, move_to(B, DB))).unwrap(), Epoch(2));
-    let sizes = fleet.overheard.iter().map(|it| postcard::to_stdvec(&it.2).unwrap().len());
+    let sizes = fleet.overheard.iter().map(|it| tidewater_formats::codec::size(&it.2));
     assert_eq!(sizes.filter(|bytes| *bytes > 6_000_000).count(), 1);
     fleet.lake.down = false;
     fleet.check_lake(B, DB);

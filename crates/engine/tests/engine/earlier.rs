@@ -9,7 +9,8 @@ use tidewater_model::{Value, Version};
 
 fn published(name: &str) -> App {
     let path = format!("{}/../schema/tests/earlier/{name}.bin", env!("CARGO_MANIFEST_DIR"));
-    postcard::from_bytes::<Vec<_>>(&std::fs::read(path).unwrap()).unwrap().into_iter().collect()
+    let versions = tidewater_formats::earlier::versions(&std::fs::read(path).unwrap()).unwrap();
+    tidewater_formats::codec::decode::<Vec<_>>(&versions).unwrap().into_iter().collect()
 }
 
 /// A database at version 1 of an app, with later ones still to reach it.

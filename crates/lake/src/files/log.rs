@@ -8,9 +8,12 @@ use crate::manifest::Lane;
 use crate::objects::{Fault, Outcome};
 use crate::{LoggedRecord, StoredRow};
 use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+use tidewater_formats::{Format, stored};
 use tidewater_model::changes::{Op, Row, UsedKey};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record, Reseed};
+use tidewater_model::schema::Schema;
 use tidewater_model::{
     Code, ColumnId, Epoch, GroupId, Lsn, Position, TableId, Timestamp, ValueRef,
 };
@@ -101,8 +104,25 @@ pub fn holds_keys(column: ColumnId) -> bool {
     [KEY[0], KEYS].contains(&column)
 }
 
-fn push_detail(fields: &mut Vec<u8>, detail: &impl Serialize) {
-    let bytes = postcard::to_stdvec(detail).expect("writing to memory can't fail");
+/// What a row of the log may hold.
+pub(crate) trait Detail: Serialize + DeserializeOwned {
+    const FORMAT: Format;
+}
+
+impl Detail for Event {
+    const FORMAT: Format = stored::LOGGED_EVENT;
+}
+
+impl Detail for Schema {
+    const FORMAT: Format = stored::LOGGED_SCHEMA;
+}
+
+impl<T: Detail> Detail for Arc<T> {
+    const FORMAT: Format = T::FORMAT;
+}
+
+fn push_detail<T: Detail>(fields: &mut Vec<u8>, detail: &T) {
+    let bytes = T::FORMAT.encode(detail);
     Row::push_field(fields, DETAIL, ValueRef::Blob(&bytes));
 }
 
@@ -136,10 +156,10 @@ impl StoredRow {
     }
 
     /// The event or the schema in a row of the log.
-    pub(crate) fn detail<T: DeserializeOwned>(&self) -> Outcome<Option<T>> {
+    pub(crate) fn detail<T: Detail>(&self) -> Outcome<Option<T>> {
         match self.field(DETAIL) {
             Some(ValueRef::Blob(bytes)) => {
-                postcard::from_bytes(bytes).map(Some).map_err(|_| self.damaged())
+                T::FORMAT.decode(bytes).map(Some).map_err(|_| self.damaged())
             }
             Some(ValueRef::Null) | None => Ok(None),
             Some(_) => Err(self.damaged()),

@@ -4,7 +4,7 @@ use super::{AppIndex, Directory, Head, LaneFiles, Mixed, STAMPS_IN_PAGE, ShardMa
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidewater_model::envelope;
+use tidewater_formats::{Format, envelope, stored};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, ShardId, SnapshotId, Timestamp, Version};
 
@@ -67,16 +67,13 @@ pub fn short_stamp_page_path(last: SnapshotId) -> Path {
     format!("{}-{stamps}", stamp_page_path(page)).into()
 }
 
-/// Stored as a magic, a format number, a postcard body and a CRC-32 of all that.
+/// Stored as a magic, a format number, a body and a CRC-32 of all that.
 pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
-    const MAGIC: &[u8; 4];
-    /// Each format after the first may widen numbers, and may add a list or an option at the end,
-    /// which is empty in older objects.
-    const FORMAT: u8 = 1;
+    const FORMAT: Format;
 
     fn encode(&self) -> Bytes {
         let mut bytes = Vec::new();
-        envelope::seal(&[&Self::MAGIC[..], &[Self::FORMAT]].concat(), self, &mut bytes);
+        Self::FORMAT.seal(self, &mut bytes);
         bytes.into()
     }
 
@@ -86,17 +83,7 @@ pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     /// Decodes what [`checked`] gave.
     fn decode_checked(framed: &[u8]) -> Result<Self, String> {
-        let Some([format, body @ ..]) = framed.strip_prefix(Self::MAGIC) else {
-            return Err("it is not one of Tidewater's objects".into());
-        };
-        if !(1..=Self::FORMAT).contains(format) {
-            return Err(format!(
-                "it is in format {format}, and this release reads up to format {}: upgrade this node",
-                Self::FORMAT
-            ));
-        }
-        let empty_lists = vec![0; usize::from(Self::FORMAT - format)];
-        postcard::from_bytes(&[body, &empty_lists].concat()).map_err(|e| e.to_string())
+        Self::FORMAT.decode(framed).map_err(|error| error.to_string())
     }
 }
 
@@ -105,24 +92,23 @@ pub(crate) fn checked(bytes: &[u8]) -> Result<&[u8], &'static str> {
     envelope::open(bytes).ok_or("it is cut short, or its checksum is wrong")
 }
 
-macro_rules! stored {
-    ($($object:ty => ($magic:literal, $format:literal)),*) => {
+macro_rules! formats {
+    ($($object:ty => $format:ident),*) => {
         $(impl Stored for $object {
-            const MAGIC: &[u8; 4] = $magic;
-            const FORMAT: u8 = $format;
+            const FORMAT: Format = stored::$format;
         })*
     };
 }
 
-stored!(
-    Head => (b"TWHD", 3),
-    ShardManifest => (b"TWSM", 3),
-    LaneFiles => (b"TWAR", 2),
-    Vec<Mixed> => (b"TWFP", 2),
-    Vec<Stamp> => (b"TWST", 1),
-    Directory => (b"TWAD", 1),
-    AppIndex => (b"TWAI", 1),
-    AppVersion => (b"TWAV", 1)
+formats!(
+    Head => HEAD,
+    ShardManifest => SHARD,
+    LaneFiles => ARCHIVE,
+    Vec<Mixed> => FRESH_PAGE,
+    Vec<Stamp> => STAMPS,
+    Directory => DIRECTORY,
+    AppIndex => APP_INDEX,
+    AppVersion => APP_VERSION
 );
 
 #[cfg(test)]

@@ -54,26 +54,10 @@ pub struct File {
 }
 
 /// The end of a file, which a reader fetches first: its metadata, or all of a small file.
-///
-/// It is stored as one number, whose low 32 bits are all that 0.2.0 and earlier wrote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(from = "u128", into = "u128")]
 pub struct Tail {
     pub bytes: u32,
     pub checksum: Option<u32>,
-}
-
-impl From<u128> for Tail {
-    fn from(stored: u128) -> Self {
-        let checksum = (stored >> 32).checked_sub(1).map(|checksum| checksum as u32);
-        Self { bytes: stored as u32, checksum }
-    }
-}
-
-impl From<Tail> for u128 {
-    fn from(Tail { bytes, checksum }: Tail) -> Self {
-        checksum.map_or(0, |checksum| Self::from(checksum) + 1) << 32 | Self::from(bytes)
-    }
 }
 
 impl File {

@@ -8,11 +8,11 @@ use crate::{Base, LogId};
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::ops::Range;
+use tidewater_formats::stored::LOG_SEGMENT;
 use tidewater_model::{GroupId, NodeId, Term};
 
 pub const FOLDER: &str = "log";
-const MAGIC: &[u8; 8] = b"TIDELOG\n";
-const VERSION: u32 = 1;
+const VERSION: u32 = LOG_SEGMENT.version as u32;
 pub const HEADER_BYTES: usize = 16;
 pub const FRAME_HEADER_BYTES: usize = 16;
 
@@ -70,20 +70,20 @@ pub fn header() -> [u8; HEADER_BYTES] {
 
 pub fn header_of(version: u32) -> [u8; HEADER_BYTES] {
     let mut header = [0; HEADER_BYTES];
-    header[..8].copy_from_slice(MAGIC);
+    header[..8].copy_from_slice(LOG_SEGMENT.magic);
     header[8..12].copy_from_slice(&version.to_le_bytes());
     let checksum = crc32fast::hash(&header[..12]);
     header[12..].copy_from_slice(&checksum.to_le_bytes());
     header
 }
 
-/// Refuses a sound header of another version. A damaged one does no harm: frames check themselves.
+/// Refuses a sound header of a later version. A damaged one does no harm: frames check themselves.
 pub fn check_version(name: SegmentName, segment: &[u8]) -> io::Result<()> {
     match u32_at(segment, 8) {
-        Some(version) if version != VERSION && segment.starts_with(&header_of(version)) => {
+        Some(version) if version > VERSION && segment.starts_with(&header_of(version)) => {
             Err(io::Error::other(format!(
-                "{} is in log format {version}, and this release reads only format {VERSION}: \
-                 run the release that wrote it, or a later one",
+                "{} is in log format {version}, and this version of Tidewater reads up to format \
+                 {VERSION}: run the version that wrote it, or a later one",
                 name.path()
             )))
         }

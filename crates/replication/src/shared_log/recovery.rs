@@ -16,6 +16,7 @@ use crate::{Base, Disk, LogId, Members};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
+use tidewater_formats::earlier;
 use tidewater_model::planted::planted;
 use tidewater_model::{GroupId, NodeId, Term};
 
@@ -132,7 +133,8 @@ impl Recovered {
         segment: &mut Segment,
         bases: &BTreeMap<GroupId, Base>,
     ) -> Option<()> {
-        let mut reader = Reader::new(frame);
+        let converted = earlier::log_frame(frame);
+        let mut reader = Reader::new(converted.as_deref().unwrap_or(frame));
         while !reader.is_empty() {
             match reader.take()? {
                 Record::RaftGroup { group, founders, left } => {

@@ -177,7 +177,7 @@ fn a_later_format_is_refused_but_a_damaged_header_is_not() {
     disk.open(&path).unwrap().write_at(&[9], 8).unwrap();
     assert_eq!(open(&disk, 0).unwrap().checked_last(), 3);
 
-    disk.open(&path).unwrap().write_at(&format::header_of(2), 0).unwrap();
+    disk.open(&path).unwrap().write_at(&format::header_of(3), 0).unwrap();
     let error = open(&disk, 0).err().unwrap().to_string();
-    assert!(error.contains("is in log format 2"), "{error}");
+    assert!(error.contains("is in log format 3"), "{error}");
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::{io, sync::Arc, time::Duration};
+use tidewater_formats::codec;
 use tidewater_model::{GroupId, NodeId, Term, Timestamp};
 use tidewater_replication::*;
 
@@ -407,11 +408,11 @@ impl Cluster {
 
 fn read_checkpoint(disk: &SimDisk, group: GroupId) -> Checkpoint {
     let bytes = disk.read(&format!("state/{group}")).unwrap();
-    bytes.map(|bytes| postcard::from_bytes(&bytes).unwrap()).unwrap_or_default()
+    bytes.map(|bytes| codec::decode(&bytes).unwrap()).unwrap_or_default()
 }
 
 fn write_checkpoint(disk: &SimDisk, group: GroupId, checkpoint: &Checkpoint) -> io::Result<()> {
-    disk.replace(&format!("state/{group}"), &postcard::to_stdvec(checkpoint).unwrap())
+    disk.replace(&format!("state/{group}"), &codec::encode(checkpoint))
 }
 
 fn remove_checkpoint(disk: &SimDisk, group: GroupId) -> io::Result<()> {

@@ -4,13 +4,14 @@
 use crate::fleet::Fleet;
 use std::path::Path;
 use std::sync::Arc;
+use tidewater_formats::{codec, earlier};
 use tidewater_model::schema::AppVersion;
 
 /// A database at version 1, with two rows.
 fn published(name: &str) -> Fleet {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/earlier/{name}.bin"));
     let versions: Vec<Arc<AppVersion>> =
-        postcard::from_bytes(&std::fs::read(path).unwrap()).unwrap();
+        codec::decode(&earlier::versions(&std::fs::read(path).unwrap()).unwrap()).unwrap();
     let mut fleet = Fleet::new("");
     fleet.app = versions[..1].iter().cloned().collect();
     fleet.sql(1, "INSERT INTO jobs(id, tag) VALUES (1, 'boiler'), (2, '007')");

@@ -12,6 +12,7 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use tidewater_formats::{Format, stored};
 use tidewater_lake::manifest::Stored;
 use tidewater_model::Result;
 
@@ -28,7 +29,7 @@ pub fn pages_of(generation: usize) -> u64 {
 pub struct Generations(BTreeMap<String, Vec<ColumnTypes>>);
 
 impl Stored for Generations {
-    const MAGIC: &[u8; 4] = b"TWPG";
+    const FORMAT: Format = stored::DUCKDB_TYPES;
 }
 
 impl Generations {

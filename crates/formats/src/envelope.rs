@@ -1,18 +1,12 @@
-//! The envelope of small stored values: a head that names the kind and version, a body, and a
-//! little-endian CRC-32 of both.
+//! The envelope of small stored values: their bytes, and then a little-endian CRC-32 of those.
 
-use serde::Serialize;
-
-/// Appends a value in postcard, in its envelope.
-pub fn seal(head: &[u8], value: &impl Serialize, out: &mut Vec<u8>) {
-    let start = out.len();
-    out.extend_from_slice(head);
-    postcard::to_io(value, &mut *out).expect("writing to memory can't fail");
+/// Closes the envelope around what `out` has from `start` on.
+pub fn close(out: &mut Vec<u8>, start: usize) {
     let checksum = crc32fast::hash(&out[start..]);
     out.extend_from_slice(&checksum.to_le_bytes());
 }
 
-/// The head and the body, or `None` if they are damaged. Four zeros are not a sound envelope.
+/// The contents, or `None` if they are damaged. Four zeros are not a sound envelope.
 pub fn open(bytes: &[u8]) -> Option<&[u8]> {
     let (contents, checksum) = bytes.split_last_chunk()?;
     (!contents.is_empty() && crc32fast::hash(contents).to_le_bytes() == *checksum)
@@ -25,8 +19,8 @@ mod tests {
 
     #[test]
     fn the_checksum_is_the_standard_one_and_any_damage_is_noticed() {
-        let mut sealed = Vec::new();
-        seal(b"12345", b"6789", &mut sealed);
+        let mut sealed = b"123456789".to_vec();
+        close(&mut sealed, 0);
         // CRC-32's published check value, for these nine digits, is 0xcbf43926.
         assert_eq!(sealed, b"123456789\x26\x39\xf4\xcb");
         assert_eq!(open(&sealed), Some(&b"123456789"[..]));

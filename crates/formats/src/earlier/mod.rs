@@ -1,0 +1,78 @@
+//! What 0.1.0, 0.2.0, 0.3.0 and 0.3.1 stored, which was positional postcard.
+//!
+//! **The definitions here are frozen.** Each is a copy of a live one as it was in 0.3.1. Old bytes are
+//! read into the copy and written out in today's encoding, where its fields have the numbers of the
+//! live one's. So a live definition can grow with no change here: its new fields take their defaults.
+
+use crate::codec;
+use serde::de::{DeserializeOwned, Error as _, SeqAccess, Visitor};
+use serde::{Deserializer, Serialize};
+use std::{fmt, marker::PhantomData};
+
+macro_rules! frozen {
+    ($($definition:item)*) => {
+        $(#[derive(serde::Serialize, serde::Deserialize)] $definition)*
+    };
+}
+
+/// For definitions that have had several layouts, which their first fields tell apart.
+macro_rules! varying {
+    ($($definition:ident),*) => {
+        $(impl<'de> serde::Deserialize<'de> for $definition {
+            fn deserialize<D: serde::Deserializer<'de>>(reader: D) -> Result<Self, D::Error> {
+                super::read_varying(reader)
+            }
+        })*
+    };
+}
+
+pub(crate) mod edge;
+pub(crate) mod engine;
+pub(crate) mod lake;
+mod log;
+pub(crate) mod model;
+pub(crate) mod schema;
+
+pub use log::{items, log_frame};
+pub use model::versions;
+
+fn convert<T: Serialize + DeserializeOwned>(body: &[u8]) -> Option<Vec<u8>> {
+    Some(codec::encode(&postcard::from_bytes::<T>(body).ok()?))
+}
+
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+/// For a value that later versions added after the rest.
+fn take_if_any<T: DeserializeOwned + Default>(bytes: &mut &[u8]) -> Option<T> {
+    if bytes.is_empty() { Some(T::default()) } else { take(bytes) }
+}
+
+trait Varying: Sized {
+    fn read<'de, A: SeqAccess<'de>>(fields: &mut A) -> Result<Self, A::Error>;
+}
+
+fn next<'de, A: SeqAccess<'de>, T: DeserializeOwned>(fields: &mut A) -> Result<T, A::Error> {
+    fields.next_element()?.ok_or_else(|| A::Error::custom("it is cut short"))
+}
+
+fn read_varying<'de, D: Deserializer<'de>, T: Varying>(reader: D) -> Result<T, D::Error> {
+    struct Fields<T>(PhantomData<T>);
+
+    impl<'de, T: Varying> Visitor<'de> for Fields<T> {
+        type Value = T;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+            formatter.write_str("fields")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<T, A::Error> {
+            T::read(&mut fields)
+        }
+    }
+
+    reader.deserialize_tuple(usize::MAX, Fields(PhantomData))
+}
