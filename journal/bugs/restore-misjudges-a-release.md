@@ -1,6 +1,7 @@
 # A restore misjudged what a release does to its rows
 
-**Found by:** the tester of the operator's tools.
+**Found by:** the tester of the operator's tools. The guesses from a release's text, and with them the limits below, have since given way to
+[a record and a rehearsal](../release-records.md).
 
 | How it showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
@@ -60,7 +61,7 @@ taken for a newer one.
 | A fork with `--without-release` had all of the release's damage, as in 0.3.0 | It stayed at the version before, and its home then upgraded it | It is refused | `wrong_fork_runs_a_release_that_it_cannot_leave_out` |
 
 **Limits:** A number that comes from a plain join of the table with itself is not seen. A release that deletes nothing, inserts with `SELECT` and
-updates the table still has its last row doubted (`stop_only_deleted_doubts_the_last_row_after_an_insert_from_a_query`, which is expected to fail).
+updates the table still has its last row doubted (`stop_only_deleted_doubts_the_last_row_after_an_insert_from_a_query`).
 The log has only net changes, so it can't tell. Dropping the doubt would again give children to a stranger, in silence.
 
 A release that was left out and still lost values was refused with no cause, and with the advice to leave it out

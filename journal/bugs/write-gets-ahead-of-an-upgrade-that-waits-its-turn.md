@@ -18,8 +18,7 @@ listed is now repeated, or else the database could have stayed listed as put off
 **Cost.** Clients that name no version wait, even to read, for as long as the upgrade is put off: behind the large upgrades of the group's other
 databases, or through an outage whose buffer can't hold it.
 
-**Still open: clients that name an older version.** Their writes come before the migration. In an outage whose buffer can't hold the upgrade, refusing them
-would break P9, which `p9_a_backfill_that_does_not_fit_the_buffer_takes_none_of_it_and_holds_no_writer_again` checks, so no fix keeps both. For requests with no version, the fix gives up P9 there.
+**Clients that name an older version** came before the migration too. Now only their writes that [commute with it](../release-records.md) do, and the others get `UNAVAILABLE`.
 
 **Failed attempt.** Every request that may write was treated as one that names no version. The marked test passed. But that P9 test failed, as did
 `p9_without_the_lake_a_backfill_is_put_off_and_an_index_is_not` and `large_databases_of_one_group_take_turns`: a database took no write from any client through an outage with an
@@ -27,6 +26,6 @@ empty buffer, or until all its large neighbours had had their turns. One that is
 Holding the write only where the upgrade fits the buffer would mend the marked test and leave the bug everywhere else. Such writes are of the old version, and the
 migration treats them as it does that client's earlier ones.
 
-**Tests.** Both cases, and in the edge's scenarios `a_write_that_names_no_version_comes_after_an_upgrade_that_is_put_off`. The open part has
+**Tests.** Both cases, and in the edge's scenarios `a_write_that_names_no_version_comes_after_an_upgrade_that_is_put_off`. Older clients have
 `an_older_clients_write_comes_after_an_upgrade_that_is_put_off`. Three scenarios wrote with no version to show that writers are not held. They now name the old version,
 and also require that the write succeeds.

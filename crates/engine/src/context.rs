@@ -57,6 +57,23 @@ pub enum Writes {
     Locked,
     /// Each statement that would write fails with this error, before it runs.
     Refused(Error),
+    /// Allowed, but a statement that doesn't commute with this upgrade ends its request.
+    Beneath(Arc<PutOff>),
+}
+
+/// An upgrade that a database has yet to make.
+#[derive(Debug)]
+pub struct PutOff {
+    pub access: tidewater_schema::Access,
+    /// The lens of the version that the database has.
+    pub stored: Arc<tidewater_schema::Lens>,
+    pub refusal: Error,
+}
+
+impl PartialEq for PutOff {
+    fn eq(&self, other: &Self) -> bool {
+        self.stored.id() == other.stored.id() && self.access == other.access
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,7 +9,7 @@ use crate::syntax::Kind;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use std::cell::{Cell, RefCell};
 use tidewater_model::{Code, Error};
-use tidewater_schema::Lens;
+use tidewater_schema::{Lens, Touch};
 
 /// Virtual tables that tell of the connection, and so of its other tenants.
 const SHARED_TABLES: [&str; 4] =
@@ -24,6 +24,8 @@ pub struct Guard {
     refusal: RefCell<Option<Error>>,
     pragma: Cell<Option<Handling>>,
     saw_remnants: Cell<bool>,
+    /// What SQLite has asked about, while that is wanted.
+    touches: RefCell<Option<Vec<Touch>>>,
     pages_are_rebuilt: bool,
 }
 
@@ -58,12 +60,23 @@ impl Guard {
         self.saw_remnants.take()
     }
 
+    pub fn start_noting(&self) {
+        self.touches.replace(Some(Vec::new()));
+    }
+
+    pub fn take_touches(&self) -> Vec<Touch> {
+        self.touches.take().unwrap_or_default()
+    }
+
     pub fn authorize(
         &self,
         context: AuthContext<'_>,
         lens: Option<&Lens>,
         remnants: &Remnants,
     ) -> Authorization {
+        if let Some(touches) = self.touches.borrow_mut().as_mut() {
+            touches.extend(Touch::of(&context));
+        }
         let Some(kind) = self.watched.get() else { return Authorization::Allow };
         if let AuthAction::Read { table_name, column_name } = context.action {
             self.saw_remnants.update(|saw| saw || remnants.are_in(table_name, column_name));

@@ -45,7 +45,7 @@ mod unreported;
 mod upgrade;
 
 pub use client::Client;
-pub use context::{Budget, Context, Writes};
+pub use context::{Budget, Context, PutOff, Writes};
 pub use crashes::remember_crashes;
 pub use creation::Created;
 pub use engine::{Commit, Done, Engine, Outcome, Transaction};

@@ -19,8 +19,8 @@ use tidewater_lake::Database;
 use tidewater_model::changes::Changes;
 use tidewater_model::schema::{ObjectKind, Table};
 use tidewater_model::{Code, Lsn, Moment, Result, TableId, Timestamp, Version};
-use tidewater_schema::retyped_columns;
 use tidewater_schema::sql::mentions;
+use tidewater_schema::{Inputs, retyped_columns};
 
 /// Rows are written in transactions of about this many bytes, which bounds the memory they take.
 const BYTES_AT_ONCE: usize = 16 << 20;
@@ -271,11 +271,7 @@ impl Copy {
     pub fn migrate(&mut self, shared: &Shared, app: Option<&App>, to: Version) -> Result<Migrated> {
         self.load(shared, |_, _| true)?;
         self.tables.clear();
-        let (version, next) = (self.database.version, self.database.version.next());
-        let later = app.filter(|app| app.changes_data(version)).map(|it| it.unpacked_from(next));
-        let published_at = later.and_then(|app| Some(app.version(next)?.published_at));
-        let mut last_write = Timestamp(0);
-        find_last_write(shared, &self.database, published_at, &mut last_write)?;
+        let last_write = upgrade_inputs(shared, &self.database, app)?.last_write;
         let mut pages = Reader::new(&self.store);
         let context = Context { db: self.database.db, ..Context::new(&mut pages, app) };
         let scratch = Arc::new(Folder(shared.folder.to_path_buf()));
@@ -320,6 +316,15 @@ impl Copy {
         self.load(shared, |_, _| true)?;
         OpenFile::new(shared, &self.store)
     }
+}
+
+/// What the later migrations depend on, if they run on a copy of this state.
+pub fn upgrade_inputs(shared: &Shared, database: &Database, app: Option<&App>) -> Result<Inputs> {
+    let (version, next) = (database.version, database.version.next());
+    let later = app.filter(|app| app.changes_data(version)).map(|it| it.unpacked_from(next));
+    let published_at = later.and_then(|app| Some(app.version(next)?.published_at));
+    let mut inputs = Inputs { db: database.db.0, ..Inputs::default() };
+    find_last_write(shared, database, published_at, &mut inputs.last_write).map(|()| inputs)
 }
 
 /// Takes `found` back to when a database was last written, or to any time that is before its next

@@ -1,14 +1,13 @@
 //! The tables and columns that had values at a past moment, and that a release has dropped since.
 
 use crate::namesakes::Namesake;
+use crate::rehearsals::Rows;
 use rusqlite::Connection;
-use std::collections::{BTreeMap, HashMap};
-use std::hash::{BuildHasher, RandomState};
+use std::collections::BTreeMap;
 use tidewater_engine::App;
 use tidewater_model::Version;
 use tidewater_model::schema::Schema;
 use tidewater_schema::sql::{commas, quote};
-use tidewater_transfer::each_row;
 
 /// By release, as `table` or `table.column` under the moment's names. `past` holds its rows. Those
 /// that were made again are left out, since they count as wiped.
@@ -68,15 +67,8 @@ pub fn is_refilled([before, after]: [&Connection; 2], name: &str) -> bool {
     let Ok(all) = before.prepare(&format!("SELECT * FROM {}", quote(name))) else { return false };
     let columns = commas(all.column_names().map(|it| format!("t.{}", quote(it))));
     let select = format!("SELECT {columns} FROM {} t", quote(name));
-    let (mut lacking, hasher) = (HashMap::<u64, i64>::new(), RandomState::new());
-    let mut count = |file, step| {
-        each_row(file, &select, |row| {
-            let mut bytes = Vec::new();
-            row.iter().for_each(|value| value.as_ref().encode(&mut bytes));
-            *lacking.entry(hasher.hash_one(bytes)).or_default() += step;
-            Ok(())
-        })
-    };
+    let mut lacking = Rows::default();
     // It fails if the table or one of its columns is gone.
-    count(after, -1).and_then(|()| count(before, 1)).is_ok() && lacking.values().all(|it| *it <= 0)
+    lacking.count(after, &select, -1).and_then(|()| lacking.count(before, &select, 1)).is_ok()
+        && !lacking.has_surplus()
 }

@@ -13,7 +13,7 @@ use tidewater_model::schema::Table;
 /// It is deleted when dropped.
 pub struct OpenFile {
     pub connection: Connection,
-    _file: NamedTempFile,
+    file: NamedTempFile,
 }
 
 impl OpenFile {
@@ -28,7 +28,16 @@ impl OpenFile {
         // One long transaction spares each lookup a round of file locks.
         let begin = "PRAGMA journal_mode = OFF; PRAGMA cache_size = -32768; BEGIN";
         connection.execute_batch(begin).map_err(failed)?;
-        Ok(Self { connection, _file: file })
+        Ok(Self { connection, file })
+    }
+
+    /// From now on, triggers fire and constraints hold.
+    pub fn stop_loading(&mut self) -> Result<()> {
+        self.connection.execute_batch("COMMIT").map_err(failed)?;
+        self.connection = Connection::open(&self.file).map_err(failed)?;
+        // A statement that fails may have to be undone.
+        let begin = "PRAGMA synchronous = OFF; PRAGMA cache_size = -32768; BEGIN";
+        self.connection.execute_batch(begin).map_err(failed)
     }
 
     pub fn write(&self, table: &Table, rows: RowStream, changes: bool) -> Result<()> {

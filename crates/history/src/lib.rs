@@ -24,13 +24,13 @@ mod pages;
 mod partial;
 mod read;
 mod recover;
+mod rehearsals;
 mod releases;
 mod replays;
 mod reseed;
 mod retyped;
 mod room;
 pub mod routes;
-mod script;
 mod tables;
 
 pub use gaps::gap_finder;

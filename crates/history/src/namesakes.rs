@@ -8,7 +8,7 @@ use crate::counterparts::{Counterparts, has_id, rowid_of, shared_key};
 use crate::file::OpenFile;
 use rusqlite::{Connection, params_from_iter};
 use tidewater_engine::App;
-use tidewater_model::schema::{AppVersion, Column, ObjectKind, Table};
+use tidewater_model::schema::{Column, ObjectKind, Table};
 use tidewater_model::{ColumnId, TableId, Value, Version};
 use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Tokens, commas, quote};
@@ -24,11 +24,17 @@ pub struct Namesake {
 
 impl Namesake {
     /// Those that `version` makes, for names that were in use at `since` or later.
-    pub fn all_in(app: &App, since: Version, version: Version) -> Vec<Self> {
+    pub fn all_in(
+        app: &App,
+        since: Version,
+        version: Version,
+    ) -> tidewater_model::Result<Vec<Self>> {
         let [Some(last), Some(new)] = [version.0 - 1, version.0].map(|it| app.version(Version(it)))
         else {
-            return Vec::new();
+            return Ok(Vec::new());
         };
+        let uses_rows = app.changing_rows(last.version).next() == Some(version);
+        let effects = if uses_rows { app.effects(version)? } else { Default::default() };
         let mut all = Vec::new();
         for table in new.schema.tables.iter().filter(|table| !table.shadow) {
             let had = last.schema.table(table.id);
@@ -38,21 +44,20 @@ impl Namesake {
                 if made.is_empty() {
                     break;
                 }
-                let is_copied =
-                    |names: [&str; 2]| old.version == last.version && copies(new, names);
+                let is_copied = |table, column| {
+                    old.version == last.version && effects.copies_from(table, column, &new.schema)
+                };
                 let was = match had {
                     Some(_) => old.schema.table(table.id),
                     None => old.schema.table_named(&table.name).filter(|was| {
-                        new.schema
-                            .table(was.id)
-                            .is_none_or(|kept| is_copied([&was.name, &kept.name]))
+                        new.schema.table(was.id).is_none() || is_copied(was.id, None)
                     }),
                 };
                 let Some(was) = was else { continue };
                 let is_gone = |it: &&Column| {
                     let kept =
                         table.columns.iter().find(|kept| was.id == table.id && kept.id == it.id);
-                    kept.is_none_or(|kept| is_copied([&it.name, &kept.name]))
+                    kept.is_none() || is_copied(was.id, Some(it.id))
                 };
                 let mut columns = Vec::new();
                 made.retain(|new| {
@@ -68,7 +73,7 @@ impl Namesake {
                 }
             }
         }
-        all
+        Ok(all)
     }
 
     /// Its table, if only their rowids tell which rows are to get the old values, and those may have
@@ -237,27 +242,6 @@ pub fn indexes_to_fill(
         }
     }
     Ok(indexes)
-}
-
-/// Whether a migration writes rows with values that it reads under one of these names. What it puts
-/// into a virtual table takes no column's place.
-fn copies(version: &AppVersion, names: [&str; 2]) -> bool {
-    let tokens = Tokens::new(&version.sql);
-    let fills_virtual = |at: usize| {
-        let mut tables =
-            version.schema.objects.iter().filter(|it| it.kind == ObjectKind::VirtualTable);
-        tokens.is(at, "INTO") && tables.any(|table| tokens.names(at + 1, &table.name))
-    };
-    let statements = tokens.statements().into_iter();
-    statements.filter(|statement| !statement.clone().any(fills_virtual)).any(|statement| {
-        let is_write = tokens.is_any(statement.start, &["INSERT", "REPLACE", "UPDATE", "WITH"])
-            || (tokens.is(statement.start, "CREATE") && tokens.is(statement.start + 1, "TABLE"));
-        let mut read = statement.skip_while(|at| !tokens.is_any(*at, &["SELECT", "SET"])).skip(1);
-        is_write
-            && read.any(|at| {
-                !tokens.is(at + 1, "=") && names.iter().any(|name| tokens.names(at, name))
-            })
-    })
 }
 
 fn has(table: &Table, column: &Column) -> bool {

@@ -5,18 +5,19 @@
 use crate::counterparts::{Counterparts, rowid_of, shared_key};
 use crate::file::OpenFile;
 use crate::namesakes::{Namesake, indexes_to_fill, name_in};
+use crate::rehearsals::Rehearsal;
 use crate::replays::Upgrades;
-use crate::script::Script;
+use crate::routes::json::is_keyed_by_rowid;
 use crate::{Shared, dropped, failed, tables};
 use rusqlite::{Connection, ErrorCode};
 use serde::Serialize;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use tidewater_lake::Database;
-use tidewater_model::schema::{AppVersion, Column, ObjectKind, Table};
+use tidewater_model::schema::{Column, ObjectKind, Table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Value, ValueRef, Version};
 use tidewater_schema::sql::{cause, commas, mentions, quote};
-use tidewater_schema::{Failure, find_parted, from_sqlite};
+use tidewater_schema::{Effects, Failure, GivenRowids, find_parted, from_sqlite};
 use tidewater_transfer::{each_row, select_values};
 
 /// Enough overwritten values to tell whether a release makes different ones alike.
@@ -66,6 +67,7 @@ pub struct TableReport {
 pub struct Stop {
     pub file: OpenFile,
     pub tables: Vec<Table>,
+    pub version: Version,
 }
 
 /// The stops that are still needed, by version.
@@ -113,8 +115,8 @@ impl Carried {
             let mut stops: BTreeSet<_> = app.changing_rows(version).chain([to]).collect();
             stops.extend(without);
             let later = (version.0 + 1..=to.0).map(Version);
-            let namesakes: HashMap<_, _> =
-                later.map(|it| (it, Namesake::all_in(&app, past.version, it))).collect();
+            let namesakes = later.map(|it| Ok((it, Namesake::all_in(&app, past.version, it)?)));
+            let namesakes = namesakes.collect::<Result<HashMap<_, _>>>()?;
             let sources: BTreeSet<_> = namesakes.values().flatten().map(|it| it.last_in).collect();
             stops.extend(namesakes.iter().filter(|(_, all)| !all.is_empty()).map(|(it, _)| *it));
             stops.extend(sources.iter().filter(|it| **it > version));
@@ -127,10 +129,13 @@ impl Carried {
             let app = app.without_changes_to_rows(without)?;
             let stored =
                 |version| tables::stored(Some(&app), &Database { version, ..past.clone() });
-            let mut before = Stop { file: file_then, tables: stored(version)? };
+            let mut before = Stop { file: file_then, tables: stored(version)?, version };
             let mut earlier = Earlier::new();
             for stop in stops {
-                let from = version;
+                let (from, effects) = (version, app.effects(stop)?);
+                let mut refilled = Vec::from_iter(before.tables.iter().map(|it| it.id));
+                refilled.retain(|id| !without.contains(&stop) && effects.refills(*id));
+                let spare = (!refilled.is_empty()).then(|| OpenFile::new(shared, &copy.store));
                 let mut migrated = copy.migrate(shared, Some(&app), stop)?;
                 misfit = migrated.failure;
                 version = misfit.as_ref().map_or(stop, |(misfit, _)| Version(misfit.0 - 1));
@@ -190,7 +195,7 @@ impl Carried {
                         migrated.touched.extend(within_reach(past));
                     }
                 }
-                let after = Stop { file: OpenFile::new(shared, &copy.store)?, tables };
+                let after = Stop { file: OpenFile::new(shared, &copy.store)?, tables, version };
                 let mut release = ReleaseReport::new(stop, without.contains(&stop));
                 release.compare(
                     [&earlier[&from], &after],
@@ -198,12 +203,15 @@ impl Carried {
                     &migrated.touched,
                     namesakes,
                 )?;
-                if let Some(version) = app.version(stop).filter(|_| !release.left_out) {
-                    release.doubt_updates(version, &after);
+                release.doubt_updates(&effects);
+                if let Some(spare) = spare.filter(|_| release.overwrites_any(&refilled)) {
+                    let rehearsal =
+                        Rehearsal { shared, state: past, app: &app, versions: [from, stop] };
+                    let given = rehearsal.run(&mut spare?, &refilled)?;
+                    release.note_reuse(&earlier[&from], &refilled, given.as_ref())?;
                 }
                 if let Some(upgrades) = upgrades.filter(|_| misfit.is_none() && !release.left_out) {
-                    release.differs =
-                        upgrades.differ(&app, (from, [&earlier[&from], &after]), &release)?;
+                    release.differs = upgrades.differ(&app, [&earlier[&from], &after], &release)?;
                 }
                 release.dropped = dropped.remove(&stop).unwrap_or_default();
                 earlier.retain(|version, _| sources.contains(version) || *version == past.version);
@@ -265,19 +273,43 @@ impl ReleaseReport {
         }
     }
 
-    /// A row that it deletes reads as overwritten, if one that it inserts takes the same id.
-    fn doubt_updates(&mut self, release: &AppVersion, after: &Stop) {
-        let script = Script::new(&release.sql);
-        for effect in self.tables.iter_mut().filter(|it| it.overwrites) {
-            let stored = after.tables.iter().find(|it| it.id == effect.id);
-            let table = release.schema.table(effect.id).or(stored);
-            effect.loses |= script.deletes_from(&effect.table);
-            effect.drops_rows |= table.is_some_and(|it| script.reuses_rowids(it))
-                && script
-                    .inserted_rows(&effect.table)
-                    .is_none_or(|rows| effect.inserted < rows as u64);
+    /// A row that it deletes reads as overwritten, if one that it inserts has the same key.
+    fn doubt_updates(&mut self, effects: &Effects) {
+        for effect in self.tables.iter_mut().filter(|it| it.overwrites && !self.left_out) {
+            effect.loses |= effects.deletes_from(effect.id);
             self.loses |= effect.loses;
         }
+    }
+
+    fn overwrites_any(&self, tables: &[TableId]) -> bool {
+        self.tables.iter().any(|it| it.overwrites && tables.contains(&it.id))
+    }
+
+    /// A row is gone if SQLite has given its rowid to another. Without `given`, any may have been.
+    fn note_reuse(
+        &mut self,
+        before: &Stop,
+        refilled: &[TableId],
+        given: Option<&GivenRowids>,
+    ) -> Result<()> {
+        for effect in self.tables.iter_mut().filter(|it| it.overwrites && refilled.contains(&it.id))
+        {
+            let table = before.tables.iter().find(|it| it.id == effect.id);
+            let table = table.filter(|it| it.primary_key.is_empty() || is_keyed_by_rowid(it));
+            let Some((table, rowid)) = table.and_then(|it| Some((it, rowid_of(it)?))) else {
+                continue;
+            };
+            let find = format!("SELECT 1 FROM {} WHERE {rowid} = ?", quote(&table.name));
+            let mut find = before.file.connection.prepare(&find).map_err(failed)?;
+            let mut is_reused = given.is_none();
+            for (_, rowid) in given.into_iter().flatten().filter(|(id, _)| *id == table.id) {
+                is_reused = is_reused || find.exists([rowid]).map_err(failed)?;
+            }
+            effect.drops_rows |= is_reused;
+            effect.loses |= is_reused;
+            self.loses |= is_reused;
+        }
+        Ok(())
     }
 
     fn compare(

@@ -2,17 +2,20 @@
 //!
 //! A release that numbers rows or draws random values gives each row what it does because of the rows
 //! before it. On other rows it gives the same values out again, to others.
+//!
+//! A row that the home had lost by then has nothing to be compared with. If the release's record says
+//! that rows may bear on each other, it is run once more, on the home's rows and the lost ones together.
 
 use crate::namesakes::name_in;
+use crate::rehearsals::{Rehearsal, Rows, add_lacking};
 use crate::releases::{Carried, ReleaseReport, Stop};
-use crate::script::Script;
 use crate::{Shared, failed, items, tables, wait};
 use rusqlite::{OptionalExtension, Statement, params_from_iter};
 use tidewater_engine::App;
 use tidewater_lake::{Database, LoggedRecord};
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Code, Lsn, Moment, Result, Value, Version};
-use tidewater_schema::sql::{Tokens, commas, mentions, quote, rowid_name};
+use tidewater_schema::sql::{commas, quote, rowid_name};
 use tidewater_schema::{from_sqlite, to_sqlite};
 use tidewater_transfer::Scope;
 
@@ -33,8 +36,6 @@ struct Both<'a> {
     is_random: bool,
     /// Whether the moment's rows are to stand beside some that are there now.
     is_narrow: bool,
-    /// Whether they are to stand beside those of this table, which the release may have numbered.
-    is_numbered: bool,
 }
 
 impl<'a> Upgrades<'a> {
@@ -55,17 +56,16 @@ impl<'a> Upgrades<'a> {
         Ok(Self { shared, past, records, scope })
     }
 
-    /// `replayed` are the moment's rows at version `from`, and after the release.
-    pub fn differ(
-        &self,
-        app: &App,
-        (from, replayed): (Version, [&Stop; 2]),
-        release: &ReleaseReport,
-    ) -> Result<bool> {
-        let record = self.records.iter().find(|it| it.version >= release.version);
+    /// The record that took the database to a version, or past it.
+    pub fn reaching(&self, version: Version) -> Option<&LoggedRecord> {
+        self.records.iter().find(|it| it.version >= version)
+    }
+
+    /// `replayed` are the moment's rows before the release, and after it.
+    pub fn differ(&self, app: &App, replayed: [&Stop; 2], release: &ReleaseReport) -> Result<bool> {
+        let (from, record) = (replayed[0].version, self.reaching(release.version));
         let Some(record) = record.filter(|_| !release.tables.is_empty()) else { return Ok(false) };
         let (lsn, began) = (record.position.lsn, Lsn(record.position.lsn.0 - 1));
-        let sql = app.version(release.version).map_or("", |it| &it.sql);
         let draws_alike = app.draws_alike(release.version);
         if began == self.past.position().lsn && draws_alike {
             return Ok(false);
@@ -79,9 +79,7 @@ impl<'a> Upgrades<'a> {
             if record.version == release.version { self.state(lsn)? } else { before.clone() };
         let real = [self.stop(&before, from)?, self.stop(&after, release.version)?];
         let renumbered = app.renumbering(from)?;
-        let script = Script::new(sql);
-        let lasts =
-            |name: &str| replayed[1].tables.iter().any(|it| it.name.eq_ignore_ascii_case(name));
+        let (effects, mut related) = (app.effects(release.version)?, Vec::new());
         for report in &release.tables {
             let Some(table) = replayed[1].tables.iter().find(|it| it.id == report.id) else {
                 continue;
@@ -93,9 +91,7 @@ impl<'a> Upgrades<'a> {
                 before.iter().flatten().all(|(_, old)| old.primary_key == table.primary_key)
                     && !(table.primary_key.is_empty()
                         && renumbered.contains(&(release.version, table.id)));
-            let is_random = draws_for(sql, table, &replayed[1].tables)
-                || (draws(&table.sql)
-                    && (report.inserted > 0 || before[0].is_none_or(|(_, old)| !draws(&old.sql))));
+            let is_random = effects.draws_for(table.id);
             // Only a replay shows the home's rows at this version, and it draws other values.
             if is_random && !draws_alike && record.version != release.version {
                 return Ok(true);
@@ -106,16 +102,21 @@ impl<'a> Upgrades<'a> {
                 keeps_keys,
                 is_random,
                 is_narrow: !self.scope.is_everything(),
-                is_numbered: self.scope.only_deleted && script.reads_other_rows(&table.name, lasts),
             };
             if both.differ().map_err(failed)? {
                 return Ok(true);
             }
+            related.extend(effects.relates_rows(table.id).then_some(table));
         }
-        Ok(false)
+        if !self.scope.only_deleted || related.is_empty() {
+            return Ok(false);
+        }
+        let versions = [real[0].version, release.version];
+        let rehearsal = Rehearsal { shared: self.shared, state: &before, app, versions };
+        differs_together(&rehearsal, replayed, real, &related)
     }
 
-    fn state(&self, lsn: Lsn) -> Result<Database> {
+    pub fn state(&self, lsn: Lsn) -> Result<Database> {
         let found =
             wait(self.shared.lake.database(self.past.db, Some(Moment::Record { lsn, db: None })))?;
         found.ok_or_else(|| Code::NotFound.error(format!("the lake has no record {lsn}")))
@@ -128,22 +129,40 @@ impl<'a> Upgrades<'a> {
         let release = self.shared.release(state.app, version)?;
         Ok(Stop {
             file,
+            version,
             tables: tables::stored(release.app.as_ref(), &Database { version, ..state.clone() })?,
         })
     }
 }
 
-fn draws(sql: &str) -> bool {
-    mentions(sql, "random") || mentions(sql, "randomblob")
-}
-
-/// Whether a migration draws random values for a table, or for one that it has only on its way.
-fn draws_for(sql: &str, table: &Table, all: &[Table]) -> bool {
-    let tokens = Tokens::new(sql);
-    let mut statements =
-        tokens.statements().into_iter().map(|it| tokens.text(it)).filter(|it| draws(it));
-    statements
-        .any(|it| mentions(it, &table.name) || !all.iter().any(|other| mentions(it, &other.name)))
+/// Whether a row of these tables, living or lost, would have got other values had none been lost.
+fn differs_together(
+    rehearsal: &Rehearsal<'_>,
+    [moment, replayed]: [&Stop; 2],
+    [mut together, real]: [Stop; 2],
+    related: &[&Table],
+) -> Result<bool> {
+    let mut has_lost = false;
+    for table in moment.tables.iter().filter(|it| it.id.belongs_to_app() && !it.shadow) {
+        let Some(now) = together.tables.iter().find(|it| it.id == table.id) else { continue };
+        let sides = [(&moment.file.connection, table), (&together.file.connection, now)];
+        has_lost |= add_lacking(sides)? && related.iter().any(|it| it.id == table.id);
+    }
+    if !has_lost {
+        return Ok(false);
+    }
+    if real.version != replayed.version || rehearsal.run(&mut together.file, &[])?.is_none() {
+        return Ok(true);
+    }
+    for table in related.iter().filter(|it| !it.shadow) {
+        let mut lost = Rows::beyond([&together.file.connection, &real.file.connection], table)?;
+        let changes_the_living = lost.has_shortfall();
+        lost.add(&replayed.file.connection, table, -1)?;
+        if changes_the_living || lost.has_surplus() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn with_table<'a>(stop: &'a Stop, table: &Table) -> Option<(&'a Stop, &'a Table)> {
@@ -168,13 +187,9 @@ impl Both<'_> {
             let differs = match find(&mut before, &key)? {
                 _ if is_alike => false,
                 _ if self.is_random => true,
-                _ if !self.keeps_keys => self.is_numbered,
+                _ if !self.keeps_keys => false,
                 // The release inserted it. An id that the home didn't give out may have been taken since.
                 [None, None] => theirs.is_some() || self.is_narrow,
-                // The home had lost it by then, and was free to give its number to another.
-                [Some(was), None] if self.is_numbered => {
-                    ours.as_ref().is_some_and(|is| self.gets_a_number(&was, is))
-                }
                 [ours, theirs] => ours == theirs,
             };
             if differs {
@@ -182,20 +197,6 @@ impl Both<'_> {
             }
         }
         Ok(false)
-    }
-
-    /// Whether the release wrote a value with a digit into a row, which is given as [`lookups`] find it.
-    fn gets_a_number(&self, was: &[Value], is: &[Value]) -> bool {
-        let had = shared_columns(self.before);
-        shared_columns(self.after.map(Some)).iter().zip(is).any(|(column, value)| {
-            let place = had.iter().position(|it| it.id == column.id);
-            let has_digit = match value {
-                Value::Integer(_) | Value::Real(_) => true,
-                Value::Text(text) => text.iter().any(u8::is_ascii_digit),
-                _ => false,
-            };
-            has_digit && value != place.map_or(&column.added_default, |at| &was[at])
-        })
     }
 }
 

@@ -1,12 +1,13 @@
 //! All the versions of one app, and which of them a client may speak.
 
+use crate::effects::Effects;
 use crate::flaws::Flaws;
 use crate::lens::{Lens, strays};
 use crate::pack::{PACKED_VERSIONS, VersionPack};
 use crate::plan::Plan;
 use crate::storage::Storage;
 use crate::upgrade::wording::may_fail;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
@@ -38,6 +39,9 @@ struct Versions {
     /// No version that is published today adds to them.
     #[serde(skip)]
     flaws: Arc<OnceLock<Flaws>>,
+    /// The answers of [`App::effects`].
+    #[serde(skip)]
+    effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
 }
 
 impl Versions {
@@ -45,7 +49,8 @@ impl Versions {
         let (packs, whole) = (self.packs.clone(), self.whole.clone());
         let lenses = Mutex::new(self.lenses.lock().clone());
         let (tested, flaws) = (Mutex::default(), self.flaws.clone());
-        Self { packs, whole, last_change_of_data: self.last_change_of_data, lenses, tested, flaws }
+        let (last_change_of_data, effects) = (self.last_change_of_data, Mutex::default());
+        Self { packs, whole, last_change_of_data, lenses, tested, flaws, effects }
     }
 
     fn packed(&self) -> usize {
@@ -177,6 +182,10 @@ impl App {
             let storage = |version| Some(Plan::of(app.version(version)?).ok()?.storage);
             storage(from).zip(storage(app.newest())).is_some_and(|(old, new)| may_fail(&old, &new))
         })
+    }
+
+    pub(crate) fn known_effects(&self) -> MutexGuard<'_, BTreeMap<Version, Arc<Effects>>> {
+        self.0.effects.lock()
     }
 
     pub(crate) fn flaws(&self) -> &Flaws {

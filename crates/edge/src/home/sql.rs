@@ -133,7 +133,7 @@ impl Home<'_> {
 
     /// Whether a request that holds the lock, or needs none, may add `weight` to the buffer.
     pub(super) fn writes(&self, db: DbId, weight: u64) -> Writes {
-        self.admit(db, weight).map_or_else(Writes::Refused, |()| Writes::Allowed)
+        self.admit(db, weight).map_or_else(Writes::Refused, |()| self.writes_beneath_upgrade(db))
     }
 
     pub(super) fn is_overloaded(&self) -> bool {
@@ -209,6 +209,7 @@ impl Home<'_> {
 
     /// Refuses a request for a reason that may rest on what it saw.
     pub(super) fn fail(&mut self, call: &Call, error: Error) {
+        self.ask_for_upgrade_if_held_back(call.db(), &error);
         let saw = self.latest(call.db()).ticket;
         self.answer(call, saw, Err(Refusal::Failed(error)));
     }

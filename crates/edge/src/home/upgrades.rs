@@ -15,7 +15,7 @@ use crate::leader::{
 use crate::pages::{Fault, View};
 use crate::upgrade_memory::Share;
 use std::{sync::Arc, time::Duration};
-use tidewater_engine::{Allowance, Budget, Commit, Upgraded, Writes};
+use tidewater_engine::{Allowance, Budget, Commit, PutOff, Upgraded, Writes};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::SqlRequest;
 use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
@@ -26,6 +26,9 @@ const SWEEP_LOOKS: usize = 4096;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An upgrade that takes longer than this to fail doesn't get the lock for its next try.
 const QUICK_FAILURE: Duration = Duration::from_secs(1);
+
+const HELD_BACK: &str = "this write must come after the database's upgrade, which is large and \
+                         waits for its turn, so nothing of the request was applied: try again";
 
 /// An upgrade that runs on another thread, and has its database's lock.
 struct SlowUpgrade {
@@ -175,6 +178,27 @@ impl Home<'_> {
                 latest.version
             ))
         })
+    }
+
+    /// While an upgrade is put off, older clients may write only what it makes no difference to.
+    pub(super) fn writes_beneath_upgrade(&self, db: DbId) -> Writes {
+        let latest = self.leader.locks.latest(db).filter(|it| {
+            it.failed_upgrade && (it.is_put_off || self.leader.rewrites.is_put_off(db))
+        });
+        let Some((latest, app)) = latest.and_then(|it| Some((it, self.app_of(db)?))) else {
+            return Writes::Allowed;
+        };
+        let put_off = app.pending(latest.version).and_then(|access| {
+            let stored = app.past_lens(latest.version, latest.version)?;
+            Ok(PutOff { access, stored, refusal: Code::Unavailable.error(HELD_BACK) })
+        });
+        put_off.map_or_else(Writes::Refused, |it| Writes::Beneath(Arc::new(it)))
+    }
+
+    pub(super) fn ask_for_upgrade_if_held_back(&mut self, db: DbId, error: &Error) {
+        if error.message == HELD_BACK {
+            self.leader.rewrites.ask_for(db, self.env.now.steady);
+        }
     }
 
     /// The version that a request names, if that comes before the newest and may be reached in memory.

@@ -611,10 +611,45 @@ fn a_write_that_names_no_version_comes_after_an_upgrade_that_is_put_off() {
 
 #[test]
 fn an_older_clients_write_comes_after_an_upgrade_that_is_put_off() {
-    crate::open_bug::fails_with("the backfill ran over it", || {
-        let n = written_while_put_off(Some(Version(2)), false);
-        assert!(n == 500.into(), "the backfill ran over it");
-    });
+    for has_new_leader in [false, true] {
+        assert_eq!(written_while_put_off(Some(Version(2)), has_new_leader), 500.into());
+    }
+}
+
+#[test]
+fn only_the_writes_that_commute_with_an_upgrade_go_ahead_of_it() {
+    let (mut fleet, mut versions) = large();
+    let more = "CREATE TABLE notes(text); CREATE TABLE bumps(id); CREATE TABLE codes(code, label);
+        CREATE TRIGGER bump AFTER INSERT ON bumps BEGIN UPDATE t SET n = 0 WHERE id = NEW.id; END";
+    publish(&mut fleet, &mut versions, more, false);
+    fleet.sql(A, LARGE, "INSERT INTO codes VALUES (1, 'a')");
+    // Only a lack of disk keeps it put off once a request has asked for it.
+    let leader = fleet.leader(A);
+    let disk = fleet.disks[&leader].clone();
+    fleet.wait(8.0);
+    disk.set_capacity(Some(disk.used_bytes() + (7 << 19)));
+    fleet.wait(2.0);
+    let release = format!("{BACKFILL}; CREATE UNIQUE INDEX one ON codes(code)");
+    publish(&mut fleet, &mut versions, &release, false);
+    assert_eq!(code(&as_version(&mut fleet, 4, SUM)), Some(Code::Unavailable));
+    for (sql, commutes) in [
+        ("INSERT INTO notes VALUES ('a')", true),
+        ("UPDATE t SET body = 'b' WHERE id = 1", true),
+        ("UPDATE codes SET label = 'c'", true),
+        ("UPDATE t SET body = n WHERE id = 1", false),
+        ("INSERT INTO t(n) VALUES (1)", false),
+        ("DELETE FROM t WHERE id = 1", false),
+        ("INSERT INTO bumps VALUES (1)", false),
+        ("INSERT INTO notes SELECT 1 FROM t JOIN (SELECT 1 AS n) USING (n)", false),
+        ("INSERT INTO codes VALUES (1, 'twice')", false),
+    ] {
+        let reply = as_version(&mut fleet, 3, sql);
+        assert_eq!(code(&reply), (!commutes).then_some(Code::Unavailable), "{sql}");
+        assert!(!commutes || rows(&sql_reply(reply)).is_ok(), "{sql}");
+    }
+    disk.set_capacity(None);
+    fleet.until("it is upgraded", |fleet| describe(fleet, A, LARGE).version == Version(4));
+    assert_eq!(fleet.sql(A, LARGE, SUM), [[ROWS.into()]]);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! the same thing, and the session holds what a connection of the client's own would remember.
 
 mod alter_column;
+mod beneath;
 mod failed;
 mod limited;
 mod prepare;
@@ -218,6 +219,7 @@ impl Runner<'_, '_> {
         if let Some(version) = self.rules.upgrade.filter(|_| is_anew && self.rules.reads_newest) {
             return Err(Stop::NeedsUpgrade(version).into());
         }
+        self.check_order(statement, &call.sql)?;
         let wrapped = self.before(statement)?;
         let captured = self.host.capture.borrow().bytes();
         let arguments = call.args.iter().chain(named).map(Value::as_ref);

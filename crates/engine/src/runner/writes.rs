@@ -77,8 +77,8 @@ impl Runner<'_, '_> {
         match (&self.rules.writes, self.rules.upgrade) {
             (Writes::Refused(error), _) => Err(error.clone().into()),
             (Writes::Locked, _) => Err(Stop::MustWait.into()),
-            (Writes::Allowed, Some(version)) => Err(Stop::NeedsUpgrade(version).into()),
-            (Writes::Allowed, None) => self.refuse_ddl_if_locked(kind),
+            (_, Some(version)) => Err(Stop::NeedsUpgrade(version).into()),
+            (_, None) => self.refuse_ddl_if_locked(kind),
         }
     }
 

@@ -4,6 +4,7 @@
 //! the cost follows the changes. Otherwise both are whole, and the past goes through the releases.
 
 use super::control::Running;
+use super::refills::Refills;
 use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::load::{RowStream, key_values};
@@ -30,6 +31,7 @@ pub struct Files {
     /// What `current` holds.
     pub state: Database,
     pub releases: Vec<ReleaseReport>,
+    pub refills: Refills,
     is_partial: bool,
 }
 
@@ -95,8 +97,9 @@ impl Files {
             )));
         }
         source.running.check()?;
+        let refills = Refills::find(source, &current, &upgrades)?;
         let file = shared.copy(current.clone(), None).change(|copy| copy.open_as_file(shared))?;
-        Ok(Self { current: file, wanted, state: current, releases, is_partial: false })
+        Ok(Self { current: file, wanted, state: current, releases, refills, is_partial: false })
     }
 
     /// `None` if too many rows have changed for that to be worth it.
@@ -116,9 +119,15 @@ impl Files {
             }
             Ok::<_, tidewater_model::Error>(file)
         };
-        let (state, releases) = (past.clone(), Vec::new());
-        let mut files =
-            Self { current: empty()?, wanted: empty()?, state, releases, is_partial: true };
+        let (state, releases, refills) = (past.clone(), Vec::new(), Refills::default());
+        let mut files = Self {
+            current: empty()?,
+            wanted: empty()?,
+            state,
+            releases,
+            refills,
+            is_partial: true,
+        };
         // Later rounds read little, and may be holding writers back.
         let _turn = shared.room.for_scans(&past.name, SCAN_BYTES);
         if files.catch_up(source, current.clone())?.is_none() {

@@ -28,6 +28,7 @@
 pub mod control;
 mod copies;
 mod files;
+mod refills;
 mod reply;
 mod reuse;
 mod since;
@@ -198,7 +199,7 @@ impl Job<'_> {
     }
 
     fn plan(&self, files: &Files, only: Option<&Keys>, sink: Sink<'_>) -> Result<Summary> {
-        let since = since(self.source, &files.state, self.scope)?;
+        let since = since(self.source, files)?;
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
         self.restore(files, only, &since).plan(&mut sink)
     }
@@ -354,7 +355,7 @@ impl Job<'_> {
             }
             // Any write may have changed which rows can come back, so those are planned again.
             Some(missed) if !self.scope.only_deleted => {
-                let since = since(self.source, &files.state, self.scope)?;
+                let since = since(self.source, files)?;
                 let restore = self.restore(files, None, &since);
                 transaction
                     .play(&mut Script::record(shared, |sink| restore.correct(missed, sink))?.0)?;
@@ -393,7 +394,7 @@ impl Job<'_> {
         };
         match Vec::from_iter(files.releases.iter().filter(blocks).map(|it| it.version))[..] {
             [] => Ok(()),
-            ref blocking => Err(reply::in_the_way(&files.state.name, blocking, &files.releases)),
+            ref blocking => Err(reply::in_the_way(self.source.past, blocking, &files.releases)),
         }
     }
 

@@ -80,7 +80,7 @@ pub fn table(table: &TableSummary, is_listed: bool) -> Value {
 }
 
 /// The refusal of a restore whose rows wouldn't survive their way through some releases.
-pub fn in_the_way(name: &str, blocking: &[Version], all: &[ReleaseReport]) -> Error {
+pub fn in_the_way(past: &Database, blocking: &[Version], all: &[ReleaseReport]) -> Error {
     let describe = |release: &ReleaseReport| {
         let tables = release.tables.iter().map(|it| {
             let counts =
@@ -115,9 +115,11 @@ pub fn in_the_way(name: &str, blocking: &[Version], all: &[ReleaseReport]) -> Er
         _ => format!("`{}` to leave that out, or ", options("without", &applied)),
     };
     Code::Conflict.error(format!(
-        "the rows would not come back as they were, so {name} is unchanged. On their way from that \
-         moment, {}. Add {leave_out}`{}` to accept it",
+        "the rows would not come back as they were, so {} is unchanged. On their way from that \
+         moment, {}. Add {leave_out}`{}` to accept it. Or take the rows from a copy, made with {}",
+        past.name,
         effects.join("; "),
-        options("with", blocking)
+        options("with", blocking),
+        super::fork_command(past)
     ))
 }

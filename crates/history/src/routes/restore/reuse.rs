@@ -8,6 +8,7 @@
 //! under `AUTOINCREMENT`, whose counter can be put back. A reseed logs each row that differs as a
 //! delete and an insert, which may stand for an update too.
 
+use super::refills::Refills;
 use crate::load::RowStream;
 use crate::routes::json;
 use crate::{Shared, items, wait};
@@ -23,6 +24,7 @@ use tidewater_model::{Lsn, Result, ValueRef};
 use tidewater_transfer::Since;
 
 /// One change, without its values.
+#[derive(Clone, Copy)]
 struct Step {
     rowid: i64,
     op: Op,
@@ -66,21 +68,10 @@ fn of_rowid(steps: &[Step], rowid: i64) -> &[Step] {
     &rest[..rest.partition_point(|it| it.rowid == rowid)]
 }
 
-/// An upgrade whose updates may each stand for a delete and an insert, as it logs only net changes.
-pub struct Refill {
-    pub lsn: Lsn,
-    /// Otherwise it updates rows too, and only the last is doubted.
-    pub is_certain: bool,
-    /// How many rows it inserts, if that is known. None took an old rowid if all are logged as inserts.
-    pub inserts: Option<usize>,
-}
-
-fn take_apart(step: Step, refills: &[&Refill]) -> impl Iterator<Item = Step> {
-    let refill = refills.iter().find(|it| it.lsn == step.at.0 && step.op == Op::Update);
-    let delete = refill.map(|it| {
-        let at = if it.is_certain { (it.lsn, 0) } else { step.at };
-        Step { op: Op::Delete, at, image: 0, ..step }
-    });
+/// Makes a delete and an insert of an update that stands for them.
+fn take_apart(step: Step, is_refill: bool) -> impl Iterator<Item = Step> {
+    let delete =
+        (is_refill && step.op == Op::Update).then_some(Step { op: Op::Delete, image: 0, ..step });
     let op = if delete.is_some() { Op::Insert } else { step.op };
     delete.into_iter().chain([Step { op, ..step }])
 }
@@ -89,17 +80,14 @@ fn take_apart(step: Step, refills: &[&Refill]) -> impl Iterator<Item = Step> {
 pub fn note_reused(
     (shared, [past, current]): (&Shared, [&Database; 2]),
     [was, table]: [&Table; 2],
-    (changes, refills): (RowStream, &[Refill]),
+    (changes, refills): (RowStream, &Refills),
     since: &mut Since,
 ) -> Result<()> {
     let is_replaced = was.id != table.id;
     let (old_columns, columns) = shared_columns([was, table]);
-    let later = steps(changes, &columns)?;
-    let logged = |lsn| later.iter().filter(|it| it.op == Op::Insert && it.at.0 == lsn).count();
-    let refills = Vec::from_iter(
-        refills.iter().filter(|it| it.inserts.is_none_or(|rows| logged(it.lsn) < rows)),
-    );
-    let later = Vec::from_iter(later.into_iter().flat_map(|it| take_apart(it, &refills)));
+    let is_refill = |step: &Step| refills.gave(step.at.0, table.id, step.rowid);
+    let later = steps(changes, &columns)?.into_iter();
+    let later = Vec::from_iter(later.flat_map(|it| take_apart(it, is_refill(&it))));
     let is_taken_again = |steps: &&[Step]| {
         (is_replaced || steps[0].op != Op::Insert) && steps.iter().any(|step| step.op == Op::Insert)
     };
@@ -130,6 +118,7 @@ pub fn note_reused(
                 Op::Insert => {
                     let is_next = step.at == (deleted_at.0, deleted_at.1 + 1);
                     let is_named = match is_by_id {
+                        _ if is_refill(step) => false,
                         // A reseed doesn't show whether the table was emptied and filled again.
                         true => !reseeds.contains(&step.at.0) && named.contains(&step.at),
                         // A change of a key that is not the rowid is logged like this.

@@ -3,9 +3,10 @@
 
 use super::copies::may_have_changed_rows;
 use super::files::{Files, Source, for_each_changed};
-use super::reuse::{Refill, note_reused, records_of, rowid_of};
+use super::reuse::{note_reused, records_of, rowid_of};
+use crate::rehearsals::Rows;
+use crate::releases::Carried;
 use crate::routes::json;
-use crate::script::Script;
 use crate::{items, tables};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use tidewater_lake::{Database, StoredRow};
@@ -14,10 +15,10 @@ use tidewater_model::record::Event;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result, TableId, ValueRef, Version};
 use tidewater_schema::sequence_table;
-use tidewater_transfer::{Scope, Since, Summary};
+use tidewater_transfer::{Since, Summary};
 
-pub fn since(source: Source<'_>, current: &Database, scope: &Scope) -> Result<Since> {
-    let Source { shared, past, .. } = source;
+pub fn since(source: Source<'_>, files: &Files) -> Result<Since> {
+    let (Source { shared, past, scope, .. }, current) = (source, &files.state);
     let mut since = Since { counters: counters(source, current)?, ..Since::default() };
     if scope.is_everything() {
         return Ok(since);
@@ -38,58 +39,9 @@ pub fn since(source: Source<'_>, current: &Database, scope: &Scope) -> Result<Si
             return Ok(());
         }
         let was = replaced.get(&table.id).copied().unwrap_or(table);
-        let refills = refills(source, current, table.id)?;
-        note_reused((shared, [past, current]), [was, table], (changes, &refills), &mut since)
+        note_reused((shared, [past, current]), [was, table], (changes, &files.refills), &mut since)
     })?;
     Ok(since)
-}
-
-/// The upgrades in which a release that is left out may have given a table's rowids to other rows.
-fn refills(source: Source<'_>, current: &Database, table: TableId) -> Result<Vec<Refill>> {
-    let Source { shared, past, without_releases, .. } = source;
-    let release = shared.release(current.app, current.version)?;
-    let Some(app) = release.app.as_ref().filter(|_| !without_releases.is_empty()) else {
-        return Ok(Vec::new());
-    };
-    let (app, mut found) = (app.unpacked_from(past.version), Vec::new());
-    let read = |version, says: &dyn Fn(&Script<'_>, &Table) -> bool| {
-        app.version(version).is_some_and(|it| {
-            it.schema.table(table).is_some_and(|table| says(&Script::new(&it.sql), table))
-        })
-    };
-    let mut reusing = without_releases.to_vec();
-    reusing.retain(|version| read(*version, &|script, table| script.reuses_rowids(table)));
-    if reusing.is_empty() {
-        return Ok(found);
-    }
-    let has_id = reusing.iter().all(|version| read(*version, &|_, it| !it.primary_key.is_empty()));
-    let mut last = past.version;
-    for record in items(shared.lake.records(Some(past), current)) {
-        let record = record?;
-        let mut versions = (last.0 + 1..=record.version.0).map(Version);
-        last = last.max(record.version);
-        if versions.clone().any(|it| reusing.contains(&it)) {
-            let rows = |version| {
-                let version = app.version(version)?;
-                Script::new(&version.sql).inserted_rows(&version.schema.table(table)?.name)
-            };
-            let inserts = versions.clone().map(rows).sum();
-            let is_certain = !versions.any(|it| {
-                let ends = [it.0 - 1, it.0].map(|it| app.version(Version(it)));
-                let own = [past, current].map(|it| it.own_schema.as_deref());
-                let schemas =
-                    ends.iter().flatten().map(|it| &it.schema).chain(own.into_iter().flatten());
-                let schemas = Vec::from_iter(schemas);
-                read(it, &|script, table| script.updates(table, &schemas))
-            });
-            found.extend((is_certain || has_id).then_some(Refill {
-                lsn: record.position.lsn,
-                is_certain,
-                inserts,
-            }));
-        }
-    }
-    Ok(found)
 }
 
 struct Renumbered {
@@ -114,7 +66,9 @@ fn renumbered(
     let release = shared.release(current.app, current.version)?;
     if let Some(app) = release.app.as_ref().filter(|_| past.version != current.version) {
         let stored = tables::stored(Some(app), current)?;
-        for (version, was) in app.renumbering(past.version)? {
+        for (version, was) in
+            [app.renumbering(past.version)?, app.copied_back(past.version)?].concat()
+        {
             let table = stored.iter().find(|it| it.id == was).cloned();
             found.extend(table.map(|table| Renumbered { table, was, release: Some(version) }));
         }
@@ -164,6 +118,20 @@ fn counters(
     Ok(highest)
 }
 
+/// Whether the releases that are left out would have turned some of the moment's rows into others.
+fn misses_changes(source: Source<'_>, files: &Files, table: &Table) -> Result<bool> {
+    let Source { shared, past, without_releases, .. } = source;
+    if without_releases.is_empty() {
+        return Ok(false);
+    }
+    let whole = Carried::toward(shared, past, files.state.version, &[], None)?;
+    if whole.misfit.is_some() {
+        return Ok(true);
+    }
+    let rows = Rows::beyond([&files.wanted.connection, &whole.file.connection], table)?;
+    Ok(rows.has_surplus() && rows.has_shortfall())
+}
+
 /// Once a table is numbered anew, a row with no key, or a NULL in it, is known only by its values. One
 /// that was updated since, or that a copy changed, would pass for deleted, and come back beside itself.
 pub fn check_rows_can_be_paired(
@@ -209,6 +177,11 @@ pub fn check_rows_can_be_paired(
                 });
                 return Err(refusal(format!("{cause}, so a row that was updated since")));
             }
+        }
+        if release.is_some() && misses_changes(source, files, &table)? {
+            return Err(refusal(
+                "was numbered anew, so a row that a left-out release changed".into(),
+            ));
         }
         if let Some(was) = past.own_schema.as_ref().and_then(|own| own.table(was))
             && may_have_changed_rows((shared, [past, current]), [was, &table])?

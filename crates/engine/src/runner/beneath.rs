@@ -1,0 +1,31 @@
+//! Lets a write go ahead of an upgrade that is put off, if their order makes no difference.
+
+use super::{Failure, Runner};
+use crate::Writes;
+use crate::connection::Statement;
+use crate::meter::Stop;
+use crate::syntax::{self, Kind};
+use tidewater_schema::{Access, Tables};
+
+impl Runner<'_, '_> {
+    pub(super) fn check_order(&self, statement: &Statement, sql: &str) -> Result<(), Failure> {
+        let Writes::Beneath(upgrade) = &self.rules.writes else { return Ok(()) };
+        let lens = self.host.capture.borrow().lens.clone();
+        let Some(lens) = lens.filter(|_| statement.writes && statement.kind == Kind::Rows) else {
+            return Ok(());
+        };
+        let sql =
+            self.parsing(sql, || Ok::<_, Failure>(lens.rewrite(syntax::classify(sql)?.1)?))??;
+        let (spoken, stored) = (lens.tables().collect(), upgrade.stored.tables().collect());
+        let guard = &self.host.guard;
+        guard.start_noting();
+        let access = Access::of(&self.connection.handle, &sql, &Tables { spoken, stored }, || {
+            guard.take_touches()
+        });
+        self.host.meter.carry_on(0)?;
+        match access?.commutes_with(&upgrade.access) {
+            true => Ok(()),
+            false => Err(Stop::Refused(upgrade.refusal.clone()).into()),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! What a version's migration reads and writes. A restore goes by it across the release, and so does
+//! a home that takes writes while the upgrade is put off.
+//!
+//! It errs only towards more. Where it leaves a doubt, a [`rehearse`] on real rows can settle that.
+
+mod access;
+mod compiling;
+mod rehearsal;
+mod rules;
+
+pub use access::{Access, Tables, Touch};
+pub use rehearsal::{GivenRowids, rehearse};
+
+use crate::App;
+use crate::plan::Plan;
+use crate::storage::{Storage, TreeKey};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use tidewater_model::schema::Schema;
+use tidewater_model::{Code, ColumnId, Result, TableId, Version};
+
+/// A rebuilt table's replacement goes by that table's ids.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Effects {
+    /// In order.
+    statements: Vec<Effect>,
+    /// What its new constraints and triggers concern.
+    rules: Access,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Effect {
+    /// Without triggers and foreign keys.
+    own: Access,
+    all: Access,
+    /// Whether it is a rebuild's copy, which adds no row.
+    is_copy: bool,
+}
+
+impl Effects {
+    pub(crate) fn work_out(before: &Storage, plan: &Plan) -> Self {
+        let statements = compiling::statements(&plan.stages);
+        Self { statements, rules: rules::added(before, &plan.storage) }
+    }
+
+    /// Whether one of its statements is a `DELETE` from the table.
+    pub fn deletes_from(&self, table: TableId) -> bool {
+        self.statements.iter().any(|it| it.own.deletes.contains(&table))
+    }
+
+    /// Whether a row may be inserted after one has been removed, and so get its rowid.
+    pub fn refills(&self, table: TableId) -> bool {
+        let mut later = self.statements.iter().skip_while(|it| !it.all.removes.contains(&table));
+        later.any(|it| !it.is_copy && it.all.inserts.contains(&table))
+    }
+
+    /// Whether rows that it removes from the table may come back, as after a copy aside.
+    pub fn copies_back(&self, table: TableId) -> bool {
+        let (mut holders, mut inserts) = (BTreeSet::from([table]), false);
+        for Effect { own, all, is_copy } in &self.statements {
+            let inserting = if own.inserts.contains(&table) { own } else { all };
+            inserts |= !is_copy
+                && inserting.inserts.contains(&table)
+                && !inserting.sources.is_disjoint(&holders);
+            if !all.sources.is_disjoint(&holders) {
+                holders.extend(all.written());
+            }
+        }
+        inserts && self.statements.iter().any(|it| it.all.removes.contains(&table))
+    }
+
+    /// Whether what a row gets may depend on the table's other rows, as a running number does. Any
+    /// table that has been written by then may pass that on.
+    pub fn relates_rows(&self, table: TableId) -> bool {
+        let mut written = BTreeSet::new();
+        self.statements.iter().any(|Effect { all, .. }| {
+            written.extend(all.written().filter(|it| *it != table));
+            all.writes(table)
+                && (all.revisits.contains(&table) || !all.sources.is_disjoint(&written))
+        })
+    }
+
+    /// Whether random numbers may reach the table.
+    pub fn draws_for(&self, table: TableId) -> bool {
+        let mut reached = BTreeSet::new();
+        for Effect { all, .. } in &self.statements {
+            if all.draws || !all.sources.is_disjoint(&reached) {
+                reached.extend(all.written());
+            }
+        }
+        reached.contains(&table)
+    }
+
+    /// Whether a statement reads the table, or this column of it, and writes to any table but a
+    /// virtual one of `schema`.
+    pub fn copies_from(&self, table: TableId, column: Option<ColumnId>, schema: &Schema) -> bool {
+        self.statements.iter().any(|Effect { own, .. }| {
+            let mut filled = own.updates.iter().map(|(table, _)| table).chain(&own.inserts);
+            column.map_or(own.sources.contains(&table), |it| own.reads.contains(&(table, it)))
+                && filled.any(|id| schema.table(*id).is_none_or(|it| !it.shadow))
+        })
+    }
+}
+
+impl App {
+    pub fn effects(&self, version: Version) -> Result<Arc<Effects>> {
+        if let Some(known) = self.known_effects().get(&version) {
+            return Ok(known.clone());
+        }
+        let before = Version(version.0.saturating_sub(1));
+        let app = self.unpacked_from(before);
+        let unknown = || Code::NotFound.error(format!("there is no schema version {version}"));
+        let plan = Plan::of(app.version(version).ok_or_else(unknown)?)?;
+        let before = app.version(before).map(|it| Plan::of(it)).transpose()?;
+        let effects = Arc::new(Effects::work_out(&before.unwrap_or_default().storage, &plan));
+        self.known_effects().insert(version, effects.clone());
+        Ok(effects)
+    }
+
+    /// All that the upgrade from a version to the newest reads and writes.
+    pub fn pending(&self, from: Version) -> Result<Access> {
+        let mut pending = Access::default();
+        for version in (from.0 + 1..=self.newest().0).map(Version) {
+            let effects = self.effects(version)?;
+            effects.statements.iter().for_each(|it| pending.add(&it.all));
+            pending.add(&effects.rules);
+        }
+        Ok(pending)
+    }
+
+    /// The tables whose rows a version after this one may number anew by copying them back, with
+    /// that version. Those that it [rebuilds](App::renumbering) are not among them.
+    pub fn copied_back(&self, after: Version) -> Result<Vec<(Version, TableId)>> {
+        let (app, mut found) = (self.unpacked_from(after), Vec::new());
+        for version in app.changing_rows(after) {
+            let effects = self.effects(version)?;
+            let tables = Plan::of(app.version(version).expect("it was listed"))?.storage.tables;
+            let copied = tables.iter().filter(|it| it.key == TreeKey::Rowid).map(|it| it.id);
+            found.extend(copied.filter(|id| effects.copies_back(*id)).map(|id| (version, id)));
+        }
+        Ok(found)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,84 @@
+use super::*;
+use crate::{Migration, publish};
+
+const FIRST: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, n, k);
+    CREATE TABLE u(id INTEGER PRIMARY KEY, t REFERENCES t ON DELETE CASCADE, name UNIQUE)";
+const T: TableId = TableId(1);
+const U: TableId = TableId(2);
+
+fn effects(sql: &str) -> Arc<Effects> {
+    let mut versions = Vec::new();
+    for (sql, retire_before) in [(FIRST, None), (sql, Some(Version(2)))] {
+        let migration = Migration { sql: sql.into(), retire_before, ..Migration::default() };
+        versions.push(Arc::new(publish(&versions, &migration).expect(sql)));
+    }
+    App::from_iter(versions).effects(Version(2)).unwrap()
+}
+
+fn rebuild(value: &str, more: [&str; 2]) -> String {
+    format!(
+        "CREATE TABLE new(id INTEGER PRIMARY KEY, n, k); {} INSERT INTO new SELECT id, {value}, k FROM t;
+         {} DROP TABLE t; ALTER TABLE new RENAME TO t",
+        more[0], more[1]
+    )
+}
+
+#[test]
+fn rows_are_related_however_that_is_spelled() {
+    for (sql, relates) in [
+        ("UPDATE t SET n = k * 100", false),
+        ("UPDATE t SET n = (SELECT count(*) FROM u WHERE u.t = t.id)", false),
+        ("UPDATE t SET n = k; CREATE VIEW v AS SELECT rank() OVER (ORDER BY k) FROM t", false),
+        ("UPDATE t SET n = (SELECT count(*) FROM t o WHERE o.id <= t.id)", true),
+        ("UPDATE t SET n = EXISTS (SELECT 1 FROM t o WHERE o.id < t.id)", true),
+        ("UPDATE t SET n = o.k FROM t o WHERE o.id = t.id - 1", true),
+        ("CREATE VIEW v AS SELECT max(k) m FROM t; UPDATE t SET n = (SELECT m FROM v)", true),
+        (
+            "CREATE TEMP TABLE s AS SELECT id FROM t ORDER BY k;
+             UPDATE t SET n = (SELECT rowid FROM s WHERE s.id = t.id)",
+            true,
+        ),
+        (
+            "CREATE TRIGGER r AFTER UPDATE OF name ON u BEGIN
+             UPDATE t SET n = (SELECT max(n) + 1 FROM t) WHERE id = NEW.t; END; UPDATE u SET name = name",
+            true,
+        ),
+        (&rebuild("row_number() OVER ()", [""; 2]), true),
+    ] {
+        assert_eq!(effects(sql).relates_rows(T), relates, "{sql}");
+    }
+}
+
+#[test]
+fn rows_go_by_cascade_and_by_replace_too() {
+    let cascade = effects("DELETE FROM t WHERE n; INSERT INTO u(name) VALUES ('a')");
+    assert!(cascade.deletes_from(T) && !cascade.refills(T));
+    assert!(!cascade.deletes_from(U) && cascade.refills(U) && !cascade.copies_back(U));
+    let off = "PRAGMA foreign_keys = OFF; DELETE FROM t; INSERT INTO u(name) VALUES ('a')";
+    assert!(!effects(off).refills(U));
+    assert!(effects("REPLACE INTO u(name) VALUES ('a')").refills(U));
+    assert!(!effects("INSERT INTO u(name) VALUES ('a'); UPDATE u SET id = id + 1").refills(U));
+    let aside =
+        "CREATE TEMP TABLE s AS SELECT * FROM u; DELETE FROM u; INSERT INTO u SELECT * FROM s";
+    assert!(effects(aside).copies_back(U));
+}
+
+#[test]
+fn a_rebuild_goes_by_its_tables_ids_and_loses_no_row() {
+    let idle = effects(&rebuild(
+        "n + 1",
+        ["DELETE FROM new;", "PRAGMA foreign_keys = OFF; DELETE FROM t;"],
+    ));
+    assert!(!idle.deletes_from(T) && !idle.refills(T) && !idle.draws_for(T));
+    assert!(effects(&rebuild("n + 1", ["", "DELETE FROM new WHERE k;"])).deletes_from(T));
+    assert!(effects(&rebuild("random()", [""; 2])).draws_for(T));
+}
+
+#[test]
+fn random_numbers_are_followed_from_a_default() {
+    let effects = effects(
+        "CREATE TABLE codes(id, code DEFAULT (random())); INSERT INTO codes(id) SELECT id FROM t;
+         UPDATE t SET n = (SELECT code FROM codes c WHERE c.id = t.id); UPDATE u SET name = 'a'",
+    );
+    assert!(effects.draws_for(T) && !effects.draws_for(U));
+}
