@@ -44,6 +44,14 @@ groups:
         annotations:
           summary: An edge has under 20 GB of disk left. Add a node to its region.
 
+      - alert: TidewaterLeaseEnding
+        # For the default lease of an hour.
+        expr: tidewater_lease_seconds < 3000
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} reaches neither the lake nor the catalog, and stops serving in {{ $value }} s."
+
       - alert: TidewaterRefusingRequests
         expr: sum by (code) (rate(tidewater_http_errors_total{code=~"UNAVAILABLE|OUTCOME_UNKNOWN"}[5m])) > 1
         for: 5m

@@ -14,7 +14,7 @@ whether or not any peer had answered.
 asks all its peers, and answers tokens and `/ready` with `UNAVAILABLE` until one has replied.
 
 **What is left.** Nodes that all lack a revocation, and are cut off together, look just like a region that restarted
-during a partition, which must serve. The manual states it.
+during a partition, which must serve. Their homes stop when their [lease](../lease.md) ends. The manual states it.
 
 **Data.** Nothing stored changes. A token that was renewed in this way has a `token` entry in the audit trail.
 

@@ -1,8 +1,11 @@
-# A region that was written off while cut off goes on taking writes (open)
+# A region that was written off while cut off goes on taking writes
 
 Found by the review of the manual's caveats. Cases: `loss_written_off_group_acknowledges_writes`.
 
-**Why no fix is possible as checked independently.** From inside, a region that has lost every link sees the same
+**Fixed** by [a lease](../lease.md). What follows was the argument against one. It holds only for a region that loses the
+lake and the catalog together, and that region now stops after an hour.
+
+**Why no fix seemed possible.** From inside, a region that has lost every link sees the same
 silence whether or not it has been written off, so it must act alike in both cases. If it goes on, a former home
 acknowledges writes, against P3 and R7. If it stops after some time, which is what any lease from outside amounts to, it
 refuses reads and writes in a plain outage while its buffers have room, against P9 and R2. No length of lease helps,
@@ -14,4 +17,4 @@ can't be declared dead, a new write-off is refused while the group has a leader 
 taken up again, and the group stops once it reaches the lake or the catalog. What it acknowledged stays on its disks,
 `status` reports it, and `db export --written-off` gives it back.
 
-**Test.** The case, marked as expected to fail.
+**Test.** The case, which now needs the write-off to succeed.

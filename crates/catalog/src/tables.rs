@@ -12,6 +12,7 @@ const UPGRADES: &[&str] = &[
     include_str!("format-2.sql"),
     include_str!("format-3.sql"),
     include_str!("format-4.sql"),
+    include_str!("format-5.sql"),
 ];
 
 /// Makes the catalog or upgrades it. `first_rows` are written along with a new one's tables.

@@ -4,8 +4,14 @@ use crate::remote::{Remote, confirm, name};
 use crate::table::{count, field, list, records, text};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
+use std::time::Duration;
+use tidewater_client::Failure;
+use tidewater_model::Code;
+use tidewater_model::lease::in_words;
 
 const PATH: &str = "/v1/lake/write-off";
+/// How often the time that a write-off must still wait is asked for, and shown.
+const WAIT_GAP: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -20,9 +26,10 @@ pub enum Command {
     ///
     /// This is final. Use it only for a machine that is gone, or whose disk is.
     DeclareDead(Node),
-    /// Promise that no disk was put back from a copy, so that groups serve without the lake's word
+    /// Promise that no disk was put back and no write-off has begun, so that groups serve on your word
     ///
-    /// A group whose members have all restarted waits for a lake node to say that. If you are
+    /// A group whose members have all restarted waits for a lake node to say the first. An edge that
+    /// reaches neither the lake nor the catalog needs a lease, which says the second. If you are
     /// wrong, it serves old rows, and the writes that it takes may be lost.
     Vouch {
         /// Only this region's groups. Without it, all that are waiting, and the catalog
@@ -33,8 +40,8 @@ pub enum Command {
     ///
     /// This is final, and writes that had not reached the lake are lost. Without --recover-to their
     /// databases are deleted, and can be forked from their past. That needs --yes, or an answer
-    /// at a terminal. If it is interrupted, run it again. Switch their nodes off first: one that is
-    /// only cut off goes on acknowledging writes.
+    /// at a terminal. If it is interrupted, run it again. A group that is only cut off serves until
+    /// its lease ends, so this fences the groups at once, and then waits for that.
     WriteOff {
         /// Bring each database back from the lake in one of these regions, with its name, id and tokens
         #[arg(long, value_name = "R,R", value_delimiter = ',', value_parser = name)]
@@ -42,6 +49,9 @@ pub enum Command {
         /// Delete the databases without asking
         #[arg(long)]
         yes: bool,
+        /// Promise that every machine of those groups is off, so that nothing waits for their leases
+        #[arg(long)]
+        switched_off: bool,
     },
 }
 
@@ -58,7 +68,9 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Drain(node) => (node, "drain", "is in no group, and can be switched off"),
         Command::DeclareDead(node) => (node, "declare-dead", "is dead. Others will take its place"),
         Command::Vouch { region } => return vouch(remote, region),
-        Command::WriteOff { recover_to, yes } => return write_off(remote, &recover_to, yes),
+        Command::WriteOff { recover_to, yes, switched_off } => {
+            return write_off(remote, &recover_to, yes, switched_off);
+        }
     };
     let reply = remote.post(&format!("/v1/nodes/{node}/{verb}"), json!({}))?;
     remote.show(&reply, |_| format!("{node} {outcome}."))
@@ -67,30 +79,73 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 fn vouch(remote: &Remote, region: Option<String>) -> Result<()> {
     let reply = remote.post("/v1/cluster/vouch", json!({"region": region}))?;
     remote.show(&reply, |reply| {
-        let vouched = format!("Vouched for {}.", count(list(&reply["groups"]).len(), "group"));
-        match Vec::from_iter(list(&reply["unreached"]).iter().map(text)).join(", ") {
-            unreached if unreached.is_empty() => vouched,
-            unreached => format!("{vouched} These edges did not answer: {unreached}."),
+        let mut said = format!("Vouched for {}.", count(list(&reply["groups"]).len(), "group"));
+        let [unreached, leased] = ["unreached", "leased"]
+            .map(|key| Vec::from_iter(list(&reply[key]).iter().map(text)).join(", "));
+        if !unreached.is_empty() {
+            said += &format!(" These edges did not answer: {unreached}.");
         }
+        if !leased.is_empty() {
+            said += &format!(
+                "\nGranted a lease of {} to {leased}, on your word that no write-off has begun. A \
+                 write-off can't know of it, so until it has ended, switch them off before you run one.",
+                in_words(seconds(&reply["lease_seconds"]))
+            );
+        }
+        said
     })
 }
 
-fn write_off(remote: &Remote, recover_to: &[String], yes: bool) -> Result<()> {
+fn seconds(number: &Value) -> Duration {
+    Duration::from_secs(number.as_u64().unwrap_or_default())
+}
+
+fn describe_progress(progress: &Value) -> Option<String> {
+    let (wait, done, left) =
+        (seconds(&progress["wait_seconds"]), &progress["done"], &progress["left"]);
+    if wait.is_zero() {
+        return (*left != 0).then(|| format!("Writing off: {done} done, {left} left"));
+    }
+    Some(format!(
+        "The lost groups are fenced, and their leases end in {}. If all their machines are off, \
+         interrupt this and add --switched-off",
+        in_words(wait)
+    ))
+}
+
+/// The call doesn't wait for a long lease itself, so it is made again when that has ended.
+fn post_to_the_end(remote: &Remote, body: &Value) -> Result<Value> {
+    loop {
+        let reply = remote.watching(PATH, describe_progress, || remote.post(PATH, body.clone()));
+        let failure = reply.as_ref().err().and_then(|error| error.downcast_ref::<Failure>());
+        if !failure.is_some_and(|it| it.is(Code::OutcomeUnknown)) || !outwait_leases(remote) {
+            return reply;
+        }
+    }
+}
+
+/// Says whether there were any to wait for.
+fn outwait_leases(remote: &Remote) -> bool {
+    let mut has_waited = false;
+    while let Some(progress) =
+        remote.get(PATH).ok().filter(|it| !seconds(&it["wait_seconds"]).is_zero())
+    {
+        describe_progress(&progress).inspect(|text| remote.remark(text));
+        std::thread::sleep(seconds(&progress["wait_seconds"]).min(WAIT_GAP));
+        has_waited = true;
+    }
+    has_waited
+}
+
+fn write_off(remote: &Remote, recover_to: &[String], yes: bool, switched_off: bool) -> Result<()> {
     let question = "Without --recover-to, the lost groups' databases are deleted. Delete them?";
     ensure!(
         yes || !recover_to.is_empty() || confirm(question)?,
         "nothing was changed: add --recover-to REGION to keep the lost groups' databases, or --yes \
          to delete them"
     );
-    remote.remark(
-        "Switch off every node of the lost groups. One that is only cut off goes on acknowledging \
-         writes, which the cluster will not have.",
-    );
-    let progress = |it: &Value| {
-        (it["left"] != 0).then(|| format!("Writing off: {} done, {} left", it["done"], it["left"]))
-    };
-    let reply =
-        remote.watching(PATH, progress, || remote.post(PATH, json!({"recover_to": recover_to})))?;
+    let body = json!({"recover_to": recover_to, "yes": recover_to.is_empty(), "switched_off": switched_off});
+    let reply = post_to_the_end(remote, &body)?;
     remote.show(&reply, |reply| {
         let [groups, all, recovered, resumed] =
             ["groups", "databases", "recovered", "resumed"].map(|key| list(&reply[key]));

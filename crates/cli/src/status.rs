@@ -41,7 +41,7 @@ const LOAD: [(&str, &str); 4] = [
     ("Lag", "lag_seconds"),
 ];
 
-const NODES: [(&str, &str); 10] = [
+const NODES: [(&str, &str); 11] = [
     ("Node", "name"),
     ("Role", "role"),
     ("Region", "region"),
@@ -51,6 +51,7 @@ const NODES: [(&str, &str); 10] = [
     ("Leads", "leading"),
     ("Buffer", "buffer_bytes"),
     ("Disk free", "disk_free_bytes"),
+    ("Lease", "lease_seconds"),
     ("URL", "url"),
 ];
 

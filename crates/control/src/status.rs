@@ -143,6 +143,7 @@ impl Control {
         };
         findings.check_links(self.net().me(), &peers);
         findings.check_vouching();
+        findings.check_leases();
         findings.check_lake();
         findings.check_rifts(&returned);
         config.nodes.iter().for_each(|node| findings.check_node(node));
@@ -203,7 +204,7 @@ impl Findings<'_> {
         for id in self.layout.written_off.clone() {
             self.problem(
                 format!("the write-off of {} has not finished", self.group_name(id)),
-                "unless it is running now, run `tidewater cluster write-off` again",
+                "unless it is running now, or waiting for leases, run `tidewater cluster write-off` again",
             );
         }
         for (id, LeaderReport { status, .. }) in returned {
@@ -593,6 +594,7 @@ impl Findings<'_> {
                 report["buffer_bytes"] = json!(status.buffer_bytes);
                 report["buffer_cap_bytes"] = json!(status.buffer_cap_bytes);
                 report["disk_free_bytes"] = json!(status.disk_free_bytes);
+                report["lease_seconds"] = json!(status.lease.map(|(left, _)| left.as_secs()));
             }
             report
         });
@@ -622,5 +624,6 @@ impl Findings<'_> {
     }
 }
 
+mod leases;
 #[cfg(test)]
 mod tests;

@@ -17,9 +17,13 @@ use tidewater_model::{Code, GroupId, Result, Timestamp};
 const MARK_EVERY: Duration = Duration::from_secs(2);
 const READ_AGAIN: Duration = Duration::from_millis(200);
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(crate) struct Vouched {
     groups: Vec<GroupId>,
+    /// The edges whose leases were overdue, and that now have one on the operator's word.
+    leased: Vec<String>,
+    /// How long the longest of those lasts. No write-off can know of them.
+    lease_seconds: u64,
     /// The edges that did not answer. Groups that they lead still wait.
     unreached: Vec<String>,
 }
@@ -98,7 +102,8 @@ impl Control {
     }
 
     /// Ends the wait of groups whose members have all restarted. It needs only their leaders. It also
-    /// lets two members of a written-off group do without the third.
+    /// lets two members of a written-off group do without the third, and gives a lease to each edge
+    /// whose own is overdue.
     pub(crate) async fn vouch(&self, region: Option<String>) -> Result<Vouched> {
         let config = self.net().config();
         let edges: Vec<_> = config.with_role(Role::Edge).collect();
@@ -107,10 +112,16 @@ impl Control {
         }
         let call = NodeCall::Vouch(region);
         let asks = edges.iter().map(|edge| self.call_node(edge.id, &call, Timeouts::STATUS));
-        let mut vouched = Vouched { groups: Vec::new(), unreached: Vec::new() };
+        let mut vouched = Vouched::default();
         for (edge, reply) in edges.iter().zip(join_all(asks).await) {
             match reply {
-                Ok(status) => vouched.groups.extend(status.unvouched.iter().map(|(id, _)| id)),
+                Ok(status) => {
+                    vouched.groups.extend(status.unvouched.iter().map(|(id, _)| id));
+                    if let Some(length) = status.granted_lease {
+                        vouched.leased.push(edge.name.clone());
+                        vouched.lease_seconds = vouched.lease_seconds.max(length.as_secs());
+                    }
+                }
                 Err(_) => vouched.unreached.push(edge.name.clone()),
             }
         }

@@ -20,6 +20,7 @@ impl Control {
     pub async fn close_lost_groups(
         &self,
         recover_to: &[String],
+        may_delete: bool,
         given_up: &BTreeSet<GroupId>,
     ) -> Result<Vec<GroupId>> {
         let layout = self.layout().await?;
@@ -48,6 +49,12 @@ impl Control {
                 .error(format!("{region} has no group left to recover to: choose another")));
         }
         let lost: Vec<_> = lost.map(|route| route.group).collect();
+        if !lost.is_empty() && recover_to.is_empty() && !may_delete {
+            return Err(Code::BadRequest.error(
+                "nothing was changed: give `recover_to` to keep the lost groups' databases, or \
+                 `\"yes\": true` to delete them",
+            ));
+        }
         for group in lost.iter().filter(|group| !fenced.contains(group)) {
             if self.group_status(*group, Timeouts::STATUS).await.is_ok() {
                 return Err(Code::Conflict.error(format!(

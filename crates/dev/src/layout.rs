@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use std::path::{Path, PathBuf};
-use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role, parse_retention};
+use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role, parse_lease, parse_retention};
 use tidewater_net::loopback::{self, Ports};
 
 const NAMED_REGIONS: [&str; 8] =
@@ -26,6 +26,9 @@ pub struct Options {
     /// How long history is kept, such as 30d. The folder remembers it [default: 18mo]
     #[arg(long, value_parser = parse_retention)]
     retention: Option<jiff::Span>,
+    /// How long an edge serves without word from the lake or the catalog. The folder remembers it [default: 1h]
+    #[arg(long, value_parser = parse_lease)]
+    lease: Option<std::time::Duration>,
     #[command(flatten)]
     store: StoreOptions,
     /// Require tokens. An admin token is put in cluster.json
@@ -155,6 +158,7 @@ impl Options {
         let replace_after = &mut config.edge.replace_after_seconds;
         *replace_after = self.replace_after.unwrap_or(*replace_after);
         config.lake.retention = self.retention.unwrap_or(config.lake.retention);
+        config.lease = self.lease.unwrap_or(config.lease);
         let mut settings = toml::Table::try_from(config)?;
         self.set.iter().for_each(|changes| overlay(&mut settings, changes));
         let config: ClusterConfig = settings.try_into().context("in --set")?;
@@ -179,6 +183,7 @@ impl Options {
         }
         config.catalog = saved.catalog;
         config.lake = saved.lake;
+        config.lease = saved.lease;
         config.spanning_regions = saved.spanning_regions;
         Ok(())
     }

@@ -39,6 +39,8 @@ pub struct Config {
     pub close_time_every: Duration,
     /// How long a group whose members have restarted waits for the mark that it left.
     pub catalog_wait: Duration,
+    /// The length of its lease. With `None` it needs none, as in a test that has nobody to grant one.
+    pub lease: Option<Duration>,
 }
 
 impl Config {
@@ -63,6 +65,7 @@ impl Config {
             catch_up_bytes_per_second: 8 << 20,
             close_time_every: Duration::from_secs(1),
             catalog_wait: Duration::ZERO,
+            lease: None,
         }
     }
 

@@ -64,6 +64,7 @@ impl Core {
             engine: Engine::with_key_life(config.idempotency_key_life),
             ingesters: Vec::new(),
             marks: BTreeMap::new(),
+            leases: Default::default(),
             may_be_on_old_folder: true,
             slow_requests: 0,
             sending_groups: 0,
@@ -215,6 +216,7 @@ impl Core {
             }
             NodeCall::Vouch(region) => {
                 let mut status = self.status();
+                status.granted_lease = self.grant_lease(region.as_ref());
                 status.unvouched.retain(|(_, of)| region.as_ref().is_none_or(|it| it == of));
                 for (group, _) in &status.unvouched {
                     tracing::warn!(%group, "an operator has vouched for the group");
@@ -382,6 +384,8 @@ impl Core {
         }
         let sum = |of: fn(&Group) -> u64| self.groups.values().map(of).sum::<u64>() as f64;
         metrics::gauge!("tidewater_buffer_bytes").set(self.env.room.buffered as f64);
+        metrics::gauge!("tidewater_lease_seconds")
+            .set(self.lease_left().unwrap_or_else(|| self.own_lease_left()));
         metrics::gauge!("tidewater_page_cache_bytes").set(sum(Group::cache_bytes));
         metrics::gauge!("tidewater_groups_led").set(sum(|group| group.is_leading().into()));
         metrics::gauge!("tidewater_replicas").set(sum(|g| g.replica.state.databases.len() as u64));
@@ -449,6 +453,7 @@ impl Core {
             buffer_cap_bytes: self.env.config.buffer_bytes,
             disk_free_bytes: self.env.room.disk_free,
             heard: heard.max().unwrap_or_default(),
+            lease: self.lease_left().zip(self.env.config.lease),
             ..NodeStatus::default()
         }
     }

@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use tidewater_engine::Engine;
 use tidewater_model::home::{GroupReply, Refusal};
+use tidewater_model::lease::Leases;
 use tidewater_model::shipping::Shipment;
 use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_replication::{Disk, Now, Raft};
@@ -90,6 +91,7 @@ pub(crate) struct Env {
     pub ingesters: Vec<NodeId>,
     /// The marks that groups had left with others, each with the time at which it arrived here.
     pub marks: BTreeMap<GroupId, (Duration, Timestamp)>,
+    pub leases: Leases,
     /// Whether some group of homes here is an old copy, or may turn out to be one.
     pub may_be_on_old_folder: bool,
     /// Requests that are running on other threads.

@@ -6,7 +6,9 @@ use tidewater_replication::Unfit;
 
 impl Core {
     pub fn check_fitness(&self) -> Result<()> {
-        let Some(unfit) = self.env.raft.unfit() else { return self.check_vouching() };
+        let Some(unfit) = self.env.raft.unfit() else {
+            return self.check_vouching().and_then(|()| self.check_lease());
+        };
         Err(Code::Unavailable.error(match unfit {
             Unfit::CatchingUp => "this edge is catching up with its groups: wait, or use another",
             Unfit::CutOff => "none of this edge's groups has a leader: see `tidewater status`",
@@ -24,6 +26,13 @@ impl Core {
             "none of this edge's groups has been vouched for since its members restarted: \
              see `tidewater status`",
         ))
+    }
+
+    fn check_lease(&self) -> Result<()> {
+        match self.lease_left().is_some_and(|left| left.is_zero()) {
+            true => Err(Code::Unavailable.error("this edge has no lease: see `tidewater status`")),
+            false => Ok(()),
+        }
     }
 
     /// Says that a serving thread is full, which makes the node late without making it unfit.

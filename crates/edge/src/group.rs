@@ -123,7 +123,7 @@ impl Group {
         env.applied_bytes += std::mem::take(&mut self.replica.new_copied_bytes);
         env.large_bytes += std::mem::take(&mut self.replica.new_large_bytes);
         // In a group that may be an old copy, their replies may rest on old rows.
-        if !env.raft.is_vouched(self.replica.id) {
+        if !env.raft.is_vouched(self.replica.id) || !env.has_lease(&self.replica) {
             self.orphans.give_up(env);
         }
         self.orphans.committed(env, self.replica.id, id);

@@ -27,6 +27,7 @@ mod fitness;
 mod group;
 mod home;
 mod leader;
+mod lease;
 mod ledger;
 mod lineage;
 mod mended;

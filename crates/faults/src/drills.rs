@@ -23,7 +23,8 @@ pub enum Drill {
     /// Every edge does, and so the catalog too.
     EdgesPutBack,
     StorePutBack,
-    /// A region is written off while it is only cut off, and returns. It needs three regions.
+    /// A region is written off while it is only cut off, and returns. It needs three regions, and
+    /// waits for the lease.
     WriteOff,
 }
 
@@ -241,6 +242,18 @@ impl DrillRun<'_> {
         self.check_mover()
     }
 
+    /// That node is still cut off with the old home, which has heard nothing of the write-off.
+    fn check_has_no_old_home(&self, node: &str) -> Result<()> {
+        let client = self.cluster.client_of(node)?;
+        let asks = ["INSERT INTO marks(n) VALUES (3)", ROWS];
+        let answers = std::thread::scope(|threads| {
+            let asks = asks.map(|sql| threads.spawn(|| client.sql(&self.db, sql)));
+            asks.map(|ask| ask.join().expect("a call doesn't panic"))
+        });
+        ensure!(answers.iter().all(Result::is_err), "the old home outlived its lease: {answers:?}");
+        Ok(())
+    }
+
     fn write_off(&self, survivor: &str) -> Result<()> {
         self.create_mover(&self.elsewhere)?;
         self.release_and_move(&self.region)?;
@@ -263,6 +276,7 @@ impl DrillRun<'_> {
         self.client
             .persistently(|it| it.post("/v1/lake/write-off", json!({"recover_to": [survivor]})))?;
         self.mark(2)?;
+        self.check_has_no_old_home(&lost[0].name)?;
         // Only the catalog may tell it, so it sleeps through the moment when the lake is in reach.
         lost.iter().try_for_each(|node| self.cluster.pause(&node.name))?;
         self.cluster.heal().and_then(|()| self.cluster.cut(&self.region, "lake"))?;

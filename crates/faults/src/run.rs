@@ -17,6 +17,9 @@ use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 const LOCAL_SKEW: Micros = 1_000;
 /// A node whose clock is further from its peers' doesn't lead.
 const REMOTE_SKEW: Micros = 500_000;
+/// Longer than any fault that leaves an edge without both the lake and the catalog, and short enough
+/// for the drill of a write-off to wait for.
+const LEASE: &str = "40s";
 /// The region that spans, unless options for the cluster are given.
 const SPANNING: &str = "eu-west";
 
@@ -143,7 +146,7 @@ impl RunOptions {
         let retention = format!("{}s", self.load.retention_seconds);
         let bucket = format!("s3://{}", minio::BUCKET);
         let mut options: Vec<_> = self.dev_options.iter().map(String::as_str).collect();
-        for (option, value) in [("--latency", "5-40"), ("--buffer", "16MiB")] {
+        for (option, value) in [("--latency", "5-40"), ("--buffer", "16MiB"), ("--lease", LEASE)] {
             if !options.contains(&option) {
                 options.extend([option, value]);
             }

@@ -153,6 +153,13 @@ impl Revocations {
         }
     }
 
+    /// Says whether this node now has every revocation that `peer` had.
+    pub async fn learn_from(&self, peer: NodeId) -> bool {
+        !self.0.authority.needs_tokens()
+            || peer == self.0.net.me()
+            || self.catch_up(peer).await.is_some()
+    }
+
     /// Says whether any peer has answered.
     async fn ask_all(&self) -> bool {
         let peers = self.peers();

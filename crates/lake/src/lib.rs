@@ -14,6 +14,7 @@ mod idle;
 mod inherited;
 mod keys;
 pub mod layout;
+mod leases;
 pub mod manifest;
 mod needed;
 mod node;

@@ -1,8 +1,8 @@
 //! The one TOML file that describes a whole cluster. Relative paths start at the file's folder.
 
-use crate::{Code, NodeId, Result, check_name, limits};
+use crate::{Code, NodeId, Result, check_name, lease, limits};
 use bytesize::ByteSize;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::num::NonZeroU32;
@@ -10,6 +10,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 const LEAST_KEY_SECONDS: u32 = 300;
+/// A shorter lease could run out while its renewal is on the way.
+const LEAST_LEASE_SECONDS: u64 = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +33,10 @@ pub struct ClusterConfig {
     /// pushes out a restore.
     #[serde(default = "default_audit_entries")]
     pub audit_entries: NonZeroU32,
+    /// How long an edge serves without word from the lake or the catalog, and so how long a write-off waits.
+    #[serde(default = "default_lease", skip_serializing_if = "is_default_lease")]
+    #[serde(deserialize_with = "read_lease", serialize_with = "write_lease")]
+    pub lease: Duration,
     #[serde(default)]
     pub edge: EdgeConfig,
     #[serde(default)]
@@ -122,6 +128,36 @@ fn retention<'de, D: Deserializer<'de>>(deserializer: D) -> Result<jiff::Span, D
     parse_retention(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
+pub fn parse_lease(text: &str) -> Result<Duration> {
+    let days = jiff::SpanRelativeTo::days_are_24_hours();
+    let length = text.parse::<jiff::Span>().and_then(|span| span.to_duration(days));
+    let seconds = length.ok().and_then(|length| u64::try_from(length.as_secs()).ok());
+    seconds.filter(|seconds| *seconds >= LEAST_LEASE_SECONDS).map(Duration::from_secs).ok_or_else(
+        || {
+            Code::BadRequest.error(format!(
+            "{text:?} is not a lease: give a time of at least {LEAST_LEASE_SECONDS}s, such as 90s, \
+             1h or 2d"
+        ))
+        },
+    )
+}
+
+fn read_lease<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    parse_lease(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+}
+
+fn write_lease<S: Serializer>(length: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&lease::in_words(*length))
+}
+
+fn default_lease() -> Duration {
+    lease::DEFAULT_LENGTH
+}
+
+fn is_default_lease(length: &Duration) -> bool {
+    *length == lease::DEFAULT_LENGTH
+}
+
 impl Default for LakeConfig {
     fn default() -> Self {
         Self {
@@ -208,6 +244,7 @@ impl ClusterConfig {
             latency_ms: None,
             stop_notice_seconds: default_stop_notice(),
             audit_entries: default_audit_entries(),
+            lease: default_lease(),
             edge: EdgeConfig::default(),
             lake: LakeConfig::default(),
             store: StoreConfig {
@@ -366,6 +403,19 @@ mod tests {
         }
         for text in ["18m", "18 m", "1y 6m", "0s", "-1d", "18", "forever"] {
             assert!(retention(text).unwrap_err().message.contains("such as 18mo"), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_lease_is_a_time_with_its_unit() {
+        let lease = |text: &str| parse(&format!("lease = {text}"));
+        assert_eq!(parse("").unwrap().lease, Duration::from_hours(1));
+        for (text, seconds) in [("'90s'", 90), ("'30m'", 1800), ("'2d'", 172_800)] {
+            let written = toml::to_string(&lease(text).unwrap()).unwrap();
+            assert_eq!(ClusterConfig::parse(&written).unwrap().lease.as_secs(), seconds);
+        }
+        for text in ["'1s'", "'-1h'", "'60'", "'1mo'", "'never'"] {
+            assert!(lease(text).unwrap_err().message.contains("such as 90s"), "{text}");
         }
     }
 

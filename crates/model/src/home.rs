@@ -324,6 +324,12 @@ pub struct NodeStatus {
     pub found: Vec<(String, DbId, GroupId)>,
     /// The asked groups and those in `found`, where this node is a member.
     pub views: Vec<GroupView>,
+    /// How long it is until the first of its groups stops for want of a lease, and a whole one's length.
+    #[serde(default)]
+    pub lease: Option<(std::time::Duration, std::time::Duration)>,
+    /// The lease that a [`NodeCall::Vouch`] has granted it.
+    #[serde(default)]
+    pub granted_lease: Option<std::time::Duration>,
 }
 
 /// The sets of voters in each of which a member's log says that a leader needs a majority.

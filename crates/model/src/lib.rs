@@ -8,6 +8,7 @@ pub mod error;
 pub mod home;
 pub mod hosts;
 pub mod ids;
+pub mod lease;
 pub mod limits;
 pub mod lineage;
 pub mod memory;

@@ -37,6 +37,8 @@ pub enum Service {
     Audit,
     /// Asks a node for its busiest and slowest databases and statements.
     Top,
+    /// Asks a lake node or an edge for the leases that it knows.
+    Lease,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.

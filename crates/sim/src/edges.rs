@@ -54,6 +54,7 @@ impl World {
                 let (callers, free_at) = (BTreeMap::new(), [self.now; 2]);
                 self.edge(node).running = Some(Running { core, callers, wake_at: None, free_at });
                 self.wake_edge(node, self.now);
+                self.keep_renewing_lease(self.process(node));
             }
             Err(error) => self.stop_edge(node, &error),
         }

@@ -29,6 +29,7 @@ enum Ending {
     /// As when a former home that was put back ships first.
     RivalRecord,
     WrittenOff,
+    WrittenOffWhileCutOff,
     StorePutBack,
     StoreEmptied,
     AnotherClustersStore,
@@ -36,8 +37,15 @@ enum Ending {
 
 use Ending::*;
 
-const ALL: [Ending; 6] =
-    [EdgesPutBack, RivalRecord, WrittenOff, StorePutBack, StoreEmptied, AnotherClustersStore];
+const ALL: [Ending; 7] = [
+    EdgesPutBack,
+    RivalRecord,
+    WrittenOff,
+    WrittenOffWhileCutOff,
+    StorePutBack,
+    StoreEmptied,
+    AnotherClustersStore,
+];
 
 pub async fn end(sim: &Sim) {
     let living = |world: &mut World| {
@@ -49,7 +57,7 @@ pub async fn end(sim: &Sim) {
     sim.world().store.ledger.allow_rivals();
     within(
         sim,
-        3 * NOTICE_TIME,
+        4 * NOTICE_TIME,
         &format!("recovery: {ending:?} never ended"),
         play(sim, db, ending),
     )
@@ -81,6 +89,9 @@ async fn play(sim: &Sim, db: DbId, ending: Ending) {
                 Shipment { groups: vec![(group, GroupNews::WriteOff)], ..Shipment::default() };
             tell_the_lake(sim, shipment, |world| world.store.ledger.is_fenced(group)).await;
         }
+        WrittenOffWhileCutOff => {
+            return crate::leases::write_off_while_cut_off(sim, db, group).await;
+        }
         StorePutBack | StoreEmptied | AnotherClustersStore => {
             return swap_store(sim, db, ending).await;
         }
@@ -108,7 +119,7 @@ async fn stops(sim: &Sim, group: GroupId) {
 }
 
 /// Says whether it was acknowledged.
-async fn write(sim: &Sim, db: DbId) -> bool {
+pub async fn write(sim: &Sim, db: DbId) -> bool {
     let id = sim.world().next_serial();
     let sql = format!("INSERT INTO items (id, token, amount) VALUES ({}, 0, 0)", 1_000_000 + id);
     let request = SqlRequest::single(Statement::new(sql, Vec::new()));
@@ -125,7 +136,7 @@ async fn write_and_land(sim: &Sim, db: DbId) {
     lake_catches_up(sim).await;
 }
 
-async fn tell_the_lake(sim: &Sim, shipment: Shipment, has_heard: impl Fn(&mut World) -> bool) {
+pub async fn tell_the_lake(sim: &Sim, shipment: Shipment, has_heard: impl Fn(&mut World) -> bool) {
     while !sim.with(&has_heard) {
         sim.with(|world| {
             for lake in world.plan.lakes.clone() {

@@ -17,6 +17,7 @@ mod edges;
 mod endings;
 mod faults;
 mod lakes;
+mod leases;
 mod operator;
 mod plan;
 mod script;

@@ -99,6 +99,7 @@ fn edge_config(rng: &mut impl Rng, story: Story, lakes: Vec<NodeId>) -> Config {
     let buffer_bytes = pick(rng, buffers);
     Config {
         lakes,
+        lease: Some(crate::leases::LENGTH),
         buffer_bytes,
         catch_up_bytes_per_second: buffer_bytes / 4,
         page_cache_bytes: pick(rng, &[8 << 10, 1 << 20]),

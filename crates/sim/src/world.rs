@@ -75,6 +75,7 @@ pub struct World {
     pub lakes: BTreeMap<NodeId, Lake>,
     pub store: Store,
     pub directory: Directory,
+    pub grantors: crate::leases::Grantors,
     pub history: History,
 }
 
@@ -101,6 +102,7 @@ impl World {
             lakes: BTreeMap::new(),
             store: Store::default(),
             directory: Directory::default(),
+            grantors: Default::default(),
             history: History::default(),
         }
     }

@@ -27,6 +27,7 @@ fn the_promises_hold_under_faults() {
         "ending: StoreEmptied",
         "ending: StorePutBack",
         "ending: WrittenOff",
+        "ending: WrittenOffWhileCutOff",
         "fault: evacuated region destroyed",
         "fault: unsynced writes dropped or torn",
         "lake: a large upgrade",
@@ -86,6 +87,15 @@ mod planted {
         is_caught("read-without-confirming", &["P3"]);
         is_caught("skip-epoch-check", &["P3"]);
         is_caught("keep-stale-rehearsal", &["P3"]);
+    }
+
+    #[test]
+    fn p3_a_home_that_is_cut_off_stops_when_its_lease_ends() {
+        for bug in
+            ["serve-without-a-lease", "lengthen-a-lease-in-passing", "renew-without-the-fences"]
+        {
+            is_caught(bug, &["P3: a group that was written off"]);
+        }
     }
 
     #[test]

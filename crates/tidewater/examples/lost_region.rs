@@ -53,7 +53,8 @@ fn main() -> anyhow::Result<()> {
         })?;
     }
     let began = Instant::now();
-    let reply = client.post("/v1/lake/write-off", json!({"recover_to": ["us-east"]}))?;
+    let reply = client
+        .post("/v1/lake/write-off", json!({"recover_to": ["us-east"], "switched_off": true}))?;
     let took = began.elapsed();
     assert_eq!(reply["recovered"].as_array().map(Vec::len), Some(names.len()));
     for_each(&names, |db| {

@@ -4,6 +4,7 @@ mod check_backup;
 mod demo;
 mod init;
 mod kernel;
+mod leases;
 mod memory;
 mod node;
 mod revoked_earlier;

@@ -101,6 +101,9 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
         tokio::spawn(crate::revoked_earlier::take_from_homes(edge, revocations.clone()));
     }
     let control = tidewater_control::Control::start(router.clone());
+    if let Some(edge) = edge.clone() {
+        crate::leases::start_on_edge(net.clone(), edge, control.clone(), revocations.clone());
+    }
     let queries = tidewater_analytics::PostgresQueries::default();
     control.report_crashes(crashes);
     let mut routes = control.routes().merge(tidewater_console::routes());
@@ -118,6 +121,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
                 revocations.clone(),
             ));
         }
+        crate::leases::start_on_lake(net.clone(), lake.clone(), control.clone());
         let checked = lake.clone();
         control.check_lake_with(move || {
             let lake = checked.clone();

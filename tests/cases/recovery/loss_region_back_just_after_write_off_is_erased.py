@@ -18,6 +18,7 @@ def exported_after_return(s: Site) -> list[int] | str:
     def declare_dead(node: str) -> None:
         assert until(lambda: s.cli("cluster", "declare-dead", node)[0] == 0, 60)
 
+    s.edit("catalog = ", 'lease = "10s"\ncatalog = ')
     s.start()
     s.settle()
     s.publish(1, JOBS)

@@ -31,7 +31,10 @@ with site({"us-east": 3, "eu-west": 3, "ap-south": 3}) as s:
     s.start("lake")
     with ThreadPoolExecutor() as pool:
         list(pool.map(declare_dead, s.named("eu-west")))
-    assert until(lambda: s.cli("cluster", "write-off", "--recover-to", "us-east")[0] == 0, 60)
+    assert until(
+        lambda: s.cli("cluster", "write-off", "--switched-off", "--recover-to", "us-east")[0] == 0,
+        60,
+    )
 
     s.start("eu-west-2", "eu-west-3")
     time.sleep(0 if CONTROL else 10)

@@ -35,7 +35,8 @@ with site({"us-east": 3, "eu-west": 3, "ap-south": 3}, binary=release("0.2.0")) 
     time.sleep(5)
     if CONTROL:
         upgrade()
-    assert until(lambda: s.cli("cluster", "write-off")[0] == 0, 60)
+    flags = ["--yes", "--switched-off"] if CONTROL else []
+    assert until(lambda: s.cli("cluster", "write-off", *flags)[0] == 0, 60)
     if not CONTROL:
         upgrade()
     time.sleep(10)

@@ -34,7 +34,9 @@ with site({"us-east": 4}) as s:
         print("declare-dead:", s.cli("cluster", "declare-dead", "us-east-4"))
         time.sleep(3)
     if code:
-        print("write-off:", s.cli("cluster", "write-off", "--recover-to", "us-east"))
+        print(
+            "write-off:", s.cli("cluster", "write-off", "--switched-off", "--recover-to", "us-east")
+        )
     until(lambda: s.ids(names[0], 1) == [1], 5)
     missing = [name for name in names if s.ids(name, 0) != [1]]
     finish(not missing, f"expected every database back from the backup, but not served: {missing}")

@@ -37,7 +37,7 @@ with site({"us-east": 1, "eu-west": 3, "ap-south": 1, "us-west": 1}) as s:
         list(pool.map(declare_dead, s.named("eu-west")))
     assert until(lambda: s.cli("lake", "reseed", "--yes")[0] == 0, 90)
     for region in ("us-east", "us-east", "us-east", "ap-south", "ap-south"):
-        code, said = s.cli("cluster", "write-off", "--recover-to", region)
+        code, said = s.cli("cluster", "write-off", "--switched-off", "--recover-to", region)
         if code == 0:
             break
     got = s.ids("bystander", 10)

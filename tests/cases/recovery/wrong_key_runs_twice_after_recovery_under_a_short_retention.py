@@ -43,7 +43,7 @@ with regions(3, *SHORT) as c:
     lost = find(c, "eu-west")
     kill(lost)
     declare_dead(c, lost)
-    c.manage("POST", "lake/write-off", {"recover_to": ["us-east"]})
+    c.manage("POST", "lake/write-off", {"recover_to": ["us-east"], "switched_off": True})
     assert c.rows("acme", BALANCE) == [[90]]
 
     status, after = charge(c), c.rows("acme", BALANCE)

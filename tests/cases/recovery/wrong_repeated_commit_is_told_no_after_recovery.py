@@ -32,7 +32,7 @@ with regions(3, "--lakes", 1) as c:
     else:
         for node in lost:
             c.manage("POST", f"nodes/{node['name']}/declare-dead")
-        c.manage("POST", "lake/write-off", {"recover_to": ["us-east"]})
+        c.manage("POST", "lake/write-off", {"recover_to": ["us-east"], "switched_off": True})
     assert c.rows("acme", BALANCE) == [[90]]
 
     (again,) = s.send("COMMIT")

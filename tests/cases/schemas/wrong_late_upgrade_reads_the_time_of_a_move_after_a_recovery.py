@@ -24,7 +24,11 @@ with regions(3, "--lakes", 1) as c:
     kill(lost)
     declare_dead(c, lost)
     assert until(
-        lambda: "failure" not in post(c, "lake/write-off", {"recover_to": ["us-east"]}), 60
+        lambda: (
+            "failure"
+            not in post(c, "lake/write-off", {"recover_to": ["us-east"], "switched_off": True})
+        ),
+        60,
     )
     moment = w.moment()
     w.publish("SELECT 1;", retire_before=2)

@@ -4,8 +4,8 @@ use super::Home;
 use crate::entry::Item;
 use crate::env::{CallId, Reply};
 use crate::leader::{Call, CommitKind, Ready, Ticket};
-use tidewater_model::Result;
 use tidewater_model::planted::planted;
+use tidewater_model::{Code, Result};
 
 /// Once disks are full, what is on its way must fit in their ballast, or reads would wait behind it. A
 /// group's commits may take this part of that.
@@ -148,6 +148,10 @@ impl Home<'_> {
 
     pub(super) fn wake(&mut self, waiter: Waiter) {
         match waiter {
+            // It may have taken so long that its database has a new home by now.
+            Waiter::Write(call, _) if !self.env.has_lease(self.replica) => {
+                self.refuse(call, Code::OutcomeUnknown.error(crate::lease::NO_LEASE));
+            }
             Waiter::Read(call, reply) | Waiter::Write(call, reply) => self.env.reply(call, reply),
             Waiter::Again(call) => self.dispatch(call),
             Waiter::Then(then) => then(self, ()),

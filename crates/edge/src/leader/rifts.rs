@@ -193,8 +193,9 @@ impl Rifts {
     pub fn screen(&self, env: &Env, replica: &Replica, call: &GroupCall) -> Screened {
         let lineage = &replica.state.lineage;
         match lineage.stopped {
-            _ if self.is_trusted(env, replica) => Screened::Serve,
+            _ if self.is_trusted(env, replica) && env.has_lease(replica) => Screened::Serve,
             _ if is_about_the_group(call) => Screened::Serve,
+            _ if self.is_trusted(env, replica) => Screened::Park(crate::lease::NO_LEASE),
             // A reseed needs this. No witness hears of it, as a group that has stopped leaves no mark.
             Some(_) if matches!(call, GroupCall::Publish(_)) => Screened::Serve,
             Some(rift) if lineage.is_halted() => Screened::Refuse(refusal(replica.id, rift)),

@@ -7,6 +7,7 @@
 mod fair_queue;
 mod founding;
 mod jobs;
+mod lease;
 mod origin;
 mod server;
 mod shipping;
@@ -109,6 +110,7 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     let config = Config {
         lakes: lakes(&net),
         catalog_wait: CATALOG_WAIT,
+        lease: Some(cluster.lease),
         buffer_bytes: cluster.edge.buffer.as_u64(),
         upgrade_bytes: cluster.edge.rewrite_above_bytes(),
         page_cache_bytes: cluster.edge.page_cache.as_u64(),

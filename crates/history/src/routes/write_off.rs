@@ -1,10 +1,14 @@
-//! `POST /v1/lake/write-off` with `{"recover_to"?: [REGION]}`, which needs an admin's token.
+//! `POST /v1/lake/write-off` with `{"recover_to"?: [REGION], "yes"?, "switched_off"?}`, which needs an
+//! admin's token.
 //!
 //! Gives up on every group of which a majority has been declared dead, so that history can be
 //! complete again. Their databases are rebuilt from the lake in the given regions, or else deleted,
 //! and their past stays. One that was on its way to them, and whose source still has all that the
 //! lake does, is served there again. A call that breaks off is just made again, and one that finds
 //! no such group repeats the last reply. `GET` says how far the latest has come.
+//!
+//! A group that is only cut off serves until its lease ends. So the groups are fenced first, and nothing
+//! else is done until then, unless the operator says that their machines are off.
 
 use crate::History;
 use crate::recover::{Recovery, Unrecovered};
@@ -15,36 +19,46 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewater_control::{Body, Fate, Listing};
 use tidewater_lake::Database;
+use tidewater_model::lease::{in_words, wait_after_fence};
 use tidewater_model::record::Event;
 use tidewater_model::shipping::GroupNews;
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 
 const PAGE: usize = 1000;
+/// A call doesn't wait for longer leases, as it would go on to its end long after its caller had gone.
+const LONGEST_WAIT: Duration = Duration::from_secs(45);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Options {
     #[serde(default)]
     recover_to: Vec<String>,
+    /// Consent to delete the databases, if there is nowhere to recover them to.
+    #[serde(default)]
+    yes: bool,
+    #[serde(default)]
+    switched_off: bool,
 }
 
 pub(super) async fn get(State(history): State<History>) -> Result<Json<Value>> {
     let control = &history.0.control;
     let (at, groups) = control.last_write_off().await?.unwrap_or_default();
     let (done, left) = control.write_off_progress(at).await?;
-    Ok(Json(json!({"groups": groups, "done": done, "left": left})))
+    let wait_seconds = control.wait_for_leases().await?.as_millis().div_ceil(1000) as u64;
+    Ok(Json(json!({"groups": groups, "done": done, "left": left, "wait_seconds": wait_seconds})))
 }
 
 pub(super) async fn post(
     State(history): State<History>,
-    Body(Options { recover_to }): Body<Options>,
+    Body(Options { recover_to, yes, switched_off }): Body<Options>,
 ) -> Result<Json<Value>> {
     let control = &history.0.control;
     control.check_open(&recover_to).await?;
     let given_up = history.0.lake.head().await?.being_written_off().collect();
-    let lost = control.close_lost_groups(&recover_to, &given_up).await?;
+    let lost = control.close_lost_groups(&recover_to, yes, &given_up).await?;
     if !lost.is_empty() {
         let unfinished = |error: Error| match error.code {
             Code::OutcomeUnknown => error,
@@ -53,7 +67,7 @@ pub(super) async fn post(
                 error.message
             )),
         };
-        write_off(&history, &lost, &recover_to).await.map_err(unfinished)?;
+        write_off(&history, &lost, &recover_to, switched_off).await.map_err(unfinished)?;
     }
     let (at, groups) = control.last_write_off().await?.unwrap_or((Timestamp::now(), Vec::new()));
     let losses = control.losses(at).await?;
@@ -83,14 +97,44 @@ pub(super) async fn post(
     })))
 }
 
-async fn write_off(history: &History, lost: &[GroupId], recover_to: &[String]) -> Result<()> {
+async fn write_off(
+    history: &History,
+    lost: &[GroupId],
+    recover_to: &[String],
+    is_switched_off: bool,
+) -> Result<()> {
     let control = &history.0.control;
     // The catalog hears first, as it is what shows that a write-off is unfinished.
     control.fence_lost(lost).await?;
     history.0.lake.tell(lost, GroupNews::WriteOff).await?;
+    outwait_leases(history, lost, is_switched_off).await?;
     // This time is after every record that the lake has of them.
     let at = control.fence_lost(lost).await?;
     WriteOff { history, lost, at, recover_to }.run().await
+}
+
+/// The groups must have been fenced, in the catalog and in the lake.
+async fn outwait_leases(history: &History, lost: &[GroupId], is_switched_off: bool) -> Result<()> {
+    let (control, lake) = (&history.0.control, &history.0.lake);
+    let mut wait = Duration::ZERO;
+    if !is_switched_off {
+        for (edge, note) in control.lease_holders(lost).await? {
+            let silent_for = note.silent_for.min(lake.silent_for(edge).await);
+            wait = wait.max(wait_after_fence(note.length, silent_for.unwrap_or_default()));
+        }
+    }
+    control.note_end_of_leases(lost, wait).await?;
+    let left = control.wait_for_leases().await?;
+    if left > LONGEST_WAIT {
+        return Err(Code::Unavailable.error(format!(
+            "the lost groups are fenced, but if they are only cut off they serve for {} more, \
+             until their leases end. Repeat it then, or at once with --switched-off \
+             (`\"switched_off\": true`) if all their machines are off",
+            in_words(left)
+        )));
+    }
+    tokio::time::sleep(left).await;
+    Ok(())
 }
 
 struct WriteOff<'a> {

@@ -303,7 +303,8 @@ fn a_database_that_has_just_arrived_moves_on_though_the_cache_is_full() {
 }
 
 fn drill(drills: &[Drill]) {
-    let cluster = crate::support::cluster_with(&["--regions", "3", "--latency", "0"]);
+    let cluster =
+        crate::support::cluster_with(&["--regions", "3", "--latency", "0", "--lease", "15s"]);
     drills.iter().for_each(|drill| drill.run(&cluster).expect("the drill's checks hold"));
 }
 

@@ -25,6 +25,7 @@ mod lake;
 mod large_pasts;
 mod large_restores;
 mod large_upgrades;
+mod leases;
 mod limits;
 mod main_job;
 mod narrow_restores;

@@ -8,11 +8,11 @@ use serde_json::{Value, json};
 use std::time::Duration;
 use tidewater_dev::{Client, Cluster};
 
-fn edges(region: &str) -> impl Iterator<Item = String> {
+pub fn edges(region: &str) -> impl Iterator<Item = String> {
     (1..=3).map(move |number| format!("{region}-{number}"))
 }
 
-fn declare_dead(client: &Client, region: &str) {
+pub fn declare_dead(client: &Client, region: &str) {
     for node in edges(region) {
         let path = format!("/v1/nodes/{node}/declare-dead");
         eventually("it is declared dead", || client.post(&path, json!({})).ok());
@@ -63,7 +63,7 @@ fn a_database_that_was_moving_into_a_lost_region_stays_and_one_moving_out_can_be
     edges("eu-west").for_each(|node| cluster.start_node(&node).unwrap());
     declare_dead(&client, "ap-south");
 
-    let reply = printed_json(&cluster, &["cluster", "write-off", "--yes"]);
+    let reply = printed_json(&cluster, &["cluster", "write-off", "--yes", "--switched-off"]);
     assert_eq!(reply["resumed"], json!([inbound]));
     let deleted = reply["databases"].as_array().unwrap();
     assert!(deleted.contains(&json!(outbound)) && !deleted.contains(&json!(inbound)), "{reply}");
@@ -104,7 +104,7 @@ fn writing_off_a_lost_region_frees_the_lake_and_changes_no_past_answer() {
 
     edges("ap-south").for_each(|node| cluster.kill(&node).unwrap());
     declare_dead(&client, "ap-south");
-    let reply = run("cluster write-off --yes --json");
+    let reply = run("cluster write-off --yes --switched-off --json");
     assert_eq!(reply["databases"], json!(["acme"]));
     assert_eq!(query_now(&client, "field", sql), json!([["bolt"], ["core"]]));
     assert_eq!(client.query("field", sql, before).unwrap()["rows"], all);
@@ -123,7 +123,7 @@ fn writing_off_a_lost_region_frees_the_lake_and_changes_no_past_answer() {
 
 #[test]
 fn p3_a_region_that_was_only_cut_off_is_recovered_elsewhere_and_fenced_when_it_returns() {
-    let cluster = cluster_with(&["--regions", "3", "--latency", "0", "--auth"]);
+    let cluster = cluster_with(&["--regions", "3", "--latency", "0", "--auth", "--lease", "10s"]);
     let client = cluster.client();
     let app = "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, title TEXT, old TEXT)";
     client.publish("field", 1, app).unwrap();
@@ -223,9 +223,11 @@ fn a_database_that_cannot_be_recovered_holds_up_no_other_and_can_be_given_up() {
     edges("ap-south").for_each(|node| cluster.kill(&node).unwrap());
     declare_dead(&client, "ap-south");
 
-    let refusal = complaint(&cluster, &["cluster", "write-off", "--recover-to", "us-east"]);
+    let refusal =
+        complaint(&cluster, &["cluster", "write-off", "--switched-off", "--recover-to", "us-east"]);
     assert!(refusal.contains("could not be recovered: odd."), "{refusal}");
     wait_for_problem(&cluster, "has not finished");
+    // The first call's word that the machines are off still holds.
     let reply = printed_json(&cluster, &["cluster", "write-off", "--yes"]);
     assert_eq!((&reply["recovered"], &reply["databases"]), (&json!(names[1..]), &json!(names)));
     for db in &names[1..] {
@@ -234,7 +236,7 @@ fn a_database_that_cannot_be_recovered_holds_up_no_other_and_can_be_given_up() {
 }
 
 #[test]
-fn a_write_off_is_refused_while_the_group_answers_and_says_to_switch_it_off() {
+fn a_write_off_is_refused_while_the_group_answers() {
     let cluster = cluster(3);
     let client = cluster.client();
     client.create("acme", "ap-south", None).unwrap();
@@ -251,8 +253,6 @@ fn a_write_off_is_refused_while_the_group_answers_and_says_to_switch_it_off() {
     let refusal = lake.post("/v1/lake/write-off", json!({"recover_to": ["us-east"]})).unwrap_err();
     assert!(refusal.message.contains("still has a leader"), "{refusal}");
     assert_eq!(lake.get("/v1/lake/write-off").unwrap()["groups"], json!([]));
-    let said = complaint(&cluster, &["cluster", "write-off", "--recover-to", "nowhere"]);
-    assert!(said.contains("Switch off every node"), "{said}");
 }
 
 #[test]
@@ -274,7 +274,7 @@ fn a_written_off_copy_is_exported_though_its_members_know_of_deaths_or_one_is_go
         eventually("it is declared dead", || client.post(&path, json!({})).ok());
     }
     lakes.iter().for_each(|node| cluster.start_node(node).unwrap());
-    let words = ["cluster", "write-off", "--recover-to", "us-east"];
+    let words = ["cluster", "write-off", "--switched-off", "--recover-to", "us-east"];
     eventually("it is written off", || tidewater(&cluster, &words).status.success().then_some(()));
 
     let names: Vec<_> = edges("ap-south").collect();

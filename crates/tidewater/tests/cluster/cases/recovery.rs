@@ -25,6 +25,7 @@ cases! {
     loss_spare_ends_the_wait_of_a_group_on_copied_folders,
     loss_upgrade_during_a_reseed_never_reaches_the_lake,
     loss_write_off_in_script_deletes_unasked,
+    loss_write_off_over_http_deletes_without_consent,
     loss_write_off_reports_too_late_a_time,
     loss_written_off_group_elects_beside_an_old_disk,
     loss_written_off_group_elects_without_its_only_full_member,

@@ -1,0 +1,123 @@
+//! Carries leases from the lake and the catalog to the edges. See [`tidewater_model::lease`].
+//!
+//! An edge asks each source on its own, so that one which hangs holds up no other. It takes a lease only
+//! once it has the revocations of the node that gave it.
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_control::Control;
+use tidewater_edge::Edge;
+use tidewater_gateway::Revocations;
+use tidewater_lake::Lake;
+use tidewater_model::config::Role;
+use tidewater_model::lease::{self, Leases, Renewal};
+use tidewater_model::{GroupId, NodeId};
+use tidewater_net::{Net, Service};
+use tokio::time::{Instant, sleep, timeout};
+
+const CALLS_AT_ONCE: usize = 256;
+/// How long a lake node tries the store, before it answers with the leases that it remembers.
+const STORE_TIME: Duration = Duration::from_secs(3);
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+/// Lake nodes look for silent edges this many times in a lease's length.
+const LOOKS: u32 = 20;
+
+#[derive(Clone, Copy)]
+enum Source {
+    Lake,
+    Catalog,
+    Peers,
+}
+
+#[derive(Clone)]
+struct Renewer {
+    net: Net,
+    edge: Edge,
+    control: Control,
+    revocations: Revocations,
+}
+
+pub fn start_on_edge(net: Net, edge: Edge, control: Control, revocations: Revocations) {
+    let known = edge.clone();
+    net.answer(Service::Lease, CALLS_AT_ONCE, move |_, _: Duration| {
+        std::future::ready(known.pass_on_leases())
+    });
+    let renewer = Renewer { net, edge, control, revocations };
+    for source in [Source::Lake, Source::Catalog, Source::Peers] {
+        tokio::spawn(renewer.clone().keep_asking(source));
+    }
+}
+
+impl Renewer {
+    async fn keep_asking(self, source: Source) {
+        let mut failures = 0;
+        loop {
+            let config = self.net.config();
+            let lakes = config.with_role(Role::Lake).map(|node| node.id);
+            let has_answered = match source {
+                Source::Lake => self.ask_nodes(lakes.collect()).await,
+                Source::Catalog => self.edge.renew_lease(self.ask_catalog()).await,
+                Source::Peers => {
+                    self.ask_nodes(Vec::from_iter(self.edge.peers_to_ask_for_leases())).await
+                }
+            };
+            failures = if has_answered { 0 } else { u32::saturating_add(failures, 1) };
+            sleep(lease::pause(self.edge.lease_left(), config.lease, failures)).await;
+        }
+    }
+
+    async fn ask_nodes(&self, nodes: Vec<NodeId>) -> bool {
+        let asks = nodes.into_iter().map(|node| self.edge.renew_lease(self.ask_node(node)));
+        join_all(asks.collect::<Vec<_>>()).await.contains(&true)
+    }
+
+    async fn ask_node(&self, node: NodeId) -> Option<Renewal> {
+        let length = self.net.config().lease;
+        let time = store_time(length) + ANSWER_TIME + 4 * self.net.round_trip(node);
+        let renewal = self.net.call(node, Service::Lease, &length, time).await.ok()?;
+        self.revocations.learn_from(node).await.then_some(renewal)
+    }
+
+    async fn ask_catalog(&self) -> Option<Renewal> {
+        let renewal = self.control.lease_from_catalog().await.ok()?;
+        let leader = self.control.router().leader(GroupId::CATALOG)?;
+        self.revocations.learn_from(leader).await.then_some(renewal)
+    }
+}
+
+fn store_time(length: Duration) -> Duration {
+    STORE_TIME.min(length / 4)
+}
+
+pub fn start_on_lake(net: Net, lake: Lake, control: Control) {
+    tokio::spawn(keep_noting_silence(net.clone(), lake.clone(), control));
+    let (started, granted) = (Instant::now(), Arc::new(Mutex::new(Leases::default())));
+    net.answer(Service::Lease, CALLS_AT_ONCE, move |edge, length: Duration| {
+        let (lake, granted) = (lake.clone(), granted.clone());
+        async move {
+            let asked = started.elapsed();
+            if let Ok(Ok(whole)) = timeout(store_time(length), lake.lease_for(edge, length)).await {
+                granted.lock().take(asked, whole);
+            }
+            granted.lock().pass_on(started.elapsed())
+        }
+    });
+}
+
+/// So that a write-off need not wait for a region that has long been silent. A note about an edge that
+/// is alive does no harm, as its next renewal clears it.
+async fn keep_noting_silence(net: Net, lake: Lake, control: Control) {
+    loop {
+        sleep((net.config().lease / LOOKS).max(ANSWER_TIME)).await;
+        let silent = control.silent_edges().await;
+        if silent.is_empty() {
+            continue;
+        }
+        let noted = futures::join!(lake.note_silence(&silent), control.note_silence(&silent));
+        if let Err(error) = noted.0.and(noted.1) {
+            tracing::debug!(%error, "the edges' silence will be noted later");
+        }
+    }
+}
