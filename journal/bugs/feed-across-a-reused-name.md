@@ -16,7 +16,7 @@
   as naming a column, so `SELECT *` was refused for a new column called `order`, or like its table. Now only a column in an expression counts, or any word beside a `USING`.
 - **A replay of `SELECT *`** (`wrong_replay_of_every_column_lacks_an_added_default`): A query that takes every column and names `_seq`, as the manual's feed does,
   now counts as naming them all. Its consumer must already handle `PAST_RETENTION`.
-- **Still open:** A consumer of `SELECT *` with no `_seq` lacks the default (`wrong_feed_of_every_column_lacks_an_added_default`, which is expected to fail).
+- **Left open until 0.4.0:** A consumer of `SELECT *` with no `_seq` lacked the default (`wrong_feed_of_every_column_lacks_an_added_default`).
   The fault run's reader sends just that query across releases that each add a default, and must be answered with each change once. So it would fail by
   either fix, a refusal or a change for each older row. Such a change would also have no record to belong to, as a database may sleep through the release.
 - **A bound that a subquery or a join gives,** from the tester of clients (`wrong_feed_with_its_bound_in_a_subquery_keeps_rows_of_a_replaced_table`,
@@ -24,10 +24,11 @@
   checked against every version that it reaches back to. A bound that is made of `_snapshot` itself doesn't count. Checking the value as the query runs was not taken:
   with no new changes the comparison is never computed, and the consumer would move on. So the refusal lasts, until the query has a constant bound.
 - **Data that it reached:** A consumer that passed such a release should load its copy again.
-- **Cost:** Any query of history with such a bound is refused, even one that is no feed. A bound on `_time` still works.
+- **Cost:** Any query of history with such a bound is refused, even one that is no feed.
 - **Tests:** The cases.
 - **What the check of computed bounds broke,** found by the tester of the fixes of SQL across databases (`stop_history_query_with_a_window_over_snapshots_is_taken_for_a_feed`):
   The alias of anything that mentioned `_snapshot`, as in a window's order, was taken for it. Now only that of the column, its cast, its `min` or `max`, or it plus or minus a constant is.
 - **What it missed,** from the same tester: A bound in a row, under `NOT` or beside `_snapshot - 1` is now seen (`wrong_feed_with_a_bound_in_a_row_or_under_not_is_not_checked`).
-- **Still open:** A bound that a column list calls `_snapshot` (`wrong_feed_with_a_bound_from_a_column_list_is_not_checked`, which is expected to fail), and other computations
+- **Left open until 0.4.0:** A bound that a column list calls `_snapshot` (`wrong_feed_with_a_bound_from_a_column_list_is_not_checked`), and other computations
   of `_snapshot`. No fix was tried. The check reads only the text, where `p(_snapshot)` may as well pass on history's own column, and a false refusal lasts for good. It needs the plan's columns.
+- **Closed in 0.4.0:** Older rows get updates, and bounds on `_snapshot`, `_time` and `_lsn` are judged on the plan. The guesses from the text that are described above are gone. See [the design](../feed-across-releases.md).

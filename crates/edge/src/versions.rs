@@ -91,6 +91,7 @@ mod tests {
             oldest_live: Version((n / 2).max(4) - 3),
             schema: Default::default(),
             plan: Default::default(),
+            restated: Vec::new(),
         };
         let all: Vec<_> = (2..540).map(|n| (Arc::new(version(n)), Timestamp(n.into()))).collect();
         let mut logged = Logged::default();

@@ -16,6 +16,12 @@ pub fn is_kept(n: i64) -> bool {
     n & (n - 1) == 0
 }
 
+/// The entries that are left once there have been `tip` of them, in order.
+pub fn live_entries(tip: i64) -> impl Iterator<Item = i64> {
+    let kept = (0..63).map(|power| 1 << power).take_while(move |n| *n <= tip - WINDOW);
+    kept.chain((tip - WINDOW + 1).max(1)..=tip)
+}
+
 pub fn blanks_ballast(version: u32) -> bool {
     version.is_multiple_of(3)
 }

@@ -17,6 +17,16 @@ impl Schema {
         self.tables.iter().find(|table| table.id == id)
     }
 
+    /// The tables of `earlier` whose rows have a value in a column that has been added since.
+    pub fn filled_since(&self, earlier: &Self) -> Vec<TableId> {
+        let is_filled = |table: &&Table| {
+            let Some(old) = earlier.table(table.id) else { return false };
+            let is_new = |column: &Column| old.columns.iter().all(|old| old.id != column.id);
+            table.columns.iter().any(|column| column.fills_older_rows() && is_new(column))
+        };
+        self.tables.iter().filter(is_filled).map(|table| table.id).collect()
+    }
+
     /// Names ignore ASCII case, as in SQLite.
     pub fn table_named(&self, name: &str) -> Option<&Table> {
         self.tables.iter().find(|table| table.name.eq_ignore_ascii_case(name))
@@ -47,6 +57,13 @@ pub struct Column {
     /// What a row that is older than the column shows.
     pub added_default: Value,
     pub generated: Option<Generated>,
+}
+
+impl Column {
+    /// Whether a row that is older than the column may show more than NULL in it.
+    pub fn fills_older_rows(&self) -> bool {
+        self.added_default != Value::Null || self.generated == Some(Generated::Virtual)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,4 +106,8 @@ pub struct AppVersion {
     pub schema: Schema,
     /// How to upgrade to this version and how it is stored. Only `tidewater-schema` reads it.
     pub plan: Bytes,
+    /// The tables whose older rows get an update in history when their database reaches this
+    /// version, since it gives them a value in a new column. Before 0.4.0 no version had any.
+    #[serde(default)]
+    pub restated: Vec<TableId>,
 }

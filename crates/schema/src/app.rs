@@ -171,14 +171,18 @@ impl App {
         from < self.0.last_change_of_data
     }
 
-    /// Whether upgrading from `from` changes rows, or tests them against a new rule. Even an idle
-    /// database should then try, so that a failure is known before its version is retired.
+    /// Whether upgrading from `from` changes rows, restates them, or tests them against a new rule.
+    /// Even an idle database should then try, so that the feed has its rows as they now read, and a
+    /// failure is known before its version is retired.
     pub fn reads_rows(&self, from: Version) -> bool {
         if from >= self.newest() || self.changes_data(from) {
             return from < self.newest();
         }
         *self.0.tested.lock().entry(from).or_insert_with(|| {
             let app = self.unpacked_from(from);
+            if app.versions().iter().any(|it| it.version > from && !it.restated.is_empty()) {
+                return true;
+            }
             let storage = |version| Some(Plan::of(app.version(version)?).ok()?.storage);
             storage(from).zip(storage(app.newest())).is_some_and(|(old, new)| may_fail(&old, &new))
         })

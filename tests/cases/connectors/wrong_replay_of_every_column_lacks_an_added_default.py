@@ -1,24 +1,27 @@
 """A consumer that replays `SELECT *` goes on across a new column, and lacks its default in older rows."""
 
-# H3. A column with no default gives older rows nothing, and so stops no consumer.
+# H3. A column with no default gives older rows nothing, and so makes no changes.
 
-from harness import Failure, cluster, finish
+from harness import cluster, finish
 
-FEED = "SELECT _db_id, * FROM history.jobs WHERE _snapshot > {} ORDER BY _db_id, _lsn, _seq"
+FEED = "SELECT _op, id, {} FROM history.jobs WHERE _snapshot > {} ORDER BY _db_id, _lsn, _seq"
+RELEASES = {
+    "a": [["insert", 2, None]],
+    "b DEFAULT 'open'": [["update", 1, "open"], ["update", 2, "open"], ["insert", 3, "open"]],
+    "c AS (id + 1)": [["update", 1, 2], ["update", 2, 3], ["update", 3, 4], ["insert", 4, 5]],
+    "d": [["insert", 5, None]],
+}
 
 with cluster("--lakes", 1) as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY);")
     c.create("acme", "field")
-    got = []
-    for version, column in enumerate(["a", "b DEFAULT 'open'", "c AS (id + 1)", "d"], 2):
-        c.rows("acme", f"INSERT INTO jobs(id) VALUES ({version})")
+    c.rows("acme", "INSERT INTO jobs VALUES (1)")
+    wrong = []
+    for version, (column, expected) in enumerate(RELEASES.items(), 2):
         c.lake("field", "SELECT 1")
         since = c.manage("POST", "lake/query", {"app": "field", "sql": "SELECT 1"})["snapshot"]
         c.publish("field", version, f"ALTER TABLE jobs ADD COLUMN {column};")
-        c.rows("acme", f"INSERT INTO jobs(id) VALUES (-{version})")
-        try:
-            got.append(f"{len(c.lake('field', FEED.format(since)))} change")
-        except Failure as failure:
-            got.append(failure.code)
-    expected = ["1 change", "PAST_RETENTION", "PAST_RETENTION", "1 change"]
-    finish(got == expected, f"expected {expected}, got {got}")
+        c.rows("acme", f"INSERT INTO jobs(id) VALUES ({version})")
+        got = [row[:3] for row in c.lake("field", FEED.format(f"{column[0]} AS new, *", since))]
+        wrong += [f"{column}: expected {expected}, got {got}"] * (got != expected)
+    finish(not wrong, "\n".join(wrong) or "older rows get an update for each value")

@@ -1,123 +1,301 @@
-//! Finds a lower bound on `_snapshot` that no scan can see, since a subquery or a join gives it.
+//! Finds the tables of history whose changes a query may take from some place on, although no scan
+//! is told where.
 //!
-//! One that is itself made of `_snapshot`, as in a join of history with history, is no consumer's
-//! place in the feed.
+//! A change's *position* is its `_snapshot`, `_time` or `_lsn`. Each is followed up the optimized
+//! plan, through all that is computed from it. A condition that it reaches is taken for a lower
+//! bound, unless it is one that the scan has as a constant, an upper bound, or a comparison with
+//! another position.
 
-use super::name_of;
-use crate::walk;
-use datafusion::sql::sqlparser::ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, Minus, Plus};
-use datafusion::sql::sqlparser::ast::*;
-use std::collections::HashSet;
-use std::convert::Infallible;
-use std::ops::ControlFlow;
+use crate::dialect::{implicit_cast, written_cast};
+use crate::tables::{Kind, LakeTable, Unseen, has_lower_bound};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchemaRef, Result};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::expr_rewriter::unnormalize_col;
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, Filter, Join, JoinType, LogicalPlan, Operator, TableScan,
+};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use tidewater_lake::layout::Envelope;
+use tidewater_model::TableId;
 
-pub const SNAPSHOT: &str = "_snapshot";
+/// Aggregates and windows whose value is that of one of their rows.
+const PICKING: [&str; 6] = ["min", "max", "first_value", "last_value", "lag", "lead"];
 
-pub fn computes_bound(statement: &Statement) -> bool {
-    let ours = HashSet::from([SNAPSHOT.into()]);
-    let mut names = Names { derived: ours.clone(), ours, is_borrowed: false };
-    let ControlFlow::Continue(()) = walk::visit(statement, &mut names);
-    any_expr(statement, |expr| match expr {
-        Expr::BinaryOp { left, op, right }
-        | Expr::AnyOp { left, compare_op: op, right, .. }
-        | Expr::AllOp { left, compare_op: op, right } => {
-            (matches!(op, Gt | GtEq | Eq) && names.is_bounded(left, right))
-                || (matches!(op, Lt | LtEq | Eq) && names.is_bounded(right, left))
+type Operation<'a> = (&'a Expr, Operator, &'a Expr);
+
+/// Tells each scan of history what bounds on it there may be, besides its own.
+pub fn note_unseen_bounds(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut finder = Finder::default();
+    finder.columns_of(&plan)?;
+    if finder.unseen.is_empty() {
+        return Ok(plan);
+    }
+    let note = |mut node: LogicalPlan| {
+        if let LogicalPlan::TableScan(scan) = &mut node
+            && let Some(table) = LakeTable::of(scan).filter(|it| it.kind == Kind::History)
+            && let Some(unseen) = finder.unseen.get(&table.id())
+        {
+            scan.source = provider_as_source(Arc::new(table.with_unseen(*unseen)));
         }
-        Expr::UnaryOp { op: UnaryOperator::Not, expr } => match unwrapped(expr) {
-            Expr::BinaryOp { left, op: Lt | LtEq, right } => names.is_bounded(left, right),
-            Expr::BinaryOp { left, op: Gt | GtEq, right } => names.is_bounded(right, left),
-            _ => false,
-        },
-        Expr::Between { expr, low, .. } => names.is_bounded(expr, low),
-        Expr::InSubquery { expr, subquery, .. } => {
-            names.is_ours(expr) && names.is_foreign(subquery)
+        Ok(Transformed::yes(node))
+    };
+    plan.transform_up_with_subqueries(note).data()
+}
+
+/// The positions that a value is made from. A live row's have no table.
+#[derive(Clone, Default)]
+struct Origin {
+    positions: BTreeSet<(Option<TableId>, Envelope)>,
+    /// Whether it may fall as they rise.
+    is_scrambled: bool,
+}
+
+impl Origin {
+    fn is_position(&self) -> bool {
+        !self.positions.is_empty()
+    }
+
+    fn join(mut self, other: Self) -> Self {
+        self.positions.extend(other.positions);
+        Self { is_scrambled: self.is_scrambled || other.is_scrambled, ..self }
+    }
+
+    fn scrambled(self) -> Self {
+        Self { is_scrambled: self.is_position(), ..self }
+    }
+}
+
+/// The columns that a node's expressions can name.
+#[derive(Default)]
+struct Scope(Vec<(DFSchemaRef, Vec<Origin>)>);
+
+impl Scope {
+    fn find(&self, column: &Column) -> Option<Origin> {
+        self.0
+            .iter()
+            .find_map(|(schema, all)| all.get(schema.maybe_index_of_column(column)?))
+            .cloned()
+    }
+
+    fn everything(&self) -> Origin {
+        self.0.iter().flat_map(|it| it.1.clone()).fold(Origin::default(), Origin::join).scrambled()
+    }
+
+    /// Each column, joined with those in the same place of the other inputs.
+    fn stacked(self) -> Vec<Origin> {
+        let join = |a: Vec<Origin>, b| a.into_iter().zip(b).map(|(a, b)| a.join(b)).collect();
+        self.0.into_iter().map(|it| it.1).reduce(join).unwrap_or_default()
+    }
+}
+
+#[derive(Default)]
+struct Finder {
+    unseen: BTreeMap<TableId, Unseen>,
+    /// The first term of each recursive query, by its name.
+    recursions: HashMap<String, Vec<Origin>>,
+}
+
+impl Finder {
+    /// Judges all of a plan's conditions on the way.
+    fn columns_of(&mut self, plan: &LogicalPlan) -> Result<Vec<Origin>> {
+        let mut scope = Scope::default();
+        for input in plan.inputs() {
+            scope.0.push((input.schema().clone(), self.columns_of(input)?));
+            if let LogicalPlan::RecursiveQuery(query) = plan {
+                self.recursions.insert(query.name.clone(), scope.0[0].1.clone());
+            }
         }
-        _ => false,
-    })
-}
-
-struct Names {
-    /// `_snapshot`, and the aliases that have its value.
-    ours: HashSet<String>,
-    /// Those, and the aliases of whatever mentions one, if only to sort by it.
-    derived: HashSet<String>,
-    /// Whether something else has the alias `_snapshot`.
-    is_borrowed: bool,
-}
-
-impl Names {
-    fn is_ours(&self, expr: &Expr) -> bool {
-        match unwrapped(expr) {
-            Expr::BinaryOp { left, op: Plus | Minus, right } => {
-                matches!(**right, Expr::Value(_)) && self.is_ours(left)
+        let computed: Vec<&Expr> = match plan {
+            LogicalPlan::TableScan(scan) => return Ok(self.scanned(scan)),
+            LogicalPlan::SubqueryAlias(_)
+            | LogicalPlan::Subquery(_)
+            | LogicalPlan::Union(_)
+            | LogicalPlan::RecursiveQuery(_) => return Ok(scope.stacked()),
+            LogicalPlan::Projection(it) => it.expr.iter().collect(),
+            LogicalPlan::Window(it) => it.window_expr.iter().collect(),
+            LogicalPlan::Aggregate(it) => {
+                let keys = grouping_set_to_exprlist(&it.group_expr)?;
+                let mut columns = self.origins(keys, &scope)?;
+                // Grouping sets add a column of their own.
+                let width = plan.schema().fields().len();
+                columns.resize(width - it.aggr_expr.len(), Origin::default());
+                columns.extend(self.origins(it.aggr_expr.iter().collect(), &scope)?);
+                return Ok(columns);
             }
-            Expr::Function(Function { args: FunctionArguments::List(list), .. }) => {
-                name_of(expr).is_some_and(|it| it == "min" || it == "max")
-                    && matches!(&list.args[..], [FunctionArg::Unnamed(FunctionArgExpr::Expr(it))] if self.is_ours(it))
+            LogicalPlan::Filter(filter) => {
+                self.judge_filter(filter, &scope).map(|()| Vec::new())?
             }
-            other => is_column_in(&self.ours, other),
+            LogicalPlan::Join(join) => self.judge_join(join, &scope).map(|()| Vec::new())?,
+            _ => {
+                self.origins(plan.expressions().iter().collect(), &scope)?;
+                Vec::new()
+            }
+        };
+        let names = plan.schema().columns();
+        let passed = names[..names.len() - computed.len()].iter().map(|name| match plan {
+            // What else a join has is the mark of a subquery.
+            LogicalPlan::Join(_) => scope.find(name).unwrap_or_default(),
+            _ => scope.find(name).unwrap_or_else(|| scope.everything()),
+        });
+        Ok(passed.chain(self.origins(computed, &scope)?).collect())
+    }
+
+    fn scanned(&self, scan: &TableScan) -> Vec<Origin> {
+        let table = LakeTable::of(scan);
+        let of_name = |name: &str| {
+            let Some(table) = &table else {
+                let first = self.recursions.get(scan.table_name.table())?;
+                return first.get(scan.source.schema().index_of(name).ok()?).cloned();
+            };
+            let position = table.envelope_named(name)?;
+            let of = (table.kind == Kind::History).then(|| table.id());
+            matches!(position, Envelope::Snapshot | Envelope::Time | Envelope::Lsn)
+                .then(|| Origin { positions: [(of, position)].into(), is_scrambled: false })
+        };
+        let fields = scan.projected_schema.fields().iter();
+        fields.map(|field| of_name(field.name()).unwrap_or_default()).collect()
+    }
+
+    fn origins(&mut self, exprs: Vec<&Expr>, scope: &Scope) -> Result<Vec<Origin>> {
+        exprs.into_iter().map(|expr| self.origin(expr, scope)).collect()
+    }
+
+    fn origin(&mut self, expr: &Expr, scope: &Scope) -> Result<Origin> {
+        if let Some((operand, to)) = implicit_cast(expr).or_else(|| written_cast(expr))
+            && (to.is_numeric() || to.is_temporal())
+        {
+            return self.origin(operand, scope);
+        }
+        let (function, arguments) = match expr {
+            Expr::Column(column) => return Ok(scope.find(column).unwrap_or_default()),
+            Expr::Alias(alias) => return self.origin(&alias.expr, scope),
+            Expr::Cast(cast) => return self.origin(&cast.expr, scope),
+            Expr::ScalarSubquery(it) => return Ok(self.columns_of(&it.subquery)?.swap_remove(0)),
+            Expr::BinaryExpr(it) => return self.combined((&it.left, it.op, &it.right), scope),
+            Expr::ScalarFunction(call)
+                if let (Some(operator), [left, right]) =
+                    (arithmetic(call.name()), &call.args[..]) =>
+            {
+                return self.combined((left, operator, right), scope);
+            }
+            // What their rows are sorted by is no part of their values.
+            Expr::AggregateFunction(call) => (call.func.name(), &call.params.args),
+            Expr::WindowFunction(call) => (call.fun.name(), &call.params.args),
+            _ => {
+                let mut all = Origin::default();
+                expr.apply_children(|part| {
+                    all = std::mem::take(&mut all).join(self.origin(part, scope)?);
+                    Ok(TreeNodeRecursion::Continue)
+                })?;
+                return Ok(all.scrambled());
+            }
+        };
+        let arguments = self.origins(arguments.iter().collect(), scope)?;
+        let all = arguments.into_iter().fold(Origin::default(), Origin::join);
+        Ok(match function {
+            "count" => Origin::default(),
+            _ if PICKING.contains(&function) => all,
+            _ => all.scrambled(),
+        })
+    }
+
+    /// How one position compares with another says nothing of where either is.
+    fn combined(&mut self, (left, operator, right): Operation, scope: &Scope) -> Result<Origin> {
+        let (left, right) = (self.origin(left, scope)?, self.origin(right, scope)?);
+        let compares = operator == Operator::Minus || is_comparison(operator);
+        Ok(match (operator, right.is_position()) {
+            (_, true) if compares && left.is_position() => Origin::default(),
+            (Operator::Plus, _) | (Operator::Minus, false) => left.join(right),
+            _ => left.join(right).scrambled(),
+        })
+    }
+
+    fn judge_filter(&mut self, filter: &Filter, scope: &Scope) -> Result<()> {
+        let mut below = &*filter.input;
+        while let LogicalPlan::Projection(_) | LogicalPlan::Filter(_) = below {
+            below = below.inputs()[0];
+        }
+        let is_seen = |condition: &Expr| {
+            let LogicalPlan::TableScan(scan) = below else { return false };
+            let bare = || unnormalize_col(condition.clone());
+            has_lower_bound(condition)
+                && scan.filters.iter().any(|it| unnormalize_col(it.clone()) == bare())
+        };
+        let mut unseen = split_conjunction(&filter.predicate).into_iter().filter(|it| !is_seen(it));
+        unseen.try_for_each(|condition| self.judge(condition, scope, true))
+    }
+
+    fn judge_join(&mut self, join: &Join, scope: &Scope) -> Result<()> {
+        use JoinType::{Inner, LeftSemi, RightSemi};
+        let keeps_matches = matches!(join.join_type, Inner | LeftSemi | RightSemi);
+        for (left, right) in &join.on {
+            self.compare((left, Operator::Eq, right), scope, keeps_matches)?;
+        }
+        join.filter.iter().try_for_each(|condition| self.judge(condition, scope, keeps_matches))
+    }
+
+    /// Where the rows that fail a condition are kept too, an upper bound may serve as a lower one.
+    fn judge(&mut self, condition: &Expr, scope: &Scope, keeps_matches: bool) -> Result<()> {
+        let origin = match condition {
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
+                self.judge(left, scope, keeps_matches)?;
+                return self.judge(right, scope, keeps_matches);
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) if is_comparison(*op) => {
+                return self.compare((left, *op, right), scope, keeps_matches);
+            }
+            Expr::IsNull(value) | Expr::IsNotNull(value) => {
+                Some(self.origin(value, scope)?).filter(|it| it.is_scrambled).unwrap_or_default()
+            }
+            other => self.origin(other, scope)?,
+        };
+        self.note(&origin);
+        Ok(())
+    }
+
+    fn compare(
+        &mut self,
+        (left, operator, right): Operation,
+        scope: &Scope,
+        keeps_matches: bool,
+    ) -> Result<()> {
+        let (left, right) = (self.origin(left, scope)?, self.origin(right, scope)?);
+        let (value, operator) = match (left.is_position(), right.is_position()) {
+            (true, true) => return Ok(()),
+            (true, false) => (left, Some(operator)),
+            (false, _) => (right, operator.swap()),
+        };
+        let is_upper = matches!(operator, Some(Operator::Lt | Operator::LtEq));
+        if !(is_upper && keeps_matches) || value.is_scrambled {
+            self.note(&value);
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, bounded: &Origin) {
+        for (table, position) in &bounded.positions {
+            let Some(table) = table else { continue };
+            let is_snapshot = *position == Envelope::Snapshot;
+            let found = if is_snapshot { Unseen::Snapshot } else { Unseen::TimeOrLsn };
+            let known = self.unseen.entry(*table).or_default();
+            *known = found.max(*known);
         }
     }
+}
 
-    fn are_in(&self, node: &impl Visit) -> bool {
-        any_expr(node, |part| is_column_in(&self.derived, part))
-    }
-
-    fn is_foreign(&self, bound: &impl Visit) -> bool {
-        self.is_borrowed || !self.are_in(bound)
-    }
-
-    fn is_bounded(&self, value: &Expr, bound: &Expr) -> bool {
-        let (value, bound) = (first_of_row(value), first_of_row(bound));
-        self.is_ours(value)
-            && any_expr(bound, |part| is_column(part) || matches!(part, Expr::Subquery(_)))
-            && self.is_foreign(bound)
+/// The dialect adds and subtracts times by functions, which are named by their signatures.
+fn arithmetic(function: &str) -> Option<Operator> {
+    match function.split_once('(')?.0 {
+        "+" => Some(Operator::Plus),
+        "-" => Some(Operator::Minus),
+        _ => None,
     }
 }
 
-impl Visitor for Names {
-    type Break = Infallible;
-
-    fn post_visit_select(&mut self, select: &Select) -> ControlFlow<Infallible> {
-        for item in &select.projection {
-            let SelectItem::ExprWithAlias { expr, alias } = item else { continue };
-            if self.is_ours(expr) {
-                self.ours.insert(alias.value.clone());
-            }
-            match self.are_in(expr) {
-                true => drop(self.derived.insert(alias.value.clone())),
-                false => self.is_borrowed |= alias.value == SNAPSHOT,
-            }
-        }
-        ControlFlow::Continue(())
-    }
-}
-
-fn is_column(expr: &Expr) -> bool {
-    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
-}
-
-fn is_column_in(names: &HashSet<String>, expr: &Expr) -> bool {
-    is_column(expr) && name_of(expr).is_some_and(|name| names.contains(&name))
-}
-
-fn unwrapped(expr: &Expr) -> &Expr {
-    match expr {
-        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } => unwrapped(inner),
-        other => other,
-    }
-}
-
-fn first_of_row(expr: &Expr) -> &Expr {
-    match expr {
-        Expr::Tuple(row) => row.first().unwrap_or(expr),
-        other => other,
-    }
-}
-
-fn any_expr(node: &impl Visit, test: impl Fn(&Expr) -> bool) -> bool {
-    let stop =
-        |it: &Expr| if test(it) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-    walk::visit_expressions(node, stop).is_break()
+fn is_comparison(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }

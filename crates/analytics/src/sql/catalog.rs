@@ -133,7 +133,7 @@ impl AppAt {
             for (_, kind, table) in self.relations().filter(|it| it.0 == schema_name) {
                 let mut columns = columns_of(&self.app, table, kind, named);
                 columns.iter_mut().for_each(|column| column.name.make_ascii_lowercase());
-                let provider = self.provider(table, kind, columns).for_words(words);
+                let provider = self.provider(table, kind, columns);
                 schema.register_table(table.name.to_ascii_lowercase(), Arc::new(provider))?;
             }
             catalog.register_schema(schema_name, Arc::new(schema))?;

@@ -1,6 +1,6 @@
 //! Plans one read-only statement against an app at one moment.
 
-use super::{AppAt, LIVE_SCHEMA, Statement};
+use super::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Statement};
 use crate::dialect::{self, Binder, Role, Uses};
 use crate::errors::{for_user, from_lake};
 use crate::memory::claim_for_sql;
@@ -11,7 +11,7 @@ use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::catalog::*;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{ParamValues, TableReference};
-use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
 use datafusion::prelude::SQLOptions;
@@ -260,14 +260,14 @@ impl Planner {
         let has_spellings = mixed::take_spellings(&mut parameters);
         let plan = plan.with_param_values(parameters)?;
         let mut plan = mixed::compare_by_keys(plan, &|scan| {
-            lake_table(scan).map_or(Ok(Vec::new()), |table| table.declared().map_err(from_lake))
+            LakeTable::of(scan).map_or(Ok(Vec::new()), |table| table.declared().map_err(from_lake))
         })?;
         if has_spellings {
             plan = mixed::without_spellings(checked(plan)?)?;
         }
         if mixed::CLASS_FUNCTIONS.iter().any(|name| self.statement.words.contains(name)) {
             let with_twins = |scan: &TableScan| {
-                Some(provider_as_source(Arc::new(lake_table(scan)?.with_twins()?)))
+                Some(provider_as_source(Arc::new(LakeTable::of(scan)?.with_twins()?)))
             };
             plan = mixed::recover_classes(checked(plan)?, &with_twins, tokens)?;
         }
@@ -286,7 +286,11 @@ impl Planner {
             plan = optimizer::resolve_grouping(plan, self.session.config_options())?;
         }
         let plan = self.session.optimize(&optimizer::guard_lists(plan)?)?;
-        let mut plan = optimizer::without_repeated_keys(optimizer::released(plan)?)?;
+        let mut plan = optimizer::released(plan)?;
+        if self.statement.words.contains(HISTORY_SCHEMA) {
+            plan = super::bounds::note_unseen_bounds(plan)?;
+        }
+        let mut plan = optimizer::without_repeated_keys(plan)?;
         if self.parallel {
             plan = repeatable::settle_windows(plan)?;
         }
@@ -354,15 +358,13 @@ fn wrapped(statement: &ast::Statement) -> parser::Statement {
     parser::Statement::Statement(Box::new(statement.clone()))
 }
 
-fn lake_table(scan: &TableScan) -> Option<LakeTable> {
-    source_as_provider(&scan.source).ok()?.downcast_ref::<LakeTable>().cloned()
-}
-
 /// Whether the query is `SELECT … FROM table`, perhaps with a limit. The lake's own order is as
 /// repeatable as a sort, and lets such a query stream at once and stop early.
 fn lists_live_rows(plan: &LogicalPlan) -> bool {
     match plan {
-        LogicalPlan::TableScan(scan) => lake_table(scan).is_some_and(|t| t.kind != Kind::History),
+        LogicalPlan::TableScan(scan) => {
+            LakeTable::of(scan).is_some_and(|t| t.kind != Kind::History)
+        }
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
             plan.inputs().into_iter().all(lists_live_rows)
         }
@@ -373,7 +375,7 @@ fn lists_live_rows(plan: &LogicalPlan) -> bool {
 fn in_stored_order(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
     plan.transform_up(|mut node| {
         if let LogicalPlan::TableScan(scan) = &mut node
-            && let Some(table) = lake_table(scan)
+            && let Some(table) = LakeTable::of(scan)
         {
             scan.source = provider_as_source(Arc::new(table.in_stored_order()));
         }

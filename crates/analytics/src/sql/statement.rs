@@ -1,7 +1,6 @@
 //! Parses SQL. Names ignore ASCII case, quoted or not, as in SQLite: all are folded to lower case
 //! here, and the result's columns get their spelling back at the end.
 
-use super::bounds::{SNAPSHOT, computes_bound};
 use super::expansion::{MAX_DEPTH, measure};
 use super::rows::RowValues;
 use super::using::SharedColumns;
@@ -40,12 +39,8 @@ pub struct Words {
     capitals: HashMap<Location, String>,
     /// Those that don't follow `history.`.
     outside_history: HashSet<String>,
-    /// Those that stand as a column in an expression.
-    columns: HashSet<String>,
     /// Whether it may take columns that it doesn't name, as `SELECT *` does.
     pub takes_any: bool,
-    /// Whether a subquery or a join gives it a lower bound on `_snapshot`.
-    pub computes_bound: bool,
     /// How many words, values and signs it has, or has once all that it repeats is written out.
     pub tokens: usize,
 }
@@ -53,11 +48,6 @@ pub struct Words {
 impl Words {
     pub fn contains(&self, word: &str) -> bool {
         self.all.contains(word)
-    }
-
-    /// The columns of a `USING` are in no expression, so beside one any word counts.
-    pub fn may_name_column(&self, word: &str) -> bool {
-        self.columns.contains(word) || (self.contains("using") && self.contains(word))
     }
 
     pub fn may_read_live(&self, table: &str, column: &str) -> bool {
@@ -116,8 +106,7 @@ impl Statement {
         }
         let measured = |(ast, words): (&ast::Statement, Words)| {
             let tokens = words.tokens.max(measure(std::slice::from_ref(ast))?);
-            let computes_bound = words.contains(SNAPSHOT) && computes_bound(ast);
-            Ok(Arc::new(Words { tokens, columns: columns_in(ast), computes_bound, ..words }))
+            Ok(Arc::new(Words { tokens, ..words }))
         };
         let words = parsed.iter().zip(words).map(measured).collect::<Result<Vec<_>>>()?;
         if let ControlFlow::Break(error) = walk::visit(&parsed, &mut SharedColumns) {
@@ -128,20 +117,6 @@ impl Statement {
         }
         Ok(parsed.into_iter().zip(words).map(|(ast, words)| Self { ast, words }).collect())
     }
-}
-
-fn columns_in(statement: &ast::Statement) -> HashSet<String> {
-    let mut columns = HashSet::new();
-    let _: ControlFlow<()> = walk::visit_expressions(statement, |expr| {
-        let name = match expr {
-            ast::Expr::Identifier(name) => Some(name),
-            ast::Expr::CompoundIdentifier(parts) => parts.last(),
-            _ => None,
-        };
-        columns.extend(name.map(|it| it.value.to_ascii_lowercase()));
-        ControlFlow::Continue(())
-    });
-    columns
 }
 
 fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {

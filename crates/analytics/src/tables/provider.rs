@@ -2,18 +2,18 @@
 
 use super::pushdown::Bounds;
 use super::rekeyed::FeedKey;
-use super::remade::Follower;
+use super::remade::{Follower, Unseen};
 use super::{Column, LakeScan, Namesakes, Reader, ScanSpec, Slice, Source};
 use crate::computed::{ClassesHeld, Computed, Generator, ViewQuery, held_by};
 use crate::dialect::Role;
 use crate::errors::from_lake;
 use crate::mixed::{self, Collation, Conversion, Declared};
-use crate::sql::Words;
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::Result;
-use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableType};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::{Expr, TableProviderFilterPushDown, TableScan, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::try_join_all;
 use std::cell::LazyCell;
@@ -23,7 +23,7 @@ use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
 use tidewater_lake::{ALL_DATABASES, AddedDefault, App, Rows, Scan, View};
 use tidewater_model::schema::Table;
-use tidewater_model::{ColumnId, DbId, Error, ShardId, StorageClass};
+use tidewater_model::{ColumnId, DbId, Error, ShardId, StorageClass, TableId};
 use tidewater_schema::retyped_columns;
 use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::affinity::Affinity;
@@ -51,7 +51,7 @@ pub struct LakeTable {
     pub kind: Kind,
     columns: Vec<Column>,
     in_stored_order: bool,
-    follower: Follower,
+    unseen: Unseen,
 }
 
 impl LakeTable {
@@ -72,13 +72,29 @@ impl LakeTable {
             kind,
             columns,
             in_stored_order: false,
-            follower: Follower::default(),
+            unseen: Unseen::None,
         }
     }
 
-    /// For a query that has these words.
-    pub fn for_words(self, words: &Words) -> Self {
-        Self { follower: Follower::of(&self.table, words), ..self }
+    /// `None` for a scan of anything else, such as a series.
+    pub fn of(scan: &TableScan) -> Option<Self> {
+        source_as_provider(&scan.source).ok()?.downcast_ref::<Self>().cloned()
+    }
+
+    pub fn id(&self) -> TableId {
+        self.table.id
+    }
+
+    /// Which of Tidewater's own columns has this name.
+    pub fn envelope_named(&self, name: &str) -> Option<Envelope> {
+        match self.columns.iter().find(|column| column.name == name)?.source {
+            Source::Envelope(column) => Some(column),
+            _ => None,
+        }
+    }
+
+    pub fn with_unseen(self, unseen: Unseen) -> Self {
+        Self { unseen, ..self }
     }
 
     /// How a home would compare each column, under the newest version at the table's moment.
@@ -230,6 +246,16 @@ impl LakeTable {
         try_join_all(found.into_iter().map(slice).collect::<Vec<_>>()).await
     }
 
+    /// Refuses a scan that may follow the feed across a release that no change tells of.
+    async fn check_feed(&self, scan: &mut Scan) -> Result<Option<FeedKey>, Error> {
+        if self.kind != Kind::History {
+            return Ok(None);
+        }
+        let follower = Follower::of(&self.reader.lake, &self.app, scan, self.unseen).await?;
+        follower.check_names(&self.reader.lake, &self.app, &self.table, scan).await?;
+        FeedKey::of(&self.app, &self.table, &follower, scan)
+    }
+
     fn lake_scan(&self, columns: &[Column], bounds: &Bounds) -> Scan {
         let envelope: BTreeSet<_> = columns.iter().filter_map(|c| c.source.envelope()).collect();
         let shreds: BTreeSet<_> = columns.iter().flat_map(|c| c.source.shreds()).copied().collect();
@@ -295,10 +321,7 @@ impl TableProvider for LakeTable {
         };
         let bounds = Bounds::of(filters);
         let mut scan = self.lake_scan(&columns, &bounds);
-        let (lake, follower) = (&self.reader.lake, &self.follower);
-        follower.check_names(lake, &self.app, &self.table, &scan).await.map_err(from_lake)?;
-        let feed_key = FeedKey::of(lake, &self.app, &self.table, follower, &mut scan).await;
-        let feed_key = feed_key.map_err(from_lake)?;
+        let feed_key = self.check_feed(&mut scan).await.map_err(from_lake)?;
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
         let computed = self.computed(&ids, &mut scan).map_err(from_lake)?;
         let names = bounds.names.as_ref().filter(|names| names.len() <= MAX_NAMES_TO_FIND);

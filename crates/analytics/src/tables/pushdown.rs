@@ -33,6 +33,12 @@ impl Bounds {
     }
 }
 
+/// Whether a scan that has this filter knows from which snapshot or time on its changes are wanted.
+pub fn has_lower_bound(filter: &Expr) -> bool {
+    let bounds = Bounds::of([filter]);
+    bounds.after_snapshot.is_some() || bounds.after_time.is_some()
+}
+
 fn names(filter: &Expr) -> Option<BTreeSet<String>> {
     let text = |value: &ScalarValue| Some(value.try_as_str()??.to_owned());
     match filter {

@@ -130,12 +130,16 @@ impl SharedScan {
         Arc::new(Self { reader, scan, plain, picks: OnceCell::new() })
     }
 
-    /// The rows of every `parts`th row group, from the `part`th.
+    /// The rows of every `parts`th row group, from the `part`th. The first part also has the changes
+    /// that are in no file.
     pub fn part(
         self: Arc<Self>,
         part: usize,
         parts: usize,
     ) -> impl Stream<Item = Result<RecordBatch>> + Send {
+        let restated = (part == 0 && self.scan.rows != Rows::Live)
+            .then(|| self.reader.lake.restated(self.scan.clone()).map_err(from_lake));
+        let restated = stream::iter(restated).flatten().map_ok(|batch| vec![batch]);
         let reads = async move {
             let picks = self.picks.get_or_try_init(|| self.reader.pick(&self.scan)).await;
             let picks = picks.map_err(from_lake)?.clone();
@@ -161,7 +165,7 @@ impl SharedScan {
         };
         // With its files cached a scan never waits, and would keep its thread from other queries,
         // and from sending this query's tasks to other nodes.
-        let groups = stream::once(reads).try_flatten().then(async |group| {
+        let groups = stream::once(reads).try_flatten().chain(restated).then(async |group| {
             tokio::task::yield_now().await;
             group
         });

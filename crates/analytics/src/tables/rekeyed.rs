@@ -11,7 +11,7 @@ use datafusion::common::Result;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use tidewater_lake::layout::{Envelope, op_number};
-use tidewater_lake::{App, Cut, Lake, Rows, Scan};
+use tidewater_lake::{App, Lake, Scan};
 use tidewater_model::changes::Op;
 use tidewater_model::schema::{AppVersion, Table};
 use tidewater_model::{Code, ColumnId, Error, Version};
@@ -28,27 +28,18 @@ pub struct FeedKey {
 impl FeedKey {
     /// `None` for a scan that can't be a replay. Refuses one that goes on from before a change of
     /// key. Otherwise `scan` is changed to read what [`FeedKey::check`] needs.
-    pub async fn of(
-        lake: &Lake,
+    pub fn of(
         app: &App,
         table: &Table,
         follower: &Follower,
         scan: &mut Scan,
     ) -> Result<Option<Self>, Error> {
-        let Rows::Changes { after_snapshot, .. } = scan.rows else { return Ok(None) };
-        let is_in_order = after_snapshot.is_some()
-            || follower.computes_bound
-            || scan.envelope.contains(&Envelope::Sequence);
-        if !is_in_order || !scan.envelope.contains(&Envelope::Op) || scan.shreds.is_empty() {
+        if !follower.replays || !scan.envelope.contains(&Envelope::Op) || scan.shreds.is_empty() {
             return Ok(None);
         }
         let (columns, version) = (table.primary_key.clone(), app.version.version);
         let key = Self { table: table.name.clone(), columns, version };
-        if let Some(after) = after_snapshot.filter(|it| it.0 > 0 && *it < scan.cut.snapshot)
-            && let Some(then) = lake.app(&app.version.app_name, Cut::at(after)).await?
-        {
-            key.compare(&then.version, scan)?;
-        }
+        follower.versions.iter().try_for_each(|then| key.compare(then, scan))?;
         if !scan.envelope.contains(&Envelope::Version) {
             scan.envelope.push(Envelope::Version);
         }

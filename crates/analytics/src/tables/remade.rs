@@ -1,37 +1,71 @@
 //! A release can give a table's or a column's name to another. No change in the feed says so, and a
 //! consumer that went on by name would keep what the old one held. Nor does a change say that a
-//! virtual column is now computed otherwise, or that older rows have a value in a new column.
+//! virtual column is now computed otherwise, or that a version from before 0.4.0 has given older
+//! rows a value in a new column.
 
-use crate::sql::Words;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use tidewater_lake::layout::Envelope;
 use tidewater_lake::{App, Cut, Lake, Rows, Scan};
 use tidewater_model::schema::{AppVersion, Column, Generated, Table};
-use tidewater_model::{Code, ColumnId, Result, Value, Version};
+use tidewater_model::{Code, ColumnId, Error, Result, Version};
 use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 
-/// What a query that may follow the feed expects of one table.
-#[derive(Clone, Default)]
+/// A lower bound that a query may have on a table's changes, and that its scans aren't told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Unseen {
+    #[default]
+    None,
+    TimeOrLsn,
+    Snapshot,
+}
+
+/// Where a consumer that sends a scan of history may have left off.
 pub struct Follower {
-    /// The columns whose values in older rows it counts on.
-    wanted: Vec<ColumnId>,
-    /// Whether it has a lower bound on `_snapshot` that is known only as it runs.
-    pub computes_bound: bool,
+    /// The app's earlier versions that may have been the newest there, the latest first.
+    pub versions: Vec<Arc<AppVersion>>,
+    /// Whether it is bounded by `_snapshot` or reads `_seq`, as the manual's feed is and does.
+    pub replays: bool,
+    /// The version at its constant bound.
+    at_bound: Option<Arc<AppVersion>>,
 }
 
 impl Follower {
-    /// One that only looks at every column goes on when another is added. A replay needs `_seq`.
-    pub fn of(table: &Table, words: &Words) -> Self {
-        let replays_all = words.takes_any && words.may_name_column("_seq");
-        let is_wanted =
-            |it: &&Column| replays_all || words.may_name_column(&it.name.to_ascii_lowercase());
-        let wanted = table.columns.iter().filter(is_wanted).map(|it| it.id).collect();
-        Self { wanted, computes_bound: words.computes_bound }
+    pub async fn of(lake: &Lake, app: &App, scan: &Scan, unseen: Unseen) -> Result<Self> {
+        let (after_snapshot, after_time) = match scan.rows {
+            Rows::Changes { after_snapshot, after_time } => (after_snapshot, after_time),
+            Rows::Live => (None, None),
+        };
+        let cuts = [
+            after_snapshot.map(|it| Cut { snapshot: it.min(scan.cut.snapshot), ..scan.cut }),
+            after_time.map(|it| Cut {
+                time: Some(scan.cut.time.map_or(it, |to| to.min(it))),
+                ..scan.cut
+            }),
+        ];
+        let (now, mut found) = (&app.version, Vec::new());
+        for cut in cuts.into_iter().flatten().filter(|cut| cut.snapshot.0 > 0) {
+            found.extend(lake.app(&now.app_name, cut).await?.map(|then| then.version));
+        }
+        let at_bound = found.into_iter().max_by_key(|it| (it.app, it.version));
+        let mut versions = Vec::new();
+        if unseen != Unseen::None {
+            let passed = at_bound.as_ref().filter(|it| it.app == now.app);
+            for version in (passed.map_or(0, |it| it.version.0) + 1..now.version.0).rev() {
+                versions.push(lake.version(now.app, Version(version)).await?);
+            }
+        }
+        versions
+            .extend(at_bound.clone().filter(|it| (it.app, it.version) != (now.app, now.version)));
+        let replays = after_snapshot.is_some()
+            || unseen == Unseen::Snapshot
+            || scan.envelope.contains(&Envelope::Sequence);
+        Ok(Self { versions, replays, at_bound })
     }
 
-    /// Refuses a scan of the changes since a snapshot at which a name that it reads meant another
-    /// thing. A computed bound may be any snapshot that the scan reaches back to.
+    /// Refuses a scan of the changes since a place at which a name that it reads meant another thing.
     pub async fn check_names(
         &self,
         lake: &Lake,
@@ -39,70 +73,62 @@ impl Follower {
         table: &Table,
         scan: &Scan,
     ) -> Result<()> {
-        let Rows::Changes { after_snapshot, .. } = scan.rows else { return Ok(()) };
-        let (now, mut oldest) = (&app.version, Version(1));
-        if let Some(after) = after_snapshot.filter(|it| it.0 > 0) {
-            if after >= scan.cut.snapshot {
-                return Ok(());
+        let is_read = |column: &&Column| scan.shreds.iter().any(|it| it.column == column.id);
+        let read = Vec::from_iter(table.columns.iter().filter(is_read));
+        for then in self.versions.iter().rev() {
+            let renamed = || then.schema.table(table.id).filter(|_| then.app == scan.app);
+            let Some(old) = then.schema.table_named(&table.name).or_else(renamed) else { continue };
+            if (then.app, old.id) != (scan.app, table.id) {
+                return Err(self.refusal(then, &format!("replaced the table {}", table.name)));
             }
-            if let Some(then) = lake.app(&now.app_name, Cut::at(after)).await? {
-                if let Some(what) = self.remade(&then.version, now, table, scan) {
-                    return Err(Code::PastRetention.error(format!(
-                        "a release has {what} since snapshot {after}, and no change says so: read \
-                         the whole table again, and follow its changes from the snapshot of that reply"
-                    )));
-                }
-                if then.version.app == now.app {
-                    oldest = then.version.version;
-                }
-            }
-        }
-        if !self.computes_bound {
-            return Ok(());
-        }
-        for version in (oldest.0..now.version.0).rev().map(Version) {
-            if let Some(what) =
-                self.remade(&*lake.version(now.app, version).await?, now, table, scan)
-            {
-                return Err(Code::PastRetention.error(format!(
-                    "a release has {what} since version {version}, and no change says so. A lower \
-                     bound from a subquery or a join may be older than that: give the bound on \
-                     _snapshot as a constant or a parameter"
-                )));
+            for new in &read {
+                let verb = match former(old, new) {
+                    Some(was) if is_replaced((old, was), (table, new)) => "replaced",
+                    None if self.replays && is_filled_unseen(lake, app, table, new).await? => {
+                        "given older rows a value in"
+                    }
+                    _ => continue,
+                };
+                let what = format!("{verb} the column {} of {}", new.name, table.name);
+                return Err(self.refusal(then, &what));
             }
         }
         Ok(())
     }
 
-    /// What has been done, since `then`, to the table or to a column that the scan reads.
-    fn remade(
-        &self,
-        then: &AppVersion,
-        now: &AppVersion,
-        table: &Table,
-        scan: &Scan,
-    ) -> Option<String> {
-        let renamed = || then.schema.table(table.id).filter(|_| then.app == now.app);
-        let old = then.schema.table_named(&table.name).or_else(renamed)?;
-        if (then.app, old.id) != (now.app, table.id) {
-            return Some(format!("replaced the table {}", table.name));
-        }
-        let mut read =
-            table.columns.iter().filter(|it| scan.shreds.iter().any(|s| s.column == it.id));
-        read.find_map(|new| {
-            let namesake = old.columns.iter().find(|old| old.name.eq_ignore_ascii_case(&new.name));
-            let is_virtual = new.generated == Some(Generated::Virtual);
-            let verb = match namesake.or_else(|| old.columns.iter().find(|old| old.id == new.id)) {
-                Some(was) => (was.id != new.id
-                    || (is_virtual && recipe(old, was) != recipe(table, new)))
-                .then_some("replaced"),
-                None => (self.wanted.contains(&new.id)
-                    && (is_virtual || new.added_default != Value::Null))
-                    .then_some("given older rows a value in"),
-            };
-            Some(format!("{} the column {} of {}", verb?, new.name, table.name))
-        })
+    fn refusal(&self, then: &Arc<AppVersion>, what: &str) -> Error {
+        let advice = match self.at_bound.as_ref().is_some_and(|it| Arc::ptr_eq(it, then)) {
+            true => {
+                "read the whole table again, and follow its changes from the snapshot of that reply"
+            }
+            false => {
+                "the query's condition on _snapshot, _time or _lsn may be a lower bound from before \
+                 that, so add a later one on _snapshot or _time, as a constant or a parameter"
+            }
+        };
+        Code::PastRetention.error(format!(
+            "a release has {what} since version {}, and no change says so: {advice}",
+            then.version
+        ))
     }
+}
+
+/// The column that a consumer knew by this one's name, or else under another name.
+fn former<'a>(old: &'a Table, new: &Column) -> Option<&'a Column> {
+    let namesake = old.columns.iter().find(|old| old.name.eq_ignore_ascii_case(&new.name));
+    namesake.or_else(|| old.columns.iter().find(|old| old.id == new.id))
+}
+
+fn is_replaced((old, was): (&Table, &Column), (table, new): (&Table, &Column)) -> bool {
+    let is_virtual = new.generated == Some(Generated::Virtual);
+    was.id != new.id || (is_virtual && recipe(old, was) != recipe(table, new))
+}
+
+async fn is_filled_unseen(lake: &Lake, app: &App, table: &Table, new: &Column) -> Result<bool> {
+    if !new.fills_older_rows() {
+        return Ok(false);
+    }
+    Ok(!lake.version(app.version.app, new.added_in).await?.restated.contains(&table.id))
 }
 
 /// All that a generated column's values follow from: for itself and each column that it reads, the

@@ -144,6 +144,7 @@ impl Lab {
             oldest_live: Version(1),
             schema: Schema { tables, objects: Vec::new() },
             plan: Default::default(),
+            restated: Vec::new(),
         });
     }
 

@@ -131,3 +131,26 @@ async fn results_come_as_json_csv_or_parquet() {
     let present = |name| batch[name].len() - batch[name].null_count();
     assert_eq!(["id", "v_integer", "v_real", "v_text", "v_blob"].map(present), [5, 0, 1, 2, 1]);
 }
+
+/// The lab's versions restate no table, like those of 0.3.1.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_is_refused_across_a_default_that_made_no_updates() {
+    let (mut lab, sql) = lab_with(vec![table(1, "jobs", &["id"])]).await;
+    lab.write(1, 1, Insert, json!([[1]]));
+    let since = lab.commit().await;
+    let then = lab.complete().await;
+    let mut wider = table(1, "jobs", &["id", "priority"]);
+    (wider.columns[1].added_in, wider.columns[1].added_default) = (Version(2), 5.into());
+    lab.publish(vec![wider]);
+    lab.log(1, Event::Upgrade, Vec::new());
+    lab.write(1, 1, Insert, json!([[2, 7]]));
+    lab.commit().await;
+
+    let [by_snapshot, by_time] = [format!("_snapshot > {since}"), format!("_time > '{then}'")];
+    let feed = |columns, bound| format!("SELECT {columns} FROM history.jobs WHERE {bound}");
+    for query in [feed("*", &by_snapshot), feed("_seq, priority", &by_time)] {
+        assert_eq!(sql.reply(&query, Json::Null).await["code"], "PAST_RETENTION", "{query}");
+    }
+    assert_eq!(sql.rows(&feed("id", &by_snapshot)).await, json!([[2]]));
+    assert_eq!(sql.rows(&feed("priority", &by_time)).await, json!([[7]]));
+}

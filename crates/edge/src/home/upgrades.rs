@@ -1,5 +1,5 @@
 //! Logs versions, and upgrades databases to them: when a request needs it, and by a slow sweep when
-//! a version changes rows, or has a rule that they may break.
+//! a version changes rows, gives them a value in a new column, or has a rule that they may break.
 //!
 //! An upgrade is a record of its own. One that fails leaves its database serving at the version that
 //! it reached, and is tried again once the database or its app has changed. One that is too large for memory

@@ -62,10 +62,11 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         Call::Look(look) => check_look(event, look, table, facts),
         Call::Feed { after, .. } => {
             facts.ledger.check_feed(line, *after, table, report);
-            let inserts = table.rows.iter().filter(|row| table.cell(row, "_op") == "insert");
-            inserts.into_iter().try_for_each(|row| {
+            let written = table.rows.iter().filter(|row| table.cell(row, "_op") != "delete");
+            written.into_iter().try_for_each(|row| {
                 let db = table.cell(row, "_db").as_str().unwrap_or_default();
-                check_row(db, table, row, true, facts)
+                // An update has its upgrade's record, and the entry's values.
+                check_row(db, table, row, table.cell(row, "_op") == "insert", facts)
             })
         }
         _ => Ok(()),
@@ -158,8 +159,7 @@ fn check_rows(
 ) -> Result<(), Finding> {
     let mut found: Vec<_> = rows.iter().map(|row| table.cell(row, "n").as_i64()).collect();
     found.sort();
-    let kept = (0..63).map(|power| 1 << power).take_while(|n| *n <= tip - app::WINDOW);
-    let live = kept.chain((tip - app::WINDOW + 1).max(1)..=tip);
+    let live = app::live_entries(tip);
     let tip_tag = facts.ledger.entry(db, tip).map(|entry| entry.tag);
     let has_tip = |row: &&Vec<Value>| tip_tag.is_none_or(|tag| table.cell(row, "tip_tag") == tag);
     if !found.iter().copied().eq(live.map(Some)) || !rows.iter().all(has_tip) {
@@ -174,7 +174,7 @@ fn check_row(
     db: &str,
     table: &Table,
     row: &[Value],
-    is_from_lake: bool,
+    has_its_record: bool,
     facts: &Facts,
 ) -> Result<(), Finding> {
     let n = table.cell(row, "n").as_i64().unwrap_or_default();
@@ -190,7 +190,7 @@ fn check_row(
     if table.columns.contains(&extra) {
         expected.push((Promise::Versions, &extra, app::stored_extra(write, version)));
     }
-    if is_from_lake {
+    if has_its_record {
         expected.push((Promise::Versions, "_schema_version", json!(write.version)));
         expected.push((Promise::Repeatable, "_lsn", json!(entry.lsn)));
         if table.time(row) != Some(entry.time) {

@@ -48,6 +48,7 @@ pub fn check(path: &Path) -> Result<Report> {
         health.take(line, &event, &mut report);
     }
     let facts = Facts { header, ledger, writes, releases, health };
+    facts.ledger.check_upgrades(&facts.releases, &mut report);
     writes::check(&facts, &mut report);
     bulk.check(facts.header.skew, &mut report);
     order.check(&facts, &mut report);

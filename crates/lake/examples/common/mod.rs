@@ -130,6 +130,7 @@ pub fn opening(time: Timestamp) -> Shipment {
         oldest_live: Version(1),
         schema: Schema { tables: (1..).zip(TABLES).map(table).collect(), objects: Vec::new() },
         plan: Default::default(),
+        restated: Vec::new(),
     };
     let (versions, groups) = (vec![(Arc::new(version), time)], vec![(GROUP, GroupNews::Register)]);
     Shipment { versions, groups, ..Shipment::default() }

@@ -4,9 +4,12 @@
 //! changes are the database's log, its live rows at any cut are the database's state then, and its
 //! newest base is the checkpoint of the watermarks. Retention keeps live rows, and so keeps those.
 
+use super::Columns;
+use crate::layout::Envelope;
 use crate::manifest::Lane;
 use crate::objects::{Fault, Outcome};
 use crate::{LoggedRecord, StoredRow};
+use arrow::array::RecordBatch;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use tidewater_formats::{Format, stored};
@@ -28,6 +31,8 @@ pub const COPY_ROW: i64 = 3;
 
 const EPOCH: ColumnId = ColumnId(1);
 const DETAIL: ColumnId = ColumnId(2);
+/// All that [`StoredRow::logged_record`] reads.
+pub const EVENT_COLUMNS: [ColumnId; 2] = [EPOCH, DETAIL];
 /// The hash of a write's idempotency key, and when that expires.
 const KEY: [ColumnId; 2] = [ColumnId(3), ColumnId(4)];
 /// The keys that a reseed has brought back.
@@ -98,6 +103,15 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
         push_detail(fields, schema);
         add(Lane::LOG_TABLE, OWN_SCHEMA_ROW, fields);
     }
+}
+
+/// The places in a batch of the log of the records that aren't writes.
+pub fn events_in(batch: &RecordBatch) -> impl Iterator<Item = usize> {
+    let rows = batch.longs(Envelope::Rowid).iter().zip(batch.binaries(Envelope::Residual));
+    rows.enumerate().filter_map(|(place, (rowid, fields))| {
+        let has_event = Row(fields?).fields().any(|field| field.0 == DETAIL);
+        (*rowid == POSITION_ROW && has_event).then_some(place)
+    })
 }
 
 pub fn holds_keys(column: ColumnId) -> bool {

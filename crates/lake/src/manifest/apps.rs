@@ -22,6 +22,9 @@ pub struct AppIndex {
     /// From version 1, without gaps. The definitions are objects of their own.
     pub versions: Vec<Since>,
     pub held: BTreeMap<(TableId, Held), Since>,
+    /// The tables that each version restates, so that no reader has to load every definition.
+    #[serde(default)]
+    pub restated: Vec<(Version, TableId)>,
 }
 
 /// Something that a column has held, and that bears on the type that analysts see.
@@ -56,6 +59,12 @@ impl Apps {
 }
 
 impl AppIndex {
+    /// The versions that restate a table, each with the snapshot that brought it.
+    pub fn restating(&self, table: TableId) -> impl Iterator<Item = (Version, SnapshotId)> {
+        let its = self.restated.iter().filter(move |it| it.1 == table);
+        its.map(|(version, _)| (*version, self.versions[version.0 as usize - 1].snapshot))
+    }
+
     pub fn version_at(&self, cut: Cut) -> Option<Version> {
         let place = self.versions.iter().rposition(|since| since.holds_at(cut))?;
         Some(Version(place as u32 + 1))

@@ -192,6 +192,7 @@ impl Draft {
             None => {
                 index.name.clone_from(&version.app_name);
                 index.versions.push(Since { snapshot: self.head.snapshot, time });
+                index.restated.extend(version.restated.iter().map(|it| (version.version, *it)));
                 self.objects.push((version_path(version.app, version.version), version.encode()));
             }
         }

@@ -32,8 +32,13 @@ pub(crate) fn merge(
     let (want, schema) = (Arc::new(want.clone()), want.merge_schema());
     let readers = sources.into_iter().filter(|source| !source.files.is_empty());
     let readers = readers.map(|source| SourceReader::new(want.clone(), schema.clone(), source));
-    let streams: Vec<_> =
-        readers.map(|reader| Cursor::open(reader.batches(objects.clone()))).collect();
+    let parts = readers.map(|reader| reader.batches(objects.clone())).collect();
+    merge_in_order(Want::clone(&want), parts, ended)
+}
+
+/// As [`merge`], of streams that are each in order. A later one has the later changes of any key.
+pub(super) fn merge_in_order(want: Want, parts: Vec<Batches>, ended: Option<Ended>) -> Batches {
+    let streams: Vec<_> = parts.into_iter().map(Cursor::open).collect();
     let start = async move {
         let cursors = stream::iter(streams).buffered(2 * CONCURRENCY);
         let cursors: Vec<_> = cursors.try_collect().await?;

@@ -7,6 +7,7 @@ mod old_text;
 pub(crate) mod part;
 pub(crate) mod plan;
 mod record;
+mod restated;
 pub(crate) mod scan;
 pub(crate) mod source;
 mod types;

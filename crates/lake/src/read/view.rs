@@ -184,7 +184,10 @@ impl Lake {
         Ok(Some(app))
     }
 
-    async fn app_index(&self, snapshot: SnapshotId) -> Outcome<Arc<crate::manifest::Apps>> {
+    pub(super) async fn app_index(
+        &self,
+        snapshot: SnapshotId,
+    ) -> Outcome<Arc<crate::manifest::Apps>> {
         let read = |head: Arc<Head>| async move { self.objects.apps(&head).await };
         self.objects.planned(snapshot, read).await
     }

@@ -116,6 +116,7 @@ impl World {
             oldest_live: Version(number),
             schema: Schema { tables, objects: Vec::new() },
             plan: Default::default(),
+            restated: Vec::new(),
         };
         self.versions.push((Arc::new(version), self.clock.advance(Duration::from_micros(1))));
     }

@@ -136,6 +136,7 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
         sql: migration.sql.clone(),
         locked: migration.locked.unwrap_or(last.is_some_and(|last| last.locked)),
         oldest_live,
+        restated: schema.filled_since(&first),
         schema,
         plan: plan.encode(),
     });

@@ -51,6 +51,14 @@ fn fed_rows(event: &mut Event) -> Option<&mut Table> {
     }
 }
 
+/// A piece of the feed, and the place of an update in it that isn't its upgrade's only one.
+fn fed_updates(event: &mut Event) -> Option<(&mut Table, usize)> {
+    let table = fed_rows(event)?;
+    let is_it = |row: &Vec<_>| table.cell(row, "_op") == "update" && table.cell(row, "n") != 1;
+    let row = table.rows.iter().position(is_it)?;
+    Some((table, row))
+}
+
 fn bulk_at_home(event: &mut Event) -> Option<&mut Table> {
     match (&event.call, &mut event.outcome) {
         (Call::Bulk(BulkStep::Read(_)), Ok(Answer::Rows(table))) => Some(table),
@@ -90,7 +98,17 @@ fn is_plain_ack(event: &Event) -> bool {
 }
 
 /// Each is applied to the last event that it can change.
-const LIES: [(Promise, Doctor); 21] = [
+const LIES: [(Promise, Doctor); 23] = [
+    // An upgrade lacks one of its updates, or has another value in one.
+    (Promise::WholePrefixes, |event| {
+        fed_updates(event).map(|(table, row)| table.rows.remove(row)).is_some()
+    }),
+    (Promise::Versions, |event| {
+        let Some((table, row)) = fed_updates(event) else { return false };
+        table.rows.swap(0, row);
+        set_column(table, "extra_", json!(0.5));
+        true
+    }),
     (Promise::Copies, |event| match (&event.call, &mut event.outcome) {
         (Call::Fork { step: ForkStep::Query(_), .. }, Ok(Answer::Rows(table))) => {
             table.rows.push(vec![json!(-2); table.columns.len()]);

@@ -1,0 +1,272 @@
+//! The updates that no file holds.
+//!
+//! A release that adds a column with a default or a formula gives older rows a value, and writes none
+//! of them. A consumer of the feed must still learn of it. So the record that takes a database past
+//! such a version *restates* the table: it has an update of each live row that it didn't change
+//! itself. These are made as they are read, from the log and from the rows before that record.
+
+use super::database::{STORED_ROW, stored_rows};
+use super::merge::merge_in_order;
+use super::plan::Target;
+use super::scan::read;
+use super::source::{Batches, Values, Want};
+use super::{Cut, Rows, Scan};
+use crate::Lake;
+use crate::files::{Columns, conform, log, shred};
+use crate::layout::{Envelope, op_number};
+use crate::manifest::Lane;
+use crate::objects::Outcome;
+use arrow::array::{
+    Array, ArrayRef, Int32Array, Int64Array, RecordBatch, TimestampMicrosecondArray, UInt32Array,
+};
+use arrow::compute::{concat_batches, take_record_batch};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use tidewater_model::changes::Op;
+use tidewater_model::record::Event;
+use tidewater_model::{Code, DbId, Lsn, Result, SnapshotId, Timestamp, Version};
+
+/// These updates follow all of the record's stored changes.
+const FIRST_SEQUENCE: i32 = 3 << 29;
+/// Each range of databases opens the shard's small files again.
+const MOST_RANGES: usize = 16;
+
+/// A record that restates the table.
+#[derive(Clone, Copy)]
+struct Restatement {
+    lsn: Lsn,
+    time: Timestamp,
+    snapshot: SnapshotId,
+    version: Version,
+    next_sequence: i32,
+}
+
+/// Some neighbouring databases, none of which was restated in the scan's bounds by `before`.
+struct Stretch {
+    databases: RangeInclusive<DbId>,
+    before: SnapshotId,
+}
+
+impl Lake {
+    /// The changes of a scan that [`Lake::scan`] and [`Lake::pick`] lack, in the scan's schema.
+    pub fn restated(&self, scan: Scan) -> BoxStream<'static, Result<RecordBatch>> {
+        let (lake, schema) = (self.clone(), scan.schema());
+        let batches = stream::once(async move {
+            let versions = lake.restating_versions(&scan).await?;
+            let upgraded = lake.upgraded(&scan, &versions).await?;
+            let of_stretch = move |stretch| {
+                let (lake, scan, versions) = (lake.clone(), scan.clone(), versions.clone());
+                async move { lake.updates(&scan, &versions, &stretch).await }
+            };
+            Outcome::Ok(stream::iter(stretches(&upgraded)).then(of_stretch).try_flatten())
+        });
+        batches.try_flatten().map_ok(move |batch| conform(&batch, &schema)).err_into().boxed()
+    }
+
+    /// Each with the snapshot that brought it, before which no record can have reached it.
+    async fn restating_versions(&self, scan: &Scan) -> Outcome<BTreeMap<Version, SnapshotId>> {
+        if scan.rows == Rows::Live {
+            return Ok(BTreeMap::new());
+        }
+        let apps = self.app_index(scan.cut.snapshot).await?;
+        let all = apps.0.get(&scan.app).into_iter().flat_map(|index| index.restating(scan.table));
+        Ok(all.filter(|(_, snapshot)| *snapshot <= scan.cut.snapshot).collect())
+    }
+
+    /// The databases whose version may have risen within the scan's bounds, and the first snapshot
+    /// in which it may have.
+    async fn upgraded(
+        &self,
+        scan: &Scan,
+        versions: &BTreeMap<Version, SnapshotId>,
+    ) -> Outcome<BTreeMap<DbId, SnapshotId>> {
+        let mut found = BTreeMap::new();
+        let (Some((first, arrival)), Rows::Changes { after_snapshot, after_time }) =
+            (versions.first_key_value(), scan.rows)
+        else {
+            return Ok(found);
+        };
+        let after_snapshot = after_snapshot.max(Some(SnapshotId(arrival.0 - 1)));
+        let rows = Rows::Changes { after_snapshot, after_time };
+        let target = Target { lane: Lane::Log, rows, ..scan.want().target };
+        let log = Want::new(target, &STORED_ROW, Values::Encoded);
+        let columns = Some(log::EVENT_COLUMNS.into());
+        let mut batches = read(self.objects.clone(), Want { app: Some(scan.app), columns, ..log });
+        while let Some(batch) = batches.try_next().await? {
+            for row in log::events_in(&batch) {
+                let record = stored_rows(&batch.slice(row, 1))[0].logged_record()?;
+                let may_rise = match &record.event {
+                    Event::Reseed(reseed) => !reseed.is_first,
+                    event => *event == Event::Upgrade,
+                };
+                if may_rise && record.version >= *first {
+                    found.entry(DbId(batch.databases()[row])).or_insert(record.snapshot);
+                }
+            }
+        }
+        // The rows before an older record are gone.
+        let horizon = self.objects.latest().horizon.snapshot;
+        if found.values().any(|snapshot| *snapshot <= horizon) {
+            let message = format!(
+                "the oldest changes are past retention: ask only for those with \
+                 _snapshot > {horizon}"
+            );
+            return Err(Code::PastRetention.error(message).into());
+        }
+        Ok(found)
+    }
+
+    async fn updates(
+        &self,
+        scan: &Scan,
+        versions: &BTreeMap<Version, SnapshotId>,
+        stretch: &Stretch,
+    ) -> Outcome<Batches> {
+        let records = self.restatements(scan, versions, stretch).await?;
+        let Some(((first, _), (last, _))) = records.first_key_value().zip(records.last_key_value())
+        else {
+            return Ok(stream::empty().boxed());
+        };
+        let stretch = Stretch { databases: *first..=*last, before: stretch.before };
+        let rows = self.rows_since(scan.want(), &stretch, &[Envelope::Lsn]);
+        let mut restating = Restating { records, held_back: None };
+        let rows = rows.map_ok(Some).chain(stream::iter([Ok(None)]));
+        let updates = rows.map_ok(move |batch| stream::iter(restating.take(batch)).map(Ok));
+        Ok(updates.try_flatten().boxed())
+    }
+
+    /// The records within the scan's bounds that took a database past one of `versions`.
+    async fn restatements(
+        &self,
+        scan: &Scan,
+        versions: &BTreeMap<Version, SnapshotId>,
+        stretch: &Stretch,
+    ) -> Outcome<BTreeMap<DbId, Vec<Restatement>>> {
+        use Envelope as E;
+        let log = Want::new(Target { lane: Lane::Log, ..scan.want().target }, &[], Values::NONE);
+        let rowids = Some([log::POSITION_ROW..=log::POSITION_ROW].into());
+        let log = Want { app: Some(scan.app), rowids, ..log };
+        let mut batches =
+            self.rows_since(log, stretch, &[E::Lsn, E::Time, E::Snapshot, E::Version]);
+        let (after_snapshot, after_time) = scan.rows.bounds();
+        let (mut found, mut previous) = (BTreeMap::<_, Vec<_>>::new(), None);
+        while let Some(batch) = batches.try_next().await? {
+            let [lsns, snapshots] = [E::Lsn, E::Snapshot].map(|column| batch.longs(column));
+            let (times, reached) = (batch.times(), batch.ints(E::Version));
+            for (row, db) in batch.databases().iter().copied().map(DbId).enumerate() {
+                let record = Restatement {
+                    lsn: Lsn(lsns[row] as u64),
+                    time: Timestamp(times[row]),
+                    snapshot: SnapshotId(snapshots[row] as u64),
+                    version: Version(reached[row] as u32),
+                    next_sequence: FIRST_SEQUENCE,
+                };
+                let passes_one = |(of, was): (DbId, Version)| {
+                    of == db
+                        && was < record.version
+                        && versions.range(was.next()..=record.version).next().is_some()
+                };
+                if previous.replace((db, record.version)).is_some_and(passes_one)
+                    && record.snapshot > after_snapshot
+                    && record.time > after_time
+                {
+                    found.entry(db).or_default().push(record);
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// The rows that were live before a stretch, each followed by its changes up to the cut.
+    fn rows_since(&self, mut want: Want, stretch: &Stretch, more: &[Envelope]) -> Batches {
+        for column in [Envelope::Rowid, Envelope::Key, Envelope::Op].iter().chain(more) {
+            if !want.envelope.contains(column) {
+                want.envelope.push(*column);
+            }
+        }
+        want.target.databases = stretch.databases.clone();
+        want.target.rows = Rows::Changes { after_snapshot: Some(stretch.before), after_time: None };
+        let then = Target { cut: Cut::at(stretch.before), rows: Rows::Live, ..want.target.clone() };
+        let live = Want { target: then, all_alive: true, ..want.clone() };
+        let parts = [live, want.clone()].map(|want| read(self.objects.clone(), want));
+        merge_in_order(want, parts.into(), None)
+    }
+}
+
+/// Covers the databases with a few ranges, which part at the widest gaps.
+fn stretches(upgraded: &BTreeMap<DbId, SnapshotId>) -> Vec<Stretch> {
+    let all = Vec::from_iter(upgraded);
+    let mut gaps = Vec::from_iter(all.windows(2).map(|pair| pair[1].0.0 - pair[0].0.0));
+    gaps.sort_unstable_by(|a, b| b.cmp(a));
+    let widest_bridged = gaps.get(MOST_RANGES - 1).map_or(1, |gap| *gap);
+    let stretch = |part: &[(&DbId, &SnapshotId)]| Stretch {
+        databases: *part[0].0..=*part[part.len() - 1].0,
+        before: SnapshotId(part.iter().map(|it| it.1.0 - 1).min().expect("no chunk is empty")),
+    };
+    all.chunk_by(|a, b| b.0.0 - a.0.0 <= widest_bridged).map(stretch).collect()
+}
+
+/// Turns [`Lake::rows_since`] into updates.
+struct Restating {
+    records: BTreeMap<DbId, Vec<Restatement>>,
+    /// The last row so far, which the next batch may change.
+    held_back: Option<RecordBatch>,
+}
+
+impl Restating {
+    /// Takes the next batch, or `None` after the last.
+    fn take(&mut self, next: Option<RecordBatch>) -> Vec<RecordBatch> {
+        let parts = Vec::from_iter(self.held_back.take().into_iter().chain(next.clone()));
+        let Some(first) = parts.first() else { return Vec::new() };
+        let batch = concat_batches(first.schema_ref(), &parts).expect("they share a schema");
+        let settled = batch.num_rows() - usize::from(next.is_some());
+        self.held_back = next.map(|next| next.slice(next.num_rows() - 1, 1));
+        let picked = self.pick(&batch, settled);
+        picked.chunks(batch.num_rows()).map(|picked| as_updates(&batch, picked)).collect()
+    }
+
+    /// Each of the first rows, for every record that found it and left it as it was.
+    fn pick(&mut self, batch: &RecordBatch, rows: usize) -> Vec<(u32, Restatement)> {
+        let [rowids, lsns] = [Envelope::Rowid, Envelope::Lsn].map(|column| batch.longs(column));
+        let (databases, keys) = (batch.databases(), batch.binaries(Envelope::Key));
+        let key =
+            |row: usize| (databases[row], rowids[row], keys.is_valid(row).then(|| keys.value(row)));
+        let (ops, mut picked) = (batch.ints(Envelope::Op), Vec::new());
+        for row in (0..rows).filter(|row| ops[*row] != op_number(Op::Delete)) {
+            let is_changed = row + 1 < batch.num_rows() && key(row + 1) == key(row);
+            let lasts = lsns[row] + 1..if is_changed { lsns[row + 1] } else { i64::MAX };
+            let records = self.records.get_mut(&DbId(databases[row])).into_iter().flatten();
+            for record in records.filter(|record| lasts.contains(&(record.lsn.0 as i64))) {
+                picked.push((row as u32, *record));
+                record.next_sequence = record.next_sequence.saturating_add(1);
+            }
+        }
+        picked
+    }
+}
+
+fn as_updates(batch: &RecordBatch, picked: &[(u32, Restatement)]) -> RecordBatch {
+    let rows = UInt32Array::from_iter_values(picked.iter().map(|it| it.0));
+    let batch = take_record_batch(batch, &rows).expect("they are rows of the batch");
+    let records = || picked.iter().map(|it| &it.1);
+    let longs = |get: fn(&Restatement) -> u64| -> ArrayRef {
+        Arc::new(Int64Array::from_iter_values(records().map(|it| get(it) as i64)))
+    };
+    let ints = |get: fn(&Restatement) -> i32| -> ArrayRef {
+        Arc::new(Int32Array::from_iter_values(records().map(get)))
+    };
+    let times = TimestampMicrosecondArray::from_iter_values(records().map(|it| it.time.0));
+    let envelope = [
+        (Envelope::Lsn, longs(|it| it.lsn.0)),
+        (Envelope::Sequence, ints(|it| it.next_sequence)),
+        (Envelope::Time, Arc::new(times.with_timezone("UTC"))),
+        (Envelope::Snapshot, longs(|it| it.snapshot.0)),
+        (Envelope::Version, ints(|it| it.version.0 as i32)),
+        (Envelope::Writer, ints(|it| it.version.0 as i32)),
+        (Envelope::Op, ints(|_| op_number(Op::Update))),
+    ];
+    shred::replace(&batch, envelope.map(|(column, values)| (column.field().into(), values)))
+}

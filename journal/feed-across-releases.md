@@ -1,0 +1,50 @@
+# The feed across releases
+
+## The problem
+
+Adding a column with a default changes what every older row shows, and writes nothing. A consumer of the feed either lacked
+the value, or was refused and had to read the whole table again. Most weekly releases add such a column, so an independent check of the
+promises failed with no fault at all. Who was refused was guessed from the query's words, and each guess had
+[its own bugs](bugs/feed-across-a-reused-name.md). A bound on `_time` or `_lsn` was not checked at all.
+
+## Updates that are made as they are read
+
+| Option | Verdict |
+| --- | --- |
+| Refuse every `*` across such a release | Right, but each consumer reloads once a week |
+| Have the upgrade log every row | An upgrade that only rewords a schema would cost the size of the table, in the log, the buffer and the lake |
+| Give all rows their update at the snapshot of the release | It would belong to no record, and `_lsn` could not order it |
+| **Derive the updates from the upgrade's record** | Nothing more is stored for a row or a database. Chosen |
+
+Publishing notes which tables a version restates, and the lake's index of apps repeats that. Versions of 0.3.1 and earlier have no such note,
+so old snapshots have the rows that they had. A scan of a restated table's history (`lake/src/read/restated.rs`) takes three steps:
+
+1. It reads the log within its bounds, for upgrades and reseeds.
+2. For those databases it reads the log again from the state before, to see which records passed a restating version.
+3. It merges their rows before the first such record with their later changes. A row that a record found and left alone gets its update.
+
+A read of the live rows at each record would have been simpler, but opens every run again for each database. The merge
+reads at most 16 ranges of databases a slice. The updates don't depend on which columns a query reads, or on whether the column
+has since been dropped, since the whole feed must equal its pieces.
+
+The sweep now also upgrades idle databases for such a version, so that there is a record. It goes straight to the newest version, so
+a database that is several releases behind gets one record, and each row one update.
+
+## Bounds are judged on the plan
+
+`analytics/src/sql/bounds.rs` follows `_snapshot`, `_time` and `_lsn` up the optimized plan. A condition that one of them reaches counts
+as a lower bound from before every release, unless it is known to be harmless. The finding is kept for each table and not for each scan,
+since a correlated subquery is planned with a second scan that reads few columns.
+
+An upper bound is harmless only where the rows that fail it are dropped: under `NOT EXISTS` it is a lower bound. The difference of two
+positions, and a value that is only sorted by one, are no positions.
+
+## What it costs
+
+- Each such release makes one record for each database, idle or not, and a consumer gets every row of the table again.
+- A scan of a restated table's history also reads the log of its databases, from its bound or the first such release on.
+- A query of history that filters by `_lsn`, or by a function of `_time`, is refused once its table or a column that it reads has been
+  replaced, until it has a constant bound from after that.
+- Across a default of 0.3.1 or earlier, `SELECT *` with a bound on `_snapshot` is now refused, at old snapshots too. With a bound on `_time` or `_lsn`
+  it is refused only if it reads `_seq`. Refusing all of those would have stopped ordinary questions about the last month, in nearly every app.
+- A database whose upgrade fails has no updates until it succeeds, although the live table shows the default in its rows.
