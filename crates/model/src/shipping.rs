@@ -100,4 +100,7 @@ pub struct Receipt {
     pub judged_by: Option<SnapshotId>,
     /// If there is one, the rest of the receipt means nothing.
     pub rift: Option<Rift>,
+    /// For a question: this node has read `head` since it arrived, and so is not out of date.
+    #[serde(default)]
+    pub has_read_head: bool,
 }

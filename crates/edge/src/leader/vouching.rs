@@ -1,8 +1,9 @@
 //! A leader's search for a witness that its group is no old copy, once most members have restarted.
 //!
 //! All lake nodes are asked, and one that knows of later writes outweighs the rest. Silence proves
-//! nothing, so the group waits for as long as it takes, unless a member that never stopped stands in
-//! for them. Those with whom the group has left its mark can only object.
+//! nothing, so the group waits for as long as it takes. The lake's word is sure if a node has just read
+//! `head`, or if all have answered. A node that answers from memory may be out of date, and a member
+//! that never stopped may have been paused, so their word counts only once the catalog has answered.
 
 use crate::env::{Env, Output, ShipmentId};
 use crate::replica::Replica;
@@ -24,8 +25,10 @@ pub struct Vouching {
     checked: Option<Duration>,
     round: Option<Round>,
     next_round: Duration,
-    /// When a lake node vouched. The catalog may have had to wait for one too, so its time starts then.
+    /// When the lake vouched. The catalog may have had to wait for it too, so its time starts then.
     witnessed: Option<Duration>,
+    /// A witness that may be out of date had no objection in the last round.
+    is_half_witnessed: bool,
 }
 
 struct Round {
@@ -37,6 +40,8 @@ struct Round {
     heard: SnapshotId,
     /// The highest by which a lake node found nothing amiss.
     judged_by: Option<SnapshotId>,
+    /// How many lake nodes have yet to find nothing amiss. One that has just read `head` speaks for all.
+    unconvinced: usize,
 }
 
 impl Vouching {
@@ -57,8 +62,9 @@ impl Vouching {
         let has_stayed = env.raft.word(replica.id) == Word::Doubted;
         if let Some(round) = self.round.take_if(is_over) {
             let stands_in = has_stayed && env.since(self.began) >= ANSWER_TIME;
-            let is_witnessed = stands_in || round.judged_by >= Some(round.heard);
-            self.witnessed = is_witnessed.then_some(env.now.steady);
+            let is_judged = round.judged_by >= Some(round.heard);
+            self.witnessed = (is_judged && round.unconvinced == 0).then_some(env.now.steady);
+            self.is_half_witnessed = is_judged || stands_in;
         }
         if self.witnessed.is_none() && self.round.is_none() && env.now.steady >= self.next_round {
             self.next_round = env.now.steady + ASK_EVERY;
@@ -66,7 +72,8 @@ impl Vouching {
         }
         // A node that never stopped may have read the mark long ago.
         let is_checked = self.checked.is_some_and(|at| !has_stayed || at >= self.began);
-        self.witnessed.is_some_and(|at| is_checked || env.since(at) >= env.config.catalog_wait)
+        self.is_half_witnessed && is_checked
+            || self.witnessed.is_some_and(|at| env.since(at) >= env.config.catalog_wait)
     }
 
     /// Takes a receipt that may be a lake node's answer. Returns its objection, and when the
@@ -79,6 +86,10 @@ impl Vouching {
         }
         round.heard = round.heard.max(receipt.heard.snapshot);
         round.judged_by = round.judged_by.max(receipt.judged_by);
+        if receipt.judged_by.is_some() {
+            let speaks_for = if receipt.has_read_head { usize::MAX } else { 1 };
+            round.unconvinced = round.unconvinced.saturating_sub(speaks_for);
+        }
         None
     }
 }
@@ -93,6 +104,13 @@ fn ask(env: &mut Env, replica: &Replica) -> Round {
         unanswered.insert(number);
         env.outputs.push(Output::Ship(ShipmentId { group, number }, lake, question.clone()));
     }
-    let heard = state.lineage.heard.snapshot;
-    Round { asked: env.now.steady, as_of: state.time, unanswered, heard, judged_by: None }
+    let (heard, unconvinced) = (state.lineage.heard.snapshot, unanswered.len());
+    Round {
+        asked: env.now.steady,
+        as_of: state.time,
+        unanswered,
+        heard,
+        judged_by: None,
+        unconvinced,
+    }
 }

@@ -292,7 +292,7 @@ impl<Caller> Node<Caller> {
 
     fn head_read(&mut self, read: HeadRead, now: Now, out: &mut Vec<Output<Caller>>) {
         (self.reading, self.last_read) = (false, Some(now.elapsed));
-        self.witness.end_read();
+        self.witness.end_read(!matches!(read, HeadRead::Failed));
         self.store_works = !matches!(read, HeadRead::Failed);
         match &read {
             _ if planted("commit-behind-the-edges") => {}

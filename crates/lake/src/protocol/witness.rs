@@ -28,6 +28,7 @@ struct Question<Caller> {
     due: Duration,
     /// A read of `head` has begun since it arrived.
     is_in_read: bool,
+    has_read_head: bool,
 }
 
 impl<Caller> Witness<Caller> {
@@ -56,7 +57,13 @@ impl<Caller> Witness<Caller> {
 
     pub fn ask(&mut self, caller: Caller, sender: Sender, now: Now) {
         let due = now.elapsed + READ_WAIT;
-        self.waiting.push(Question { caller, sender, due, is_in_read: false });
+        self.waiting.push(Question {
+            caller,
+            sender,
+            due,
+            is_in_read: false,
+            has_read_head: false,
+        });
     }
 
     pub fn wants_read(&self) -> bool {
@@ -67,8 +74,10 @@ impl<Caller> Witness<Caller> {
         self.waiting.iter_mut().for_each(|question| question.is_in_read = true);
     }
 
-    pub fn end_read(&mut self) {
-        self.waiting.iter_mut().filter(|it| it.is_in_read).for_each(|it| it.due = Duration::ZERO);
+    pub fn end_read(&mut self, has_succeeded: bool) {
+        for question in self.waiting.iter_mut().filter(|it| it.is_in_read) {
+            (question.due, question.has_read_head) = (Duration::ZERO, has_succeeded);
+        }
     }
 
     /// A node whose store is not `is_sound` can still object.
@@ -79,7 +88,7 @@ impl<Caller> Witness<Caller> {
         now: Now,
         out: &mut Vec<Output<Caller>>,
     ) {
-        for Question { caller, sender, .. } in
+        for Question { caller, sender, has_read_head, .. } in
             self.waiting.extract_if(.., |it| it.due <= now.elapsed)
         {
             let lineage = self.newest.as_ref().and_then(|(_, lineage)| lineage.as_deref());
@@ -90,8 +99,8 @@ impl<Caller> Witness<Caller> {
             let shown = self.marks.get(&sender.group).filter(is_lost).map(|it| Rift::Forgot(*it));
             let can_judge = is_sound && !lineage.is_some_and(|lineage| lineage.is_behind(&sender));
             let judged_by = self.newest.as_ref().filter(|_| can_judge).map(|(id, _)| *id);
-            let receipt =
-                Receipt { heard, judged_by, rift: committed.or(shown), ..Receipt::default() };
+            let rift = committed.or(shown);
+            let receipt = Receipt { heard, judged_by, rift, has_read_head, ..Receipt::default() };
             out.push(Output::Receipt(caller, Ok(receipt)));
         }
     }
