@@ -1,4 +1,6 @@
-# A member from before its group was rebuilt joined the new log (fixed once the reseed has ended)
+# A member from before its group was rebuilt joined the new log (fixed)
+
+[Incarnations](../incarnations.md) have replaced the leap that is described here, and closed all that this file calls open.
 
 **Found by** the tester of the operator's tools. Every edge is emptied and reseeded, and one is later put back from an image of before that. It panicked, as a write didn't follow its database's position.
 If its terms were the higher it was elected, the two sound members panicked at every start, and acknowledged writes were gone from the home.
@@ -6,7 +8,7 @@ If its terms were the higher it was elected, the two sound members panicked at e
 **Cause.** An emptied group is founded again under its id, with terms and indexes from 1. The old member's entries then match the new log's, or outrank them.
 A group that is put back and reseeded has the same fault beside a member with the newer disk that was given up.
 
-**Fix.** A reseeded group's leader leaps to a term that is the reseed's time in microseconds (`replication/src/group/leap.rs`). That is only another value in the same messages and files.
+**Fix.** A reseeded group's leader leaps to a term that is the reseed's time in microseconds. That is only another value in the same messages and files.
 Each member checkpoints when it applies the leap, and drops the log before it, where ids are ambiguous. So a member with no later entry gets a copy.
 The receiver now compares a copy's term as well as its index, since the old log may be the longer, and mends no copy from a replica of before a leap.
 
@@ -20,7 +22,6 @@ The receiver now compares a copy's term as well as its index, since the old log 
 Requests for damaged pages name no history either, so an old member could answer one before its copy arrives. That was not reproduced.
 
 **Tests.** In the edge's scenarios, `r5_members_from_before_a_rebuild_take_the_new_history` and `r5_a_member_with_writes_that_a_reseed_gave_up_takes_the_new_history`, and the case `stop_member_from_before_a_rebuild_joins_the_new_log`.
-`a_member_that_is_put_back_before_its_emptied_group_is_reseeded_agrees_with_the_rest` is expected to fail.
 
 **Open too,** from the tester of fixes, and too late for any attempt:
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::NodeId;
-use tidewater_replication::Index;
+use tidewater_replication::LogId;
 
 /// An answer counts for this long after its question, since the member may lose its disk.
 const ANSWER_LASTS: Duration = Duration::from_secs(2);
@@ -28,7 +28,7 @@ pub enum Message {
 pub struct Question {
     audit: u64,
     /// What the member must have applied: an empty replica has no damage either.
-    applied: Index,
+    applied: LogId,
     /// On the leader's clock.
     asked: Duration,
 }
@@ -51,7 +51,11 @@ impl Group {
         };
         let successors = successors.to_vec();
         let audit = self.audit.get_or_insert_with(|| Audit {
-            question: Question { audit: env.random.random(), applied: self.replica.applied, asked },
+            question: Question {
+                audit: env.random.random(),
+                applied: self.replica.last_applied(),
+                asked,
+            },
             answered: BTreeMap::new(),
         });
         audit.answered.retain(|_, asked| env.since(*asked) < ANSWER_LASTS);
@@ -70,7 +74,9 @@ impl Group {
     pub fn receive_audit(&mut self, env: &mut Env, from: NodeId, message: Message) {
         match message {
             Message::IsWhole(question) => {
-                if self.replica.applied >= question.applied && self.prove_whole(env) {
+                let has_applied = self.replica.applied >= question.applied.index
+                    && env.raft.shares_history(self.replica.id, question.applied);
+                if has_applied && self.prove_whole(env) {
                     self.send_audit(env, from, Message::Whole(question));
                 }
             }

@@ -334,7 +334,7 @@ impl Core {
             match event {
                 Event::Joined { group } => {
                     let empty = || Group::new(Replica::empty(group, env.random.random()));
-                    self.groups.entry(group).or_insert_with(empty);
+                    self.groups.entry(group).or_insert_with(empty).tell_raft_of_rift(env);
                 }
                 Event::Committed { group, id, data } => {
                     joined(&mut self.groups, group).apply(env, id, &data);
@@ -344,14 +344,22 @@ impl Core {
                 Event::NeedsCopy { group, member } => {
                     joined(&mut self.groups, group).start_copy(env, member);
                 }
-                Event::Removed { group: id } => {
-                    self.local.set(id, None);
-                    if let Some(group) = self.groups.remove(&id) {
-                        group.close(env);
-                    }
-                    checkpoint::remove_group(env, id);
+                Event::Removed { group } => {
+                    self.close(group);
+                    checkpoint::remove_group(&mut self.env, group);
+                }
+                Event::Parted { group } => {
+                    self.close(group);
+                    checkpoint::set_aside(&mut self.env, group);
                 }
             }
+        }
+    }
+
+    fn close(&mut self, id: GroupId) {
+        self.local.set(id, None);
+        if let Some(group) = self.groups.remove(&id) {
+            group.close(&mut self.env);
         }
     }
 

@@ -108,12 +108,13 @@ impl Group {
     }
 
     pub fn apply(&mut self, env: &mut Env, id: LogId, data: &Bytes) {
-        let (last, was_halted) =
-            (self.replica.last_applied(), self.replica.state.lineage.is_halted());
+        let was_halted = self.replica.state.lineage.is_halted();
         if let Err(error) = self.replica.apply(id, data) {
             return env.stop(error);
         }
-        env.wants_checkpoint |= id.has_leapt_since(last);
+        if was_halted != self.replica.state.lineage.is_halted() {
+            self.tell_raft_of_rift(env);
+        }
         // A reseed is an operator's word for the group as it is now. The lead may pass on at once.
         if was_halted && !self.replica.state.lineage.is_halted() && self.is_leading() {
             env.raft.vouch(self.replica.id);
@@ -131,6 +132,10 @@ impl Group {
             Some(mut home) => home.applied(id),
             None => self.replica.departed.clear(),
         }
+    }
+
+    pub fn tell_raft_of_rift(&self, env: &mut Env) {
+        env.raft.set_old_copy(self.replica.id, self.replica.state.lineage.is_old_copy());
     }
 
     pub fn lead(&mut self, env: &mut Env, term: Term) {
@@ -156,6 +161,7 @@ impl Group {
         self.orphans.give_up(env);
         env.discard(std::mem::replace(&mut self.replica, replica));
         (self.repairs, self.scrub) = Default::default();
+        self.tell_raft_of_rift(env);
     }
 
     pub fn close(mut self, env: &mut Env) {
@@ -174,7 +180,7 @@ impl Group {
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
             Body::Installing(copy) => self.copies.note_installing(env, from, copy),
-            Body::Repair(message) => self.receive_repair(env, from, message),
+            Body::Repair { applied, message } => self.receive_repair(env, from, applied, message),
             Body::Audit(message) => self.receive_audit(env, from, message),
             // The moves of a group that is written off are settled without it.
             Body::Offer(_) | Body::Answer { .. } if env.raft.is_dead(from) => {}

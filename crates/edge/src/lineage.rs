@@ -57,18 +57,16 @@ impl Lineage {
         self.stopped.is_some() && !self.is_rejoining
     }
 
+    pub fn is_old_copy(&self) -> bool {
+        self.is_halted() && self.stopped.is_some_and(Rift::is_of_an_old_copy)
+    }
+
     pub fn rejoin(&mut self, Rejoin { heard, kept, .. }: Rejoin, ends: Vec<u64>, now: Timestamp) {
         if self.is_halted() {
             (self.heard, self.taken_at, self.gaps) = (heard, Timestamp(0), Vec::new());
             (self.mark, self.reseeded_at, self.is_rejoining) = (now, now, true);
             self.void = Some(Void { ends, kept: kept.into_iter().collect() });
         }
-    }
-
-    /// The term to which the group leaps after a reseed. It is that reseed's time, which is later
-    /// than all that the lake knows of the group's other histories.
-    pub fn least_term(&self) -> Term {
-        Term(self.reseeded_at.0.try_into().unwrap_or(0))
     }
 
     /// The time of the last entry that had something for the lake.

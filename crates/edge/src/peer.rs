@@ -4,6 +4,7 @@
 use crate::{audit, copy, moves, repair};
 use serde::{Deserialize, Serialize};
 use tidewater_model::GroupId;
+use tidewater_replication::LogId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -26,7 +27,11 @@ pub(crate) enum Body {
         copy: u64,
         chunk: u64,
     },
-    Repair(repair::Message),
+    Repair {
+        /// Where the sender's replica stood. Another history has other pages under the same numbers.
+        applied: LogId,
+        message: repair::Message,
+    },
     Audit(audit::Message),
     /// This copy has all arrived, and is being checked.
     Installing(u64),
@@ -51,7 +56,7 @@ impl PeerMessage {
                 false
             }
             Body::Offer(offer) => !offer.is_urgent(),
-            Body::Copy(_) | Body::Repair(_) => true,
+            Body::Copy(_) | Body::Repair { .. } => true,
         }
     }
 
@@ -64,7 +69,7 @@ impl PeerMessage {
             Body::Offer(_) => "move offer",
             Body::Answer { .. } => "move answer",
             Body::Copy(_) | Body::Copied { .. } | Body::Installing(_) => "copy",
-            Body::Repair(_) => "repair",
+            Body::Repair { .. } => "repair",
             Body::Audit(_) => "audit",
         }
     }

@@ -22,7 +22,7 @@ use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::{DbId, Epoch, GroupId, Lsn, Position, Timestamp};
-use tidewater_replication::{Index, LogId};
+use tidewater_replication::{IncarnationId, Index, LogId};
 
 /// How many terms a member may be behind, and still be told which of its entries are committed.
 const REMEMBERED_TERMS: usize = 256;
@@ -32,6 +32,7 @@ pub struct Replica {
     /// Names the folder of this copy, so that a new one can be built beside it.
     pub generation: u64,
     pub applied: Index,
+    pub incarnation: IncarnationId,
     /// The last entry of each of the latest terms before the state's.
     pub term_ends: Vec<LogId>,
     pub state: State,
@@ -75,6 +76,7 @@ impl Replica {
             id,
             generation,
             applied,
+            incarnation: IncarnationId::default(),
             saving,
             term_ends,
             state,
@@ -94,7 +96,7 @@ impl Replica {
     }
 
     pub fn last_applied(&self) -> LogId {
-        LogId { term: self.state.term, index: self.applied }
+        LogId { term: self.state.term, index: self.applied, incarnation: self.incarnation }
     }
 
     /// The last entry that has been applied of each recent term.
@@ -120,7 +122,7 @@ impl Replica {
     pub fn apply(&mut self, id: LogId, data: &Bytes) -> io::Result<()> {
         assert_eq!(id.index, self.applied + 1, "entries come in order");
         let previous = self.last_applied();
-        self.applied = id.index;
+        (self.applied, self.incarnation) = (id.index, id.incarnation);
         if id.term != self.state.term {
             self.term_ends.push(previous);
             self.term_ends.drain(..self.term_ends.len().saturating_sub(REMEMBERED_TERMS));

@@ -1,6 +1,6 @@
 //! The part of one group's log that a node still keeps, in memory.
 
-use crate::{Base, Index, LogId, Members};
+use crate::{Base, IncarnationId, Index, LogId, Members};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use tidewater_model::{NodeId, Term};
@@ -29,6 +29,15 @@ impl Entry {
         }
     }
 
+    /// Its id, if it follows `previous`.
+    pub fn id_after(&self, previous: LogId) -> LogId {
+        let incarnation = match &self.payload {
+            Payload::Data(_) => previous.incarnation,
+            Payload::Members(members) => members.incarnation.id,
+        };
+        LogId { term: self.term, index: previous.index + 1, incarnation }
+    }
+
     fn size_bytes(&self) -> u64 {
         match &self.payload {
             Payload::Data(data) => OVERHEAD_BYTES + data.len() as u64,
@@ -41,8 +50,8 @@ pub(crate) struct Log {
     /// The entry just before the first that is kept.
     start: LogId,
     start_offset: u64,
-    /// Each entry with the running total of bytes up to its end.
-    entries: VecDeque<(Entry, u64)>,
+    /// Each entry with the running total of bytes up to its end, and its incarnation.
+    entries: VecDeque<(Entry, u64, IncarnationId)>,
     /// Each membership with the index that it holds from, in order. Never empty.
     members: Vec<(Index, Members)>,
 }
@@ -58,11 +67,10 @@ impl Log {
     }
 
     pub fn last(&self) -> LogId {
-        let index = self.start.index + self.entries.len() as u64;
-        self.entries.back().map_or(self.start, |(entry, _)| LogId { term: entry.term, index })
+        self.id_at(self.start.index + self.entries.len() as u64).expect("the log has its own end")
     }
 
-    fn slot(&self, index: Index) -> Option<&(Entry, u64)> {
+    fn slot(&self, index: Index) -> Option<&(Entry, u64, IncarnationId)> {
         self.entries.get(index.checked_sub(self.start.index + 1)? as usize)
     }
 
@@ -70,7 +78,11 @@ impl Log {
         if index == self.start.index {
             return Some(self.start);
         }
-        self.slot(index).map(|(entry, _)| LogId { term: entry.term, index })
+        self.slot(index).map(|&(Entry { term, .. }, _, incarnation)| LogId {
+            term,
+            index,
+            incarnation,
+        })
     }
 
     pub fn contains(&self, id: LogId) -> bool {
@@ -80,7 +92,7 @@ impl Log {
     /// The entries after `after`, up to and including `to`.
     pub fn between(&self, after: Index, to: Index) -> impl ExactSizeIterator<Item = &Entry> {
         let range = (after - self.start.index) as usize..(to - self.start.index) as usize;
-        self.entries.range(range).map(|(entry, _)| entry)
+        self.entries.range(range).map(|(entry, ..)| entry)
     }
 
     fn offset(&self, index: Index) -> u64 {
@@ -98,11 +110,22 @@ impl Log {
         (self.start.index + below + 1).min(self.last().index)
     }
 
+    /// The last index with no later term or index than these, or else one that is no longer kept.
+    pub fn last_up_to(&self, term: Term, index: Index) -> Index {
+        let by_term = self.entries.partition_point(|(entry, ..)| entry.term <= term) as u64;
+        (self.start.index + by_term).min(index)
+    }
+
     /// The last entry that a log holding `other` could share with this one, if it is still kept.
     pub fn last_that_may_match(&self, other: LogId) -> Option<LogId> {
-        let by_term = self.entries.partition_point(|(entry, _)| entry.term <= other.term) as u64;
-        let id = self.id_at((self.start.index + by_term).min(other.index))?;
-        (id.term <= other.term).then_some(id)
+        let up_to =
+            |term| self.id_at(self.last_up_to(term, other.index)).filter(|it| it.term <= term);
+        let id = up_to(other.term)?;
+        // A term has one leader in each history, and all of its entries are in one incarnation.
+        match id.term == other.term && id.incarnation != other.incarnation {
+            true => up_to(Term(id.term.0.checked_sub(1)?)),
+            false => Some(id),
+        }
     }
 
     pub fn push(&mut self, entry: Entry) -> LogId {
@@ -111,7 +134,8 @@ impl Log {
             self.members.push((last + 1, (**members).clone()));
         }
         let offset = self.offset(last) + entry.size_bytes();
-        self.entries.push_back((entry, offset));
+        let incarnation = entry.id_after(self.last()).incarnation;
+        self.entries.push_back((entry, offset, incarnation));
         self.last()
     }
 

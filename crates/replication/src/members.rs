@@ -1,5 +1,6 @@
 //! Who is in a group, and which of them make a majority.
 
+use crate::Incarnation;
 use serde::{Deserialize, Serialize};
 use tidewater_model::NodeId;
 
@@ -14,6 +15,9 @@ pub struct Members {
     /// without the first and without the second, as in Raft's joint consensus. So the members that
     /// stay can do without both, who are often in one region.
     pub swap: Option<[NodeId; 2]>,
+    /// The history that they are members of. It changes with an entry, as they do.
+    #[serde(default)]
+    pub incarnation: Incarnation,
 }
 
 impl Members {

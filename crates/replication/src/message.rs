@@ -1,12 +1,27 @@
 //! What nodes say to each other. A batch is [`VERSION`], then any number of `Some((group,
-//! message))`, then `None` and a [`ClockNote`](crate::peers::ClockNote).
+//! sender, message))`, then `None` and a [`ClockNote`](crate::peers::ClockNote).
 
 use crate::group::Trust;
-use crate::{Base, Index, LogId, Round};
+use crate::incarnation::History;
+use crate::{Base, IncarnationId, Index, LogId, Round};
 use serde::{Deserialize, Serialize};
 use tidewater_model::{NodeId, Term};
 
 pub(crate) const VERSION: u8 = 2;
+
+/// Which log a message speaks from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sender {
+    pub incarnation: IncarnationId,
+    /// May be left out if the receiver was last heard in the same incarnation.
+    pub history: Option<History>,
+}
+
+impl Sender {
+    pub fn without_a_log() -> Self {
+        Self { incarnation: IncarnationId::default(), history: Some(History::default()) }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -28,6 +43,11 @@ pub(crate) enum Message {
     Removed(Base),
     /// The sender knows that the group has been written off.
     WrittenOff,
+    /// The two logs may have parted. The one that would have to give up sends its `run`, and does so
+    /// once the other sends that back, since an older message may be from a log that is gone.
+    Parted {
+        run: Option<u32>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

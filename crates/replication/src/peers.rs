@@ -3,7 +3,7 @@
 
 use crate::codec::{put, put_entries};
 use crate::log::Entry;
-use crate::message::{Append, Message, VERSION};
+use crate::message::{Append, Message, Sender, VERSION};
 use crate::{Now, timing};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -84,21 +84,22 @@ impl Peers {
         batch
     }
 
-    pub fn send(&mut self, to: NodeId, group: GroupId, message: Message) {
-        put(self.batch(to), &Some((group, message)));
+    pub fn send(&mut self, to: NodeId, group: GroupId, sender: Sender, message: Message) {
+        put(self.batch(to), &Some((group, sender, message)));
     }
 
     pub fn send_append<'a>(
         &mut self,
         to: NodeId,
         group: GroupId,
+        sender: Sender,
         append: Append,
         entries: impl ExactSizeIterator<Item = &'a Entry>,
         size_bytes: u64,
     ) {
         let batch = self.batch(to);
         batch.reserve(size_bytes as usize + 128);
-        put(batch, &Some((group, Message::Append(append))));
+        put(batch, &Some((group, sender, Message::Append(append))));
         put_entries(batch, entries);
     }
 

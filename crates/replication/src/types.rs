@@ -1,6 +1,8 @@
 //! What [`Raft`](crate::Raft) takes and gives.
 
-use crate::Members;
+use crate::incarnation::History;
+use crate::log::Log;
+use crate::{IncarnationId, Members};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -10,11 +12,13 @@ use tidewater_model::{GroupId, NodeId, Term, Timestamp};
 /// An entry's place in its group's log: 1, 2, 3… Zero is "none yet".
 pub type Index = u64;
 
-/// Names one entry for ever. Of two logs, the one with the greater last id is the newer.
+/// Names one entry for ever. Of two logs of one history, the one with the greater last id is the newer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogId {
     pub term: Term,
     pub index: Index,
+    #[serde(default)]
+    pub incarnation: IncarnationId,
 }
 
 /// Counts a leader's confirmations. Rounds only rise, whatever the term, until the node restarts.
@@ -26,6 +30,14 @@ pub struct Round(pub u64);
 pub struct Base {
     pub id: LogId,
     pub members: Members,
+}
+
+impl Base {
+    /// Whether this comes later in the history of a member that has applied up to `applied`.
+    pub fn continues(&self, applied: LogId) -> bool {
+        let history = History::of(&Log::after(self.clone()), self.id, false);
+        applied.index == 0 || applied.index < self.id.index && history.includes(applied)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -85,6 +97,9 @@ pub enum Event {
     NeedsCopy { group: GroupId, member: NodeId },
     /// This node is out of the group, and may delete what it has of it.
     Removed { group: GroupId },
+    /// This node's log was of a history that the group has left. It is out of the group until a
+    /// leader calls, and should set aside what it has, which no other member may.
+    Parted { group: GroupId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@ use crate::choices::ms;
 use crate::clients::{Client, succeeded};
 use crate::coverage::reached;
 use crate::operator::insist;
+use crate::put_back::{return_from_a_lost_history, return_to_the_newest};
 use crate::sim::Sim;
 use crate::store::Store;
 use crate::waits::{lake_catches_up, until, within};
@@ -51,7 +52,10 @@ pub async fn end(sim: &Sim) {
     let living = |world: &mut World| {
         world.directory.databases.keys().copied().find(|db| !world.history.deleted.contains_key(db))
     };
-    let Some(db) = sim.with(living).filter(|_| sim.chance(0.4)) else { return };
+    let Some(db) = sim.with(living) else { return };
+    if !sim.chance(0.4) {
+        return part_a_log(sim, db).await;
+    }
     let ending = sim.pick(&ALL);
     reached(format!("ending: {ending:?}"));
     sim.world().store.ledger.allow_rivals();
@@ -61,6 +65,39 @@ pub async fn end(sim: &Sim) {
         &format!("recovery: {ending:?} never ended"),
         play(sim, db, ending),
     )
+    .await;
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Parting {
+    LostHistoryReturns,
+    LostHistoryReturnsAfterAReseed,
+    NewestReturnsAfterAPutBack,
+    NewestReturnsAfterAFounding,
+}
+
+async fn part_a_log(sim: &Sim, db: DbId) {
+    use Parting::*;
+    if !sim.chance(0.3) {
+        return;
+    }
+    let parting = sim.pick(&[
+        LostHistoryReturns,
+        LostHistoryReturnsAfterAReseed,
+        NewestReturnsAfterAPutBack,
+        NewestReturnsAfterAFounding,
+    ]);
+    reached(format!("ending: {parting:?}"));
+    sim.world().store.ledger.allow_rivals();
+    within(sim, 20 * NOTICE_TIME, &format!("recovery: {parting:?} never ended"), async {
+        write_and_land(sim, db).await;
+        match parting {
+            LostHistoryReturns => return_from_a_lost_history(sim, db, false).await,
+            LostHistoryReturnsAfterAReseed => return_from_a_lost_history(sim, db, true).await,
+            NewestReturnsAfterAPutBack => return_to_the_newest(sim, db, false).await,
+            NewestReturnsAfterAFounding => return_to_the_newest(sim, db, true).await,
+        }
+    })
     .await;
 }
 
@@ -109,7 +146,7 @@ async fn play(sim: &Sim, db: DbId, ending: Ending) {
     );
 }
 
-async fn stops(sim: &Sim, group: GroupId) {
+pub async fn stops(sim: &Sim, group: GroupId) {
     while let Some(GroupReply::Status(status)) = insist(sim, group, GroupCall::Status).await {
         if status.rift.is_some_and(Rift::stops_the_group) {
             return sim.sleep(ms(1000)).await;
@@ -118,17 +155,25 @@ async fn stops(sim: &Sim, group: GroupId) {
     }
 }
 
+pub fn home_of(sim: &Sim, db: DbId) -> GroupId {
+    let group = sim.world().store.ledger.logs.get(&db).and_then(|log| log.homes.last().copied());
+    group.unwrap_or_else(|| sim.world().hint(db))
+}
+
 /// Says whether it was acknowledged.
 pub async fn write(sim: &Sim, db: DbId) -> bool {
-    let id = sim.world().next_serial();
-    let sql = format!("INSERT INTO items (id, token, amount) VALUES ({}, 0, 0)", 1_000_000 + id);
+    write_row(sim, db).await.1
+}
+
+/// Gives the row's id too.
+pub async fn write_row(sim: &Sim, db: DbId) -> (i64, bool) {
+    let id = 1_000_000 + sim.world().next_serial() as i64;
+    let sql = format!("INSERT INTO items (id, token, amount) VALUES ({id}, 0, 0)");
     let request = SqlRequest::single(Statement::new(sql, Vec::new()));
     let (mut client, call) = (Client::new(sim), GroupCall::Sql { db, request, witness: None });
-    let group = sim.world().store.ledger.logs.get(&db).and_then(|log| log.homes.last().copied());
-    let group = group.unwrap_or_else(|| sim.world().hint(db));
-    let reply = client.call_group(group, &call).await;
+    let reply = client.call_group(home_of(sim, db), &call).await;
     sim.sleep(ms(50)).await;
-    matches!(reply, Some(Ok(GroupReply::Sql(reply))) if succeeded(&reply))
+    (id, matches!(reply, Some(Ok(GroupReply::Sql(reply))) if succeeded(&reply)))
 }
 
 async fn write_and_land(sim: &Sim, db: DbId) {

@@ -20,6 +20,7 @@ mod lakes;
 mod leases;
 mod operator;
 mod plan;
+mod put_back;
 mod script;
 mod sim;
 mod store;

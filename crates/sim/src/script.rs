@@ -12,7 +12,7 @@ use crate::world::{LONGEST_DELAY, World};
 use futures::future::join_all;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, NodeCall};
-use tidewater_model::{DbId, GroupId, Version};
+use tidewater_model::{DbId, GroupId, NodeId, Version};
 
 const RECOVERY_TIME: Duration = ms(90_000);
 /// P8.
@@ -51,7 +51,7 @@ async fn recovers(sim: &Sim, failure: &str, work: impl Future<Output = ()>) {
     within(sim, RECOVERY_TIME, &format!("recovery: {failure}"), work).await;
 }
 
-fn groups(sim: &Sim) -> Vec<GroupId> {
+pub fn groups(sim: &Sim) -> Vec<GroupId> {
     sim.world().directory.groups.keys().copied().collect()
 }
 
@@ -92,6 +92,7 @@ async fn storm(sim: &Sim) {
         }
     }
     sim.sleep(lasts).await;
+    sim.world().back_up_edges();
     if plan.story == Story::Outage {
         for node in plan.edges() {
             let status = sim.node_call(node, NodeCall::Status).await.expect("P9: edges go on");
@@ -127,7 +128,7 @@ async fn recover_groups(sim: &Sim) {
     join_all(groups(sim).into_iter().map(|group| recover_group(sim, group))).await;
 }
 
-async fn recover_group(sim: &Sim, group: GroupId) {
+pub async fn recover_group(sim: &Sim, group: GroupId) {
     while let Some(GroupReply::Status(status)) = insist(sim, group, GroupCall::Status).await {
         let edges = sim.world().live_edges();
         let is_doomed = group == FAR_GROUP && sim.world().plan.story == Story::Evacuation;
@@ -169,6 +170,16 @@ async fn use_every_database(sim: &Sim) {
     join_all(databases(sim).into_iter().map(use_one)).await;
 }
 
+/// Gives a group these members, and waits until the first leads.
+pub async fn lead_from(sim: &Sim, group: GroupId, members: Vec<NodeId>) {
+    let heir = members[0];
+    insist(sim, group, GroupCall::SetMembers(members, None)).await;
+    while sim.node_call(heir, NodeCall::Status).await.is_none_or(|it| !it.leading.contains(&group))
+    {
+        sim.sleep(ms(200)).await;
+    }
+}
+
 /// Followers run no SQL, so their pages are seen only once they lead. The victim goes first.
 async fn read_from_other_members(sim: &Sim) {
     let victim = sim.world().plan.victim;
@@ -179,14 +190,7 @@ async fn read_from_other_members(sim: &Sim) {
         let mut members = status.members;
         let heir = if members.contains(&victim) { victim } else { sim.pick(&members) };
         members.sort_by_key(|&node| node != heir);
-        insist(sim, group, GroupCall::SetMembers(members, None)).await;
-        while sim
-            .node_call(heir, NodeCall::Status)
-            .await
-            .is_none_or(|it| !it.leading.contains(&group))
-        {
-            sim.sleep(ms(200)).await;
-        }
+        lead_from(sim, group, members).await;
     };
     join_all(groups(sim).into_iter().map(|group| recover_group(sim, group))).await;
     join_all(groups(sim).into_iter().map(rotate)).await;

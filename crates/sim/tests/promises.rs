@@ -19,10 +19,15 @@ fn the_promises_hold_under_faults() {
         "counter: copies_installed",
         "counter: large_upgrades put off",
         "counter: raft_steps behind_the_floor",
+        "counter: raft_steps parted",
         "counter: raft_steps truncate",
         "counter: requests_run_again",
         "ending: AnotherClustersStore",
         "ending: EdgesPutBack",
+        "ending: LostHistoryReturns",
+        "ending: LostHistoryReturnsAfterAReseed",
+        "ending: NewestReturnsAfterAFounding",
+        "ending: NewestReturnsAfterAPutBack",
         "ending: RivalRecord",
         "ending: StoreEmptied",
         "ending: StorePutBack",
@@ -136,6 +141,11 @@ mod planted {
         ] {
             is_caught(bug, &["one history"]);
         }
+    }
+
+    #[test]
+    fn a_member_of_another_history_counts_for_nothing() {
+        is_caught("reuse-the-incarnation", &["one history"]);
     }
 
     #[test]

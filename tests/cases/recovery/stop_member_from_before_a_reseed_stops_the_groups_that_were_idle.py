@@ -2,7 +2,7 @@
 
 # R5, P1, R1. It rests on who wins some elections, so CI has a scenario in its place.
 # A region is put back from images. Groups that took no write since are in step with the lake, so they
-# aren't reseeded and don't leap, though their logs went back too and give out the same ids again.
+# aren't reseeded, though their logs went back too and give out the same ids again.
 # The control writes to every database after the images are taken, so that their groups are reseeded.
 
 import shutil

@@ -22,6 +22,7 @@ use crate::replica::Replica;
 use crate::sealed::Unreadable;
 use crate::state::State;
 use bytes::Bytes;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 use tidewater_formats::{codec, stored::CHECKPOINT};
@@ -95,7 +96,7 @@ impl Checkpoint {
         let (packs, buffer) = (complete(&mut state)?, Buffer::new(self.queues));
         let mut replica =
             Replica::new(group, self.generation, self.base.id.index, state, buffer, packs);
-        replica.term_ends = term_ends;
+        (replica.term_ends, replica.incarnation) = (term_ends, self.base.id.incarnation);
         Ok((replica, self.base))
     }
 
@@ -121,21 +122,48 @@ impl Checkpoint {
     }
 }
 
-/// Deletes all that the node has of a group, beginning with what would name the rest.
+/// Begins with what would name the rest.
+fn remove_files(disk: &dyn Disk, group: GroupId) -> io::Result<()> {
+    let folder = format!("groups/{group}");
+    if disk.list(&folder)?.is_empty() {
+        return Ok(());
+    }
+    disk.remove(&path(group))?;
+    disk.sync_folder(&folder)?;
+    disk.remove_folder(&folder)
+}
+
+/// Deletes all that the node has of a group.
 pub fn remove_group(env: &mut Env, group: GroupId) {
-    let remove = move |disk: &dyn Disk| {
-        let folder = format!("groups/{group}");
-        if disk.list(&folder)?.is_empty() {
-            return Ok(());
-        }
-        disk.remove(&path(group))?;
-        disk.sync_folder(&folder)?;
-        disk.remove_folder(&folder)
-    };
+    let remove = move |disk: &dyn Disk| remove_files(disk, group);
     env.spawn(JobKind::Files, remove, |core, removed| match removed {
         // Raft remembers the removal, and asks for it again at the next start.
         Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
         removed => removed.unwrap_or_else(|error| core.env.stop(error)),
+    });
+}
+
+/// Moves all that the node has of a group to `parted/`, where only an operator looks. It is of a
+/// history that the group has left, and may have writes that are nowhere else.
+pub fn set_aside(env: &mut Env, group: GroupId) {
+    let aside = format!("parted/{group}-{:016x}", env.random.random::<u64>());
+    let move_aside = move |disk: &dyn Disk| {
+        let folder = format!("groups/{group}");
+        if disk.list(&folder)?.is_empty() {
+            return Ok(());
+        }
+        match disk.rename(&folder, &aside) {
+            // What stayed would be mixed with the group's next replica.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                return remove_files(disk, group);
+            }
+            moved => moved?,
+        }
+        tracing::warn!(%group, folder = aside, "its last checkpoint is kept until you delete it");
+        [&aside, "parted", "groups"].into_iter().try_for_each(|it| disk.sync_folder(it))
+    };
+    env.spawn(JobKind::Files, move_aside, |core, moved| {
+        moved.unwrap_or_else(|error| core.env.stop(error))
     });
 }
 

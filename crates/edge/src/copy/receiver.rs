@@ -118,7 +118,7 @@ impl Group {
     fn salvage(&mut self, env: &mut Env, mut salvage: Box<Salvage>) {
         let (id, applied) = (self.replica.id, self.replica.last_applied());
         // Another history has other pages and records under the same numbers.
-        if salvage.checkpoint.base.id.has_leapt_since(applied) {
+        if !salvage.checkpoint.base.continues(applied) {
             return self.write_copy(env, move |disk| store(disk, id, *salvage, applied));
         }
         env.raft.learn_committed(id, &std::mem::take(&mut salvage.committed));

@@ -240,6 +240,7 @@ impl Home<'_> {
     /// Ends a burst of input: starts what can start, and proposes it all as one entry.
     pub fn propose(&mut self) {
         self.leader.log.follow_clock(self.env);
+        self.leader.rifts.record_vouching(self.env, self.replica, &self.leader.log);
         self.serve_deferred();
         self.serve_freed();
         if self.is_trusted() {

@@ -21,6 +21,7 @@ pub struct Rifts {
     /// Some witness has objected in this term, so the group stops.
     is_refuted: bool,
     is_checked: bool,
+    has_recorded_vouching: bool,
     unlogged: Option<(Heard, Standing)>,
     /// Why the lake last turned a shipment away.
     refused: Option<Rift>,
@@ -63,9 +64,6 @@ impl Rifts {
         if !self.can_ship(log) || self.is_at_rest(replica) {
             return;
         }
-        if env.raft.term(replica.id) < lineage.least_term() && !lineage.is_halted() {
-            return env.raft.leap(replica.id, lineage.least_term());
-        }
         if lineage.stopped.is_none() && env.raft.is_written_off(replica.id) {
             return Self::stop(env, replica, log, Rift::WrittenOff, replica.state.time);
         }
@@ -73,6 +71,19 @@ impl Rifts {
             return self.seek_witness(env, replica, log);
         }
         env.raft.resign(replica.id);
+    }
+
+    /// Makes this incarnation of the log outrank the group's others. One that was founded from
+    /// nothing may stand in for a group whose disks are only away, so it waits for the lake.
+    pub fn record_vouching(&mut self, env: &mut Env, replica: &Replica, log: &Log) {
+        let (group, state) = (replica.id, &replica.state);
+        if !self.has_recorded_vouching
+            && self.is_trusted(env, replica)
+            && (state.registered || self.is_checked || !env.raft.has_never_been_vouched(group))
+        {
+            self.has_recorded_vouching = true;
+            env.raft.record_vouching(group, log.trusted_time(env).max(state.time));
+        }
     }
 
     fn seek_witness(&mut self, env: &mut Env, replica: &Replica, log: &mut Log) {

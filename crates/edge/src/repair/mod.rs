@@ -142,23 +142,31 @@ impl Repairs {
             queue: it.queue,
             numbers: it.first.max(confirmed(it.queue))..it.end,
         });
-        let peers = env.peers(replica.id);
+        let (peers, applied) = (env.peers(replica.id), replica.last_applied());
+        let about = |message| PeerMessage::new(replica.id, Body::Repair { applied, message });
         let wants: Vec<_> = records.chain(pages).collect();
         for peer in peers.iter().filter(|_| !wants.is_empty()) {
-            let committed = Body::Repair(Message::Committed(replica.committed_ends()));
-            env.send(*peer, PeerMessage::new(replica.id, committed));
+            env.send(*peer, about(Message::Committed(replica.committed_ends())));
         }
         for want in wants.choose_multiple(&mut env.random, ASKED_AT_ONCE) {
             if let Some(peer) = peers.choose(&mut env.random) {
-                env.send(*peer, PeerMessage::new(replica.id, Body::Repair(want.clone())));
+                env.send(*peer, about(want.clone()));
             }
         }
     }
 }
 
 impl Group {
-    pub fn receive_repair(&mut self, env: &mut Env, from: NodeId, message: Message) {
+    pub fn receive_repair(
+        &mut self,
+        env: &mut Env,
+        from: NodeId,
+        applied: LogId,
+        message: Message,
+    ) {
         match message {
+            Message::Pages { .. } | Message::Records { .. }
+                if !env.raft.shares_history(self.replica.id, applied) => {}
             Message::WantPages { file, span, revision } => {
                 self.lend_pages(env, from, file, span, revision)
             }
@@ -179,11 +187,11 @@ impl Group {
         to: NodeId,
         read: impl FnOnce(&dyn Disk) -> Option<Message> + Send + 'static,
     ) {
-        let id = self.replica.id;
+        let (id, applied) = (self.replica.id, self.replica.last_applied());
         // In line with checkpoints, so that the files hold still.
         env.spawn(JobKind::Files, read, move |core, message| {
             if let Some(message) = message {
-                core.env.send(to, PeerMessage::new(id, Body::Repair(message)));
+                core.env.send(to, PeerMessage::new(id, Body::Repair { applied, message }));
             }
         });
     }

@@ -128,6 +128,7 @@ impl Lake {
         self.versions.extend(shipment.versions.iter().map(|(it, _)| it.version));
         receipt.settled_versions.clone_from(&self.settled_versions);
         receipt.judged_by = (shipment.is_question && !self.cannot_vouch).then(SnapshotId::default);
+        receipt.has_read_head = !self.down;
         if let Some(mut part) = shipment.part {
             let stored = bytes::Bytes::from(self.parts.len().to_le_bytes().to_vec());
             if let Some(key) = part.take_key() {
@@ -332,6 +333,7 @@ impl Fleet {
                 self.core(to).peer_message(from, message);
             }
             Output::Raft(..) | Output::Peer(..) => {}
+            Output::Ship(id, to, _) if to != LAKE => self.core(from).receipt(id, None),
             Output::Ship(id, _, shipment) if self.lake.speed.is_some() && !self.lake.down => {
                 let sent = Sent { caller: Some((from, id)), at: self.steady, shipment };
                 self.lake.waiting.push_back(sent);

@@ -1,10 +1,10 @@
 //! What a reseed leaves a group with: the word that it is no old copy, and a log of its own.
 
 use crate::fleet::*;
-use tidewater_model::NodeId;
-use tidewater_model::home::{GroupCall, NodeCall};
-use tidewater_model::mend::{Mend, Rejoin};
-use tidewater_replication::SimDisk;
+use tidewater_model::home::{GroupCall, GroupReply, NodeCall};
+use tidewater_model::mend::{Mend, Mended, Rejoin};
+use tidewater_model::{Code, NodeId, Timestamp};
+use tidewater_replication::{Disk, SimDisk};
 
 fn rejoin(fleet: &Fleet) -> GroupCall {
     let rejoin = Rejoin { heard: <_>::default(), time: fleet.now().wall, kept: Vec::new() };
@@ -94,7 +94,7 @@ fn r5_a_member_with_writes_that_a_reseed_gave_up_takes_the_new_history() {
     check_put_back(&mut fleet, newest);
 }
 
-/// A reseed leaves alone a group that is in step with the lake, so that one doesn't leap.
+/// A reseed leaves alone a group that is in step with the lake.
 #[test]
 fn a_member_from_before_an_idle_group_was_put_back_takes_the_new_history() {
     let mut fleet = fleet();
@@ -105,7 +105,7 @@ fn a_member_from_before_an_idle_group_was_put_back_takes_the_new_history() {
     let newest = images(&fleet, 1);
     backup.into_iter().for_each(|(node, image)| put_in(&mut fleet, node, image));
     write(&mut fleet, 3);
-    crate::open_bug::fails_with("until a leader is elected", || check_put_back(&mut fleet, newest));
+    check_put_back(&mut fleet, newest);
 }
 
 #[test]
@@ -127,10 +127,135 @@ fn a_member_that_is_put_back_before_its_emptied_group_is_reseeded_agrees_with_th
     found_again(&mut fleet);
     write(&mut fleet, 3);
     put_in(&mut fleet, node, image);
-    crate::open_bug::fails_with("was written at", || {
-        fleet.wait(5.0);
-        fleet.check_members(A, DB);
-    });
+    fleet.wait(5.0);
+    fleet.check_members(A, DB);
+}
+
+/// The names of the node's folders for the group, of which each copy makes a new one.
+fn generations(fleet: &Fleet, node: NodeId) -> Vec<String> {
+    fleet.disks[&node].list(&format!("groups/{A}")).unwrap()
+}
+
+fn parted(fleet: &Fleet, node: NodeId) -> Vec<String> {
+    fleet.disks[&node].list("parted").unwrap()
+}
+
+#[test]
+fn a_restart_of_the_whole_group_or_a_reseed_costs_no_member_a_copy() {
+    let mut fleet = Fleet::with(|config| config.raft.retain_bytes = 1 << 30);
+    let members = route(A).members;
+    write(&mut fleet, 3);
+    fleet.wait(4.0);
+    let before: Vec<_> = members.iter().map(|node| generations(&fleet, *node)).collect();
+    // The leader is left with an entry that is never committed, and misses all that follows.
+    let absent = fleet.leader(A);
+    fleet.cut.insert(absent);
+    let call = GroupCall::Sql { db: DB, request: request(&insert(1)), witness: None };
+    fleet.send_to(absent, A, call);
+    fleet.wait(0.2);
+    fleet.crash(absent);
+    fleet.cut.clear();
+    for _ in 0..20 {
+        for &node in members.iter().filter(|node| **node != absent) {
+            fleet.core(node).node_call(NodeCall::DeclareDead(vec![absent]));
+            fleet.wait(0.1);
+        }
+        let others = members.iter().filter(|node| **node != absent);
+        others.clone().for_each(|node| fleet.crash(*node));
+        others.for_each(|node| fleet.start(*node));
+        write(&mut fleet, 1);
+    }
+    reseed(&mut fleet);
+    fleet.start(absent);
+    fleet.wait(5.0);
+    fleet.restart_group(A);
+    write(&mut fleet, 1);
+    fleet.wait(5.0);
+    let last =
+        |fleet: &mut Fleet, node| fleet.core(node).node_call(NodeCall::Status).electorates[0].last;
+    let leader = fleet.leader(A);
+    assert_eq!(last(&mut fleet, absent).0, last(&mut fleet, leader).0);
+    assert_eq!(Vec::from_iter(members.iter().map(|node| generations(&fleet, *node))), before);
+    assert!(members.iter().all(|node| parted(&fleet, *node).is_empty()));
+}
+
+#[test]
+fn a_member_of_a_history_that_was_given_up_keeps_its_checkpoint() {
+    let mut fleet = Fleet::new();
+    let backup = images(&fleet, 3);
+    write(&mut fleet, 3);
+    fleet.wait(4.0);
+    let (lost_rows, newest) = (fleet.contents(A, DB), images(&fleet, 1));
+    backup.into_iter().for_each(|(node, image)| put_in(&mut fleet, node, image));
+    fleet.lake.records.clear();
+    fleet.lake.takes_no_records = true;
+    write(&mut fleet, 1);
+    check_put_back(&mut fleet, newest);
+
+    let node = route(A).members[0];
+    let [folder] = &parted(&fleet, node)[..] else { panic!("nothing was kept") };
+    let disk = fleet.disks[&node].copy();
+    ["log", "groups"].iter().for_each(|it| disk.remove_folder(it).unwrap());
+    disk.rename(&format!("parted/{folder}"), &format!("groups/{A}")).unwrap();
+    route(A).members.iter().for_each(|it| put_in(&mut fleet, *it, SimDisk::default()));
+    put_in(&mut fleet, node, disk);
+    assert!(fleet.contents(A, DB) == lost_rows);
+}
+
+#[test]
+fn a_wrong_vouch_erases_no_write_of_a_written_off_group() {
+    let mut fleet = fleet();
+    let old = images(&fleet, 2);
+    write(&mut fleet, 3);
+    let (expected, members) = (fleet.position(A, DB), route(A).members);
+    fleet.wait(0.5);
+    members.iter().for_each(|node| fleet.crash(*node));
+    for (node, image) in old {
+        put_in(&mut fleet, node, image);
+        fleet.core(node).node_call(NodeCall::WriteOff(vec![A]));
+        fleet.core(node).node_call(NodeCall::Vouch(None));
+    }
+    fleet.leader(A);
+    fleet.wait(5.0);
+    fleet.start(members[2]);
+    fleet.wait(10.0);
+    let pages = fleet.call(A, GroupCall::Mend(Mend::Pages(DB, 0))).unwrap();
+    let GroupReply::Mended(Mended::Pages { position, .. }) = pages else { panic!("{pages:?}") };
+    assert_eq!(position, expected);
+}
+
+/// Checks that the group serves nothing until the catalog has said that it has no later mark.
+fn check_waits_for_the_catalog(fleet: &mut Fleet) {
+    fleet.wait(30.0);
+    assert_eq!(code(&fleet.run(A, DB, request("SELECT 1"))), Some(Code::Unavailable));
+    let leader = fleet.leader(A);
+    fleet.core(leader).node_call(NodeCall::Marks(vec![(A, Timestamp(0))]));
+    fleet.fill(A, DB, 1);
+}
+
+#[test]
+fn a_lake_node_that_may_be_out_of_date_vouches_only_with_the_catalog() {
+    let mut fleet = Fleet::new();
+    let restart = |fleet: &mut Fleet| {
+        fleet.restart_group(A);
+        let lakes = vec![NodeId(100), NodeId(101)];
+        route(A).members.iter().for_each(|node| fleet.core(*node).set_lakes(lakes.clone()));
+    };
+    restart(&mut fleet);
+    fleet.fill(A, DB, 1);
+    fleet.lake.down = true;
+    restart(&mut fleet);
+    check_waits_for_the_catalog(&mut fleet);
+}
+
+#[test]
+fn a_member_that_kept_running_vouches_only_with_the_catalog() {
+    let mut fleet = Fleet::new();
+    fleet.lake.is_out_of_reach = true;
+    let others = &route(A).members[1..];
+    others.iter().for_each(|node| fleet.crash(*node));
+    others.iter().for_each(|node| fleet.start(*node));
+    check_waits_for_the_catalog(&mut fleet);
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub trait Disk: Send + Sync + 'static {
     fn remove(&self, path: &str) -> io::Result<()>;
     /// Removes a folder with all that is in it. Succeeds if there is none.
     fn remove_folder(&self, folder: &str) -> io::Result<()>;
-    /// Moves a file, replacing any at `to`. The folder of `to` is made if need be.
+    /// Moves a folder, or a file in place of any at `to`. The folder of `to` is made if need be.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// The sorted names of the files and folders directly in `folder`, if it exists.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;

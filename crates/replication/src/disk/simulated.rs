@@ -355,8 +355,17 @@ impl Disk for SimDisk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = self.0.lock();
         state.spend()?;
-        let file = *state.names.get(from).ok_or(io::ErrorKind::NotFound)?;
-        state.set_names(vec![(from.into(), None), (to.into(), Some(file))]);
+        let is_moved = |rest: &&str| rest.is_empty() || rest.starts_with('/');
+        let mut step = Vec::new();
+        for (name, file) in &state.names {
+            if let Some(rest) = name.strip_prefix(from).filter(is_moved) {
+                step.extend([(name.clone(), None), (format!("{to}{rest}"), Some(*file))]);
+            }
+        }
+        if step.is_empty() {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        state.set_names(step);
         Ok(())
     }
 

@@ -60,7 +60,7 @@ impl RaftGroup {
         self.role =
             Role::Candidate(Candidate { pre_vote, ballot: campaign.ballot, votes: vec![me] });
         for &voter in self.log.members().voters.iter().filter(|&&voter| voter != me) {
-            cx.peers.send(voter, self.id, Message::Campaign(campaign));
+            self.send(voter, Message::Campaign(campaign), cx);
         }
         self.tally(cx);
     }
@@ -95,7 +95,7 @@ impl RaftGroup {
             self.stand_down(self.term, cx);
         }
         let vote = Vote { term: self.term, ballot: campaign.ballot, granted };
-        cx.peers.send(from, self.id, Message::Vote(vote));
+        self.send(from, Message::Vote(vote), cx);
         if campaign.pre_vote && is_free && !is_current && matches!(self.role, Role::Follower(_)) {
             // The member whose turn it was can't win against this log, so don't wait for its turn to end.
             self.election_at = cx.now;
@@ -107,7 +107,7 @@ impl RaftGroup {
         if let Some((candidate, ballot)) = self.promised.take_if(|_| self.synced.term == self.term)
         {
             let vote = Vote { term: self.term, ballot, granted: true };
-            cx.peers.send(candidate, self.id, Message::Vote(vote));
+            self.send(candidate, Message::Vote(vote), cx);
         }
     }
 

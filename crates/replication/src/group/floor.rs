@@ -73,7 +73,7 @@ impl RaftGroup {
         // Nothing rests on a learner's uncommitted entries. It may be alone in having them, and
         // can't campaign, so a floor that high might bar every candidate.
         let is_voter = self.log.members().voters.contains(&cx.config.me);
-        let committed = self.log.id_at(self.commit).expect("only committed entries are dropped");
+        let committed = self.committed_id();
         let last = if is_voter { self.log.last() } else { committed };
         let trust = self.trust(cx);
         Floor { nonce, term: self.term, last, committed, members, sufficient: false, trust }
@@ -134,7 +134,8 @@ impl RaftGroup {
             && !back.answers.contains_key(&peer)
             && back.unasked_caller.replace(peer).is_none()
         {
-            cx.peers.send(peer, self.id, Message::AskFloor { nonce: back.nonce });
+            let nonce = back.nonce;
+            self.send(peer, Message::AskFloor { nonce }, cx);
         }
     }
 
@@ -154,8 +155,9 @@ impl RaftGroup {
         nodes.extend(
             back.unasked_caller.take().filter(|unasked_caller| !nodes.contains(unasked_caller)),
         );
+        let nonce = back.nonce;
         for node in nodes {
-            cx.peers.send(node, self.id, Message::AskFloor { nonce: back.nonce });
+            self.send(node, Message::AskFloor { nonce }, cx);
         }
     }
 
@@ -165,13 +167,14 @@ impl RaftGroup {
         nodes.extend(self.coming_back.iter().flat_map(|back| back.answers.keys()));
         nodes.sort();
         nodes.dedup();
-        for node in nodes.into_iter().filter(|&node| node != cx.config.me) {
-            cx.peers.send(node, self.id, Message::AskFloor { nonce });
+        nodes.retain(|&node| node != cx.config.me);
+        for node in nodes {
+            self.send(node, Message::AskFloor { nonce }, cx);
         }
     }
 
     pub(super) fn on_ask_floor(&mut self, from: NodeId, nonce: u64, cx: &mut Context) {
-        cx.peers.send(from, self.id, Message::Floor(self.own_floor(nonce, cx)));
+        self.send(from, Message::Floor(self.own_floor(nonce, cx)), cx);
         self.tell_if_removed(from, LogId::default(), cx);
         if let Role::Leader(leader) = &mut self.role {
             leader.progress.iter_mut().filter(|it| it.node == from).for_each(|it| it.run = None);
@@ -198,7 +201,7 @@ impl RaftGroup {
         for (node, nonce) in due.collect::<Vec<_>>() {
             if self.log.members().learners.contains(&node) {
                 let floor = Floor { sufficient: true, ..self.own_floor(nonce, cx) };
-                cx.peers.send(node, self.id, Message::Floor(floor));
+                self.send(node, Message::Floor(floor), cx);
             }
         }
     }

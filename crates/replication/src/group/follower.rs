@@ -45,13 +45,12 @@ impl RaftGroup {
                 trust: Trust::default(),
                 rejected: None,
             };
-            return cx.peers.send(from, self.id, Message::Ack(ack));
+            return self.send(from, Message::Ack(ack), cx);
         }
         if append.term > self.term || !matches!(self.role, Role::Follower(_)) {
             self.stand_down(append.term, cx);
         }
-        (self.called_at, self.called_from) =
-            (cx.now, LogId { term: append.term, index: Index::MAX });
+        (self.called_at, self.called_from) = (cx.now, LogId::end_of(append.term));
         self.meet(from, cx);
         let outcome = self.take_entries(append.previous, entries);
         self.postpone_election(timing::ELECTION, Some(from), cx);
@@ -93,22 +92,23 @@ impl RaftGroup {
         if !self.log.contains(previous) {
             return Err(self.log.last_that_may_match(previous).unwrap_or(self.log.start()));
         }
-        let mut index = previous.index;
+        let mut last = previous;
         for entry in entries {
-            match self.log.id_at(index + 1) {
-                Some(id) if id.term == entry.term => {}
+            let next = entry.id_after(last);
+            match self.log.id_at(next.index) {
+                Some(id) if id == next => {}
                 // Only a deposed leader, heard before the floor raised the term, can ask for this.
                 Some(id) if id.index <= self.commit => break,
                 Some(_) => {
                     count("truncate");
-                    self.truncate(index);
+                    self.truncate(last.index);
                     self.log.push(entry);
                 }
                 None => _ = self.log.push(entry),
             }
-            index += 1;
+            last = next;
         }
-        Ok(index)
+        Ok(last.index)
     }
 
     pub(super) fn flush_follower(&mut self, cx: &mut Context) {
@@ -128,6 +128,6 @@ impl RaftGroup {
             trust: self.trust(cx),
             needs_leader: self.log.members().all().any(|node| self.write_off.shuts_out(node, cx)),
         };
-        cx.peers.send(leader, self.id, Message::Ack(ack));
+        self.send(leader, Message::Ack(ack), cx);
     }
 }

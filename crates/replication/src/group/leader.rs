@@ -105,8 +105,7 @@ impl RaftGroup {
             winding_down: None,
             marks: ([self.log.last().index + 1; 2], cx.now),
         }));
-        // Restating the members lets a node that starts from nothing learn them from the log.
-        self.restate_members(cx);
+        self.open_term(cx);
     }
 
     pub fn append(&mut self, payload: Payload, cx: &Context) -> LogId {
@@ -203,13 +202,15 @@ impl RaftGroup {
     /// Returns whether entries are left that only a full batch held back.
     fn send_appends(&mut self, cx: &mut Context) -> bool {
         let mut trust = self.trust(cx);
-        let Role::Leader(leader) = &mut self.role else { return false };
+        let Role::Leader(leader) = &self.role else { return false };
         if !leader.ready {
             trust.word = Word::None;
         }
         let (start, last) = (self.log.start().index, self.log.last().index);
         let mut has_more = false;
-        for member in &mut leader.progress {
+        for slot in 0..leader.progress.len() {
+            let Role::Leader(leader) = &mut self.role else { break };
+            let member = &mut leader.progress[slot];
             let from = member.sent.max(start);
             let in_flight = self.log.bytes_between(member.synced.max(member.resumed), from);
             let window = cx.config.window_bytes.saturating_sub(in_flight);
@@ -236,7 +237,15 @@ impl RaftGroup {
                 heard_run: member.run,
             };
             let (entries, size) = (self.log.between(from, to), self.log.bytes_between(from, to));
-            cx.peers.send_append(member.node, self.id, append, entries, size);
+            let node = member.node;
+            cx.peers.send_append(
+                node,
+                self.id,
+                self.sender_of_appends(node),
+                append,
+                entries,
+                size,
+            );
         }
         has_more
     }
@@ -291,9 +300,7 @@ impl RaftGroup {
     }
 
     pub fn resign(&mut self, successor: Option<NodeId>, cx: &mut Context) {
-        for node in self.log.members().all().filter(|&node| node != cx.config.me) {
-            cx.peers.send(node, self.id, Message::Resign { term: self.term, successor });
-        }
+        self.send_to_all(&Message::Resign { term: self.term, successor }, cx);
         self.stand_down(self.term, cx);
         if let Role::Follower(follower) = &mut self.role {
             follower.successor = successor;

@@ -34,7 +34,7 @@ impl RaftGroup {
         }
     }
 
-    pub(super) fn restate_members(&mut self, cx: &Context) {
+    fn restate_members(&mut self, cx: &Context) {
         self.append(Payload::Members(Box::new(self.log.members().clone())), cx);
     }
 
@@ -53,7 +53,8 @@ impl RaftGroup {
         // A change that left no healthy majority could be neither committed nor undone.
         let is_workable = |next: &Members| next.is_majority(|voter| self.is_healthy(voter, cx));
         if let Some(next) = self.next_members(cx).filter(is_workable) {
-            tracing::info!(group = %self.id, ?next, "changing members");
+            let Members { voters, learners, wanted, swap, .. } = &next;
+            tracing::info!(group = %self.id, ?voters, ?learners, ?wanted, ?swap, "changing members");
             count("change_members");
             self.append(Payload::Members(Box::new(next)), cx);
         }
@@ -177,7 +178,7 @@ impl RaftGroup {
         if self.log.members_from(self.commit).all(is_out)
             && let Some(base) = self.log.base_at(self.commit).filter(|base| base.id >= last)
         {
-            cx.peers.send(node, self.id, Message::Removed(base));
+            self.send(node, Message::Removed(base), cx);
             return true;
         }
         false

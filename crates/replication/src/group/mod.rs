@@ -1,15 +1,16 @@
 //! One node's part in one Raft group. The protocol is split by topic over this module's files.
 
+mod descent;
 mod election;
 mod floor;
 mod follower;
 mod leader;
-mod leap;
 mod membership;
 mod rounds;
 mod vouching;
 mod write_off;
 
+pub(crate) use descent::Admission;
 pub(crate) use floor::floor_after_leaving;
 pub(crate) use vouching::Trust;
 pub use vouching::Word;
@@ -20,6 +21,7 @@ use crate::log::{Entry, Log};
 use crate::message::Message;
 use crate::steps::count;
 use crate::{Base, Event, Index, LogId, Members, NotLeader, Status, timing};
+use descent::Descent;
 use election::Candidate;
 use floor::ComingBack;
 use follower::Follower;
@@ -61,6 +63,7 @@ pub(crate) struct RaftGroup {
     rounds: Rounds,
     vouching: Vouching,
     write_off: WriteOff,
+    descent: Descent,
     election_at: Duration,
     /// When a leader or a candidate last treated this node as a member, and where its log ended.
     called_at: Duration,
@@ -100,6 +103,7 @@ impl RaftGroup {
             rounds: Rounds::default(),
             vouching: Vouching::default(),
             write_off: WriteOff::default(),
+            descent: Descent::default(),
             election_at: cx.now,
             called_at: cx.now,
             called_from: LogId::default(),
@@ -135,7 +139,7 @@ impl RaftGroup {
             Message::AskFloor { nonce } => self.on_ask_floor(from, nonce, cx),
             Message::Floor(floor) => self.on_floor(from, floor, cx),
             Message::WrittenOff => self.on_written_off(from, cx),
-            Message::Removed(_) => {}
+            Message::Removed(_) | Message::Parted { .. } => {}
         }
     }
 
@@ -183,7 +187,7 @@ impl RaftGroup {
             return;
         }
         for (entry, index) in self.log.between(self.commit, index).zip(self.commit + 1..) {
-            let id = LogId { term: entry.term, index };
+            let id = self.log.id_at(index).expect("the entry is here");
             cx.events.push_back(Event::Committed { group: self.id, id, data: entry.data() });
         }
         self.commit = index;

@@ -66,9 +66,7 @@ impl RaftGroup {
     pub(super) fn tell_of_write_off(&mut self, cx: &mut Context) {
         if self.is_written_off() && cx.now >= self.write_off.tell_at {
             self.write_off.tell_at = cx.now + timing::TELL_OF_WRITE_OFF;
-            for node in self.log.members().all().filter(|&node| node != cx.config.me) {
-                cx.peers.send(node, self.id, Message::WrittenOff);
-            }
+            self.send_to_all(&Message::WrittenOff, cx);
         }
     }
 }

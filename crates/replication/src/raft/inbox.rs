@@ -2,9 +2,10 @@
 
 use super::Raft;
 use crate::codec::Reader;
-use crate::group::floor_after_leaving;
-use crate::log::Entry;
-use crate::message::{Message, VERSION};
+use crate::group::{Admission, floor_after_leaving};
+use crate::incarnation::{History, Verdict};
+use crate::log::{Entry, Log};
+use crate::message::{Message, Sender, VERSION};
 use crate::shared_log::Record;
 use crate::steps::count;
 use crate::{Base, Event, Index, LogId};
@@ -22,13 +23,40 @@ impl Raft {
     fn read_batch(&mut self, from: NodeId, batch: &[u8]) -> Option<()> {
         let mut reader = Reader::new(batch);
         reader.take::<u8>().filter(|&version| version == VERSION)?;
-        while let Some((group, message)) = reader.take()? {
+        while let Some((group, sender, message)) = reader.take()? {
             let is_append = matches!(message, Message::Append(_));
             let entries = if is_append { reader.take_entries()? } else { Vec::new() };
-            self.deliver(from, group, message, entries);
+            self.review_leaving(from, group, &sender);
+            match self.with(group, |it, cx| it.admit(from, &sender, &message, cx)) {
+                None | Some(Admission::Deliver) => self.deliver(from, group, message, entries),
+                Some(Admission::Drop) => {}
+                Some(Admission::GiveUp) => self.give_up(group),
+            }
         }
         self.cx.peers.hear(from, &reader.take()?, self.time);
         Some(())
+    }
+
+    /// A removal from a history that the group has left binds nobody.
+    fn review_leaving(&mut self, from: NodeId, id: GroupId, sender: &Sender) {
+        let Some(base) = self.left.get(&id).filter(|it| !it.members.voters.is_empty()) else {
+            return;
+        };
+        let then = || History::of(&Log::after(base.clone()), base.id, false);
+        match &sender.history {
+            Some(history) if then().judge(history) == Verdict::GiveUp => self.forget_leaving(id),
+            None if !self.groups.contains_key(&id) => {
+                self.cx.peers.send(from, id, Sender::without_a_log(), Message::Parted { run: None })
+            }
+            _ => {}
+        }
+    }
+
+    fn give_up(&mut self, group: GroupId) {
+        tracing::warn!(%group, "this node's log is of a history that the group has left");
+        count("parted");
+        self.drop_group(group, None);
+        self.cx.events.push_back(Event::Parted { group });
     }
 
     fn deliver(&mut self, from: NodeId, id: GroupId, message: Message, entries: Vec<Entry>) {
@@ -46,7 +74,7 @@ impl Raft {
                 let mut floor = floor_after_leaving(nonce, left);
                 floor.term = floor.term.max(self.term(id));
                 floor.trust.run = self.cx.peers.run();
-                self.cx.peers.send(from, id, Message::Floor(floor));
+                self.cx.peers.send(from, id, Sender::without_a_log(), Message::Floor(floor));
                 self.point_onwards(from, id);
             }
             Message::Campaign(campaign) if is_out && campaign.last < since => {
@@ -69,7 +97,7 @@ impl Raft {
     /// Tells `node` if it was out of the group by the time that this one left.
     fn point_onwards(&mut self, node: NodeId, id: GroupId) {
         if let Some(base) = self.left.get(&id).filter(|base| !base.members.contains(node)) {
-            self.cx.peers.send(node, id, Message::Removed(base.clone()));
+            self.cx.peers.send(node, id, Sender::without_a_log(), Message::Removed(base.clone()));
         }
     }
 
@@ -77,7 +105,8 @@ impl Raft {
     /// is still running can't bring this node back in.
     pub fn dissolve(&mut self, group: GroupId) {
         if self.groups.contains_key(&group) {
-            let id = LogId { term: Term(Index::MAX / 2), index: Index::MAX / 2 };
+            let id =
+                LogId { term: Term(Index::MAX / 2), index: Index::MAX / 2, ..LogId::default() };
             self.leave(group, Some(Base { id, ..Base::default() }));
         }
     }
@@ -99,12 +128,16 @@ impl Raft {
     pub(super) fn leave(&mut self, group: GroupId, base: Option<Base>) {
         tracing::info!(%group, "removed from the group");
         count("leave");
+        self.drop_group(group, base);
+        self.cx.events.push_back(Event::Removed { group });
+    }
+
+    fn drop_group(&mut self, group: GroupId, base: Option<Base>) {
         self.groups.remove(&group);
         self.writing.retain(|&id| id != group);
         let base = self.left.remove(&group).into_iter().chain(base).max_by_key(|base| base.id);
         self.journal.cut(group, 0);
         self.journal.add(&Record::Left { group, base: base.clone() });
         self.left.extend(base.map(|base| (group, base)));
-        self.cx.events.push_back(Event::Removed { group });
     }
 }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, sync::Arc, time::Duration};
-use tidewater_model::{GroupId, NodeId, Term};
+use tidewater_model::{GroupId, NodeId, Term, Timestamp};
 
 pub struct Raft {
     cx: Context,
@@ -312,13 +312,31 @@ impl Raft {
         });
     }
 
-    /// Ends this node's term as leader, and has the next come after `term`. That must be far beyond
-    /// the terms of every other history that the group has had. Checkpoint once an entry follows it.
-    pub fn leap(&mut self, group: GroupId, term: Term) {
+    /// Logs that the leader's incarnation has been vouched for, unless the log says so already. It
+    /// then outranks every history that was vouched for before `now`. Say it before the first write.
+    pub fn record_vouching(&mut self, group: GroupId, now: Timestamp) {
         let _ = self.as_leader(group, |group, cx| {
-            group.leap(term, cx);
+            group.record_vouching(now, cx);
             Ok(())
         });
+    }
+
+    /// Whether the log has no such record at all, as in a group that has just been founded.
+    pub fn has_never_been_vouched(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(|it| !it.log.members().incarnation.has_ever_been_vouched())
+    }
+
+    /// Says whether the group has stopped as an old copy. If so, its log gives way to one that has
+    /// more of the history that it was copied from.
+    pub fn set_old_copy(&mut self, group: GroupId, is_old_copy: bool) {
+        if let Some(slot) = self.groups.get_mut(&group) {
+            slot.group.set_old_copy(is_old_copy);
+        }
+    }
+
+    /// Whether a member that has applied the log up to `applied` is known to share this node's history.
+    pub fn shares_history(&self, group: GroupId, applied: LogId) -> bool {
+        self.group(group).is_some_and(|group| group.history().includes(applied))
     }
 
     /// Hands over every group that this node leads, and leads no more: for a clean stop.

@@ -18,7 +18,7 @@ struct Writing {
 }
 
 fn open(disk: &Arc<dyn Disk>, checkpointed: u64) -> io::Result<Writing> {
-    let id = LogId { term: Term(checkpointed.min(1)), index: checkpointed };
+    let id = LogId { term: Term(checkpointed.min(1)), index: checkpointed, ..LogId::default() };
     let bases = BTreeMap::from([(GROUP, Base { id, ..Base::default() })]);
     let (mut recovered, journal, writer) = recover(disk.clone(), &bases)?;
     Ok(Writing { log: recovered.groups.remove(&GROUP).unwrap().log, journal, writer })

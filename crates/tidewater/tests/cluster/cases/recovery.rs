@@ -42,7 +42,7 @@ cases! {
     stop_evacuation_in_an_outage_makes_a_restored_store_unusable,
     stop_groups_are_founded_under_ids_that_their_edges_have_dissolved,
     stop_interrupted_write_off_strands_databases,
-    stop_edge_put_back_from_when_it_was_drained_never_rejoins fails with "expected a whole cluster",
+    stop_edge_put_back_from_when_it_was_drained_never_rejoins,
     stop_member_from_before_a_rebuild_joins_the_new_log,
     stop_newest_folders_are_refused_for_the_idle_groups,
     stop_one_schema_blocks_write_off_of_region,

@@ -1,0 +1,138 @@
+//! A member's part in keeping to one [incarnation](crate::incarnation) of the log.
+//!
+//! Every message names its sender's. None is acted on that comes from across a fork: the member on
+//! the losing side first cuts its log back, or gives it up and is from then on an empty member.
+
+use super::{RaftGroup, Role, Word};
+use crate::context::Context;
+use crate::incarnation::{History, IncarnationId, LEAP, Verdict};
+use crate::log::Payload;
+use crate::message::{Message, Sender};
+use crate::steps::count;
+use crate::{LogId, Members};
+use rand::Rng;
+use std::collections::BTreeMap;
+use tidewater_model::planted::planted;
+use tidewater_model::{NodeId, Term, Timestamp};
+
+#[derive(Default)]
+pub(super) struct Descent {
+    /// The incarnation that each peer last spoke from.
+    peers: BTreeMap<NodeId, IncarnationId>,
+    is_old_copy: bool,
+}
+
+/// What becomes of a message.
+#[derive(PartialEq)]
+pub(crate) enum Admission {
+    Deliver,
+    Drop,
+    /// This node must give up its log.
+    GiveUp,
+}
+
+impl RaftGroup {
+    pub fn committed_id(&self) -> LogId {
+        self.log.id_at(self.commit).expect("only committed entries are dropped")
+    }
+
+    pub fn history(&self) -> History {
+        let is_refuted = self.descent.is_old_copy || self.is_written_off();
+        History::of(&self.log, self.committed_id(), is_refuted)
+    }
+
+    pub fn set_old_copy(&mut self, is_old_copy: bool) {
+        self.descent.is_old_copy = is_old_copy;
+    }
+
+    /// Appends and their answers are many, so within one incarnation they only name it.
+    pub(super) fn sender_of_appends(&self, to: NodeId) -> Sender {
+        let incarnation = self.log.last().incarnation;
+        let is_shared = self.descent.peers.get(&to) == Some(&incarnation);
+        Sender { incarnation, history: (!is_shared).then(|| self.history()) }
+    }
+
+    pub(super) fn send(&self, to: NodeId, message: Message, cx: &mut Context) {
+        let sender = match message {
+            Message::Ack(_) => self.sender_of_appends(to),
+            _ => Sender { incarnation: self.log.last().incarnation, history: Some(self.history()) },
+        };
+        cx.peers.send(to, self.id, sender, message);
+    }
+
+    pub(super) fn send_to_all(&self, message: &Message, cx: &mut Context) {
+        let me = cx.config.me;
+        for node in self.log.members().all().filter(|&node| node != me) {
+            self.send(node, message.clone(), cx);
+        }
+    }
+
+    pub fn admit(
+        &mut self,
+        from: NodeId,
+        sender: &Sender,
+        message: &Message,
+        cx: &mut Context,
+    ) -> Admission {
+        self.descent.peers.insert(from, sender.incarnation);
+        let verdict = match (&sender.history, message) {
+            (_, Message::WrittenOff) => Verdict::Related,
+            (Some(history), _) => self.history().judge(history),
+            (None, _) if sender.incarnation == self.log.last().incarnation => Verdict::Related,
+            // The sender is told of this log, and says more next time.
+            (None, _) => Verdict::Prevail,
+        };
+        let run = if let Message::Parted { run } = message { *run } else { None };
+        match verdict {
+            Verdict::Related => return Admission::Deliver,
+            Verdict::Prevail => self.send(from, Message::Parted { run }, cx),
+            Verdict::CutBack(fork) => {
+                self.cut_back(fork, cx);
+                return Admission::Deliver;
+            }
+            Verdict::GiveUp if self.write_off.shuts_out(from, cx) => {}
+            Verdict::GiveUp if run == Some(cx.peers.run()) => return Admission::GiveUp,
+            Verdict::GiveUp => self.send(from, Message::Parted { run: Some(cx.peers.run()) }, cx),
+        }
+        Admission::Drop
+    }
+
+    fn cut_back(&mut self, fork: LogId, cx: &mut Context) {
+        count("truncate");
+        self.stand_down(self.term, cx);
+        self.truncate(self.log.last_up_to(fork.term, fork.index).max(self.commit));
+    }
+
+    /// The first entry of a term. Restating the members lets a node that starts from nothing learn
+    /// them from the log.
+    pub(super) fn open_term(&mut self, cx: &mut Context) {
+        let mut members = self.log.members().clone();
+        let may_repeat_ids = self.word() != Word::Vouched || self.log.last().index == 0;
+        if may_repeat_ids && !planted("reuse-the-incarnation") {
+            let id = IncarnationId(cx.rng.random_range(1..u64::MAX));
+            members.incarnation = members.incarnation.child(id, self.log.last());
+        }
+        self.append(Payload::Members(Box::new(members)), cx);
+    }
+
+    pub fn record_vouching(&mut self, now: Timestamp, cx: &Context) {
+        let members = self.log.members();
+        if matches!(self.role, Role::Leader(_)) && !members.incarnation.is_vouched() {
+            let mut members = Members::clone(members);
+            members.incarnation.vouch(now, self.committed_id());
+            self.append(Payload::Members(Box::new(members)), cx);
+        }
+    }
+
+    /// Before a leap of 0.3.1, ids may be another history's too, so nobody is sent those entries.
+    pub(super) fn trim_to_leap(&mut self) {
+        let Some(covered) = self.log.id_at(self.checkpointed.min(self.synced.index)) else {
+            return;
+        };
+        let start = self.log.start();
+        if start.incarnation == IncarnationId(0) && covered.term.0 >= start.term.0 + LEAP {
+            let before = self.log.last_up_to(Term(covered.term.0 - LEAP), covered.index);
+            self.log.trim(before + 1);
+        }
+    }
+}

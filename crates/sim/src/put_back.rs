@@ -1,0 +1,259 @@
+//! Endings in which a group's log gets two histories, and members come back from either.
+//!
+//! The history that must last has acknowledged writes of its own. Whatever image a member is then
+//! given, the group must keep those, show none of the other's, and have every member in step.
+
+use crate::choices::{ms, pick};
+use crate::clients::Client;
+use crate::coverage::reached;
+use crate::endings::{home_of, stops, write_row};
+use crate::operator::{insist, tell};
+use crate::script::{groups, lead_from, recover_group};
+use crate::sim::Sim;
+use crate::waits::within;
+use crate::world::{OUTSIDE, World};
+use rand::seq::SliceRandom;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, NodeCall};
+use tidewater_model::mend::{Mend, Rejoin};
+use tidewater_model::sql::{Output, SqlRequest, Statement};
+use tidewater_model::{DbId, GroupId, NodeId, Timestamp, Value};
+use tidewater_replication::SimDisk;
+
+const REJOIN_TIME: Duration = ms(120_000);
+
+type Images = Vec<(NodeId, SimDisk)>;
+
+struct Story<'a> {
+    sim: &'a Sim,
+    db: DbId,
+    group: GroupId,
+    /// The rows that were acknowledged in the history that lasts, and those sent to the other.
+    kept: BTreeSet<i64>,
+    lost: BTreeSet<i64>,
+}
+
+impl World {
+    fn images(&self) -> Images {
+        self.live_edges().into_iter().map(|node| (node, self.edges[&node].disk.copy())).collect()
+    }
+
+    pub fn back_up_edges(&mut self) {
+        self.images().into_iter().for_each(|(node, image)| self.edge(node).backups.push(image));
+    }
+
+    fn put_in(&mut self, images: Images) {
+        for (node, image) in images {
+            self.kill(node);
+            // An image may be from a time when its disk was full, or about to fail.
+            image.set_capacity(None);
+            image.mend();
+            self.edge(node).disk = image;
+        }
+    }
+
+    /// The end of one of the storm's faults must not start them meanwhile.
+    fn switch_lakes(&mut self, on: bool) {
+        for lake in self.plan.lakes.clone() {
+            self.machine(lake).is_destroyed = !on;
+            if on { self.start(lake) } else { self.kill(lake) }
+        }
+    }
+}
+
+/// Every edge goes back to before a time of which the lake knows nothing. With `reseeds`, the
+/// catalog has heard of the writes since, so the group stops until it is reseeded.
+pub async fn return_from_a_lost_history(sim: &Sim, db: DbId, reseeds: bool) {
+    let mut story = Story::new(sim, db);
+    sim.world().switch_lakes(false);
+    sim.sleep(ms(1000)).await;
+    let images = sim.world().images();
+    let mark = story.live_a_lost_history().await;
+    story.restart_on(images).await;
+    if reseeds {
+        story.reseed(mark).await;
+    }
+    sim.world().switch_lakes(true);
+    story.write().await;
+    for _ in 0..3 {
+        story.put_back_any_image().await;
+    }
+}
+
+/// Every edge starts on an old image or an empty disk, and the group stops. The newest disks then
+/// come back one at a time.
+pub async fn return_to_the_newest(sim: &Sim, db: DbId, is_emptied: bool) {
+    let mut story = Story::new(sim, db);
+    let members = story.members().await;
+    let mut old = sim.world().images();
+    old.iter_mut().filter(|_| is_emptied).for_each(|(_, disk)| *disk = SimDisk::default());
+    story.write().await;
+    crate::waits::lake_catches_up(sim).await;
+    sim.sleep(ms(3000)).await;
+    let mut newest = sim.world().images();
+    newest.shuffle(&mut sim.world().rng);
+    story.restart_on(old).await;
+    let group = story.group;
+    for &node in members.iter().filter(|_| is_emptied) {
+        let route = GroupRoute { group, region: String::new(), members: members.clone() };
+        tell(sim, node, NodeCall::FoundGroup(route)).await;
+    }
+    stops(sim, group).await;
+    for image in newest {
+        story.restart_on(vec![image]).await;
+        match is_emptied {
+            true => sim.sleep(ms(sim.pick(&[10, 1000, 4000]))).await,
+            // The groups that were idle have gone on, and must not lose every disk at once.
+            false => story.recover_groups().await,
+        }
+    }
+    story.check().await;
+}
+
+impl<'a> Story<'a> {
+    fn new(sim: &'a Sim, db: DbId) -> Self {
+        Self { sim, db, group: home_of(sim, db), kept: BTreeSet::new(), lost: BTreeSet::new() }
+    }
+
+    async fn members(&self) -> Vec<NodeId> {
+        match insist(self.sim, self.group, GroupCall::Status).await {
+            Some(GroupReply::Status(status)) => status.members,
+            other => panic!("recovery: a group's status is {other:?}"),
+        }
+    }
+
+    async fn restart_on(&self, images: Images) {
+        let nodes: Vec<_> = images.iter().map(|it| it.0).collect();
+        tracing::info!("nodes {nodes:?} start on other disks");
+        self.sim.world().put_in(images);
+        // Nothing that the last disks said may still be on its way.
+        self.sim.sleep(ms(500)).await;
+        nodes.into_iter().for_each(|node| self.sim.world().start(node));
+    }
+
+    /// Restarts, changes of members and writes, with images along the way. Returns a write's time.
+    async fn live_a_lost_history(&mut self) -> Timestamp {
+        let (sim, group) = (self.sim, self.group);
+        for _ in 0..sim.pick(&[0, 1, 3, 6]) {
+            if sim.chance(0.3) {
+                self.restart_on(sim.with(|world| world.images())).await;
+            } else {
+                self.members().await;
+                self.vouch().await;
+                lead_from(sim, group, sim.with(|world| world.some_members(group))).await;
+            }
+            sim.world().back_up_edges();
+        }
+        for _ in 0..sim.pick(&[1, 10]) {
+            loop {
+                self.vouch().await;
+                let (row, is_acknowledged) = write_row(sim, self.db).await;
+                self.lost.insert(row);
+                if is_acknowledged {
+                    break;
+                }
+            }
+        }
+        sim.sleep(ms(sim.pick(&[10, 5000]))).await;
+        sim.world().back_up_edges();
+        loop {
+            if let Some(GroupReply::Status(status)) = insist(sim, group, GroupCall::Status).await
+                && let Some(sender) = status.sender
+            {
+                return sender.mark;
+            }
+        }
+    }
+
+    async fn vouch(&self) {
+        for node in self.sim.with(|world| world.live_edges()) {
+            tell(self.sim, node, NodeCall::Vouch(None)).await;
+        }
+    }
+
+    /// The lake has nothing that the group lacks, so a reseed only stops it and lets it rejoin.
+    async fn reseed(&self, lost_mark: Timestamp) {
+        let (sim, group) = (self.sim, self.group);
+        for node in sim.with(|world| world.live_edges()) {
+            tell(sim, node, NodeCall::Marks(vec![(group, lost_mark)])).await;
+        }
+        stops(sim, group).await;
+        insist(sim, group, GroupCall::Mend(Mend::Halt)).await;
+        let rejoin = sim.with(|world| Rejoin {
+            heard: Default::default(),
+            time: world.wall_clock(OUTSIDE),
+            kept: world.directory.databases.keys().map(|db| (*db, Timestamp(0))).collect(),
+        });
+        insist(sim, group, GroupCall::Mend(Mend::Rejoin(rejoin))).await;
+    }
+
+    async fn write(&mut self) {
+        loop {
+            if let (row, true) = write_row(self.sim, self.db).await {
+                self.kept.insert(row);
+                return;
+            }
+        }
+    }
+
+    async fn put_back_any_image(&mut self) {
+        let sim = self.sim;
+        let mut images = if sim.chance(0.3) { sim.world().images() } else { Vec::new() };
+        let (node, image) = sim.with(|world| {
+            let edges = world.live_edges();
+            let node = pick(&mut world.rng, &edges);
+            let backups = &world.edges[&node].backups;
+            let latest = &backups[backups.len() - 1..];
+            let among = pick(&mut world.rng, &[latest, backups]);
+            (node, pick(&mut world.rng, among).copy())
+        });
+        images.retain(|it| it.0 != node);
+        images.push((node, image));
+        reached("ending: a member put back from any image");
+        self.restart_on(images).await;
+        self.check().await;
+    }
+
+    async fn check(&mut self) {
+        let (sim, group) = (self.sim, self.group);
+        let failure = "one history: a member that was put back never rejoined";
+        within(sim, REJOIN_TIME, failure, async {
+            self.write().await;
+            self.recover_groups().await;
+            let mut members = self.members().await;
+            for _ in 0..members.len() {
+                members.rotate_left(1);
+                lead_from(sim, group, members.clone()).await;
+                let rows = self.read().await;
+                assert!(rows.is_superset(&self.kept), "one history: a put-back lost a write");
+                assert!(rows.is_disjoint(&self.lost), "one history: a lost write is back");
+            }
+        })
+        .await;
+    }
+
+    async fn recover_groups(&self) {
+        for group in groups(self.sim) {
+            recover_group(self.sim, group).await;
+        }
+    }
+
+    async fn read(&self) -> BTreeSet<i64> {
+        let request = SqlRequest::single(Statement::new("SELECT id FROM items", Vec::new()));
+        let call = GroupCall::Sql { db: self.db, request, witness: None };
+        loop {
+            if let Some(Ok(GroupReply::Sql(reply))) =
+                Client::new(self.sim).call_group(self.group, &call).await
+                && let Some(Ok(Output::Execute(rows))) = reply.results.last()
+            {
+                let id = |row: Vec<Value>| match row[0] {
+                    Value::Integer(id) => id,
+                    ref other => panic!("P3: a row has the id {other:?}"),
+                };
+                return rows.to_vecs().into_iter().map(id).collect();
+            }
+            self.sim.sleep(ms(200)).await;
+        }
+    }
+}
