@@ -178,7 +178,9 @@ impl Group {
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
             Body::Behind(is_behind) => env.room.report_behind(id, from, is_behind, env.now.steady),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
-            Body::Copied { copy, chunk } => self.chunk_received(env, from, copy, chunk),
+            Body::Copied { copy, chunk, wanted } => {
+                self.chunk_received(env, from, copy, chunk, &wanted)
+            }
             Body::Installing(copy) => self.copies.note_installing(env, from, copy),
             Body::Repair { applied, message } => self.receive_repair(env, from, applied, message),
             Body::Audit(message) => self.receive_audit(env, from, message),

@@ -30,6 +30,7 @@ impl Disk for Nowhere {
     fn remove(&self, _: &str) -> io::Result<()> { Ok(()) }
     fn remove_folder(&self, _: &str) -> io::Result<()> { Ok(()) }
     fn rename(&self, _: &str, _: &str) -> io::Result<()> { Ok(()) }
+    fn link(&self, _: &str, _: &str) -> io::Result<()> { Ok(()) }
     fn list(&self, _: &str) -> io::Result<Vec<String>> { Ok(Vec::new()) }
     fn sync_folder(&self, _: &str) -> io::Result<()> { Ok(()) }
     fn free_bytes(&self) -> io::Result<u64> { Ok(u64::MAX) }

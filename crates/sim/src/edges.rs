@@ -129,6 +129,9 @@ impl World {
                 }),
                 Output::Peer(to, message) => {
                     reached(format!("peer message: {}", message.kind()));
+                    if message.kind() == "copy" {
+                        self.interrupt_copy(node);
+                    }
                     let deliver = move |world: &mut Self| {
                         world.with_core(to, |core| core.peer_message(node, message));
                     };

@@ -53,6 +53,7 @@ faults! {
     SlowStore,
     HeldShipments,
     EchoedMoves,
+    InterruptedCopies,
 }
 
 use Fault::*;
@@ -98,6 +99,12 @@ impl World {
             StoreOutage | SlowStore => STORE,
             _ => pick(&mut self.rng, &edges),
         };
+        self.inflict_on(node, fault, lasts);
+        node
+    }
+
+    fn inflict_on(&mut self, node: NodeId, fault: Fault, lasts: Duration) {
+        let (edges, lakes) = (self.live_edges(), self.plan.lakes.clone());
         tracing::info!("fault: {fault:?} at node {node} for {lasts:.2?}");
         reached(format!("fault: {fault:?}"));
         let everyone: Vec<_> =
@@ -133,6 +140,11 @@ impl World {
                 self.pause(node, lasts);
                 self.cut(both_ways(&everyone), lasts + ms(700));
             }
+            // It falls behind, and each of its copies is then likely to meet another fault.
+            InterruptedCopies => {
+                self.interrupts_copies_until = self.now + lasts * 4;
+                self.cut(both_ways(&everyone), lasts);
+            }
             EchoedMoves => self.echoes_until = self.now + lasts * 4,
             Isolate | LakeIsolate | StoreOutage => self.cut(both_ways(&everyone), lasts),
             CutOffFromLake => self.cut(both_ways(&lakes), lasts),
@@ -159,7 +171,19 @@ impl World {
             DestroyedNode => self.destroy(node),
         }
         self.after(lasts, move |world| world.end_fault(fault, node));
-        node
+    }
+
+    /// May end one side of a copy whose message is just leaving `from`.
+    pub fn interrupt_copy(&mut self, from: NodeId) {
+        if self.is_stormy && self.now < self.interrupts_copies_until && self.rng.random_bool(0.2) {
+            reached("fault: copy interrupted");
+            let fault = pick(&mut self.rng, &[Kill, PowerCut, Isolate, Isolate]);
+            self.after(Duration::ZERO, move |world| {
+                if world.is_stormy {
+                    world.inflict_on(from, fault, ms(1500));
+                }
+            });
+        }
     }
 
     fn end_fault(&mut self, fault: Fault, node: NodeId) {

@@ -106,6 +106,7 @@ fn edge_config(rng: &mut impl Rng, story: Story, lakes: Vec<NodeId>) -> Config {
         disk_reserve_bytes: 256 << 10,
         checkpoint_bytes: pick(rng, &[8 << 10, 64 << 10]),
         checkpoint_every: ms(pick(rng, &[1000, 4000, 60_000])),
+        held_log_bytes: pick(rng, &[16 << 10, 1 << 20]),
         chunk_bytes: pick(rng, &[2 << 10, 64 << 10]),
         upgrade_bytes: pick(rng, &[2 << 10, 8 << 10, 1 << 20]),
         parcel_bytes: pick(rng, &[4 << 10, 64 << 10]),

@@ -71,6 +71,7 @@ pub struct World {
     pub is_stormy: bool,
     /// Until then, what edges say to each other apart from Raft is said again much later, or only then.
     pub echoes_until: Duration,
+    pub interrupts_copies_until: Duration,
     pub edges: BTreeMap<NodeId, Edge>,
     pub lakes: BTreeMap<NodeId, Lake>,
     pub store: Store,
@@ -99,6 +100,7 @@ impl World {
             cuts: BTreeSet::new(),
             is_stormy: false,
             echoes_until: Duration::ZERO,
+            interrupts_copies_until: Duration::ZERO,
             lakes: BTreeMap::new(),
             store: Store::default(),
             directory: Directory::default(),

@@ -17,6 +17,7 @@ fn the_promises_hold_under_faults() {
     // Seeds that stopped reaching these would pass, and show nothing.
     for path in [
         "counter: copies_installed",
+        "counter: copies_resumed",
         "counter: large_upgrades put off",
         "counter: raft_steps behind_the_floor",
         "counter: raft_steps parted",
@@ -33,6 +34,7 @@ fn the_promises_hold_under_faults() {
         "ending: StorePutBack",
         "ending: WrittenOff",
         "ending: WrittenOffWhileCutOff",
+        "fault: copy interrupted",
         "fault: evacuated region destroyed",
         "fault: unsynced writes dropped or torn",
         "lake: a large upgrade",
@@ -92,6 +94,7 @@ mod planted {
         is_caught("read-without-confirming", &["P3"]);
         is_caught("skip-epoch-check", &["P3"]);
         is_caught("keep-stale-rehearsal", &["P3"]);
+        is_caught("keep-a-stale-block", &["P3"]);
     }
 
     #[test]

@@ -1,16 +1,19 @@
-//! Sends a whole group to a member that lags behind the leader's log.
+//! Brings a member that lags behind the leader's log up to the leader's last checkpoint.
 //!
-//! The leader sends its last checkpoint: every block with its chain folded in, the spool files and the
-//! state. None of that is ever overwritten, so a copy pauses nothing but the deletion of old packs.
-//! The receiver builds it beside its old replica, mends it from that, and swaps at the end.
+//! The leader offers every block and spool file of that checkpoint, and sends those that the member
+//! lacks, and then the state. None of that is ever overwritten, so a copy pauses nothing but the
+//! deletion of old packs. The receiver builds it beside its old replica, mends it from that, and swaps
+//! at the end. If the leader's log has moved on by then, another round brings what changed meanwhile.
 
+mod draft;
 mod reader;
 mod receiver;
 mod salvage;
 
+use crate::buffer::Segment;
 use crate::env::{Env, JobKind};
 use crate::group::Group;
-use crate::packs::Block;
+use crate::packs::{Block, BlockId};
 use crate::peer::{Body, PeerMessage};
 use bytes::Bytes;
 use rand::Rng;
@@ -18,9 +21,9 @@ use reader::Reader;
 use receiver::Receiving;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tidewater_model::{GroupId, NodeId};
-use tidewater_replication::{Disk, Index};
+use tidewater_replication::{Base, Disk, Index};
 
 const PARCELS_IN_CHUNK: usize = 4;
 /// After this many copies have ended at damage that stays, the next goes as it is.
@@ -28,18 +31,26 @@ const STRICT_ATTEMPTS: u32 = 3;
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// Either end gives up after this long without progress.
 const LONGEST_SILENCE: Duration = Duration::from_secs(15);
-/// The most log that the leader keeps in memory for the sake of a copy.
-const HELD_LOG_BYTES: u64 = 2 << 30;
 /// What the checkpoint is called while it travels with the files.
 const CHECKPOINT: &str = "copied-checkpoint";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
-    /// Also the generation of the replica that it makes.
+    /// Names the attempt.
     copy: u64,
+    /// The checkpoint that is being copied, with its incarnation.
+    base: Base,
     number: u64,
     pieces: Vec<Piece>,
+    /// The answer says which of these to send.
+    offers: Vec<Offer>,
     is_last: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Offer {
+    Block(BlockId),
+    Spool(Arc<Segment>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +64,15 @@ enum Piece {
     },
 }
 
+impl Piece {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Block(block) => block.bytes(),
+            Self::File { bytes, .. } => bytes.len(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Copies {
     /// Members whose copy waits until this node has checked its own files, and since when that
@@ -61,7 +81,11 @@ pub struct Copies {
     sending: BTreeMap<NodeId, Sending>,
     /// How many copies in a row have ended at damage.
     failures: u32,
+    /// When a copy last arrived whole. A round that follows at once needs no new check of the files.
+    completed: Option<Duration>,
     receiving: Option<Receiving>,
+    /// The attempt that made this replica, whose sender may not have heard so.
+    installed: Option<u64>,
     /// A checkpoint that Raft has not been told of, so that it keeps the log that a copy needs.
     withheld: Option<Index>,
 }
@@ -73,6 +97,8 @@ struct Sending {
     unanswered: Option<Chunk>,
     sent: Duration,
     progressed: Duration,
+    /// The log since the checkpoint is kept, so that the member needs no further round.
+    holds_log: bool,
 }
 
 impl Copies {
@@ -92,9 +118,9 @@ impl Copies {
     }
 
     pub fn checkpointed(&mut self, env: &mut Env, group: GroupId, index: Index) {
-        match self.sending.is_empty() {
-            true => env.raft.checkpointed(group, index),
-            false => self.withheld = Some(index),
+        match self.sending.values().any(|it| it.holds_log) {
+            true => self.withheld = Some(index),
+            false => env.raft.checkpointed(group, index),
         }
     }
 
@@ -105,10 +131,12 @@ impl Copies {
 
 impl Group {
     pub fn start_copy(&mut self, env: &mut Env, member: NodeId) {
-        let Copies { waiting, sending, .. } = &mut self.copies;
+        let Copies { waiting, sending, completed, .. } = &mut self.copies;
         if !sending.contains_key(&member) && !waiting.contains_key(&member) {
             waiting.insert(member, env.now.steady);
-            self.scrub.make_urgent();
+            if completed.take().is_none_or(|at| env.since(at) > LONGEST_SILENCE) {
+                self.scrub.make_urgent();
+            }
         }
     }
 
@@ -131,7 +159,14 @@ impl Group {
     fn send_copy(&mut self, env: &mut Env, member: NodeId) {
         let (id, copy, now) = (self.replica.id, env.random.random(), env.now.steady);
         tracing::info!(group = %id, %member, "sending a copy");
-        let sending = Sending { copy, reader: None, unanswered: None, sent: now, progressed: now };
+        let sending = Sending {
+            copy,
+            reader: None,
+            unanswered: None,
+            sent: now,
+            progressed: now,
+            holds_log: true,
+        };
         self.copies.sending.insert(member, sending);
         let strict = self.copies.failures < STRICT_ATTEMPTS;
         let open = move |disk: &dyn Disk| Reader::open(disk, id, strict);
@@ -155,36 +190,50 @@ impl Group {
     ) {
         let room = PARCELS_IN_CHUNK * env.config.parcel_bytes;
         let read = move |disk: &dyn Disk| (reader.read(disk, room), reader);
-        env.spawn_for(self.key(), JobKind::Files, read, move |group, env, (pieces, reader)| {
+        env.spawn_for(self.key(), JobKind::Files, read, move |group, env, (read, reader)| {
             let Some(sending) = group.copies.sending(member, copy) else { return };
-            let pieces = match pieces {
-                Ok(pieces) => pieces,
+            let (pieces, offers) = match read {
+                Ok(read) => read,
                 Err(error) => {
                     tracing::warn!(%error, "a copy starts again, once its files are repaired");
                     group.copies.sending.remove(&member);
-                    group.copies.failures += 1;
+                    (group.copies.failures, group.copies.completed) =
+                        (group.copies.failures + 1, None);
                     return group.start_copy(env, member);
                 }
             };
-            let chunk = Chunk { copy, number, pieces, is_last: reader.is_done() };
+            let bytes: usize = pieces.iter().map(Piece::bytes).sum();
+            metrics::counter!("tidewater_copied_bytes_total").increment(bytes as u64);
+            let (base, is_last) = (reader.base.clone(), reader.is_done());
+            let chunk = Chunk { copy, base, number, pieces, offers, is_last };
             env.send(member, PeerMessage::new(group.replica.id, Body::Copy(chunk.clone())));
             (sending.reader, sending.unanswered) = (Some(reader), Some(chunk));
             (sending.sent, sending.progressed) = (env.now.steady, env.now.steady);
         });
     }
 
-    pub fn chunk_received(&mut self, env: &mut Env, member: NodeId, copy: u64, number: u64) {
+    pub fn chunk_received(
+        &mut self,
+        env: &mut Env,
+        member: NodeId,
+        copy: u64,
+        number: u64,
+        wanted: &[u32],
+    ) {
         let Some(sending) = self.copies.sending(member, copy) else { return };
         let Some(chunk) = sending.unanswered.take_if(|chunk| chunk.number == number) else {
             return;
         };
         match (chunk.is_last, sending.reader.take()) {
-            (false, Some(reader)) => self.send_chunk(env, member, copy, number + 1, reader),
+            (false, Some(mut reader)) => {
+                reader.want(wanted.iter().filter_map(|at| chunk.offers.get(*at as usize).cloned()));
+                self.send_chunk(env, member, copy, number + 1, reader);
+            }
             // Lingering gives Raft time to hear from the member before it asks for another copy.
             _ => {
                 sending.progressed =
                     (env.now.steady + 2 * RESEND_AFTER).saturating_sub(LONGEST_SILENCE);
-                self.copies.failures = 0;
+                (self.copies.failures, self.copies.completed) = (0, Some(env.now.steady));
             }
         }
     }
@@ -201,12 +250,13 @@ impl Group {
                 env.send(*member, PeerMessage::new(id, Body::Copy(chunk.clone())));
                 sending.sent = env.now.steady;
             }
+            sending.holds_log &= env.raft.uncheckpointed_bytes() < env.config.held_log_bytes;
             env.since(sending.progressed) < LONGEST_SILENCE
-                && env.raft.uncheckpointed_bytes() < HELD_LOG_BYTES
         });
         if let Some(index) = copies.withheld.take() {
             copies.checkpointed(env, id, index);
         }
-        copies.drop_if_stalled(env, id);
+        copies.drop_if_stalled(env, &self.replica);
+        env.raft.set_being_copied(id, copies.receiving.is_some());
     }
 }

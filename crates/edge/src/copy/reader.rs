@@ -1,25 +1,33 @@
-//! Walks through a group's stored checkpoint for a copy, checking what it reads.
+//! Walks through a group's stored checkpoint for a copy: offers each block and spool file, and reads
+//! and checks those that the receiver wants.
 
-use super::{CHECKPOINT, Piece};
+use super::{CHECKPOINT, Offer, Piece};
 use crate::buffer::Segment;
 use crate::checkpoint::{self, Checkpoint};
-use crate::packs::{Block, Packs, Reach, Source};
+use crate::packs::{Block, BlockId, Packs, Reach, Source};
 use crate::pages::FileId;
 use bytes::Bytes;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::{io, sync::Arc};
 use tidewater_formats::stored::COPY;
 use tidewater_model::GroupId;
+use tidewater_replication::Base;
 use tidewater_replication::disk::{Disk, damage};
 
+/// What an offer, or a piece beyond its bytes, is taken to weigh.
+const OVERHEAD_BYTES: usize = 64;
+
 pub struct Reader {
-    /// As of the checkpoint, with the next block, until all have been read.
-    blocks: Option<(Arc<Packs>, FileId, u32)>,
+    pub base: Base,
+    /// As of the checkpoint.
+    packs: Arc<Packs>,
+    /// Where the offers go on, until all blocks have been offered.
+    next_block: Option<(FileId, u32)>,
+    /// Those that are still to be offered.
+    segments: Vec<Arc<Segment>>,
+    wanted: VecDeque<Offer>,
     /// Files that may have holes.
     arriving: BTreeSet<FileId>,
-    folder: Arc<str>,
-    /// Those that are left, with the next at the end.
-    segments: Vec<Arc<Segment>>,
     /// What is left of it.
     checkpoint: Bytes,
     /// How far the next spool file has been read, or else the checkpoint.
@@ -32,13 +40,15 @@ impl Reader {
     pub fn open(disk: &dyn Disk, group: GroupId, strict: bool) -> io::Result<Self> {
         let loaded = checkpoint::load(disk, group, 0).map_err(io::Error::other)?;
         let (replica, base) = loaded.ok_or(io::ErrorKind::NotFound)?;
-        let (checkpoint, mut bytes) = (Checkpoint::whole(&replica, base), Vec::new());
+        let (checkpoint, mut bytes) = (Checkpoint::whole(&replica, base.clone()), Vec::new());
         COPY.seal(&checkpoint, &mut bytes);
         Ok(Self {
-            blocks: Some((replica.pages.packs, FileId::default(), 0)),
-            arriving: replica.state.arriving.iter().map(|(db, it)| it.stored.file(*db)).collect(),
-            folder: replica.pages.folder,
+            base,
+            packs: replica.pages.packs,
+            next_block: Some(Default::default()),
             segments: checkpoint.segments().cloned().collect(),
+            wanted: VecDeque::new(),
+            arriving: replica.state.arriving.iter().map(|(db, it)| it.stored.file(*db)).collect(),
             checkpoint: bytes.into(),
             offset: 0,
             strict,
@@ -49,63 +59,88 @@ impl Reader {
         self.checkpoint.is_empty()
     }
 
-    pub fn read(&mut self, disk: &dyn Disk, mut room: usize) -> io::Result<Vec<Piece>> {
-        let mut pieces = self.read_blocks(disk, &mut room)?;
-        while room > 0 && !self.is_done() {
-            let (offset, segment) = (self.offset, self.segments.last().cloned());
-            let (path, bytes) = match segment {
-                Some(segment) => {
-                    (format!("spool/{}", segment.name()), self.read_spool(disk, &segment, room)?)
+    pub fn want(&mut self, offers: impl Iterator<Item = Offer>) {
+        self.wanted.extend(offers);
+    }
+
+    /// What is wanted comes first, then more offers, and the checkpoint once those are all answered.
+    pub fn read(&mut self, disk: &dyn Disk, room: usize) -> io::Result<(Vec<Piece>, Vec<Offer>)> {
+        let (mut pieces, room_left) = self.read_wanted(disk, room)?;
+        let offers = if self.wanted.is_empty() { self.offer(room / 4) } else { Vec::new() };
+        if self.wanted.is_empty() && offers.is_empty() && room_left > 0 {
+            let bytes = self.checkpoint.split_to(room_left.min(self.checkpoint.len()));
+            let offset = self.offset;
+            self.offset += bytes.len() as u64;
+            pieces.push(Piece::File { path: CHECKPOINT.into(), offset, bytes });
+        }
+        Ok((pieces, offers))
+    }
+
+    fn offer(&mut self, mut room: usize) -> Vec<Offer> {
+        let mut offers = Vec::new();
+        while room > 0 {
+            let block = self.next_block.and_then(|(file, at)| self.packs.block_from(file, at));
+            self.next_block = block.map(|(file, number, _)| (file, number + 1));
+            let (offer, weight) = match (block, self.segments.pop_if(|_| block.is_none())) {
+                (Some((file, number, head)), _) => {
+                    (Offer::Block(BlockId::new(file, number, head)), 1)
                 }
-                None => {
-                    let bytes = self.checkpoint.split_to(room.min(self.checkpoint.len()));
-                    self.offset += bytes.len() as u64;
-                    (CHECKPOINT.into(), bytes)
-                }
+                (_, Some(it)) => (Offer::Spool(it.clone()), 1 + it.weights().count()),
+                _ => break,
             };
-            room = room.saturating_sub(bytes.len() + 64);
-            pieces.extend((!bytes.is_empty()).then_some(Piece::File { path, offset, bytes }));
+            room = room.saturating_sub(weight * OVERHEAD_BYTES);
+            offers.push(offer);
         }
-        Ok(pieces)
+        offers
     }
 
-    fn read_blocks(&mut self, disk: &dyn Disk, room: &mut usize) -> io::Result<Vec<Piece>> {
+    /// Also returns how much room is left.
+    fn read_wanted(&mut self, disk: &dyn Disk, mut room: usize) -> io::Result<(Vec<Piece>, usize)> {
+        let mut source = Source::new(Reach::Disk(disk), self.packs.clone());
         let mut pieces = Vec::new();
-        let Some((packs, mut file, mut number)) = self.blocks.take() else { return Ok(pieces) };
-        let mut source = Source::new(Reach::Disk(disk), packs.clone());
-        while *room > 0 {
-            let Some(found) = packs.block_from(file, number) else { return Ok(pieces) };
-            let head;
-            (file, number, head) = found;
-            let slots = source.slots(file, head.numbers(number))?;
-            let is_checked = self.strict && !self.arriving.contains(&file);
-            if let Some(page) = slots.damaged().next().filter(|_| is_checked) {
-                return Err(io::Error::other(format!("page {page} of {} is damaged", file.db)));
-            }
-            let block = Block::new(file, number, head, slots);
-            (*room, number) = (room.saturating_sub(block.bytes()), number + 1);
-            pieces.push(Piece::Block(block));
+        while let Some(offer) = self.wanted.pop_front_if(|_| room > 0) {
+            let piece = match offer {
+                Offer::Block(id) => Some(self.read_block(&mut source, id)?),
+                Offer::Spool(segment) => self.read_spool(disk, segment, room)?,
+            };
+            room = room.saturating_sub(piece.as_ref().map_or(0, Piece::bytes) + OVERHEAD_BYTES);
+            pieces.extend(piece);
         }
-        self.blocks = Some((packs, file, number));
-        Ok(pieces)
+        Ok((pieces, room))
     }
 
-    fn read_spool(&mut self, disk: &dyn Disk, segment: &Segment, most: usize) -> io::Result<Bytes> {
-        let (start, size) = (self.offset, u64::from(segment.file_bytes()));
-        let (mut bytes, end) = (Vec::new(), size.min(start + most as u64));
+    fn read_block(&self, source: &mut Source<'_>, id: BlockId) -> io::Result<Piece> {
+        let slots = source.slots(id.file, id.numbers())?;
+        let is_checked = self.strict && !self.arriving.contains(&id.file);
+        if let Some(page) = slots.damaged().next().filter(|_| is_checked) {
+            return Err(io::Error::other(format!("page {page} of {} is damaged", id.file.db)));
+        }
+        Ok(Piece::Block(Block::new(id, slots)))
+    }
+
+    /// What doesn't fit stays wanted.
+    fn read_spool(
+        &mut self,
+        disk: &dyn Disk,
+        segment: Arc<Segment>,
+        most: usize,
+    ) -> io::Result<Option<Piece>> {
+        let (offset, size) = (std::mem::take(&mut self.offset), u64::from(segment.file_bytes()));
+        let (folder, end) = (&self.packs.folder, size.min(offset + most as u64));
         // If it has been deleted since, the log will say so.
-        if let Some(file) = damage::unless_lost(disk.open(&segment.path(&self.folder)))? {
-            bytes.resize((end - start) as usize, 0);
-            damage::read_around(&*file, &mut bytes, start)?;
-            if self.strict {
-                segment.check(disk, &self.folder, start..end)?;
-            }
+        let Some(file) = damage::unless_lost(disk.open(&segment.path(folder)))? else {
+            return Ok(None);
+        };
+        let mut bytes = vec![0; (end - offset) as usize];
+        damage::read_around(&*file, &mut bytes, offset)?;
+        if self.strict {
+            segment.check(disk, folder, offset..end)?;
         }
-        self.offset = end;
-        if end == size {
-            self.segments.pop();
-            self.offset = 0;
+        let path = format!("spool/{}", segment.name());
+        if end < size {
+            self.offset = end;
+            self.wanted.push_front(Offer::Spool(segment));
         }
-        Ok(bytes.into())
+        Ok(Some(Piece::File { path, offset, bytes: bytes.into() }))
     }
 }

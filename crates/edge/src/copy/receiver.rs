@@ -1,31 +1,39 @@
 //! Takes a copy's chunks, and swaps the copy in once it is whole and checked.
 
+use super::draft::Draft;
 use super::salvage::Salvage;
-use super::{CHECKPOINT, Chunk, Copies, LONGEST_SILENCE, Piece};
-use crate::checkpoint::Checkpoint;
+use super::{Chunk, Copies, LONGEST_SILENCE};
 use crate::env::{Env, JobKind};
 use crate::files::Failure;
 use crate::group::Group;
-use crate::packs::Packs;
 use crate::peer::{Body, PeerMessage};
 use crate::replica::{self, Replica};
-use std::{io, sync::Arc, time::Duration};
-use tidewater_formats::stored::COPY;
+use rand::Rng;
+use std::{io, time::Duration};
 use tidewater_model::{GroupId, NodeId};
 use tidewater_replication::{Base, Disk, LogId};
 
+/// How long a member that is still behind keeps its draft for another attempt.
+const DRAFT_LIFE: Duration = Duration::from_secs(600);
+
 pub struct Receiving {
     from: NodeId,
+    /// The present attempt, and what it is a copy of.
     copy: u64,
-    packs: Arc<Packs>,
+    base: Base,
+    generation: u64,
+    /// Away while it writes, and until the first chunk has made it.
+    draft: Option<Box<Draft>>,
     next: u64,
+    /// The answer to the chunk before that.
+    wanted: Vec<u32>,
     writing: bool,
     installing: bool,
     progressed: Duration,
 }
 
 enum Written {
-    Part,
+    Part(Box<Draft>, Vec<u32>),
     /// Every file is here, and some are not checked yet.
     Arrived(Box<Salvage>),
     Stored(Box<(Replica, Base)>),
@@ -36,56 +44,83 @@ impl Copies {
         self.receiving.as_ref().is_some_and(|receiving| receiving.installing)
     }
 
-    pub(super) fn drop_if_stalled(&mut self, env: &mut Env, id: GroupId) {
-        let is_stalled =
-            |it: &mut Receiving| !it.writing && env.since(it.progressed) > LONGEST_SILENCE;
+    pub(super) fn drop_if_stalled(&mut self, env: &mut Env, replica: &Replica) {
+        let is_stalled = |it: &mut Receiving| {
+            let is_behind = replica.applied < it.base.id.index;
+            let patience = if is_behind { DRAFT_LIFE } else { LONGEST_SILENCE };
+            !it.writing && env.since(it.progressed) > patience
+        };
         if let Some(stalled) = self.receiving.take_if(is_stalled) {
-            discard(env, replica::folder(id, stalled.copy));
+            discard(env, replica::folder(replica.id, stalled.generation));
         }
+    }
+
+    fn begin_receiving(&mut self, env: &mut Env, id: GroupId, from: NodeId, copy: u64, base: Base) {
+        let (mut generation, mut draft) = (env.random.random(), None);
+        if let Some(old) = self.receiving.take() {
+            // Another history has other pages under the same revisions.
+            if old.base.id == base.id || base.continues(old.base.id) || old.base.continues(base.id)
+            {
+                metrics::counter!("tidewater_copies_resumed_total").increment(1);
+                (generation, draft) = (old.generation, old.draft);
+            } else {
+                discard(env, replica::folder(id, old.generation));
+            }
+        }
+        self.receiving = Some(Receiving {
+            from,
+            copy,
+            base,
+            generation,
+            draft,
+            next: 0,
+            wanted: Vec::new(),
+            writing: false,
+            installing: false,
+            progressed: env.now.steady,
+        });
     }
 }
 
 impl Group {
     pub fn receive_chunk(&mut self, env: &mut Env, from: NodeId, chunk: Chunk) {
-        let (id, now, Chunk { copy, number, .. }) = (self.replica.id, env.now.steady, &chunk);
-        let (copy, number) = (*copy, *number);
-        let copied = PeerMessage::new(id, Body::Copied { copy, chunk: number });
-        if copy == self.replica.generation {
-            return env.send(from, copied);
+        let (id, copy, number) = (self.replica.id, chunk.copy, chunk.number);
+        let copied = |wanted| PeerMessage::new(id, Body::Copied { copy, chunk: number, wanted });
+        if self.copies.installed == Some(copy) {
+            return env.send(from, copied(Vec::new()));
         }
         let is_other = |it: &Receiving| it.copy != copy && !it.writing;
         if number == 0
             && env.raft.leader(id) == Some(from)
+            && chunk.base.id > self.replica.last_applied()
             && self.copies.receiving.as_ref().is_none_or(is_other)
         {
-            let fresh = Receiving {
-                from,
-                copy,
-                packs: Packs::empty(replica::folder(id, copy).into(), copy),
-                next: 0,
-                writing: false,
-                installing: false,
-                progressed: now,
-            };
-            if let Some(old) = self.copies.receiving.replace(fresh) {
-                discard(env, replica::folder(id, old.copy));
-            }
+            self.copies.begin_receiving(env, id, from, copy, chunk.base.clone());
         }
         let Some(receiving) = self.copies.receiving.as_mut().filter(|it| it.copy == copy) else {
             return;
         };
-        if number < receiving.next {
-            return env.send(from, copied);
+        if number + 1 == receiving.next {
+            return env.send(from, copied(receiving.wanted.clone()));
         }
         if receiving.installing {
             return env.send(from, PeerMessage::new(id, Body::Installing(copy)));
         }
-        if number > receiving.next || receiving.writing {
+        if number != receiving.next || receiving.writing {
             return;
         }
         (receiving.writing, receiving.installing) = (true, chunk.is_last);
-        let (packs, pack_bytes) = (receiving.packs.clone(), env.config.pack_bytes());
-        self.write_copy(env, move |disk| write_chunk(disk, id, chunk, packs, pack_bytes));
+        let (draft, generation) = (receiving.draft.take(), receiving.generation);
+        let pack_bytes = env.config.pack_bytes();
+        self.write_copy(env, move |disk| {
+            let new = || Box::new(Draft::new(disk, id, generation, &chunk.base));
+            let mut draft = draft.unwrap_or_else(new);
+            let wanted = draft.take(disk, &chunk, pack_bytes)?;
+            match chunk.is_last {
+                true => Ok(Written::Arrived(Box::new(draft.finish(disk, pack_bytes)?))),
+                false => Ok(Written::Part(draft, wanted)),
+            }
+        });
     }
 
     /// If `write` fails, the copy can't be used, and the old replica is untouched.
@@ -96,22 +131,28 @@ impl Group {
     ) {
         env.spawn_for(self.key(), JobKind::Files, write, |group, env, written| {
             let receiving = group.copies.receiving.as_mut().expect("it stays while it writes");
-            let (id, &Receiving { from, copy, next, .. }) = (group.replica.id, &*receiving);
-            match written {
-                Ok(Written::Part) => {
+            let (id, &Receiving { from, copy, generation, next, .. }) =
+                (group.replica.id, &*receiving);
+            let wanted = match written {
+                Ok(Written::Part(draft, wanted)) => {
+                    (receiving.draft, receiving.wanted) = (Some(draft), wanted.clone());
                     (receiving.next, receiving.writing, receiving.progressed) =
                         (next + 1, false, env.now.steady);
+                    wanted
                 }
                 Ok(Written::Arrived(salvage)) => return group.salvage(env, salvage),
-                Ok(Written::Stored(copied)) => group.install(env, copied.0, copied.1),
+                Ok(Written::Stored(copied)) => {
+                    group.install(env, copy, copied.0, copied.1);
+                    Vec::new()
+                }
                 Err(Failure::Write(error)) => {
                     tracing::warn!(group = %id, %error, "a copy was dropped");
                     group.copies.receiving = None;
-                    return discard(env, replica::folder(id, copy));
+                    return discard(env, replica::folder(id, generation));
                 }
                 Err(Failure::Sync(error)) => return env.stop(error),
-            }
-            env.send(from, PeerMessage::new(id, Body::Copied { copy, chunk: next }));
+            };
+            env.send(from, PeerMessage::new(id, Body::Copied { copy, chunk: next, wanted }));
         });
     }
 
@@ -133,44 +174,15 @@ impl Group {
         });
     }
 
-    fn install(&mut self, env: &mut Env, replica: Replica, base: Base) {
+    fn install(&mut self, env: &mut Env, copy: u64, replica: Replica, base: Base) {
         tracing::info!(group = %replica.id, index = base.id.index, "installed a copy");
         metrics::counter!("tidewater_copies_installed_total").increment(1);
         discard(env, self.replica.pages.folder.to_string());
-        self.copies = Copies::default();
+        self.copies = Copies { installed: Some(copy), ..Copies::default() };
         env.raft.install(replica.id, base);
         self.replace_replica(env, replica);
         self.scrub.make_urgent();
     }
-}
-
-fn write_chunk(
-    disk: &dyn Disk,
-    group: GroupId,
-    chunk: Chunk,
-    packs: Arc<Packs>,
-    pack_bytes: u64,
-) -> Result<Written, Failure> {
-    let (folder, mut writer) = (&packs.folder, packs.writer(disk, pack_bytes));
-    for piece in &chunk.pieces {
-        match piece {
-            Piece::Block(block) => writer.add_block(block),
-            Piece::File { path, offset, bytes } => {
-                disk.create(&format!("{folder}/{path}"))?.write_at(bytes, *offset)?
-            }
-        }
-    }
-    writer.commit()?;
-    if !chunk.is_last {
-        return Ok(Written::Part);
-    }
-    let path = format!("{folder}/{CHECKPOINT}");
-    let bytes = disk.read(&path)?.unwrap_or_default();
-    disk.remove(&path)?;
-    let mut checkpoint: Checkpoint = COPY.open(&bytes).map_err(io::Error::other)?;
-    checkpoint.generation = chunk.copy;
-    let copied = checkpoint.clone().into_replica(group, |_| Ok(packs.clone()));
-    Ok(Written::Arrived(Box::new(Salvage::new(checkpoint, &copied.map_err(io::Error::other)?.0))))
 }
 
 fn store(

@@ -1,14 +1,14 @@
 //! Mends a copy from the replica that it is about to replace, which may be the last sound one.
 //!
-//! The receiver reads the whole copy before it swaps. An old page is taken only if it is provably
+//! The receiver reads all that the copy has brought before it swaps. An old page is taken only if it is provably
 //! right: its block has not changed since, or it matches the checksum beside the damaged page.
 //! A record never changes, so any with the right number will do.
 
 use crate::buffer::{self, Queue, Segment};
 use crate::checkpoint::Checkpoint;
 use crate::files::Failure;
-use crate::packs::{Packs, Slot, Source};
-use crate::pages::{Backlog, Reach, Stored, View};
+use crate::packs::{BLOCK_PAGES, Packs, Slot, Source};
+use crate::pages::{Backlog, FileId, Reach, Stored, View};
 use crate::replica::Replica;
 use crate::scrub::{CheckBatch, PageRange};
 use std::collections::{BTreeMap, BTreeSet};
@@ -37,15 +37,21 @@ pub struct OldPieces {
 }
 
 impl Salvage {
-    pub fn new(checkpoint: Checkpoint, copied: &Replica) -> Self {
-        let whole = |(db, stored): (_, Stored)| PageRange {
-            file: stored.file(db),
-            pages: 0..stored.extent.pages,
+    pub fn new(
+        checkpoint: Checkpoint,
+        copied: &Replica,
+        brought: &BTreeSet<(FileId, u32)>,
+    ) -> Self {
+        let ranges_of = |(db, stored): (_, Stored)| {
+            let (file, count) = (stored.file(db), stored.extent.pages);
+            let blocks = brought.range((file, 0)..(file, count.div_ceil(BLOCK_PAGES)));
+            let pages = move |block| block * BLOCK_PAGES..count.min((block + 1) * BLOCK_PAGES);
+            blocks.map(move |&(_, block)| PageRange { file, pages: pages(block) })
         };
         Self {
             committed: copied.committed_ends(),
             packs: copied.pages.packs.clone(),
-            ranges: copied.state.files().map(whole).collect(),
+            ranges: copied.state.files().flat_map(ranges_of).collect(),
             segments: checkpoint.segments().cloned().collect(),
             damaged_pages: Vec::new(),
             damaged_segment: None,

@@ -45,7 +45,7 @@ impl Head {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Index {
     files: BTreeMap<FileId, Vec<Head>>,
 }

@@ -44,18 +44,35 @@ pub struct Packs {
     state: Mutex<writer::WriterState>,
 }
 
-/// A block with its chain folded in, as a copy carries it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Block {
+/// Names what a block holds. Members of one history that agree in this have the same pages there.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockId {
     pub file: FileId,
     pub number: u32,
     revision: u64,
+    pages: u8,
+}
+
+impl BlockId {
+    pub fn new(file: FileId, number: u32, head: Head) -> Self {
+        Self { file, number, revision: head.revision, pages: head.pages }
+    }
+
+    pub fn numbers(self) -> Range<u32> {
+        pages_of(self.number, self.pages)
+    }
+}
+
+/// A block with its chain folded in, as a copy carries it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Block {
+    pub id: BlockId,
     slots: Bytes,
 }
 
 impl Block {
-    pub fn new(file: FileId, number: u32, head: Head, slots: Slots) -> Self {
-        Self { file, number, revision: head.revision, slots: slots.into_bytes().into() }
+    pub fn new(id: BlockId, slots: Slots) -> Self {
+        Self { id, slots: slots.into_bytes().into() }
     }
 
     pub fn bytes(&self) -> usize {
@@ -72,6 +89,23 @@ impl Packs {
 
     pub fn empty(folder: Arc<str>, seed: u64) -> Arc<Self> {
         Self::new(folder, Index::default(), Vec::new(), seed)
+    }
+
+    /// The same blocks in another folder, by hard links. Neither writes where the other reads.
+    pub fn share(&self, disk: &dyn Disk, folder: Arc<str>, seed: u64) -> io::Result<Arc<Self>> {
+        let (state, index) = (self.state.lock(), self.index.read());
+        if state.loose_bytes > 0 {
+            return Err(io::Error::other("some pages are not in packs yet"));
+        }
+        let link = |id: &u32| disk.link(&path(&self.folder, *id), &path(&folder, *id));
+        let linked = state.packs.keys().try_for_each(link);
+        linked.and_then(|()| disk.sync_folder(&packs_folder(&folder)))?;
+        let packs = state.packs.values().map(|it| Pack { live_bytes: 0, ..it.clone() });
+        Ok(Self::new(folder, index.clone(), packs.collect(), seed))
+    }
+
+    pub fn has(&self, id: BlockId) -> bool {
+        BlockId::new(id.file, id.number, self.index.read().get(id.file, id.number)) == id
     }
 
     /// The first block at or after this one.

@@ -175,8 +175,14 @@ impl Writer<'_> {
         (0..blocks).rev().for_each(|block| self.drop_block(file, block));
     }
 
+    pub fn retain_blocks(&mut self, is_kept: impl Fn(FileId, u32) -> bool) {
+        let index = self.packs.index.read();
+        let dropped = index.blocks().filter(|(file, block, _)| !is_kept(*file, *block));
+        self.heads.extend(dropped.map(|(file, block, _)| (file, block, Head::default())));
+    }
+
     pub fn add_block(&mut self, block: &Block) {
-        self.add_image(block.file, block.number, block.revision, &block.slots);
+        self.add_image(block.id.file, block.id.number, block.id.revision, &block.slots);
     }
 
     /// Mends a file's `damaged` pages with those that are lent, which are in order, and returns

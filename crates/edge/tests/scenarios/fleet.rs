@@ -174,6 +174,8 @@ pub struct Fleet {
     pub ahead: BTreeMap<NodeId, Duration>,
     /// Every message about a move so far, to be delivered again late.
     pub overheard: Vec<(NodeId, NodeId, PeerMessage)>,
+    /// How many messages of copies have been delivered.
+    pub copy_messages: usize,
     /// While set, the next slow statement doesn't run.
     pub stall_jobs: bool,
     /// While set too, nor does the work of an open transaction.
@@ -203,6 +205,7 @@ impl Fleet {
             deaf: BTreeSet::new(),
             ahead: BTreeMap::new(),
             overheard: Vec::new(),
+            copy_messages: 0,
             stall_jobs: false,
             stall_transactions: false,
             stall_files: BTreeSet::new(),
@@ -324,6 +327,7 @@ impl Fleet {
                 self.core(to).raft_message(from, message)
             }
             Output::Peer(to, message) if reaches(self, to) => {
+                self.copy_messages += usize::from(message.kind() == "copy");
                 if message.kind().starts_with("move") {
                     self.overheard.push((from, to, message.clone()));
                     if self.deaf.iter().any(|group| route(*group).members.contains(&to)) {

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod buffer;
+mod copies;
 #[path = "../../../control/src/counting.rs"]
 mod counting;
 mod examinations;

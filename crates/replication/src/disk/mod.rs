@@ -32,6 +32,8 @@ pub trait Disk: Send + Sync + 'static {
     fn remove_folder(&self, folder: &str) -> io::Result<()>;
     /// Moves a folder, or a file in place of any at `to`. The folder of `to` is made if need be.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Gives a file a second name, whose folder is made if need be. Not every file system can.
+    fn link(&self, from: &str, to: &str) -> io::Result<()>;
     /// The sorted names of the files and folders directly in `folder`, if it exists.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;
     fn sync_folder(&self, folder: &str) -> io::Result<()>;

@@ -108,6 +108,10 @@ impl Disk for RealDisk {
         self.in_folder(to, || fs::rename(self.root.join(from), self.root.join(to)))
     }
 
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        self.in_folder(to, || fs::hard_link(self.root.join(from), self.root.join(to)))
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         unless_missing(fs::read_dir(self.root.join(folder)).and_then(|entries| {

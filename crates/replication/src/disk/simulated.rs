@@ -152,7 +152,8 @@ impl State {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.names.values().map(|file| self.files[file].bytes.len() as u64).sum()
+        let named: BTreeSet<_> = self.names.values().collect();
+        named.into_iter().map(|file| self.files[file].bytes.len() as u64).sum()
     }
 
     fn free_bytes(&self) -> u64 {
@@ -366,6 +367,17 @@ impl Disk for SimDisk {
             return Err(io::ErrorKind::NotFound.into());
         }
         state.set_names(step);
+        Ok(())
+    }
+
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.spend()?;
+        let file = *state.names.get(from).ok_or(io::ErrorKind::NotFound)?;
+        if state.names.contains_key(to) {
+            return Err(io::ErrorKind::AlreadyExists.into());
+        }
+        state.set_names(vec![(to.into(), Some(file))]);
         Ok(())
     }
 

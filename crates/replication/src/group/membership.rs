@@ -187,7 +187,9 @@ impl RaftGroup {
     /// Whether the node joined on a call, got nothing, and has heard no more. It knows nobody who
     /// could tell it of a removal, and loses nothing by leaving until the next call.
     pub fn is_empty_and_uncalled(&self, cx: &Context) -> bool {
-        self.log.members().voters.is_empty() && cx.now >= self.called_at + timing::UNCALLED
+        self.log.members().voters.is_empty()
+            && !self.is_being_copied
+            && cx.now >= self.called_at + timing::UNCALLED
     }
 
     /// The news may be stale, but a node that was added again since has a later entry or has

@@ -72,6 +72,8 @@ pub(crate) struct RaftGroup {
     pub whole: Vec<NodeId>,
     /// Whether the owner has work that would be lost with the term.
     pub has_unfinished: bool,
+    /// Whether the owner has a part of a copy, which would be lost if this node left.
+    pub is_being_copied: bool,
     /// This node leads it only if no other member is able to.
     pub is_avoided: bool,
 
@@ -109,6 +111,7 @@ impl RaftGroup {
             called_from: LogId::default(),
             whole: Vec::new(),
             has_unfinished: false,
+            is_being_copied: false,
             is_avoided: false,
             commit: applied,
             taken: applied,

@@ -36,6 +36,13 @@ impl Raft {
         groups.map(|it| it.log.bytes_between(it.checkpointed, it.log.last().index)).sum()
     }
 
+    /// Says whether the owner has a part of a copy. If so, an empty member waits for its next leader.
+    pub fn set_being_copied(&mut self, group: GroupId, is_being_copied: bool) {
+        if let Some(slot) = self.groups.get_mut(&group) {
+            slot.group.is_being_copied = is_being_copied;
+        }
+    }
+
     /// The owner has made a copy from a peer its durable checkpoint. `Committed` events go on from
     /// just after `base`, even if that means going back, and any that were queued are dropped.
     pub fn install(&mut self, group: GroupId, base: Base) {

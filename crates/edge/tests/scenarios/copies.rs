@@ -1,0 +1,78 @@
+//! Copies to a member that lags: what they cost, and that they end.
+
+use crate::fleet::*;
+use tidewater_model::NodeId;
+use tidewater_model::home::{GroupCall, GroupReply};
+use tidewater_replication::SimDisk;
+
+const MEMBER: NodeId = NodeId(3);
+
+/// With 6 MB of rows, and the number of messages that it takes to copy them all.
+fn large_fleet() -> (Fleet, usize) {
+    let mut fleet = Fleet::with(|config| config.held_log_bytes = 64 << 10);
+    (0..12).for_each(|_| fleet.fill(A, DB, 1000));
+    fleet.wait(10.0);
+    start_empty(&mut fleet);
+    let whole = messages_to_catch_up(&mut fleet);
+    (fleet, whole)
+}
+
+fn start_empty(fleet: &mut Fleet) {
+    fleet.crash(MEMBER);
+    fleet.disks.insert(MEMBER, SimDisk::default());
+    fleet.start(MEMBER);
+    fleet.copy_messages = 0;
+}
+
+fn messages_to_catch_up(fleet: &mut Fleet) -> usize {
+    fleet.wait(1.0);
+    fleet.until("the member has caught up", |fleet| match fleet.call(A, GroupCall::Status) {
+        Ok(GroupReply::Status(status)) => status.healthy.contains(&MEMBER),
+        _ => false,
+    });
+    fleet.wait(4.0);
+    std::mem::take(&mut fleet.copy_messages)
+}
+
+fn change_a_few_rows(fleet: &mut Fleet) {
+    fleet.sql(A, DB, "UPDATE t SET body = randomblob(500) WHERE id <= 50");
+}
+
+#[test]
+fn a_member_that_lags_is_sent_only_what_has_changed() {
+    let (mut fleet, whole) = large_fleet();
+    fleet.crash(MEMBER);
+    (0..20).for_each(|_| change_a_few_rows(&mut fleet));
+    fleet.wait(10.0);
+    fleet.start(MEMBER);
+    let messages = messages_to_catch_up(&mut fleet);
+    assert!((1..whole / 10).contains(&messages), "{messages} messages, of {whole}");
+    fleet.check_members(A, DB);
+}
+
+#[test]
+fn a_copy_goes_on_from_what_has_arrived_under_another_leader() {
+    let (mut fleet, whole) = large_fleet();
+    start_empty(&mut fleet);
+    fleet.until("most has been sent", |fleet| fleet.copy_messages > whole * 3 / 4);
+    fleet.cut.insert(MEMBER);
+    let sent = fleet.copy_messages;
+    fleet.lead_from(A, NodeId(2));
+    fleet.wait(30.0);
+    fleet.cut.clear();
+    let rest = messages_to_catch_up(&mut fleet) - sent;
+    assert!(rest < whole / 2, "{rest} more messages, of {whole}");
+    fleet.check_members(A, DB);
+}
+
+#[test]
+fn a_copy_ends_though_the_leader_cannot_keep_the_log_that_follows_it() {
+    let (mut fleet, _) = large_fleet();
+    start_empty(&mut fleet);
+    fleet.until("the member has a copy", |fleet| {
+        change_a_few_rows(fleet);
+        crate::storage::files(fleet, MEMBER, "ledger").len() == 1
+    });
+    messages_to_catch_up(&mut fleet);
+    fleet.check_members(A, DB);
+}
