@@ -170,3 +170,26 @@ impl History {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Base;
+
+    /// The history of a member whose checkpoint 0.3.1 wrote.
+    fn inherited(term: u64, index: Index) -> History {
+        let id = LogId { term: Term(term), index, ..LogId::default() };
+        History::of(&Log::after(Base { id, ..Base::default() }), id, false)
+    }
+
+    #[test]
+    fn a_leap_of_an_earlier_version_still_sets_its_history_apart() {
+        let leapt = inherited(1_800_000_000_000_000, 40);
+        for before in [inherited(3, 10), inherited(9, 90)] {
+            assert_eq!(before.judge(&leapt), Verdict::GiveUp);
+            assert_eq!(leapt.judge(&before), Verdict::Prevail);
+        }
+        assert_eq!(inherited(3, 10).judge(&inherited(9, 90)), Verdict::Related);
+        assert_eq!(inherited(1_799_999_999_999_998, 20).judge(&leapt), Verdict::Related);
+    }
+}
