@@ -17,7 +17,11 @@ A change of leader, or 15 s of silence, also began it again from nothing.
 **Not taken.** Reading the log for a laggard from the disk. It costs what was written, and not what differs, and any bound on it leaves the
 same cliff. Changing the member's replica in place: it would be neither old nor new meanwhile, and may be the last sound one.
 
-**Numbers.** NUMBERS
+**Numbers.** In the edge's scenarios, a group with 6 MB of rows takes 384 messages to copy whole. A member that missed 20 updates of
+50 rows catches up in 6.
+
+**A wrong guess.** Resuming at first saved an empty member nothing. It left its group after 10 s without a call, and its draft went too.
+It now stays while it has one.
 
 **What it costs, and what is left.** A block is 64 KiB, so small writes all over a group make a large difference. The leader still reads all
 its files before a first round, and the member after each. Damage in a block that the member keeps is repaired after the copy, and no longer

@@ -32,11 +32,12 @@ members panic, never rejoin, or lose an acknowledged write.
 - Preferring the member that is vouched for in memory. That word comes and goes, so two members could each give up for the other.
 - Keeping the stranger as a member with no vote until a copy arrives. Every rule for floors, votes and repairs would need an exception.
 
-**What it costs.** Each Raft message has up to 20 more bytes. A restart of a whole group logs one more entry. A member that has missed
+**What it costs.** Each Raft message has about 25 more bytes. A restart of a whole group logs one more entry. A member that has missed
 over 16 incarnations and the log between them is copied whole, and leaves a folder in `parted/`.
 
 **Limits.** Which of two vouched histories stays rests on the leaders' clocks, across the minutes that a put-back takes. `parted/` has
-the last checkpoint, and not the log since. Two histories that both ended before the update have the same id, 0, and are told apart only
+the last checkpoint, and not the log since, and a disk that is too full for the rename keeps nothing.
+Two histories that both ended before the update have the same id, 0, and are told apart only
 if 0.3.1 made one of them leap.
 
 ## Witnesses that may be out of date
