@@ -29,9 +29,8 @@ for each key, and syncs of the file and of its folder.
 - **ETags are random, not a hash of the content.** An MD5 of every Parquet byte costs CPU that
   counts against the headline figure, and equal content with an equal tag would let a stale
   If-Match succeed.
-- **Two clients for each endpoint.** `object_store` retries a put whose reply was lost, and the retry
-  then conflicts with our own first attempt. Conditional puts go through a client with no retries.
-  Everything else keeps two.
+- **The library repeats nothing.** It would retry a put whose reply was lost, and the retry would
+  then conflict with our own first attempt. [The client](store-client.md) does the repeating.
 - **Several endpoints.** One disk can't take a full-size lake. A key's CRC picks its endpoint, which
   is enough because only single keys are ever compared and swapped. A first sketch pinned `head` to
   the first endpoint; hashing it like any other key needs no special case.

@@ -9,7 +9,7 @@
   unused. Raising the default alone would have copied thousands of replaced objects into every manifest, each itself
   kept for 90 minutes. So past 256 the list is left in the manifest that has it, and the next one names that (`TWSM`
   version 3).
-  `tidewater check-backup` tells whether a slower copy, or a replica, is whole.
+  `tidewater check-backup` tells whether a slower copy, or a replica, is whole. At first it looked only at names, and passed files that were cut short.
 - **Data that it reached:** A configuration that says `grace_seconds = 30` keeps it. An older backup may be
   incomplete: take a new one.
 - **Cost:** Replaced files take room for 90 minutes.

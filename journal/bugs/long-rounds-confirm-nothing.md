@@ -1,4 +1,4 @@
-# A lake whose rounds take over 14 s confirms almost nothing (open)
+# A lake whose rounds take over 14 s confirms almost nothing
 
 **Found by** the author of the fix of bulk loads: on the edge's pretend lake, with rounds of 10 s, a queue crawled at one record in 40 s.
 
@@ -14,7 +14,6 @@ So the crawl at 10 s is the pretend lake's own: it starts a round the instant th
 
 **Cause.** A lake node gives up a shipment after 14 s, though its round goes on and commits it. The copy that comes next waits for another round.
 
-**Not built.** More patience only moves the limit: an edge waits 30 s, an offer 8 s and a put of `head` 5 s. Confirming copies at once from the watermarks
-would remove it, but a receipt also vouches that the sender's mark is committed, and a mistake there loses records. Such a store breaks P8 anyway.
+**Fix.** [The limits grow with the store's measured latency](../store-client.md#a-slow-store). An offer's 8 s mattered as much: a commit that took longer was made again and again.
 
-**Tests.** `a_lake_whose_rounds_take_10_s_confirms_records`, and `a_lake_whose_rounds_take_over_14_s_confirms_records`, which is expected to fail.
+**Tests.** `a_lake_whose_rounds_take_over_14_s_confirms_records` and `a_lake_on_a_slow_store_confirms_every_shipment`.

@@ -1,4 +1,4 @@
-# Unanswered puts look like a busy lake (open)
+# Unanswered puts look like a busy lake
 
 **Found by** the tester of the core, with default settings, as `promise_unanswered_puts_stop_writes_beside_an_empty_buffer`. The store answered gets
 and no puts. A writer of 1 MB a second was held for 16 to 20 s in 6 of 6 runs, and got `UNAVAILABLE` in 4 of 8, up to 45 s in, with under
@@ -7,12 +7,9 @@ and no puts. A writer of 1 MB a second was held for 16 to 20 s in 6 of 6 runs, a
 **Cause.** A put counts against the store only once it has timed out, which takes over 40 s for a file of 256 KiB or more. Until then the
 lake node gives up shipments with `NOT_YET`, which tells an edge that the lake is [only busy](bulk-load-outruns-the-lake.md), so the edge holds its writers.
 
-**Not attempted.** The small change is to call the store absent once a put has outlasted a shipment's 14 s. But the library shows no progress of an
-upload, so that is just what a slow store looks like. Edges would then stop slowing a bulk load where it matters most, which trades this bug for a breach of P8.
+**Not taken.** Calling the store absent once a put has outlasted a shipment's 14 s. That is just what a slow store looks like, and edges would stop slowing a bulk load.
 
-**What a fix would take.** Evidence that tells the two apart: a small put beside a large one that is late. If that goes unanswered too, the store is absent. Commits
-are such puts, but only the committer makes them, and `Input::HeadPut` doesn't say whether one timed out or lost a race. So it needs a probe from each ingester,
-a model of that in the simulation, and a trial on a link so full that small puts are late as well.
+**Fix.** [A small put beside a round that is late](../store-client.md#a-slow-store). If that is overdue too, the store is absent.
 
-**Tests.** The case takes 100 s and rests on timing, so CI has its cause, in paused time: `p9_a_lake_whose_puts_go_unanswered_is_not_only_busy`, which is
-expected to fail, and its control `p9_a_lake_whose_store_hangs_is_not_only_busy`.
+**Tests.** The case takes 100 s and rests on timing, so CI has its cause, in paused time: `p9_a_lake_whose_puts_go_unanswered_is_not_only_busy`, and
+`p8_a_lake_whose_large_puts_are_slow_is_only_busy` for the other side.

@@ -31,7 +31,8 @@ const MICROS_PER_SECOND: i64 = 1_000_000;
 pub struct Authority(Arc<Shared>);
 
 struct Shared {
-    folder: PathBuf,
+    /// Gives the folder as it is now.
+    folder: Box<dyn Fn() -> PathBuf + Send + Sync>,
     needs_tokens: bool,
     keyring: RwLock<Arc<Keyring>>,
     revoked: RwLock<Revoked>,
@@ -72,7 +73,9 @@ struct Claims {
 impl Authority {
     /// For a node. It rereads the folder in the background for as long as it lives.
     pub fn open(config: &ClusterConfig) -> io::Result<Self> {
-        let authority = Self::read(&config.keys, config.needs_tokens())?;
+        let started_with = config.clone();
+        let folder = move || tidewater_net::keys_folder(&started_with);
+        let authority = Self::read(folder, config.needs_tokens())?;
         if config.needs_tokens() {
             let shared = Arc::downgrade(&authority.0);
             std::thread::Builder::new().name("token-keys".into()).spawn(move || {
@@ -88,14 +91,18 @@ impl Authority {
 
     /// For a command that signs with the keys at hand.
     pub fn from_folder(folder: &Path) -> io::Result<Self> {
-        Self::read(folder, true)
+        let folder = folder.to_owned();
+        Self::read(move || folder.clone(), true)
     }
 
-    fn read(folder: &Path, needs_tokens: bool) -> io::Result<Self> {
-        let keys = read_token_keys(folder)?;
+    fn read(
+        folder: impl Fn() -> PathBuf + Send + Sync + 'static,
+        needs_tokens: bool,
+    ) -> io::Result<Self> {
+        let keys = read_token_keys(&folder())?;
         let signer = keys.last().expect("there is a key, or an error").clone();
         Ok(Self(Arc::new(Shared {
-            folder: folder.into(),
+            folder: Box::new(folder),
             needs_tokens,
             keyring: RwLock::new(Keyring::new(keys, signer)),
             revoked: RwLock::default(),
@@ -237,7 +244,7 @@ impl Authority {
 
     fn rescan(&self) -> Arc<Keyring> {
         let current = self.0.keyring.read().clone();
-        let keys = reread_token_keys(&self.0.folder, &current.keys);
+        let keys = reread_token_keys(&(self.0.folder)(), &current.keys);
         if keys.iter().map(|key| &key.id).eq(current.keys.iter().map(|key| &key.id)) {
             return current;
         }

@@ -3,6 +3,7 @@
 //! All of its state is in the object store. [`protocol`] decides what is taken and committed,
 //! [`manifest`] and [`layout`] say how it is stored, and [`Lake`] reads it.
 
+mod backup;
 mod cache;
 mod canvass;
 mod compact;
@@ -26,12 +27,11 @@ mod read;
 mod reseed;
 mod routes;
 mod settings;
-mod uploads;
 mod write_off;
 
+pub use backup::{CheckedCopy, Depth, check_copy};
 pub use files::{Lacking, Suffixes, is_containing_panics, is_wide};
 pub use inherited::{FindGap, awaits_comparison};
-pub use needed::check_copy;
 pub use options::Options;
 pub use parts::StoredPart;
 pub use read::{
@@ -41,8 +41,10 @@ pub use read::{
 
 use object_store::ObjectStore;
 use objects::{Objects, Outcome};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 use tidewater_model::Code;
 use tidewater_net::{Net, Service};
 use tokio_util::sync::CancellationToken;
@@ -57,10 +59,13 @@ pub struct Lake {
     lost_parts: Arc<parts::LostParts>,
     inherited: Arc<inherited::Findings>,
     stands_aside: Arc<AtomicBool>,
+    /// How long to wait for the committer's answer, with the store as slow as it is now.
+    offer_time: Arc<Mutex<Duration>>,
     stopped: CancellationToken,
 }
 
-/// Starts a lake node. If the store holds no lake yet, it makes one.
+/// Starts a lake node. If the store holds no lake yet, it makes one. `store` is a client from
+/// [`tidewater_store`], as the lake has no time limits of its own.
 pub fn start(net: Net, store: Arc<dyn ObjectStore>) -> Lake {
     let options = Options::following(&net);
     start_with(net, store, options)
@@ -78,6 +83,7 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
         lost_parts: Arc::default(),
         inherited: Arc::default(),
         stands_aside: Arc::default(),
+        offer_time: Arc::new(Mutex::new(protocol::OFFER_TIME)),
         stopped: CancellationToken::new(),
     };
     lake.spawn(node::run(lake.clone(), calls));

@@ -17,6 +17,7 @@ use crate::read::scan::{deleted, read};
 use crate::read::source::{Purpose, Values, Want};
 use crate::{ALL_DATABASES, Cut, Lake, Rows};
 use futures::{TryStreamExt, future::join_all};
+use object_store::{ObjectStoreExt, PutOptions, path::Path};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,11 +28,11 @@ use tidewater_model::planted::planted;
 use tidewater_model::shipping::Shipment;
 use tidewater_model::{DbId, Error, NodeId, ShardId};
 use tidewater_net::{Incoming, Responder, Service};
+use tidewater_store::Limit;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
-const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 /// How often a node that has stopped tells the others why.
 const WARN_EVERY: Duration = Duration::from_millis(500);
 
@@ -75,7 +76,9 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
         node.stands_aside = lake.stands_aside.load(Relaxed);
         let is_read = matches!(input, Input::Head(_));
         node.set_must_jump(lake.objects.must_jump());
-        node.step(input, Now { wall: lake.options.now(), elapsed: started.elapsed() }, &mut out);
+        let now = Now { wall: lake.options.now(), elapsed: started.elapsed() };
+        node.step(input, now, &mut out);
+        *lake.offer_time.lock() = node.offer_time(now);
         if !planted("commit-behind-the-edges") {
             let mut heard = lake.objects.heard.lock();
             node.hear(*heard);
@@ -238,8 +241,20 @@ impl Lake {
             Output::Write { shard, id, records } => {
                 Input::Written(shard, logged("write a file", self.write(shard, id, records).await))
             }
+            Output::TryPut => Input::TriedPut(self.try_put().await),
             Output::Receipt(..) | Output::Answer(..) | Output::Beat(_) => Input::Tick,
         }
+    }
+
+    async fn try_put(&self) -> bool {
+        let (store, path) = (self.store().clone(), Path::from(format!("probe/{}", self.net.me())));
+        let once = PutOptions { extensions: Limit::OneTry.into(), ..PutOptions::default() };
+        let is_stored = store.put_opts(&path, "".into(), once).await.is_ok();
+        if is_stored {
+            // If this fails, the next trial replaces it.
+            self.spawn(async move { drop(store.delete(&path).await) });
+        }
+        is_stored
     }
 
     /// Whether a `head` is still the one to put, given what others know.
@@ -264,7 +279,8 @@ impl Lake {
     }
 
     pub(crate) async fn offer(&self, to: NodeId, offer: Offer) -> Option<Arc<Bulletin>> {
-        self.net.call(to, Service::Lake, &Call::Offer(offer), OFFER_TIMEOUT).await.ok().flatten()
+        let time = *self.offer_time.lock();
+        self.net.call(to, Service::Lake, &Call::Offer(offer), time).await.ok().flatten()
     }
 
     async fn load(&self, shard: ShardId) -> Outcome<Checkpoint> {

@@ -1,8 +1,7 @@
-//! The lake's way to the store: timeouts, checksums, cached manifests, and reads of `head`.
+//! The lake's way to the store: checksums, cached manifests, and reads of `head`.
 //!
 //! Every read passes through here, and gives nothing that has failed its checksum.
-//! Everything but `head` is immutable, so cached copies never go stale. Requests run on the node's
-//! runtime whoever asks, so that busy query threads never hold up a pooled connection.
+//! Everything but `head` is immutable, so cached copies never go stale.
 
 use crate::cache::{Cache, CacheKey};
 use crate::canvass::Canvass;
@@ -11,12 +10,11 @@ use crate::manifest::{
     Apps, Directory, HEAD_PATH, Head, Kind, ObjectId, SHARDS_FOLDER, Stored, checked,
 };
 use crate::protocol::{Commit, Condition, State, Tag, Trouble, behind_error};
-use crate::uploads::Uploads;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
+use object_store::{GetOptions, ObjectMeta, PutOptions, UpdateVersion, coalesce_ranges};
 use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, PutMode};
-use object_store::{UpdateVersion, coalesce_ranges};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use std::ops::Range;
@@ -26,12 +24,13 @@ use std::time::Duration;
 use tidewater_model::lineage::{ClusterId, Heard};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DAMAGED_OBJECT, Error, ShardId, SnapshotId, Timestamp};
+use tidewater_store::Limit;
 use tokio::sync::watch;
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
-const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
-const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node that can't read or put `head` in these times must say so, for another to take its place.
+const HEAD_READ: Limit = Limit::Time(Duration::from_secs(5));
+const HEAD_PUT: Limit = Limit::Time(Duration::from_secs(10));
 /// A put that failed is reported for this long, unless a later one succeeds.
 const PUT_ERROR_TIME: Duration = Duration::from_secs(60);
 /// How often, and for how long, a reader looks for the first commit since this node started. That
@@ -70,7 +69,6 @@ impl Fault {
 
 pub(crate) struct Objects {
     pub store: Arc<dyn ObjectStore>,
-    runtime: tokio::runtime::Handle,
     pub cache: Cache,
     pub damage: Damage,
     cluster: ClusterId,
@@ -82,7 +80,6 @@ pub(crate) struct Objects {
     pub is_inherited: AtomicBool,
     /// `None` if the store is taken as it is.
     pub canvass: Option<Canvass>,
-    uploads: Uploads,
     latest: Mutex<Arc<Head>>,
     /// When the last put failed and why, if it did.
     put_error: Mutex<Option<(Instant, String)>>,
@@ -96,57 +93,25 @@ impl Objects {
             cluster,
             verdict: watch::Sender::default(),
             store,
-            runtime: tokio::runtime::Handle::current(),
             cache: Cache::new(cache_bytes),
             damage: Damage::default(),
             heard: Mutex::default(),
             is_inherited: AtomicBool::default(),
             canvass: None,
-            uploads: Uploads::new(),
             latest: Mutex::default(),
             put_error: Mutex::default(),
             shared_read: tokio::sync::Mutex::default(),
         }
     }
 
-    async fn request<T: Send + 'static, Request>(
-        &self,
-        verb: &'static str,
-        path: &Path,
-        timeout: Duration,
-        request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> Request,
-    ) -> Outcome<T>
-    where
-        Request: Future<Output = object_store::Result<T>> + Send + 'static,
-    {
-        metrics::counter!("tidewater_lake_store_requests_total", "verb" => verb).increment(1);
-        let request = request(self.store.clone(), path.clone());
-        let task = self.runtime.spawn(async move { tokio::time::timeout(timeout, request).await });
-        let cause = match AbortOnDropHandle::new(task).await {
-            Ok(Ok(Ok(value))) => return Ok(value),
-            Ok(Ok(Err(object_store::Error::NotFound { .. }))) => {
-                return Err(Fault::Gone(path.clone()));
-            }
-            Ok(Ok(Err(error))) => error.to_string(),
-            Ok(Err(_)) => format!("no answer in {timeout:?}"),
-            Err(error) => error.to_string(),
-        };
-        let message = format!("the object store failed to {verb} {path} ({cause}): try again");
-        Err(Code::Unavailable.error(message).into())
-    }
-
     /// A get whose reply `check`s out. The embedded store may find damage first, and says so.
-    async fn get_checked<T: Send + 'static, Request>(
+    async fn get_checked<T>(
         &self,
         (path, extent): (&Path, impl FnOnce() -> Extent),
-        timeout: Duration,
-        request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> Request,
+        get: impl Future<Output = object_store::Result<T>>,
         check: impl FnOnce(T) -> Result<T, String>,
-    ) -> Outcome<T>
-    where
-        Request: Future<Output = object_store::Result<T>> + Send + 'static,
-    {
-        let checked = match self.request("get", path, timeout, request).await {
+    ) -> Outcome<T> {
+        let checked = match request("get", path, get).await {
             Ok(reply) => check(reply),
             Err(Fault::Failed(error)) if error.message.contains(DAMAGED_OBJECT) => {
                 Err("the store's own checksum of it is wrong".into())
@@ -160,28 +125,26 @@ impl Objects {
     }
 
     /// A [`Stored`] object without its checksum, and its ETag.
-    async fn whole(&self, path: &Path, timeout: Duration) -> Outcome<(Bytes, Option<Tag>)> {
-        let get = |store: Arc<dyn ObjectStore>, path| async move {
-            let object = store.get(&path).await?;
+    pub async fn whole(&self, path: &Path) -> Outcome<(Bytes, Option<Tag>)> {
+        let get = async {
+            let object = self.store.get_opts(path, get_options(path)).await?;
             let tag = object.meta.e_tag.clone();
             Ok((object.bytes().await?, tag))
         };
         let check = |(bytes, tag): (Bytes, _)| Ok((bytes.slice_ref(checked(&bytes)?), tag));
-        self.get_checked((path, || Extent::Whole), timeout, get, check).await
+        self.get_checked((path, || Extent::Whole), get, check).await
     }
 
     /// Pieces of a Parquet file. Those that lie close together take one request.
     pub async fn pieces(&self, path: &Path, pieces: Vec<Piece>) -> Outcome<Vec<Bytes>> {
         let ranges: Vec<_> = pieces.iter().map(|piece| piece.range.clone()).collect();
-        let get = |store: Arc<dyn ObjectStore>, path| async move {
-            let exactly = |range| get_exactly(&*store, &path, range);
-            coalesce_ranges(&ranges, exactly, OBJECT_STORE_COALESCE_DEFAULT).await
-        };
+        let exactly = |range| get_exactly(&*self.store, path, range);
+        let get = coalesce_ranges(&ranges, exactly, OBJECT_STORE_COALESCE_DEFAULT);
         let check = |fetched: Vec<Bytes>| {
             pieces.iter().zip(&fetched).try_for_each(|(piece, bytes)| piece.check(bytes))?;
             Ok(fetched)
         };
-        self.get_checked((path, || Extent::Pieces(pieces.clone())), READ_TIMEOUT, get, check).await
+        self.get_checked((path, || Extent::Pieces(pieces.clone())), get, check).await
     }
 
     /// Reads again what was found damaged, and forgets the objects that are now sound. Returns those
@@ -190,7 +153,7 @@ impl Objects {
         let mut gone = Vec::new();
         for (path, extent) in self.damage.all() {
             let read = match extent {
-                Extent::Whole => self.whole(&path, READ_TIMEOUT).await.map(drop),
+                Extent::Whole => self.whole(&path).await.map(drop),
                 Extent::Pieces(pieces) => self.pieces(&path, pieces).await.map(drop),
                 Extent::Missing => self.find(&path).await,
             };
@@ -204,8 +167,8 @@ impl Objects {
     }
 
     async fn find(&self, path: &Path) -> Outcome<()> {
-        let look = |store: Arc<dyn ObjectStore>, path| async move { store.head(&path).await };
-        self.request("find", path, HEAD_TIMEOUT, look).await.map(drop)
+        let look = self.store.get_opts(path, get_options(path).with_head(true));
+        request("find", path, look).await.map(drop)
     }
 
     /// Those that the store doesn't have. It may have been swapped since they were put, so a writer
@@ -223,13 +186,7 @@ impl Objects {
 
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Outcome<()> {
         metrics::counter!("tidewater_lake_written_bytes_total").increment(bytes.len() as u64);
-        let upload = self.uploads.begin(bytes.len()).await;
-        let put = self.request("put", path, upload.timeout, |store, path| async move {
-            store.put(&path, bytes.into()).await.map(drop)
-        });
-        let put = put.await;
-        self.uploads.end(upload, put.is_ok());
-        self.note_put(put)
+        self.note_put(request("put", path, self.store.put(path, bytes.into())).await.map(drop))
     }
 
     fn note_put<T>(&self, put: Outcome<T>) -> Outcome<T> {
@@ -247,20 +204,16 @@ impl Objects {
     /// which hold up none of the others.
     pub async fn delete(&self, paths: Vec<Path>) -> Outcome<FxHashSet<Path>> {
         let (mut kept, mut cause) = (FxHashSet::from_iter(paths.clone()), None);
-        for paths in paths.chunks(1000).map(<[_]>::to_vec) {
-            let first = paths[0].clone();
-            let outcomes = self.request("delete", &first, READ_TIMEOUT, |store, _| async move {
-                let paths = futures::stream::iter(paths).map(Ok).boxed();
-                Ok(store.delete_stream(paths).collect::<Vec<_>>().await)
-            });
-            for outcome in outcomes.await? {
-                match outcome {
-                    Ok(path) => _ = kept.remove(&path),
-                    Err(object_store::Error::NotFound { path, .. }) => {
-                        _ = kept.remove(&path.into())
-                    }
-                    Err(error) => cause = Some(error),
-                }
+        let requests = paths.len().div_ceil(1000) as u64;
+        metrics::counter!("tidewater_lake_store_requests_total", "verb" => "delete")
+            .increment(requests);
+        let mut outcomes =
+            self.store.delete_stream(futures::stream::iter(paths.clone()).map(Ok).boxed());
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(path) => _ = kept.remove(&path),
+                Err(object_store::Error::NotFound { path, .. }) => _ = kept.remove(&path.into()),
+                Err(error) => cause = Some(error),
             }
         }
         let deleted = paths.len() - kept.len();
@@ -273,10 +226,12 @@ impl Objects {
     }
 
     pub async fn list(&self, folder: &str) -> Outcome<Vec<Path>> {
-        self.request("list", &folder.into(), 20 * READ_TIMEOUT, |store, path| async move {
-            store.list(Some(&path)).map_ok(|object| object.location).try_collect().await
-        })
-        .await
+        self.list_as(folder, |object| object.location).await
+    }
+
+    pub async fn list_as<T>(&self, folder: &str, keep: fn(ObjectMeta) -> T) -> Outcome<Vec<T>> {
+        let folder = folder.into();
+        request("list", &folder, self.store.list(Some(&folder)).map_ok(keep).try_collect()).await
     }
 
     pub async fn get<T: Stored>(&self, path: Path) -> Outcome<Arc<T>> {
@@ -291,7 +246,7 @@ impl Objects {
     async fn get_as<T: Stored>(&self, key: CacheKey, path: Path) -> Outcome<Arc<T>> {
         self.cache
             .get_or_load(key, async {
-                let (bytes, _) = self.whole(&path, READ_TIMEOUT).await?;
+                let (bytes, _) = self.whole(&path).await?;
                 let value = T::decode_checked(&bytes).map_err(|e| Fault::unreadable(&path, e))?;
                 Ok((value, 4 * bytes.len()))
             })
@@ -335,14 +290,13 @@ impl Objects {
     /// `None` if the store has no lake.
     pub async fn read_head(&self) -> Outcome<Option<(Arc<Head>, Tag)>> {
         let path = HEAD_PATH.into();
-        let (bytes, tag) = match self.whole(&path, HEAD_TIMEOUT).await {
+        let (bytes, tag) = match self.whole(&path).await {
             Err(Fault::Gone(_)) => {
                 self.canvass.iter().for_each(|it| it.saw(&Head::default()));
                 return Ok(None);
             }
             other => other?,
         };
-        self.uploads.note_read();
         let head = Arc::new(Head::decode_checked(&bytes).map_err(|e| Fault::unreadable(&path, e))?);
         if self.check_owner(&head).is_ok() {
             self.canvass.iter().for_each(|it| it.saw(&head));
@@ -393,9 +347,10 @@ impl Objects {
         };
         let (path, bytes) = (HEAD_PATH.into(), commit.state.head.encode());
         metrics::gauge!("tidewater_lake_head_bytes").set(bytes.len() as f64);
-        let put = self.request("put", &path, HEAD_TIMEOUT, |store, path| async move {
+        let options = PutOptions { mode, extensions: HEAD_PUT.into(), ..PutOptions::default() };
+        let put = request("put", &path, async {
             use object_store::Error::{AlreadyExists, Precondition};
-            match store.put_opts(&path, bytes.into(), mode.into()).await {
+            match self.store.put_opts(&path, bytes.into(), options).await {
                 Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
                 put => put.map(Some),
             }
@@ -512,6 +467,26 @@ impl Objects {
             }
         }
     }
+}
+
+async fn request<T>(
+    verb: &'static str,
+    path: &Path,
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Outcome<T> {
+    metrics::counter!("tidewater_lake_store_requests_total", "verb" => verb).increment(1);
+    request.await.map_err(|cause| match cause {
+        object_store::Error::NotFound { .. } => Fault::Gone(path.clone()),
+        cause => {
+            let message = format!("the object store failed to {verb} {path} ({cause}): try again");
+            Code::Unavailable.error(message).into()
+        }
+    })
+}
+
+fn get_options(path: &Path) -> GetOptions {
+    let extensions = if path.as_ref() == HEAD_PATH { HEAD_READ.into() } else { Default::default() };
+    GetOptions { extensions, ..GetOptions::default() }
 }
 
 /// A store answers a range that runs past an object's end with what there is.

@@ -3,7 +3,7 @@
 use crate::files::log;
 use crate::manifest::{APPS_FOLDER, HEAD_PATH, Head, Lane, Lineage, SHARDS_FOLDER, SHARED_FOLDER};
 use crate::objects::{CONCURRENCY, Objects, Outcome};
-use crate::protocol::{Commit, Condition, Draft, State, Trouble};
+use crate::protocol::{Commit, Condition, Draft, Offer, State, Trouble};
 use crate::read::database::{STORED_ROW, stored_rows};
 use crate::read::scan::read;
 use crate::read::view::{first_snapshot, stamp_of};
@@ -164,8 +164,15 @@ impl Lake {
         self.objects.latest()
     }
 
+    /// News needs no file, so it goes straight to the committer, and doesn't wait for a round's puts.
     pub async fn tell(&self, groups: &[GroupId], news: GroupNews) -> Result<()> {
-        let groups = groups.iter().map(|group| (*group, news)).collect();
+        let groups: Vec<_> = groups.iter().map(|group| (*group, news)).collect();
+        let (head, offer) =
+            (self.objects.latest(), Offer { groups: groups.clone(), ..Offer::default() });
+        if !head.shards.is_empty() && self.offer(head.committer, offer).await.is_some() {
+            return Ok(());
+        }
+        // A round goes on until it has found the committer, or takes its place.
         self.ship(self.net.me(), &Shipment { groups, ..Shipment::default() }).await
     }
 

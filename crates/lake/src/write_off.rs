@@ -10,15 +10,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::home::{DatabaseInfo, GroupRoute, Verdict};
 use tidewater_model::record::{Event, Record};
-use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::shipping::{LONGEST_WAIT, Receipt, Shipment};
 use tidewater_model::{Code, DbId, Epoch, GroupId, NodeId, Position, Result, Timestamp};
 use tidewater_net::Service;
 
 /// How often, and how many times, a step is tried.
 const TRIES: (Duration, usize) = (Duration::from_millis(250), 40);
 /// How soon, and for how long, a shipment that was turned away is sent again.
-const SHIP_AGAIN: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
-const SHIP_TIMEOUT: Duration = Duration::from_secs(20);
+const SHIP_AGAIN: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(15));
+const SHIP_TIMEOUT: Duration = LONGEST_WAIT.saturating_add(Duration::from_secs(6));
 
 impl Lake {
     /// Waits until every other group has vouched for this moment, which it returns. From then on

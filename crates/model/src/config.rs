@@ -20,6 +20,9 @@ pub struct ClusterConfig {
     pub catalog: Vec<NodeId>,
     /// The folder of signing keys and certificates.
     pub keys: PathBuf,
+    /// The file that this was read from, and `keys` as it is written there.
+    #[serde(skip)]
+    pub keys_as_written: Option<(PathBuf, PathBuf)>,
     /// Set by `tidewater dev` alone: loopback only, no TLS, and links that can be cut.
     pub dev: Option<DevConfig>,
     /// Round trips to inject between regions, in milliseconds: the least and the most. They make
@@ -240,6 +243,7 @@ impl ClusterConfig {
         let mut config = Self {
             catalog: Vec::new(),
             keys,
+            keys_as_written: None,
             dev,
             latency_ms: None,
             stop_notice_seconds: default_stop_notice(),

@@ -10,6 +10,10 @@ use crate::{AppId, DbId, GroupId, Lsn, NodeId, SnapshotId, Timestamp, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use std::time::Duration;
+
+/// A lake node answers a shipment within this time, however slow its store is.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(90);
 
 /// From one group's leader to one lake node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

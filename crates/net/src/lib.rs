@@ -24,7 +24,7 @@ pub use frame::Service;
 pub use incoming::{Incoming, Responder};
 pub use lease::{LEASE, LEASE_HAS_ENDED};
 pub use settings::OwnFile;
-pub use upkeep::{Cuts, read_config};
+pub use upkeep::{Cuts, keys_folder, read_config};
 
 use connection::{Connection, Pending, Unsent};
 use frame::{Kind, Traffic};

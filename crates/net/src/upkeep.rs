@@ -3,12 +3,15 @@
 use crate::Net;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use tidewater_model::NodeId;
 use tidewater_model::config::ClusterConfig;
 
 pub(crate) const TICK: Duration = Duration::from_millis(100);
+/// As many as Linux follows.
+const MOST_LINKS: usize = 40;
 
 /// The links that `tidewater dev cut` has cut, as kept in a file that every node watches.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -54,9 +57,10 @@ pub(crate) async fn run(net: Net, config_file: Option<PathBuf>) {
     }
 }
 
-fn changed(file: &Path, seen: &mut Option<SystemTime>) -> bool {
-    let modified = std::fs::metadata(file).and_then(|metadata| metadata.modified()).ok();
-    std::mem::replace(seen, modified) != modified
+/// Another file may have been put in its place, with the same time.
+fn changed(file: &Path, seen: &mut Option<(SystemTime, u64)>) -> bool {
+    let now = std::fs::metadata(file).and_then(|it| Ok((it.modified()?, it.ino()))).ok();
+    std::mem::replace(seen, now) != now
 }
 
 /// Reads a cluster's configuration, and makes its paths absolute.
@@ -70,8 +74,39 @@ pub fn read_config(file: &Path) -> std::io::Result<ClusterConfig> {
     folder.pop();
     let nodes = config.nodes.iter_mut().map(|node| &mut node.dir);
     let cuts = config.dev.as_mut().map(|dev| &mut dev.cuts);
-    for path in nodes.chain(cuts).chain([&mut config.keys]) {
+    for path in nodes.chain(cuts) {
         *path = folder.join(&*path);
     }
+    config.keys_as_written = Some((std::path::absolute(file)?, config.keys.clone()));
+    config.keys = keys_folder(&config);
     Ok(config)
+}
+
+/// Where the keys are now. An update may swap a link on the way to the configuration, so the
+/// folders on that way are left unresolved. A node's own folder, by contrast, must stay where it is.
+pub fn keys_folder(config: &ClusterConfig) -> PathBuf {
+    let Some((mut file, keys)) = config.keys_as_written.clone() else { return config.keys.clone() };
+    for _ in 0..MOST_LINKS {
+        let Ok(target) = std::fs::read_link(&file) else { break };
+        file = file.with_file_name(target);
+    }
+    file.with_file_name(keys)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_keys_follow_a_link_to_the_configuration_that_is_swapped() {
+        let folder = tempfile::tempdir().unwrap();
+        let link = folder.path().join("cluster.toml");
+        let mut config = ClusterConfig::of_nodes(Vec::new(), "unused".into(), None);
+        config.keys_as_written = Some((link.clone(), "keys".into()));
+        for version in ["one", "two"] {
+            let _ = std::fs::remove_file(&link);
+            std::os::unix::fs::symlink(format!("{version}/cluster.toml"), &link).unwrap();
+            assert_eq!(keys_folder(&config), folder.path().join(version).join("keys"));
+        }
+    }
 }

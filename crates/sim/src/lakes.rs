@@ -151,6 +151,7 @@ impl World {
                 move |store| store.write(id, records),
                 move |done| Input::Written(shard, done.map(|()| Written::default())),
             ),
+            Output::TryPut => self.ask_store(node, |_| (), |done| Input::TriedPut(done.is_some())),
         }
     }
 

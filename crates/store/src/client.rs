@@ -1,157 +1,222 @@
-//! The lake's view of its store: one or more S3 endpoints, with `dev`'s cuts and injected latency.
+//! The one way to the store. Every request has a time limit, and is repeated after a failure that
+//! may pass, so that no caller needs a timeout or a loop of its own.
 //!
-//! A conditional put is sent once, because a retry could conflict with its own first attempt.
+//! Requests run on the runtime that made the client, whoever asks, so that busy query threads never
+//! hold up a pooled connection. A get returns only once its whole body has come.
 
-use crate::keys::Keys;
-use crate::listing;
+use crate::endpoint::Endpoint;
+use crate::failure::{failed, within};
 use crate::probe::{patiently, probe};
-use futures::FutureExt;
+use crate::tries::{Limit, Tries};
+use crate::uploads::Uploads;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredentialProvider};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::*;
 use std::{fmt, io, sync::Arc, time::Duration};
-use tidewater_model::NodeId;
-use tidewater_model::config::{ClusterConfig, Role};
-use tidewater_net::{Net, tls};
+use tidewater_model::config::ClusterConfig;
+use tidewater_net::Net;
+use tokio_util::task::AbortOnDropHandle;
 
-/// Stands for a store that isn't one of the cluster's nodes, in the list of cut links.
-pub const EXTERNAL_STORE: NodeId = NodeId(0);
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// It covers the whole body. The lake allows its largest files more than the library's 30 s, and
-/// keeps shorter limits of its own for the rest.
-const REQUEST_TIME: Duration = Duration::from_secs(3600);
+/// As many as S3 lists or deletes in one request.
+const PAGE_KEYS: usize = 1000;
 
 /// Waits until the store answers, and refuses it unless it passes the [`probe`](crate::probe).
 pub async fn connect(net: &Net) -> io::Result<Arc<dyn ObjectStore>> {
     let config = net.config();
-    let endpoints = endpoints(&config, Some(net))?;
+    let endpoints = Endpoint::all(&config, Some(net))?;
     for (url, endpoint) in config.store.endpoints.iter().zip(&endpoints) {
-        let alone = within(&config, vec![endpoint.clone()]);
+        let alone = under_prefix(&config, vec![endpoint.clone()]);
         let passed = patiently(|| probe(&alone)).await;
         passed
             .map_err(|cause| io::Error::other(format!("can't use the store at {url}: {cause}")))?;
     }
-    Ok(within(&config, endpoints))
+    Ok(under_prefix(&config, endpoints))
 }
 
 /// For reading from outside the cluster. It writes nothing, and so is not probed.
 pub fn open(config: &ClusterConfig) -> io::Result<Arc<dyn ObjectStore>> {
-    Ok(within(config, endpoints(config, None)?))
+    Ok(under_prefix(config, Endpoint::all(config, None)?))
 }
 
-fn within(config: &ClusterConfig, endpoints: Vec<Endpoint>) -> Arc<dyn ObjectStore> {
-    Arc::new(PrefixStore::new(Store(endpoints.into()), &*config.store.prefix))
+/// The client of a store that is not reached by S3, such as one in memory.
+pub fn client_of(store: Arc<dyn ObjectStore>) -> Arc<dyn ObjectStore> {
+    Arc::new(Client::new(vec![Endpoint { store, link: None }]))
 }
 
-fn endpoints(config: &ClusterConfig, net: Option<&Net>) -> io::Result<Vec<Endpoint>> {
-    let keys = Keys::provider(config)?;
-    let endpoint = |url: &String| {
-        let node = config.with_role(Role::Store).find(|node| config.url(node) == *url);
-        Ok(Endpoint {
-            node: node.map_or(EXTERNAL_STORE, |node| node.id),
-            retrying: client(config, &keys, url, 2)?,
-            once: client(config, &keys, url, 0)?,
-            net: net.cloned(),
-        })
-    };
-    config.store.endpoints.iter().map(endpoint).collect()
-}
-
-fn client(
-    config: &ClusterConfig,
-    keys: &AwsCredentialProvider,
-    url: &str,
-    retries: usize,
-) -> io::Result<AmazonS3> {
-    let mut options = ClientOptions::new()
-        .with_allow_http(url.starts_with("http://"))
-        .with_connect_timeout(Duration::from_secs(3))
-        .with_timeout(REQUEST_TIME)
-        .with_pool_idle_timeout(Duration::from_secs(15));
-    if config.dev.is_none() {
-        let authority = std::fs::read(config.keys.join(tls::AUTHORITY_FILE))?;
-        options = options.with_root_certificate(Certificate::from_pem(&authority)?);
-    }
-    let builder = AmazonS3Builder::new()
-        .with_endpoint(url)
-        .with_bucket_name(&config.store.bucket)
-        .with_region(&config.store.region)
-        .with_credentials(keys.clone())
-        // Hashing each body protects nothing more once TLS or loopback carries it.
-        .with_unsigned_payload(config.dev.is_some() || url.starts_with("https://"))
-        .with_client_options(options)
-        .with_http_connector(listing::Connector)
-        .with_retry(RetryConfig { max_retries: retries, ..RetryConfig::default() });
-    Ok(builder.build()?)
+fn under_prefix(config: &ClusterConfig, endpoints: Vec<Endpoint>) -> Arc<dyn ObjectStore> {
+    Arc::new(PrefixStore::new(Client::new(endpoints), &*config.store.prefix))
 }
 
 #[derive(Clone)]
-struct Endpoint {
-    node: NodeId,
-    retrying: AmazonS3,
-    once: AmazonS3,
-    net: Option<Net>,
+struct Client {
+    /// Each key lives at one of these, chosen by its hash.
+    endpoints: Arc<[Endpoint]>,
+    uploads: Arc<Uploads>,
+    runtime: tokio::runtime::Handle,
 }
 
-impl Endpoint {
-    /// A link that is cut while the request is out loses the reply, as a real one would.
-    async fn request<T>(
-        &self,
-        kind: &'static str,
-        request: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
-        metrics::counter!("tidewater_store_requests_total", "kind" => kind).increment(1);
-        self.cross_link().await?;
-        let reply = request.await;
-        self.cross_link().await.and(reply)
+impl Client {
+    fn new(endpoints: Vec<Endpoint>) -> Self {
+        let (uploads, runtime) = (Arc::new(Uploads::new()), tokio::runtime::Handle::current());
+        Self { endpoints: endpoints.into(), uploads, runtime }
     }
 
-    async fn cross_link(&self) -> Result<()> {
-        let Some(net) = &self.net else { return Ok(()) };
-        let latency_ms = net.config().store.latency_ms;
-        if latency_ms > 0 {
-            tokio::time::sleep(Duration::from_millis(latency_ms.into()) / 2).await;
-        }
-        if net.is_cut(self.node) {
-            tokio::time::sleep(RETRY_PAUSE).await;
-            return Err(Error::Generic { store: "S3", source: "the link is cut".into() });
-        }
-        Ok(())
-    }
-}
-
-/// Each key lives at one endpoint, chosen by its hash.
-#[derive(Clone)]
-struct Store(Arc<[Endpoint]>);
-
-impl Store {
     fn place(&self, key: &Path) -> usize {
-        crc32fast::hash(key.as_ref().as_bytes()) as usize % self.0.len()
+        crc32fast::hash(key.as_ref().as_bytes()) as usize % self.endpoints.len()
     }
 
-    fn list_each(
+    async fn run<T: Send + 'static>(
         &self,
-        list: impl Fn(&AmazonS3) -> BoxStream<'static, Result<ObjectMeta>>,
-    ) -> BoxStream<'static, Result<ObjectMeta>> {
-        let lists = self.0.iter().cloned().map(|endpoint| {
-            let objects = list(&endpoint.retrying);
-            async move { endpoint.request("list", async { Ok(objects) }).await }
+        limit: Option<Limit>,
+        request: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let task = self.runtime.spawn(async move {
+            match limit {
+                Some(Limit::Time(time)) => within(time, request).await,
+                Some(Limit::OneTry) | None => request.await,
+            }
         });
-        stream::iter(lists.collect::<Vec<_>>()).then(|list| list).try_flatten().boxed()
+        AbortOnDropHandle::new(task).await.map_err(failed)?
+    }
+
+    async fn get_whole(self, key: Path, options: GetOptions) -> Result<GetResult> {
+        let endpoint = &self.endpoints[self.place(&key)];
+        let get = async |time| {
+            let get = endpoint.request("get", endpoint.store.get_opts(&key, options.clone()));
+            let got = within(time, get).await?;
+            self.uploads.note_read();
+            if options.head {
+                return Ok(got);
+            }
+            let (meta, range, attributes) =
+                (got.meta.clone(), got.range.clone(), got.attributes.clone());
+            let crossing = Duration::from_secs((range.end - range.start) >> 20);
+            let body = within(time + crossing, got.bytes()).await?;
+            let payload = GetResultPayload::Stream(stream::iter([Ok(body)]).boxed());
+            Ok(GetResult { payload, meta, range, attributes })
+        };
+        Tries::up_to(options.extensions.get().copied()).repeat(get).await
+    }
+
+    async fn put_whole(self, key: Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {
+        let endpoint = &self.endpoints[self.place(&key)];
+        let (bytes, mut tries) =
+            (body.content_length(), Tries::up_to(opts.extensions.get().copied()));
+        loop {
+            metrics::counter!("tidewater_store_put_bytes_total").increment(bytes as u64);
+            let upload = self.uploads.begin(bytes, tries.time()).await;
+            let put = endpoint.store.put_opts(&key, body.clone(), opts.clone());
+            let put = within(upload.timeout, endpoint.request("put", put)).await;
+            self.uploads.end(upload, put.is_ok());
+            match put {
+                Err(Error::AlreadyExists { .. } | Error::Precondition { .. })
+                    if tries.are_in_doubt =>
+                {
+                    return self.clone().find_own_put(key, body).await;
+                }
+                Err(error) => tries.after(error).await?,
+                done => return done,
+            }
+        }
+    }
+
+    /// A conditional put that is repeated may lose to its own first try, which the object then shows.
+    /// Other bytes prove nothing, as they may have replaced these.
+    async fn find_own_put(self, key: Path, body: PutPayload) -> Result<PutResult> {
+        let unknown = || failed("a put went unanswered, and may have taken effect");
+        let found = self.get_whole(key, GetOptions::default()).await.map_err(|_| unknown())?;
+        let (e_tag, version) = (found.meta.e_tag.clone(), found.meta.version.clone());
+        let is_own = found.bytes().await? == bytes::Bytes::from(body);
+        is_own.then_some(PutResult { e_tag, version }).ok_or_else(unknown)
+    }
+
+    /// An endpoint lists its keys in order, so a listing that breaks off goes on after the last.
+    fn list_after(
+        &self,
+        prefix: Option<&Path>,
+        after: Option<&Path>,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        let listings = self.endpoints.iter().map(|endpoint| Listing {
+            endpoint: endpoint.clone(),
+            prefix: prefix.cloned(),
+            after: after.cloned(),
+            rest: None,
+        });
+        let client = self.clone();
+        let pages = stream::iter(listings.collect::<Vec<_>>()).flat_map(move |listing| {
+            let client = client.clone();
+            stream::try_unfold(listing, move |listing| {
+                let client = client.clone();
+                async move { client.run(None, listing.next_page()).await }
+            })
+        });
+        pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed()
     }
 
     /// Each key that is gone, and an error for each key or request that failed.
-    async fn delete_all(self, keys: Vec<Path>) -> Vec<Result<Path>> {
+    async fn delete_all(self, keys: Vec<Path>) -> Result<Vec<Result<Path>>> {
         let mut outcomes = Vec::new();
-        for (place, endpoint) in self.0.iter().enumerate() {
+        for (place, endpoint) in self.endpoints.iter().enumerate() {
             let here: Vec<_> = keys.iter().filter(|k| self.place(k) == place).cloned().collect();
-            let deleted = endpoint.retrying.delete_stream(stream::iter(here).map(Ok).boxed());
-            let deleted = endpoint.request("delete", deleted.collect::<Vec<_>>().map(Ok)).await;
-            outcomes.extend(deleted.unwrap_or_else(|error| vec![Err(error)]));
+            if !here.is_empty() {
+                let delete =
+                    |time| within(time, endpoint.request("delete", delete(endpoint, &here)));
+                let deleted = Tries::default().repeat(delete).await;
+                outcomes.extend(deleted.unwrap_or_else(|error| vec![Err(error)]));
+            }
         }
-        outcomes
+        Ok(outcomes)
+    }
+}
+
+/// The library reports a request that failed as a whole by one error, in place of all the keys.
+async fn delete(endpoint: &Endpoint, keys: &[Path]) -> Result<Vec<Result<Path>>> {
+    let keys = stream::iter(keys.to_vec()).map(Ok).boxed();
+    let mut outcomes: Vec<_> = endpoint.store.delete_stream(keys).collect().await;
+    match outcomes[..] {
+        [Err(_)] => outcomes.remove(0).map(|_| Vec::new()),
+        _ => Ok(outcomes),
+    }
+}
+
+/// What is left to list at one endpoint.
+struct Listing {
+    endpoint: Endpoint,
+    prefix: Option<Path>,
+    after: Option<Path>,
+    /// `None` before the first try, and after one that failed.
+    rest: Option<BoxStream<'static, Vec<Result<ObjectMeta>>>>,
+}
+
+impl Listing {
+    async fn next_page(mut self) -> Result<Option<(Vec<ObjectMeta>, Self)>> {
+        let mut tries = Tries::default();
+        loop {
+            match within(tries.time(), self.try_next_page()).await {
+                Ok(page) => return Ok(page.map(|page| (page, self))),
+                Err(error) => tries.after(error).await?,
+            }
+        }
+    }
+
+    async fn try_next_page(&mut self) -> Result<Option<Vec<ObjectMeta>>> {
+        let (Endpoint { store, .. }, prefix) = (&self.endpoint, self.prefix.as_ref());
+        let (page, rest) = match self.rest.take() {
+            Some(rest) => rest.into_future().await,
+            None => {
+                let all = match &self.after {
+                    Some(after) => store.list_with_offset(prefix, after),
+                    None => store.list(prefix),
+                };
+                let first = all.ready_chunks(PAGE_KEYS).boxed().into_future();
+                self.endpoint.request("list", async { Ok(first.await) }).await?
+            }
+        };
+        let Some(page) = page else { return Ok(None) };
+        let page: Vec<_> = page.into_iter().collect::<Result<_>>()?;
+        (self.after, self.rest) = (page.last().map(|it| it.location.clone()), Some(rest));
+        Ok(Some(page))
     }
 }
 
@@ -160,35 +225,32 @@ fn unsupported<T>(what: &str) -> Result<T> {
 }
 
 #[async_trait::async_trait]
-impl ObjectStore for Store {
+impl ObjectStore for Client {
     async fn put_opts(&self, key: &Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {
-        let endpoint = &self.0[self.place(key)];
-        let client = match opts.mode {
-            PutMode::Overwrite => &endpoint.retrying,
-            PutMode::Create | PutMode::Update(_) => &endpoint.once,
-        };
-        metrics::counter!("tidewater_store_put_bytes_total")
-            .increment(body.content_length() as u64);
-        endpoint.request("put", client.put_opts(key, body, opts)).await
+        let limit = opts.extensions.get().copied();
+        self.run(limit, self.clone().put_whole(key.clone(), body, opts)).await
     }
 
     async fn get_opts(&self, key: &Path, options: GetOptions) -> Result<GetResult> {
-        let endpoint = &self.0[self.place(key)];
-        endpoint.request("get", endpoint.retrying.get_opts(key, options)).await
+        let limit = options.extensions.get().copied();
+        self.run(limit, self.clone().get_whole(key.clone(), options)).await
     }
 
     fn delete_stream(
         &self,
         keys: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
-        let store = self.clone();
-        let batches = keys.try_chunks(1000).map_err(|error| error.1);
-        let deleted = batches.and_then(move |keys| store.clone().delete_all(keys).map(Ok));
+        let client = self.clone();
+        let batches = keys.try_chunks(PAGE_KEYS).map_err(|error| error.1);
+        let deleted = batches.and_then(move |keys| {
+            let client = client.clone();
+            async move { client.run(None, client.clone().delete_all(keys)).await }
+        });
         deleted.map_ok(stream::iter).try_flatten().boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.list_each(|client| client.list(prefix))
+        self.list_after(prefix, None)
     }
 
     fn list_with_offset(
@@ -196,14 +258,14 @@ impl ObjectStore for Store {
         prefix: Option<&Path>,
         offset: &Path,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.list_each(|client| client.list_with_offset(prefix, offset))
+        self.list_after(prefix, Some(offset))
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let mut all = ListResult { common_prefixes: Vec::new(), objects: Vec::new() };
-        for endpoint in self.0.iter() {
-            let some = endpoint.request("list", endpoint.retrying.list_with_delimiter(prefix));
-            let some = some.await?;
+        for endpoint in self.endpoints.iter() {
+            let list = || endpoint.request("list", endpoint.store.list_with_delimiter(prefix));
+            let some = Tries::default().repeat(|time| within(time, list())).await?;
             all.common_prefixes.extend(some.common_prefixes);
             all.objects.extend(some.objects);
         }
@@ -225,13 +287,13 @@ impl ObjectStore for Store {
     }
 }
 
-impl fmt::Display for Store {
+impl fmt::Display for Client {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("the lake's store")
     }
 }
 
-impl fmt::Debug for Store {
+impl fmt::Debug for Client {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
     }

@@ -4,13 +4,19 @@
 //! of them.
 
 mod client;
+mod endpoint;
+mod failure;
 mod keys;
 mod listing;
 mod objects;
 mod probe;
 mod service;
+mod tries;
+mod uploads;
 
-pub use client::{EXTERNAL_STORE, connect, open};
+pub use client::{client_of, connect, open};
+pub use endpoint::EXTERNAL_STORE;
 pub use keys::make_keys;
 pub use probe::{ProbeError, patiently, probe};
 pub use service::serve;
+pub use tries::Limit;

@@ -1,16 +1,12 @@
-//! Keeps a listing from failing on a stranger's key, or hanging on a page that never comes.
+//! Keeps a listing from failing on a stranger's key.
 //!
 //! The library fails a whole listing that has a key which it can't name, such as one with `//`. The
 //! bucket may be shared, and no such key is the lake's, so they are taken out of each page.
 
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use object_store::{ClientOptions, Result, path::Path};
-use std::time::Duration;
-
-const PAGE_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 pub struct Connector;
@@ -30,13 +26,9 @@ impl HttpService for Service {
         if !request.uri().query().is_some_and(|query| query.contains("list-type=")) {
             return self.0.execute(request).await;
         }
-        let page = async {
-            let (parts, body) = self.0.execute(request).await?.into_parts();
-            let page = without_odd_keys(&String::from_utf8_lossy(&body.bytes().await?));
-            Ok(HttpResponse::from_parts(parts, page.into()))
-        };
-        let page = tokio::time::timeout(PAGE_TIME, page).await;
-        page.map_err(|late| HttpError::new(HttpErrorKind::Timeout, late))?
+        let (parts, body) = self.0.execute(request).await?.into_parts();
+        let page = without_odd_keys(&String::from_utf8_lossy(&body.bytes().await?));
+        Ok(HttpResponse::from_parts(parts, page.into()))
     }
 }
 

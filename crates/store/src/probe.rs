@@ -1,7 +1,11 @@
 //! Checks that a store's conditional puts have exactly one winner.
 
+use crate::failure::{Failure, http_status};
+use crate::tries::Limit;
 use futures::future::join_all;
-use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, path::Path};
+use object_store::{
+    Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion, path::Path,
+};
 use std::time::Duration;
 
 const ROUNDS: usize = 4;
@@ -10,7 +14,6 @@ const RACERS: usize = 8;
 const RERUNS: usize = 8;
 /// The first pause after a failed probe. Each later one is twice as long, up to its kind's limit.
 const PAUSE: Duration = Duration::from_millis(250);
-const ANSWER_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub enum ProbeError {
@@ -62,32 +65,16 @@ pub async fn patiently<T, Fault: Into<ProbeError>, Try: Future<Output = Result<T
     }
 }
 
-/// The library gives a failed request's status only in its message. A delete is refused with 200,
-/// and a code for each key.
-fn http_status(error: &Error) -> Option<u16> {
-    let message = error.to_string();
-    if message.contains("request failed for key") {
-        let may_pass = ["InternalError", "SlowDown"].iter().any(|code| message.contains(code));
-        return Some(if may_pass { 503 } else { 403 });
-    }
-    message.split_once("status code: ")?.1.get(..3)?.parse().ok()
-}
-
 /// Whether a store that works answers so now and then, and may have done what it was asked.
 fn is_mishap(error: &Error) -> bool {
-    matches!(error, Error::Generic { .. }) && !matches!(http_status(error), Some(400..=499 | 501))
-}
-
-async fn in_time<T>(request: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-    let answer = tokio::time::timeout(ANSWER_TIME, request).await;
-    answer.map_err(|late| Error::Generic { store: "S3", source: late.into() })?
+    Failure::of(error) != Failure::Lasting && http_status(error) != Some(429)
 }
 
 pub async fn probe(store: &dyn ObjectStore) -> Result<(), ProbeError> {
     join_all((0..ROUNDS).map(|_| async {
         let key = Path::from(format!("probe/{:032x}", rand::random::<u128>()));
         let outcome = round(store, &key).await;
-        outcome.and(in_time(store.delete(&key)).await.map_err(ProbeError::Failed))
+        outcome.and(store.delete(&key).await.map_err(ProbeError::Failed))
     }))
     .await
     .into_iter()
@@ -116,12 +103,9 @@ async fn round(store: &dyn ObjectStore, key: &Path) -> Result<(), ProbeError> {
 type Written = (String, UpdateVersion);
 
 async fn read(store: &dyn ObjectStore, key: &Path) -> Result<Written, Error> {
-    in_time(async {
-        let object = store.get(key).await?;
-        let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
-        Ok((String::from_utf8_lossy(&object.bytes().await?).into(), version))
-    })
-    .await
+    let object = store.get(key).await?;
+    let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
+    Ok((String::from_utf8_lossy(&object.bytes().await?).into(), version))
 }
 
 async fn race_until_won(
@@ -154,7 +138,8 @@ async fn race(
 ) -> Result<Vec<Written>, Error> {
     let attempts = join_all((0..RACERS).map(|_| async {
         let body = rand::random::<u128>().to_string();
-        (in_time(store.put_opts(key, body.clone().into(), mode.clone().into())).await, body)
+        let once = PutOptions { extensions: Limit::OneTry.into(), ..mode.clone().into() };
+        (store.put_opts(key, body.clone().into(), once).await, body)
     }));
     let (mut winners, most) = (Vec::new(), unanswered.len() + RACERS / 2);
     for (outcome, body) in attempts.await {

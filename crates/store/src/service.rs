@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::checksum::ChecksumHasher;
 use s3s::dto::*;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
@@ -116,6 +117,13 @@ fn damaged(key: &str) -> S3Error {
     error
 }
 
+/// As a request's header gives it.
+fn sha256(parts: &[Bytes]) -> Option<String> {
+    let mut hasher = ChecksumHasher { sha256: Some(Default::default()), ..Default::default() };
+    parts.iter().for_each(|part| hasher.update(part));
+    hasher.finalize().checksum_sha256
+}
+
 fn internal(error: io::Error) -> S3Error {
     tracing::error!(%error, "a store request failed");
     s3_error!(InternalError, "{error}")
@@ -127,6 +135,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
+        let checksum = request.input.checksum_sha256.clone();
         let PutObjectInput { bucket, key, body, content_length, if_match, if_none_match, .. } =
             request.input;
         if content_length.ok_or_else(|| s3_error!(MissingContentLength))? > OBJECT_BYTES {
@@ -143,7 +152,11 @@ impl S3 for Bucket {
             Some(body) => body.try_collect().await.map_err(|_| s3_error!(IncompleteBody))?,
             None => Vec::new(),
         };
-        let tag = self.with(&bucket, move |objects| objects.put(&key, &parts, condition)).await?;
+        let put = move |objects: &ObjectFiles| {
+            let is_sound = checksum.is_none() || checksum == sha256(&parts);
+            is_sound.then(|| objects.put(&key, &parts, condition)).transpose()
+        };
+        let tag = self.with(&bucket, put).await?.ok_or_else(|| s3_error!(BadDigest))?;
         let tag = tag.map_err(|unmet| match unmet {
             Unmet::Missing => s3_error!(NoSuchKey),
             Unmet::Different => s3_error!(PreconditionFailed),

@@ -10,7 +10,7 @@ use tidewater_model::NodeId;
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role};
 use tidewater_net::{Net, loopback, tls};
 use tidewater_store::{ProbeError, connect, make_keys, probe, serve};
-use tokio::io::{AsyncWriteExt, copy, copy_bidirectional, sink};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
@@ -181,7 +181,7 @@ async fn refused_with(status: &'static str) -> (Arc<AtomicUsize>, JoinHandle<Str
         while let Ok((mut client, _)) = front.accept().await {
             requests.fetch_add(1, Relaxed);
             tokio::spawn(async move {
-                client.readable().await?;
+                client.read_u8().await?;
                 let head = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0");
                 client.write_all(format!("{head}\r\n\r\n").as_bytes()).await?;
                 copy(&mut client, &mut sink()).await
@@ -214,7 +214,7 @@ async fn a_store_that_tells_every_racer_to_try_again_is_accepted() {
             tokio::spawn(async move {
                 // The probe starts with four races of eight puts.
                 if count < 32 {
-                    client.readable().await?;
+                    client.read_u8().await?;
                     let head = "HTTP/1.1 409 Conflict\r\nconnection: close\r\ncontent-length: 0";
                     client.write_all(format!("{head}\r\n\r\n").as_bytes()).await?;
                     return copy(&mut client, &mut sink()).await.map(drop);
@@ -225,6 +225,37 @@ async fn a_store_that_tells_every_racer_to_try_again_is_accepted() {
         }
     });
     client(config).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_put_that_is_damaged_on_its_way_is_refused_and_sent_again() {
+    let (mut config, (_folder, mut ports)) = cluster(1, false).await;
+    let port = std::mem::replace(&mut config.nodes[1].port, ports.take().unwrap());
+    let front = TcpListener::bind(("127.0.0.1", config.nodes[1].port)).await.unwrap();
+    config.store.endpoints = vec![config.url(&config.nodes[1])];
+    let sent = Arc::new(AtomicUsize::new(0));
+    let marks = sent.clone();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = front.accept().await {
+            let (mut from_client, mut to_client) = client.into_split();
+            let store = TcpStream::connect(("127.0.0.1", port)).await.unwrap();
+            let ((mut from_store, mut to_store), marks) = (store.into_split(), marks.clone());
+            tokio::spawn(async move { copy(&mut from_store, &mut to_client).await });
+            tokio::spawn(async move {
+                let mut bytes = [0; 4096];
+                while let Ok(length @ 1..) = from_client.read(&mut bytes).await {
+                    for mark in bytes[..length].iter_mut().filter(|byte| **byte == 0xff) {
+                        *mark ^= u8::from(marks.fetch_add(1, Relaxed) == 0);
+                    }
+                    to_store.write_all(&bytes[..length]).await.unwrap();
+                }
+            });
+        }
+    });
+    let (store, key) = (client(config).await.unwrap(), Path::from("a"));
+    store.put(&key, vec![1, 0xff, 3].into()).await.unwrap();
+    assert_eq!(store.get(&key).await.unwrap().bytes().await.unwrap(), vec![1, 0xff, 3]);
+    assert_eq!(sent.load(Relaxed), 2);
 }
 
 #[tokio::test]

@@ -1,7 +1,9 @@
-//! `tidewater check-backup`: whether a copy of the bucket has every object that its `head` leads to.
+//! `tidewater check-backup`: whether a copy of the bucket has, undamaged, all that its `head` leads to.
 
 use anyhow::{Context, Result, ensure};
+use object_store::path::Path;
 use std::path::PathBuf;
+use tidewater_lake::{CheckedCopy, Depth, check_copy};
 
 const MOST_NAMED: usize = 20;
 
@@ -13,26 +15,35 @@ pub struct CheckBackupCommand {
     /// The copy's bucket, if only that differs from [store]
     #[arg(long)]
     bucket: Option<String>,
+    /// Check only the size of each Parquet file, and don't download it
+    #[arg(long)]
+    sizes_only: bool,
 }
 
-pub fn run(CheckBackupCommand { config, bucket }: CheckBackupCommand) -> Result<()> {
+pub fn run(CheckBackupCommand { config, bucket, sizes_only }: CheckBackupCommand) -> Result<()> {
     let mut config = tidewater_net::read_config(&config)?;
     config.store.bucket = bucket.unwrap_or(config.store.bucket);
-    let check =
-        async { anyhow::Ok(tidewater_lake::check_copy(tidewater_store::open(&config)?).await?) };
+    let depth = if sizes_only { Depth::Sizes } else { Depth::Checksums };
+    let check = async { anyhow::Ok(check_copy(tidewater_store::open(&config)?, depth).await?) };
     let checked = tokio::runtime::Runtime::new()?.block_on(check);
     let bucket = &config.store.bucket;
-    let (newest, missing) = checked.with_context(|| format!("can't check the bucket {bucket}"))?;
-    let named: Vec<_> = missing.iter().take(MOST_NAMED).map(|path| path.as_ref()).collect();
-    ensure!(
-        missing.is_empty(),
-        "the bucket {bucket} is not whole. Objects that it lacks: {}, such as\n{}",
-        missing.len(),
-        named.join("\n")
-    );
+    let CheckedCopy { newest, missing, damaged } =
+        checked.with_context(|| format!("can't check the bucket {bucket}"))?;
+    let flaws = describe("that it lacks", &missing) + &describe("that are damaged", &damaged);
+    ensure!(flaws.is_empty(), "the bucket {bucket} is not whole. {}", flaws.trim_end());
+    let caveat =
+        if sizes_only { " Its files have the right sizes, and were not read." } else { "" };
     println!(
-        "The bucket {bucket} is whole, up to snapshot {} of {}.",
+        "The bucket {bucket} is whole, up to snapshot {} of {}.{caveat}",
         newest.snapshot, newest.time
     );
     Ok(())
+}
+
+fn describe(flaw: &str, objects: &[Path]) -> String {
+    let named: Vec<_> = objects.iter().take(MOST_NAMED).map(Path::as_ref).collect();
+    match objects.len() {
+        0 => String::new(),
+        count => format!("Objects {flaw}: {count}, such as\n{}\n", named.join("\n")),
+    }
 }

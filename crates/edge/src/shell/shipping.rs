@@ -3,14 +3,14 @@
 use super::{Inbox, Input};
 use crate::ShipmentId;
 use std::time::Duration;
-use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::shipping::{LONGEST_WAIT, Receipt, Shipment};
 use tidewater_model::{Code, NodeId, Result};
 use tidewater_net::{Net, Service};
 use tidewater_threads::workers::{self, Priority};
 
 /// From when a shipment last made progress. It covers what the network's buffers still hold, and
-/// the 14 s within which a lake node answers.
-const SHIP_TIMEOUT: Duration = Duration::from_secs(30);
+/// the time within which a lake node answers.
+const SHIP_TIMEOUT: Duration = LONGEST_WAIT.saturating_add(Duration::from_secs(16));
 /// A lake node that has been mute for this long is not waited for.
 const LAKE_SILENCE: Duration = Duration::from_secs(2);
 /// Encoding more than this would hold up the thread that serves requests.

@@ -89,7 +89,7 @@ impl Lake {
     }
 
     async fn used_in_shard(&self, head: &Head, shard: ShardId) -> Outcome<FxHashSet<ObjectId>> {
-        Ok(needed_in_shard(&self.objects, head, shard).await?.into_iter().map(|it| it.0).collect())
+        Ok(needed_in_shard(&self.objects, head, shard).await?.ids().collect())
     }
 
     async fn used_by_all_shards(&self, head: &Head) -> Outcome<FxHashSet<ObjectId>> {

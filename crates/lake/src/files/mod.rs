@@ -16,6 +16,7 @@ pub use appendix::{Lacking, Suffixes};
 pub use fresh::is_wide;
 pub(crate) use fresh::{encode_fresh, encode_part};
 pub(crate) use reader::OpenFile;
+pub(crate) use served::in_steps;
 pub use unchecked::is_containing_panics;
 pub(crate) use writer::{FileWriter, Style};
 

@@ -38,11 +38,8 @@ impl Lake {
             }
             let mut pieces = open.pieces(file);
             pieces.retain(|it| it.range.start < range.end && range.start < it.range.end);
-            let steps =
-                pieces.chunk_by(|a, b| a.range.end / STEP_BYTES == b.range.end / STEP_BYTES);
-            let steps: Vec<_> = steps.map(<[_]>::to_vec).collect();
             let objects = self.objects.clone();
-            let mut steps = stream::iter(steps).then(move |pieces| {
+            let mut steps = stream::iter(in_steps(&pieces)).then(move |pieces| {
                 let (objects, path, range) = (objects.clone(), open.path().clone(), range.clone());
                 Box::pin(async move {
                     let fetched = objects.pieces(&path, pieces.clone()).await?;
@@ -56,6 +53,12 @@ impl Lake {
         };
         unless_gone(begin.await)
     }
+}
+
+/// A file's pieces, in lots that are small enough to hold in memory.
+pub(crate) fn in_steps(pieces: &[Piece]) -> Vec<Vec<Piece>> {
+    let steps = pieces.chunk_by(|a, b| a.range.end / STEP_BYTES == b.range.end / STEP_BYTES);
+    steps.map(<[_]>::to_vec).collect()
 }
 
 fn within(piece: &Piece, bytes: &Bytes, range: &Range<u64>) -> Bytes {

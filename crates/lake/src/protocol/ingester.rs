@@ -33,7 +33,7 @@ pub(super) struct Ingester<Caller> {
     queued_bytes: usize,
     round: Option<Round<Caller>>,
     rest_until: Duration,
-    /// Whether the node's last read of the store and its last put of a file both succeeded.
+    /// Whether the store answers the node's reads and takes its puts.
     pub store_works: bool,
 }
 

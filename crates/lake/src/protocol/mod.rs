@@ -15,6 +15,7 @@ mod messages;
 mod puts;
 mod round;
 mod store_check;
+mod trials;
 mod witness;
 
 pub use claims::Claim;
@@ -33,14 +34,15 @@ use std::time::Duration;
 use store_check::StoreCheck;
 use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
-use tidewater_model::shipping::{Receipt, Shipment};
+use tidewater_model::shipping::{LONGEST_WAIT, Receipt, Shipment};
 use tidewater_model::{NodeId, Result, ShardId, SnapshotId};
+use trials::Trials;
 use witness::Witness;
 
 pub const TICK: Duration = Duration::from_millis(50);
 const BEAT_TIME: Duration = Duration::from_millis(500);
 const RETRY_TIME: Duration = Duration::from_millis(200);
-/// An offer that waits this long sends its node to look at `head`.
+/// An offer that waits this long sends its node to look at `head`. It or a put is then late.
 const DOUBT_TIME: Duration = Duration::from_secs(1);
 /// If `head` then stands still for this long, the node takes over as committer.
 const TAKEOVER_TIME: Duration = Duration::from_secs(2);
@@ -49,6 +51,14 @@ const LONGEST_TAKEOVER_TIME: Duration = Duration::from_secs(12);
 const PATIENCE: Duration = Duration::from_secs(14);
 /// The same on a node that can't commit, whose shards are by then with another.
 const STUCK_PATIENCE: Duration = Duration::from_secs(4);
+/// How long a writer waits for the committer's answer.
+pub const OFFER_TIME: Duration = Duration::from_secs(8);
+/// On a slow store, times grow with the requests that they must cover. A commit puts its objects,
+/// looks for `head` and puts it. An offer looks for its files first, and may wait for the commit
+/// before its own. A round puts its files before that, and a shipment may wait for two rounds.
+const REQUESTS_IN_COMMIT: u32 = 3;
+const REQUESTS_IN_OFFER: u32 = 2 + 2 * REQUESTS_IN_COMMIT;
+const REQUESTS_IN_SHIPMENT: u32 = 2 * (1 + REQUESTS_IN_OFFER);
 /// Even an idle node looks at `head` this often, in case its committer was ousted unawares.
 const READ_TIME: Duration = Duration::from_secs(5);
 
@@ -73,6 +83,8 @@ pub enum Input<Caller> {
     Loaded(ShardId, Option<Checkpoint>),
     /// Answers [`Output::Write`].
     Written(ShardId, Option<Written>),
+    /// Answers [`Output::TryPut`] with whether it succeeded.
+    TriedPut(bool),
 }
 
 #[derive(Debug)]
@@ -111,6 +123,8 @@ pub enum Output<Caller> {
         id: ObjectId,
         records: Vec<Taken>,
     },
+    /// Put a small object that nothing reads.
+    TryPut,
 }
 
 pub struct Node<Caller> {
@@ -134,6 +148,7 @@ pub struct Node<Caller> {
     /// A node that can't use the store stops beating, and so loses its shards.
     store_works: bool,
     puts: Puts,
+    trials: Trials,
     /// Nor does one beat that edges can't reach, if they reach another.
     pub stands_aside: bool,
     next_beat: Duration,
@@ -159,6 +174,7 @@ impl<Caller> Node<Caller> {
             last_read: None,
             store_works: false,
             puts: Puts::default(),
+            trials: Trials::default(),
             stands_aside: false,
             next_beat: Duration::ZERO,
         }
@@ -231,12 +247,10 @@ impl<Caller> Node<Caller> {
                 self.store_works &= written.is_some();
                 self.ingester.written(shard, written);
             }
+            Input::TriedPut(is_stored) => self.trials.end(is_stored, now.elapsed),
         }
-        let is_stuck =
-            !self.store_works || self.has_waited(DOUBT_TIME + self.takeover_time(now), now);
-        self.ingester.store_works =
-            self.store_works && !self.puts.has_last_failed() && self.trouble().is_none();
-        self.ingester.release(if is_stuck { STUCK_PATIENCE } else { PATIENCE }, now, out);
+        self.try_store(now, out);
+        self.release_shipments(now, out);
         self.ingester.advance(now, &mut self.rng, out);
         self.check_base(out);
         self.committer.advance(now, &mut self.rng, out);
@@ -252,9 +266,38 @@ impl<Caller> Node<Caller> {
         }
     }
 
+    /// How long a writer on this node should now wait for the committer's answer.
+    pub fn offer_time(&self, now: Now) -> Duration {
+        OFFER_TIME.max(REQUESTS_IN_OFFER * self.trials.latency(now.elapsed))
+    }
+
     /// A commit takes two puts, so a slow store is no sign that the committer is gone.
     fn takeover_time(&self, now: Now) -> Duration {
-        (3 * self.puts.slowest(now.elapsed)).clamp(TAKEOVER_TIME, LONGEST_TAKEOVER_TIME)
+        let by_puts =
+            (3 * self.puts.slowest(now.elapsed)).clamp(TAKEOVER_TIME, LONGEST_TAKEOVER_TIME);
+        by_puts.max((1 + REQUESTS_IN_COMMIT) * self.trials.latency(now.elapsed))
+    }
+
+    fn try_store(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
+        let is_late = self.has_waited(DOUBT_TIME, now)
+            || now.elapsed.checked_sub(DOUBT_TIME).is_some_and(|it| self.puts.any_since(it));
+        // A node that has stopped writes nothing, as the bucket may be another cluster's.
+        if self.trouble().is_none() && self.trials.begin(is_late, now.elapsed) {
+            out.push(Output::TryPut);
+        }
+    }
+
+    fn release_shipments(&mut self, now: Now, out: &mut Vec<Output<Caller>>) {
+        let latency = self.trials.latency(now.elapsed);
+        let store_answers = self.store_works && self.trials.store_takes_puts(now.elapsed);
+        let too_long = (DOUBT_TIME + self.takeover_time(now)).max(REQUESTS_IN_OFFER * latency);
+        let patience = match store_answers && !self.has_waited(too_long, now) {
+            true => (REQUESTS_IN_SHIPMENT * latency).clamp(PATIENCE, LONGEST_WAIT),
+            false => STUCK_PATIENCE,
+        };
+        self.ingester.store_works =
+            store_answers && !self.puts.has_last_failed() && self.trouble().is_none();
+        self.ingester.release(patience, now, out);
     }
 
     /// Nothing is built on a `head` that lacks what somebody has heard of.

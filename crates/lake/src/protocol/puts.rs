@@ -44,6 +44,11 @@ impl Puts {
         if now < self.slowest.1 + SLOWNESS_LASTS { self.slowest.0 } else { Duration::ZERO }
     }
 
+    /// Whether one that began by then is still under way.
+    pub fn any_since(&self, time: Duration) -> bool {
+        self.began.values().any(|began| *began <= time)
+    }
+
     pub fn has_last_failed(&self) -> bool {
         self.failures > 0
     }

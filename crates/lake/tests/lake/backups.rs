@@ -6,10 +6,11 @@ use crate::support::{HOUR, Node};
 use crate::world::World;
 use crate::{check, run};
 use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewater_lake::check_copy;
 use tidewater_lake::manifest::{HEAD_PATH, Kind};
+use tidewater_lake::{Depth, check_copy};
 use tidewater_model::Moment;
 use tidewater_model::config::LakeConfig;
 
@@ -35,6 +36,12 @@ async fn work(node: &Node, world: &mut World, minutes: u32) {
     }
 }
 
+/// The objects that are missing, and those that are damaged.
+async fn flaws(node: &Node, depth: Depth) -> [Vec<Path>; 2] {
+    let copy = check_copy(node.store.objects.clone(), depth).await.unwrap();
+    [copy.missing, copy.damaged]
+}
+
 #[test]
 fn a_head_that_is_an_hour_old_still_has_all_that_it_names() {
     run(async {
@@ -47,7 +54,7 @@ fn a_head_that_is_an_hour_old_still_has_all_that_it_names() {
 
         node.lake.stop();
         objects.put(&HEAD_PATH.into(), head.into()).await.unwrap();
-        assert_eq!(check_copy(objects).await.unwrap().1, []);
+        assert_eq!(flaws(&node, Depth::Checksums).await, [[], []]);
         node.restart();
         check::moment(&node.lake, &world, Moment::Snapshot(snapshot)).await.unwrap();
     });
@@ -74,7 +81,7 @@ fn a_long_grace_leaves_manifests_short_and_nothing_behind() {
 }
 
 #[test]
-fn a_check_of_a_copy_names_each_kind_of_object_that_it_lacks() {
+fn a_check_of_a_copy_names_each_kind_of_object_that_is_missing_or_damaged() {
     run(async {
         let (mut node, mut world) = start(3, |o| o.config.grace_seconds = 0).await;
         for _ in 0..3 {
@@ -89,14 +96,22 @@ fn a_check_of_a_copy_names_each_kind_of_object_that_it_lacks() {
         }
         node.lake.stop();
         let objects = node.store.objects.clone();
-        assert_eq!(check_copy(objects.clone()).await.unwrap().1, []);
+        assert_eq!(flaws(&node, Depth::Checksums).await, [[], []]);
         let all = node.store.list_all().await.into_iter().map(|object| object.location);
         let mut kinds = BTreeSet::new();
         for path in all.filter(|path| path.as_ref() != HEAD_PATH) {
             let bytes = objects.get(&path).await.unwrap().bytes().await.unwrap();
             objects.delete(&path).await.unwrap();
-            let (_, missing) = check_copy(objects.clone()).await.unwrap();
-            assert_eq!(missing, std::slice::from_ref(&path));
+            assert_eq!(flaws(&node, Depth::Sizes).await, [vec![path.clone()], vec![]]);
+
+            objects.put(&path, bytes.slice(..bytes.len() - 1).into()).await.unwrap();
+            assert_eq!(flaws(&node, Depth::Sizes).await, [vec![], vec![path.clone()]]);
+            for at in [0, bytes.len() / 2, bytes.len() - 1] {
+                let mut changed = bytes.to_vec();
+                changed[at] ^= 1;
+                objects.put(&path, changed.into()).await.unwrap();
+                assert_eq!(flaws(&node, Depth::Checksums).await, [vec![], vec![path.clone()]]);
+            }
             kinds.insert(path.parts().next().unwrap().as_ref().to_string());
             objects.put(&path, bytes.into()).await.unwrap();
         }

@@ -142,12 +142,28 @@ fn a_lake_whose_rounds_take_10_s_confirms_records() {
     run(confirms_while_the_store_takes(Duration::from_secs(2)));
 }
 
-/// An open bug: a shipment is given up after 14 s, even if its round then commits it.
 #[test]
 fn a_lake_whose_rounds_take_over_14_s_confirms_records() {
-    crate::open_bug::fails_with("commits, and confirms nothing", || {
-        run(confirms_while_the_store_takes(Duration::from_secs(4)));
-    });
+    run(confirms_while_the_store_takes(Duration::from_secs(4)));
+}
+
+/// Once the node has learnt how slow the store is, it gives up no shipment.
+#[test]
+fn a_lake_on_a_slow_store_confirms_every_shipment() {
+    for (put, get) in [(3, 3), (4, 4), (9, 0), (9, 4)] {
+        run(async {
+            let (node, mut world) = start(1, |_| {}).await;
+            let seconds = move |verb| if verb == Verb::Put { put } else { get };
+            node.store.set(move |verb, _| Fate::Slow(Duration::from_secs(seconds(verb))));
+            world.act(10);
+            world.settle(&node).await;
+            for _ in 0..5 {
+                world.act(10);
+                let receipt = node.ship(&world.shipment(true)).await.unwrap();
+                world.confirm(&receipt);
+            }
+        });
+    }
 }
 
 #[test]
@@ -197,11 +213,23 @@ fn p9_a_lake_whose_store_hangs_is_not_only_busy() {
     run(is_not_busy_while_the_store_hangs(|_| true));
 }
 
-/// An open bug: a large put counts against the store only once it has timed out.
 #[test]
 fn p9_a_lake_whose_puts_go_unanswered_is_not_only_busy() {
-    crate::open_bug::fails_with("this lake node is busy", || {
-        run(is_not_busy_while_the_store_hangs(|verb| verb == Verb::Put));
+    run(is_not_busy_while_the_store_hangs(|verb| verb == Verb::Put));
+}
+
+/// Or edges would stop slowing a bulk load where that matters most.
+#[test]
+fn p8_a_lake_whose_large_puts_are_slow_is_only_busy() {
+    run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        log_a_megabyte(&mut world);
+        node.store.set(|verb, path| match (verb, path.extension()) {
+            (Verb::Put, Some("parquet")) => Fate::Slow(Duration::from_secs(30)),
+            _ => Fate::Done,
+        });
+        let refusal = node.ship(&world.shipment(true)).await.unwrap_err();
+        assert_eq!(refusal.code, Code::NotYet, "{refusal}");
     });
 }
 

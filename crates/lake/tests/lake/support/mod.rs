@@ -12,6 +12,7 @@ use tidewater_model::config::{LakeConfig, Role};
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{NodeId, Result, Timestamp};
 use tidewater_net::{Net, Service, loopback};
+use tidewater_store::client_of;
 
 pub const HOUR: Duration = Duration::from_secs(60 * 60);
 pub const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -68,7 +69,8 @@ pub async fn nodes(count: u32, objects: &Arc<InMemory>, options: &Options) -> Ve
     for id in (1..=count).map(NodeId) {
         let net = Net::start(config.clone(), id, None).await.unwrap();
         let store = TestStore::over(objects.clone());
-        let lake = tidewater_lake::start_with(net.clone(), store.clone(), options.clone());
+        let lake =
+            tidewater_lake::start_with(net.clone(), client_of(store.clone()), options.clone());
         nodes.push(Node { lake, net, store, options: options.clone(), _ports: ports.clone() });
     }
     nodes
@@ -104,7 +106,10 @@ impl Node {
     /// A crash and a start, with cold caches.
     pub fn restart(&mut self) {
         self.lake.stop();
-        self.lake =
-            tidewater_lake::start_with(self.net.clone(), self.store.clone(), self.options.clone());
+        self.lake = tidewater_lake::start_with(
+            self.net.clone(),
+            client_of(self.store.clone()),
+            self.options.clone(),
+        );
     }
 }

@@ -13,6 +13,8 @@ cases! {
     stop_lake_node_waits_for_ever_if_lists_are_denied,
     stop_nested_sql_overflows_edge,
     stop_one_deep_read_kills_edges,
+    stop_one_slow_down_fails_an_iceberg_load,
+    stop_one_unanswered_put_hangs_every_load_of_an_iceberg_table,
     stop_postgres_client_past_the_limit_hears_nothing,
     stop_postgres_parses_sql_without_a_token,
     stop_pragma_argument_not_utf8,

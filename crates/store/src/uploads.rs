@@ -8,8 +8,6 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
-/// A put gets this, and a second more for each MiB.
-const LEAST_TIME: Duration = Duration::from_secs(10);
 /// Puts of this size take turns, so that a slow store finishes some rather than timing all out.
 const LARGE_BYTES: usize = 256 << 10;
 /// How much of those may be under way. One put counts for half of it at most, unless the store is slow.
@@ -42,7 +40,8 @@ impl Uploads {
         *self.last_read.lock() = Some(Instant::now());
     }
 
-    pub async fn begin(&self, bytes: usize) -> Upload<'_> {
+    /// The put gets `answer_time`, and a second more for each MiB.
+    pub async fn begin(&self, bytes: usize, answer_time: Duration) -> Upload<'_> {
         let is_slow = *self.slowness.lock() > 1;
         let share = if is_slow { BYTES_IN_FLIGHT } else { bytes.min(BYTES_IN_FLIGHT / 2) };
         // A large one shares the link with the others that are under way.
@@ -51,7 +50,7 @@ impl Uploads {
             false => (None, bytes),
         };
         let slowness = *self.slowness.lock();
-        let timeout = slowness * (LEAST_TIME + Duration::from_secs(crossing as u64 >> 20));
+        let timeout = slowness * (answer_time + Duration::from_secs(crossing as u64 >> 20));
         Upload { timeout, bytes, slowness, began: Instant::now(), _share }
     }
 

@@ -1,0 +1,143 @@
+//! Whether a copy of the bucket has, undamaged, every object that its `head` leads to.
+
+use crate::files::{OpenFile, in_steps};
+use crate::manifest::{File, Head, Kind, STAMPS_IN_PAGE, shard_folder, version_path};
+use crate::needed::needed_in_shard;
+use crate::objects::{Fault, Objects, Outcome};
+use futures::{StreamExt, stream};
+use object_store::{ObjectStore, path::Path};
+use rustc_hash::FxHashMap;
+use std::sync::Arc;
+use tidewater_model::lineage::{ClusterId, Heard};
+use tidewater_model::{Code, Result, ShardId, SnapshotId, Version};
+
+const CACHE_BYTES: u64 = 64 << 20;
+/// Fewer than the damaged objects that [`Objects`] keeps track of.
+const READS_AT_ONCE: usize = 16;
+
+/// How closely Parquet files are checked. All other objects are always read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Depth {
+    Sizes,
+    Checksums,
+}
+
+/// What only a missing or damaged object names has not been checked.
+#[derive(Debug, Default)]
+pub struct CheckedCopy {
+    pub newest: Heard,
+    pub missing: Vec<Path>,
+    pub damaged: Vec<Path>,
+}
+
+pub async fn check_copy(store: Arc<dyn ObjectStore>, depth: Depth) -> Result<CheckedCopy> {
+    let objects = &Objects::new(store, CACHE_BYTES, ClusterId::default());
+    let Some((head, _)) = objects.read_head().await? else {
+        return Err(Code::NotFound.error("it has no `head`, so it holds no lake"));
+    };
+    let mut copy = CheckedCopy { newest: head.heard(), ..CheckedCopy::default() };
+    let mut others = stamp_pages(&head);
+    for shard in (0..head.shards.len() as u32).map(ShardId) {
+        let needed = needed_in_shard(objects, &head, shard).await;
+        if let Some(needed) = copy.note(objects, needed)? {
+            copy.check_files(objects, shard, needed.files, depth).await?;
+            others.extend(needed.manifests.iter().map(|id| id.path(Some(shard), Kind::Manifest)));
+        }
+    }
+    if let Some(apps) = copy.note(objects, objects.apps(&head).await)? {
+        let of = |app| (1..=apps.newest(app).0).map(move |it| version_path(app, Version(it)));
+        others.extend(apps.0.keys().copied().flat_map(of));
+    }
+    let read = async |path: Path| (objects.whole(&path).await.map(drop), path);
+    copy.read_all(objects, others.into_iter().map(read)).await?;
+    Ok(copy)
+}
+
+impl CheckedCopy {
+    /// Takes in the outcome of a read that ran alone. It fails if the store does.
+    fn note<T>(&mut self, objects: &Objects, read: Outcome<T>) -> Outcome<Option<T>> {
+        let suspects: Vec<_> = objects.damage.all().into_keys().collect();
+        self.note_about(objects, read, &suspects)
+    }
+
+    fn note_about<T>(
+        &mut self,
+        objects: &Objects,
+        read: Outcome<T>,
+        suspects: &[Path],
+    ) -> Outcome<Option<T>> {
+        match read {
+            Ok(found) => return Ok(Some(found)),
+            Err(Fault::Gone(path)) => self.missing.push(path),
+            Err(fault) => {
+                let known = objects.damage.all();
+                let before = self.damaged.len();
+                for path in suspects.iter().filter(|path| known.contains_key(path)) {
+                    objects.damage.forget(path);
+                    self.damaged.push(path.clone());
+                }
+                if self.damaged.len() == before {
+                    return Err(fault);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn read_all(
+        &mut self,
+        objects: &Objects,
+        reads: impl Iterator<Item = impl Future<Output = (Outcome<()>, Path)>>,
+    ) -> Outcome<()> {
+        let mut reads = stream::iter(reads).buffered(READS_AT_ONCE);
+        while let Some((read, path)) = reads.next().await {
+            self.note_about(objects, read, &[path])?;
+        }
+        Ok(())
+    }
+
+    async fn check_files(
+        &mut self,
+        objects: &Objects,
+        shard: ShardId,
+        files: Vec<File>,
+        depth: Depth,
+    ) -> Outcome<()> {
+        let sizes = objects.list_as(&shard_folder(shard), |it| (it.location, it.size)).await?;
+        let (sizes, mut to_read) = (FxHashMap::from_iter(sizes), Vec::new());
+        for file in files {
+            let path = file.id.path(Some(shard), Kind::Parquet);
+            match sizes.get(&path) {
+                None => self.missing.push(path),
+                Some(size) if *size != file.bytes => self.damaged.push(path),
+                Some(_) if depth == Depth::Checksums => to_read.push((file, path)),
+                Some(_) => {}
+            }
+        }
+        let read = async |(file, path)| (read_file(objects, shard, &file).await, path);
+        self.read_all(objects, to_read.into_iter().map(read)).await
+    }
+}
+
+async fn read_file(objects: &Objects, shard: ShardId, file: &File) -> Outcome<()> {
+    let open = OpenFile::open(objects, shard, file, false).await?;
+    if open.whole_file().is_none() {
+        for pieces in in_steps(&open.pieces(file)) {
+            objects.pieces(open.path(), pieces).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Those of the retained snapshots, newest first.
+fn stamp_pages(head: &Head) -> Vec<Path> {
+    let (mut pages, oldest) = (Vec::new(), head.horizon.snapshot.0.saturating_sub(1));
+    let mut page = head.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE;
+    while page > oldest / STAMPS_IN_PAGE
+        && let Some(last) = head.at_or_before(SnapshotId(page * STAMPS_IN_PAGE)).0.checked_sub(1)
+    {
+        page = last / STAMPS_IN_PAGE;
+        pages.extend((page >= oldest / STAMPS_IN_PAGE).then(|| head.stamp_page(page)));
+    }
+    pages
+}

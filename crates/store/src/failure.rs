@@ -1,0 +1,76 @@
+//! What a failed request says about whether it took effect, and whether another try may succeed.
+//!
+//! The library gives a reply's status and code only in its message.
+
+use object_store::Error;
+use std::time::Duration;
+
+/// The store has certainly not acted on a request that it refuses with one of these, and may well
+/// take the next: it is throttling, or the body was damaged or held up on its way.
+const PASSING_REFUSALS: [&str; 6] = [
+    "<Code>SlowDown<",
+    "<Code>BadDigest<",
+    "<Code>XAmzContentSHA256Mismatch<",
+    "<Code>XAmzContentChecksumMismatch<",
+    "<Code>IncompleteBody<",
+    "<Code>RequestTimeout<",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Failure {
+    /// Another try would end the same way.
+    Lasting,
+    /// It had no effect.
+    Refused,
+    /// It may have taken effect.
+    Broken,
+    /// It may have taken effect, or may yet.
+    Late,
+}
+
+#[derive(Debug)]
+struct Late(Duration);
+
+impl std::fmt::Display for Late {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "no answer in {:?}", self.0)
+    }
+}
+
+impl std::error::Error for Late {}
+
+impl Failure {
+    pub fn of(error: &Error) -> Self {
+        let Error::Generic { source, .. } = error else { return Self::Lasting };
+        let message = source.to_string();
+        match http_status(error) {
+            _ if source.is::<Late>() => Self::Late,
+            _ if PASSING_REFUSALS.iter().any(|code| message.contains(code)) => Self::Refused,
+            Some(408 | 429) => Self::Refused,
+            Some(500 | 502..) => Self::Broken,
+            None if message.contains("HTTP error: ") => Self::Broken,
+            _ => Self::Lasting,
+        }
+    }
+}
+
+/// A delete is refused with 200, and a code for each key.
+pub(crate) fn http_status(error: &Error) -> Option<u16> {
+    let message = error.to_string();
+    if message.contains("request failed for key") {
+        let may_pass = ["InternalError", "SlowDown"].iter().any(|code| message.contains(code));
+        return Some(if may_pass { 503 } else { 403 });
+    }
+    message.split_once("status code: ")?.1.get(..3)?.parse().ok()
+}
+
+pub(crate) fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
+    Error::Generic { store: "S3", source: cause.into() }
+}
+
+pub(crate) async fn within<T>(
+    limit: Duration,
+    request: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    tokio::time::timeout(limit, request).await.map_err(|_| failed(Late(limit)))?
+}
