@@ -56,7 +56,7 @@ Neither a table that came in the same upgrade nor a fork or a restore was counte
 - Any release with keys off ended the count of orphans, and values that an `UPDATE` has converted can't be judged otherwise
   (`wrong_retype_orphans_a_tidied_child_beside_any_release_with_keys_off`). Now it does so only if it, or a trigger, names the parent or a child.
 
-These are open, and expected to fail. No fix has been tried, as none could have been tested by someone else.
+These five were left, and [one judge](../retype-orphans.md) has since replaced both the count and `find_parted`, and mended them.
 
 - `wrong_fork_and_restore_orphan_a_child_that_a_home_would_not`. Only `find_parted` judges a replay. It misses converted values, and a key that one version lacks.
 - `wrong_retype_orphans_a_child_whose_key_is_generated`. Only a key's own columns are looked at, and not those that they are computed from.

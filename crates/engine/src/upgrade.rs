@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use tidewater_model::changes::Changes;
 use tidewater_model::record::Event;
 use tidewater_model::{Code, Error, Result, Timestamp, Version, limits};
-use tidewater_schema::{Captured, Failure, Inputs, Lens, Recorder};
+use tidewater_schema::{Captured, Failure, Inputs, Lens, Partings, Recorder};
 
 /// A full database must be able to take an index, and to hold a table twice while it is copied.
 const UPGRADED_BYTES: u64 = 4 * limits::DATABASE_BYTES;
@@ -62,6 +62,8 @@ pub struct Allowance {
     pub is_home: bool,
     /// If the database stays at its version, it gets any [examination](crate::Outcome::NeedsExamination) that is due.
     pub examines: bool,
+    /// As [`Inputs::partings`].
+    pub partings: Option<Partings>,
 }
 
 impl Default for Allowance {
@@ -76,6 +78,7 @@ impl Default for Allowance {
             last_write,
             is_home: false,
             examines: false,
+            partings: None,
         }
     }
 }
@@ -83,7 +86,8 @@ impl Default for Allowance {
 impl Allowance {
     pub(crate) fn inputs(&self, context: &Context<'_>) -> Inputs {
         let Self { last_write, is_home, .. } = *self;
-        Inputs { db: context.db.0, entropy: context.seed, last_write, is_home, ..Inputs::default() }
+        let (db, entropy, partings) = (context.db.0, context.seed, self.partings.clone());
+        Inputs { db, entropy, last_write, is_home, partings, ..Inputs::default() }
     }
 }
 

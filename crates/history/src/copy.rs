@@ -20,7 +20,7 @@ use tidewater_model::changes::Changes;
 use tidewater_model::schema::{ObjectKind, Table};
 use tidewater_model::{Code, Lsn, Moment, Result, TableId, Timestamp, Version};
 use tidewater_schema::sql::mentions;
-use tidewater_schema::{Inputs, retyped_columns};
+use tidewater_schema::{Inputs, Partings, retyped_columns};
 
 /// Rows are written in transactions of about this many bytes, which bounds the memory they take.
 const BYTES_AT_ONCE: usize = 16 << 20;
@@ -257,7 +257,7 @@ impl Copy {
     /// Runs the app's later migrations on the copy, just as the home would.
     pub fn upgrade(mut self, shared: &Shared, version: Version) -> Result<Self> {
         let release = shared.release(self.database.app, version)?;
-        match self.migrate(shared, release.app.as_ref(), version)?.failure {
+        match self.migrate(shared, release.app.as_ref(), version, None)?.failure {
             None => Ok(Self { release, ..self }),
             Some((version, cause)) => Err(Code::Conflict.error(format!(
                 "the rows that {} had then don't fit version {version} ({cause}): \
@@ -268,14 +268,21 @@ impl Copy {
     }
 
     /// Takes the pages as far towards a version as their rows allow.
-    pub fn migrate(&mut self, shared: &Shared, app: Option<&App>, to: Version) -> Result<Migrated> {
+    pub fn migrate(
+        &mut self,
+        shared: &Shared,
+        app: Option<&App>,
+        to: Version,
+        partings: Option<Partings>,
+    ) -> Result<Migrated> {
         self.load(shared, |_, _| true)?;
         self.tables.clear();
         let last_write = upgrade_inputs(shared, &self.database, app)?.last_write;
         let mut pages = Reader::new(&self.store);
         let context = Context { db: self.database.db, ..Context::new(&mut pages, app) };
         let scratch = Arc::new(Folder(shared.folder.to_path_buf()));
-        let allowance = Allowance { scratch: Some(scratch), last_write, ..Allowance::default() };
+        let allowance =
+            Allowance { scratch: Some(scratch), last_write, partings, ..Allowance::default() };
         let mut touched = BTreeSet::new();
         let mut note = |changes: &Changes| touched.extend(changes.iter().map(|it| it.table));
         let failure = match shared.engine.upgrade_within(context, to, &allowance) {

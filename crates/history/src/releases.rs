@@ -17,7 +17,7 @@ use tidewater_lake::Database;
 use tidewater_model::schema::{Column, ObjectKind, Table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Value, ValueRef, Version};
 use tidewater_schema::sql::{cause, commas, mentions, quote};
-use tidewater_schema::{Effects, Failure, GivenRowids, find_parted, from_sqlite};
+use tidewater_schema::{Effects, Failure, GivenRowids, Partings, from_sqlite};
 use tidewater_transfer::{each_row, select_values};
 
 /// Enough overwritten values to tell whether a release makes different ones alike.
@@ -31,6 +31,7 @@ pub struct Carried {
     pub releases: Vec<ReleaseReport>,
     /// The first version that the rows don't fit, and why.
     pub misfit: Option<(Version, String)>,
+    partings: Partings,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -75,20 +76,23 @@ type Earlier = HashMap<Version, Stop>;
 
 impl Carried {
     /// As [`Carried::toward`], for rows that are to go to a home, so no retype may have orphaned one.
-    /// That is judged at the end, as a later release may retype the key's other side.
+    /// That is judged at the end, as a later release may retype the key's other side. Only the keys of
+    /// the tables that `goes_home` names count.
     pub fn for_home(
         shared: &Shared,
         past: &Database,
         to: Version,
         without: &[Version],
         upgrades: Option<&Upgrades<'_>>,
+        goes_home: &dyn Fn(&str) -> bool,
     ) -> Result<Self> {
         let mut carried = Self::toward(shared, past, to, without, upgrades)?;
         let release = shared.release(past.app, to)?;
         while let Some(app) = &release.app
-            && let Some(Failure { version, cause, .. }) =
-                find_parted(&carried.file.connection, app, [past.version, carried.version], false)
-                    .map_err(failed)?
+            && let Some(Failure { version, cause, .. }) = carried
+                .partings
+                .find_orphaning(&carried.file.connection, (app, carried.version), goes_home)
+                .map_err(failed)?
         {
             let without = Vec::from_iter(without.iter().copied().filter(|it| *it < version));
             carried = Self::toward(shared, past, Version(version.0 - 1), &without, None)?;
@@ -107,6 +111,7 @@ impl Carried {
         check_between(without, past.version, to)?;
         let cached = shared.copy(past.clone(), None);
         let mut file = cached.change(|copy| copy.open_as_file(shared));
+        let partings = Partings::default();
         let (mut version, mut releases, mut misfit) = (past.version, Vec::new(), None);
         if let Some(app) = shared.release(past.app, to)?.app.as_ref().filter(|_| to > version) {
             let copy = cached.change(|copy| copy.roll_forward(shared, &copy.database))?;
@@ -136,7 +141,8 @@ impl Carried {
                 let mut refilled = Vec::from_iter(before.tables.iter().map(|it| it.id));
                 refilled.retain(|id| !without.contains(&stop) && effects.refills(*id));
                 let spare = (!refilled.is_empty()).then(|| OpenFile::new(shared, &copy.store));
-                let mut migrated = copy.migrate(shared, Some(&app), stop)?;
+                let mut migrated =
+                    copy.migrate(shared, Some(&app), stop, Some(partings.clone()))?;
                 misfit = migrated.failure;
                 version = misfit.as_ref().map_or(stop, |(misfit, _)| Version(misfit.0 - 1));
                 let (tables, namesakes) =
@@ -228,7 +234,7 @@ impl Carried {
             });
             file = Ok(before.file);
         }
-        Ok(Self { file: file?, version, releases, misfit })
+        Ok(Self { file: file?, version, releases, misfit, partings })
     }
 }
 

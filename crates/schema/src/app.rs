@@ -2,7 +2,7 @@
 
 use crate::effects::Effects;
 use crate::flaws::Flaws;
-use crate::lens::{Lens, strays};
+use crate::lens::Lens;
 use crate::pack::{PACKED_VERSIONS, VersionPack};
 use crate::plan::Plan;
 use crate::storage::Storage;
@@ -268,8 +268,7 @@ impl App {
     fn build_lens(&self, stored: Version, client: Version) -> Result<Lens> {
         let (Some(newest), Some(spoken)) = (self.version(stored), self.version(client)) else {
             if stored == Version(0) && client == stored {
-                let empty = Schema::default();
-                return Ok(Lens::new(&Storage::default(), &empty, &empty, client));
+                return Ok(Lens::new(&Storage::default(), &Schema::default(), client));
             }
             return Err(Code::NotFound.error(format!(
                 "there is no schema version {}: the newest is {}",
@@ -290,8 +289,7 @@ impl App {
                 newest.oldest_live
             )));
         }
-        let (storage, guards) = (Plan::of(newest)?.storage, strays::guards(self, newest, spoken));
-        let mut lens = Lens::guarded(&storage, &newest.schema, &spoken.schema, client, guards);
+        let mut lens = Lens::of_client(self, &Plan::of(newest)?.storage, [newest, spoken])?;
         let app = self.unpacked_from(newest.oldest_live);
         for live in (newest.oldest_live.0..=stored.0).filter_map(|n| app.version(Version(n))) {
             lens.claim_names(&live.schema);

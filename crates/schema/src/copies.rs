@@ -4,6 +4,9 @@ use crate::sql::insert::Insert;
 use crate::sql::{Tokens, mentions, target};
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
 
+/// A table, or one of its columns, by name.
+pub type Named = (String, Option<String>);
+
 pub enum Filled {
     Table(String),
     Columns(Vec<String>),
@@ -40,6 +43,45 @@ fn filled_table(tokens: &Tokens) -> Option<(String, usize)> {
         Some(insert) => Some((insert.table, from)),
         None => made.map(|at| (tokens.name(at), at + 1)),
     }
+}
+
+/// Takes the holders of some values through one statement.
+pub fn follow(holders: &mut Vec<Named>, sql: &str) {
+    let (tokens, mut at) = (Tokens::new(sql), 0);
+    let is = |name: &String, other: &str| name.eq_ignore_ascii_case(other);
+    if tokens.eat(&mut at, &["DROP", "TABLE"]) {
+        tokens.eat(&mut at, &["IF", "EXISTS"]);
+        let table = tokens.eat_name(&mut at);
+        holders.retain(|it| !is(&it.0, &table));
+    } else if tokens.eat(&mut at, &["ALTER", "TABLE"]) {
+        let table = tokens.eat_name(&mut at);
+        let of_table = holders.iter_mut().filter(|it| is(&it.0, &table));
+        if tokens.eat(&mut at, &["RENAME", "TO"]) {
+            return of_table.for_each(|it| it.0 = tokens.name(at));
+        }
+        let (verb, at) = (at, at + 1 + usize::from(tokens.is(at + 1, "COLUMN")));
+        let is_it = |it: &Named| it.1.as_ref().is_some_and(|column| tokens.names(at, column));
+        if tokens.is(verb, "RENAME") {
+            of_table.filter(|it| is_it(it)).for_each(|it| it.1 = Some(tokens.name(at + 2)));
+        } else if tokens.is(verb, "DROP") {
+            holders.retain(|it| !(is(&it.0, &table) && is_it(it)));
+        }
+    } else {
+        let names = Vec::from_iter(holders.iter().map(|it| it.1.as_deref().unwrap_or(&it.0)));
+        let updated = holders.iter().find(|it| it.1.is_some()).map(|it| it.0.clone());
+        match (Filled::by(sql, &names, updated.as_deref()), updated) {
+            (Some(Filled::Table(table)), _) => holders.push((table, None)),
+            (Some(Filled::Columns(columns)), Some(table)) => {
+                holders.extend(columns.into_iter().map(|column| (table.clone(), Some(column))));
+            }
+            _ => {}
+        }
+    }
+}
+
+pub fn follow_file(holders: &mut Vec<Named>, sql: &str) {
+    let tokens = Tokens::new(sql);
+    tokens.statements().into_iter().for_each(|statement| follow(holders, tokens.text(statement)));
 }
 
 pub fn named<'a>(table: &'a Table, name: &str) -> Option<&'a Column> {

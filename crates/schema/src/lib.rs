@@ -12,6 +12,7 @@ mod describe;
 mod earlier;
 mod effects;
 mod flaws;
+mod keys;
 mod lens;
 mod names;
 mod own;
@@ -42,6 +43,6 @@ pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, retyped_columns};
 pub use upgrade::wording::Rewording;
 pub use upgrade::{
-    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Recorder, Repeatable, find_parted, has_heirs,
+    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Partings, Recorder, Repeatable, has_heirs,
     is_sound_by_itself, may_have_lost_words, net_changes, upgrade, upgrade_large,
 };

@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use tidewater_model::schema::Schema;
 use tidewater_model::{ColumnId, TableId};
 
-pub const HIDDEN: &str = "__hidden__";
+pub use tidewater_sqlite::clients::HIDDEN;
+
 /// Put before a name at the end of an insert's list, it has a `REPLACE` keep that column's value.
 pub const KEEP: &str = "__hidden__keep_";
 /// Begins a table's name in a `FROM`, and goes on with the order in which `*` gives its columns.

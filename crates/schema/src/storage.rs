@@ -8,12 +8,17 @@ use crate::sql::definition::{ClauseKind, TableDefinition};
 use crate::sql::{Tokens, commas, literal, quote};
 use serde::{Deserialize, Serialize};
 use tidewater_model::schema::{Column, Generated, Table};
-use tidewater_model::{ColumnId, TableId, Value};
+use tidewater_model::{ColumnId, TableId, Value, Version};
+use tidewater_sqlite::clients::FORMER_KEY;
+
+/// Begins a foreign key that the newest version doesn't have, and that is kept for its actions.
+pub const FORMER: &str = "CONSTRAINT __hidden__former ";
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Storage {
     /// Without virtual tables and the tables behind them, which are as the newest version has them.
     pub tables: Vec<StoredTable>,
+    /// The newest version's, and then those that are kept for older ones.
     pub indexes: Vec<StoredIndex>,
     /// Those on tables. Views and their triggers belong to each version.
     pub triggers: Vec<StoredTrigger>,
@@ -120,13 +125,27 @@ impl StoredTable {
         matches!(self.key, TreeKey::WithoutRowid(_))
     }
 
-    /// Every clause, with the column that it stands beside.
+    /// Every clause that rows must obey, with the column that it stands beside.
     pub fn clauses(&self) -> impl Iterator<Item = (Option<ColumnId>, &Clause)> {
         let beside = self
             .columns
             .iter()
             .flat_map(|column| column.clauses.iter().map(|clause| (Some(column.id), clause)));
-        beside.chain(self.constraints.iter().map(|clause| (None, clause)))
+        let constraints = self.constraints.iter().filter(|clause| !clause.is_former());
+        beside.chain(constraints.map(|clause| (None, clause)))
+    }
+
+    /// These columns, and each that is generated from one of them.
+    pub fn with_generated_from(&self, mut found: Vec<ColumnId>) -> Vec<ColumnId> {
+        let mut rest = Vec::from_iter(self.columns.iter().filter(|it| !found.contains(&it.id)));
+        let mut next = 0;
+        while let Some(mark) = found.get(next).map(|id| column_mark(self.id, *id)) {
+            let reads =
+                |it: &Clause| it.kind == ClauseKind::Generated && it.template.contains(&mark);
+            found.extend(rest.extract_if(.., |it| it.clauses.iter().any(reads)).map(|it| it.id));
+            next += 1;
+        }
+        found
     }
 
     /// Whether a constraint has these words in a row.
@@ -237,7 +256,26 @@ impl StoredTable {
     }
 }
 
+impl Clause {
+    pub fn is_former(&self) -> bool {
+        self.template.starts_with(FORMER)
+    }
+}
+
+/// The name in a column's `COLLATE` clause, in capitals.
+pub fn collation_in(clause: Option<&str>) -> String {
+    clause.map_or("BINARY".into(), |clause| {
+        let tokens = Tokens::new(clause);
+        tokens.name(tokens.all().end - 1).to_ascii_uppercase()
+    })
+}
+
 impl StoredColumn {
+    pub fn collation(&self) -> String {
+        let clause = self.clauses.iter().rfind(|it| it.kind == ClauseKind::Collate);
+        collation_in(clause.map(|it| &*it.template))
+    }
+
     pub fn has(&self, kind: ClauseKind) -> bool {
         self.clauses.iter().any(|clause| clause.kind == kind)
     }
@@ -249,6 +287,11 @@ impl StoredColumn {
 }
 
 impl StoredIndex {
+    /// If it stands for a unique key that is gone, the last version that had that key.
+    pub fn last_known_in(&self) -> Option<Version> {
+        self.name.strip_prefix(FORMER_KEY)?.split('_').next()?.parse().ok().map(Version)
+    }
+
     pub fn sql(&self, names: &Names) -> String {
         let unique = if self.unique { "UNIQUE " } else { "" };
         let (name, table) = (quote(&self.name), quote(&names.table(self.table)));

@@ -178,17 +178,8 @@ static void twViewOrder(Walker *pWalker, ExprList *pList){
   }
 }
 
-/* `likely(a) IS likely(b) COLLATE BINARY` is how upgrades ask whether two values were written alike.
-** Published versions' plans hold it. */
-static int twComparesAsWritten(const Expr *p){
-  static const char *const azLikely[] = { "likely", 0 };
-  return p->op==TK_IS && twIsCallOf(p->pLeft, azLikely) && p->pRight->op==TK_COLLATE
-      && strcmp(p->pRight->u.zToken, "BINARY")==0 && twIsCallOf(p->pRight->pLeft, azLikely);
-}
-
 static int twViewExprStep(Walker *pWalker, Expr *p){
   int i;
-  if( twComparesAsWritten(p) ) return WRC_Continue;
   switch( p->op ){
     case TK_EQ: case TK_NE: case TK_LT: case TK_LE: case TK_GT: case TK_GE:
     case TK_IS: case TK_ISNOT:

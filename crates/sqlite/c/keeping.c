@@ -114,7 +114,8 @@ static void twKeep(
     for(i=0, pIdx=pTab->pIndex; pIdx; pIdx=pIdx->pNext, i++){
       int lblNone;
       if( IsPrimaryKeyIndex(pIdx)!=wantsPrimary ) continue;
-      if( !IsUniqueIndex(pIdx) || !twReplaces(onError, pIdx->onError) ) continue;
+      if( !IsUniqueIndex(pIdx) && !twIsKeyHere(pParse, pIdx, 0, onError, 0) ) continue;
+      if( !twReplaces(onError, pIdx->onError) ) continue;
       lblNone = sqlite3VdbeMakeLabel(pParse);
       twSeekByIndex(pParse, pIdx, iDataCur, iIdxCur+i, regRow, lblNone);
       sqlite3VdbeGoto(v, lblFound);

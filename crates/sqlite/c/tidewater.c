@@ -17,3 +17,4 @@
 #include "upgrading.c"
 #include "rowids.c"
 #include "stars.c"
+#include "clients.c"

@@ -73,6 +73,7 @@ static int twTakeSubtype(Parse *pParse, Table *pTab, int iCol, int reg){
     sqlite3ExprCodeGeneratedColumn(pParse, pTab, &pTab->aCol[iCol], regComputed);
     sqlite3VdbeAddOp2(pParse->pVdbe, OP_GetSubtype, regComputed, regSubtype);
   }
+  sqlite3VdbeAddOp2(pParse->pVdbe, OP_IsNull, reg, sqlite3VdbeCurrentAddr(pParse->pVdbe)+2);
   sqlite3VdbeAddOp2(pParse->pVdbe, OP_SetSubtype, regSubtype, reg);
   pTab->aCol[iCol].colFlags &= ~COLFLAG_NOTAVAIL;
   return 1;

@@ -6,6 +6,7 @@
 
 #![allow(unsafe_code)]
 
+pub mod clients;
 pub mod declared;
 pub mod sharing;
 pub mod stack;

@@ -133,8 +133,8 @@ pub(super) async fn fork(
         let app = app.map(|version| version.app_name.clone());
         let newest = wait(versions(&shared.control, app.as_deref()))?.pop();
         let newest = newest.map_or(Version(0), |newest| newest.version);
-        let Carried { file, version, releases, misfit } =
-            Carried::for_home(shared, &source, newest, &without_releases, None)?;
+        let Carried { file, version, releases, misfit, .. } =
+            Carried::for_home(shared, &source, newest, &without_releases, None, &|_| true)?;
         // The copy would stay at an earlier version, and its home would then run all of the release.
         if let Some((version, cause)) = &misfit
             && let Some(release) = without_releases.iter().filter(|it| *it >= version).min()

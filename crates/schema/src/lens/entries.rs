@@ -5,7 +5,7 @@ use super::trigger_views::TriggerViews;
 use crate::names::{HIDDEN, Names};
 use crate::passing;
 use crate::sql::writes::{TableMapping, TableMappings};
-use crate::storage::Storage;
+use crate::storage::{Storage, StoredTrigger};
 use crate::text::Entry;
 use tidewater_model::ColumnId;
 use tidewater_model::planted::planted;
@@ -111,10 +111,11 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
         }
     }
     let declared = newest.objects.iter().filter(|object| object.kind == ObjectKind::Index);
-    for (index, declared) in storage.indexes.iter().zip(declared) {
+    let mut declared = declared.map(|object| &object.sql);
+    for index in &storage.indexes {
         let sql = index.sql(&names);
-        let same = is_newest || sql == index.sql(&newest_names);
-        let sql = if same { declared.sql.clone() } else { sql };
+        let same = declared.next().filter(|_| is_newest || sql == index.sql(&newest_names));
+        let sql = same.cloned().unwrap_or(sql);
         entries.push(entry("index", &index.name, &names.table(index.table), sql, None));
     }
     let searches = Search::all(newest, client);
@@ -129,26 +130,52 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
         }
     }
     if !storage.triggers.is_empty() {
-        let differences = differences(storage, &names, client, newest);
+        let renderer = TriggerRenderer::new(storage, newest, client);
         let mut behind = TriggerViews::new(storage, newest, client)
             .unwrap_or_else(|_| TriggerViews::refusing(storage, newest));
-        let render = |template: String| {
-            let template = searches.iter().fold(template, |it, search| search.rename_in(it));
-            differences.rewrite(&names.render(&template)).into_owned()
-        };
         for Object { kind, name, sql } in behind.objects {
             entries.push(match kind {
-                ObjectKind::View => entry("view", &name, &name, render(sql), None),
-                _ => entry("trigger", &name, &crate::sql::target(&sql), render(sql), None),
+                ObjectKind::View => entry("view", &name, &name, renderer.render(sql), None),
+                _ => entry("trigger", &name, &crate::sql::target(&sql), renderer.render(sql), None),
             });
         }
-        for trigger in &storage.triggers {
-            let template = behind.triggers.remove(&trigger.name);
-            let sql = render(template.unwrap_or_else(|| trigger.template.clone()));
-            entries.push(entry("trigger", &trigger.name, &names.table(trigger.table), sql, None));
+        for mut trigger in storage.triggers.iter().cloned() {
+            trigger.template = behind.triggers.remove(&trigger.name).unwrap_or(trigger.template);
+            entries.push(trigger_entry(&trigger, &renderer));
         }
     }
     entries
+}
+
+/// Puts the triggers that one version wrote in a client's names.
+pub struct TriggerRenderer<'a> {
+    names: Names,
+    differences: TableMappings,
+    searches: Vec<Search<'a>>,
+}
+
+impl<'a> TriggerRenderer<'a> {
+    pub fn new(storage: &Storage, author: &'a Schema, client: &Schema) -> Self {
+        let names = Names::of(client);
+        let differences = differences(storage, &names, client, author);
+        Self { names, differences, searches: Search::all(author, client) }
+    }
+
+    fn render(&self, template: String) -> String {
+        let template = self.searches.iter().fold(template, |it, search| search.rename_in(it));
+        self.differences.rewrite(&self.names.render(&template)).into_owned()
+    }
+}
+
+pub fn trigger_entry(trigger: &StoredTrigger, renderer: &TriggerRenderer) -> Entry {
+    Entry {
+        kind: "trigger",
+        name: trigger.name.clone(),
+        table_name: renderer.names.table(trigger.table),
+        sql: renderer.render(trigger.template.clone()),
+        table: None,
+        columns: Vec::new(),
+    }
 }
 
 /// The client's views and their triggers, each with its view's name.

@@ -1,6 +1,9 @@
 //! What a client reads in `sqlite_schema`: its own version's definitions, and the database's own.
+//! Likewise in `sqlite_sequence`.
 
+use crate::COUNTERS;
 use crate::sql::{Edits, Tokens, commas, literal, target};
+use crate::storage::Storage;
 use crate::text::Entry;
 use std::collections::HashSet;
 use tidewater_model::schema::{ObjectKind, Schema};
@@ -54,22 +57,61 @@ impl Listing {
         if tokens.all().any(|at| tokens.names(at, "rowid") || tokens.is(at, "DELETE")) {
             return sql.to_owned();
         }
-        let mut edits = Edits::new(&tokens);
-        for start in tokens.all().filter(|at| tokens.follows(*at, &["FROM", "JOIN", ","])) {
-            let mut end = start;
-            let name = tokens.eat_name(&mut end).to_ascii_lowercase();
-            let is_main = end == start + 1 || tokens.names(start, "main");
-            let is_source = !tokens.is_literal(start) && !tokens.is(end, ".");
-            if is_main && is_source && matches!(&*name, "sqlite_master" | "sqlite_schema") {
-                let has_alias = tokens.is(end, "AS") || tokens.is_identifier(end);
-                edits.replace(
-                    start..end,
-                    format!(" {} {} ", self.0, if has_alias { "" } else { &name }),
-                );
-            }
-        }
-        edits.apply(tokens.all())
+        replace_sources(&tokens, &["sqlite_master", "sqlite_schema"], &self.0)
     }
+}
+
+/// The names that other versions have for the tables with `AUTOINCREMENT`, as a list in SQL. Queries
+/// leave their counters out. Writes reach all, so resetting a table's counters works in any version.
+#[derive(Debug)]
+pub struct OtherCounters(String);
+
+impl OtherCounters {
+    pub fn new(storage: &Storage, client: &Schema) -> Option<Self> {
+        let is_own = |name: &String| {
+            let table = client.table_named(name).filter(|table| table.name == *name);
+            table.and_then(|it| storage.table(it.id)).is_some_and(|it| !it.counters.is_empty())
+        };
+        let names = storage.tables.iter().flat_map(|table| &table.counters);
+        let others = commas(names.filter(|name| !is_own(name)).map(|name| literal(name)));
+        (!others.is_empty()).then_some(Self(others))
+    }
+
+    pub fn hide_in(&self, sql: &str) -> String {
+        let tokens = Tokens::new(sql);
+        // A subquery has no rowid, unless as a column.
+        let is_named = |name: &&str| tokens.all().any(|at| tokens.names(at, name));
+        let rowids = ["rowid", "_rowid_", "oid"].into_iter().filter(is_named);
+        let is_star =
+            |at| tokens.is(at, "*") && tokens.follows(at, &["SELECT", "DISTINCT", "ALL", ",", "."]);
+        let columns = commas(rowids.map(|name| format!("rowid AS {name}")).chain(["*".into()]));
+        if columns != "*" && tokens.all().any(is_star) {
+            return sql.to_owned();
+        }
+        let query = format!(
+            "(SELECT {columns} FROM main.{COUNTERS} WHERE (name IN ({})) IS NOT TRUE)",
+            self.0
+        );
+        replace_sources(&tokens, &[COUNTERS], &query)
+    }
+}
+
+/// Has a statement read `query` wherever it reads a table of one of these names.
+fn replace_sources(tokens: &Tokens, names: &[&str], query: &str) -> String {
+    let mut edits = Edits::new(tokens);
+    for start in tokens.all().filter(|at| tokens.follows(*at, &["FROM", "JOIN", ","])) {
+        let mut end = start;
+        let name = tokens.eat_name(&mut end).to_ascii_lowercase();
+        let is_main = end == start + 1 || tokens.names(start, "main");
+        let is_source = !tokens.is_literal(start)
+            && !tokens.is(end, ".")
+            && !tokens.follows(start - 1, &["DELETE"]);
+        if is_main && is_source && names.contains(&&*name) {
+            let has_alias = tokens.is(end, "AS") || tokens.is_identifier(end);
+            edits.replace(start..end, format!(" {query} {} ", if has_alias { "" } else { &name }));
+        }
+    }
+    edits.apply(tokens.all())
 }
 
 /// What `client` declared of its tables and views.

@@ -1,14 +1,16 @@
 //! One version's view of a database that is stored at the same or a later version.
 //!
 //! Every lens lists all stored columns, indexes and triggers, so a write through any of them keeps
-//! the b-trees whole and obeys the newest constraints. Only the names differ.
+//! the b-trees whole and obeys the newest constraints. Only the names differ, and the
+//! [rules that a client keeps](former_rules).
 
 mod captured;
 mod entries;
+mod former_rules;
 mod listing;
 mod own_ddl;
 mod search;
-pub(crate) mod strays;
+mod strays;
 pub(crate) mod trigger_views;
 
 pub use captured::{Captured, CapturedColumn};
@@ -21,8 +23,10 @@ use crate::sql::insert::Insert;
 use crate::sql::writes::TableMappings;
 use crate::storage::Storage;
 use crate::text::{self, Entry};
+use crate::{App, COUNTERS};
 use entries::{client_differences, entries};
-use listing::Listing;
+use former_rules::FormerRules;
+use listing::{Listing, OtherCounters};
 use rusqlite::Connection;
 use search::Search;
 use std::borrow::Cow;
@@ -53,26 +57,32 @@ pub struct Lens {
     listing: Option<Listing>,
     /// Set if `table_info` might.
     declarations: Option<Declarations>,
+    other_counters: Option<OtherCounters>,
 }
 
 impl Lens {
-    /// The lens of `client`, which is version `writer`, on the storage of `newest`.
-    pub(crate) fn new(
-        storage: &Storage,
-        newest: &Schema,
-        client: &Schema,
-        writer: Version,
-    ) -> Self {
-        Self::guarded(storage, newest, client, writer, Vec::new())
+    /// The lens of a version on its own storage.
+    pub(crate) fn new(storage: &Storage, schema: &Schema, writer: Version) -> Self {
+        Self::with_entries(storage, [schema, schema], writer, entries(storage, schema, schema))
     }
 
-    /// With triggers that only this version's clients fire.
-    pub(crate) fn guarded(
+    /// The lens of `client` on the storage of `newest`. No version from `client` on may be packed.
+    pub(crate) fn of_client(
+        app: &App,
         storage: &Storage,
-        newest: &Schema,
-        client: &Schema,
+        [newest, client]: [&AppVersion; 2],
+    ) -> Result<Self> {
+        let rules = FormerRules::of(app, storage, [newest, client])?;
+        let mut entries = entries(&rules.storage, &newest.schema, &client.schema);
+        entries.extend(rules.triggers.into_iter().chain(strays::guards(app, newest, client)));
+        Ok(Self::with_entries(storage, [&newest.schema, &client.schema], client.version, entries))
+    }
+
+    fn with_entries(
+        storage: &Storage,
+        [newest, client]: [&Schema; 2],
         writer: Version,
-        guards: Vec<Entry>,
+        own_entries: Vec<Entry>,
     ) -> Self {
         let names = Names::of(client);
         let stored = storage.tables.iter().map(|t| Captured::stored(t, &names, client.table(t.id)));
@@ -85,10 +95,10 @@ impl Lens {
             unreplaceable: unreplaceable.map(|search| search.name().to_owned()).collect(),
             tables: stored.chain(shadows).map(|table| (table.name.clone(), table)).collect(),
             differences: client_differences(storage, &names, newest, client),
-            entries: entries(storage, newest, client),
+            entries: own_entries,
+            other_counters: OtherCounters::new(storage, client),
             ..Self::default()
         };
-        lens.entries.extend(guards);
         lens.claim_names(newest);
         lens.claim_names(client);
         if may_lack_marks(storage) {
@@ -204,7 +214,13 @@ impl Lens {
         if !self.unreplaceable.is_empty() {
             self.refuse_wiping_replace(&Tokens::new(sql))?;
         }
-        self.rewrite_any(sql)
+        let sql = self.rewrite_any(sql)?;
+        Ok(match &self.other_counters {
+            Some(others) if contains(&sql, COUNTERS) && !self.is_own_ddl(&sql)? => {
+                others.hide_in(&sql).into()
+            }
+            _ => sql,
+        })
     }
 
     /// As [`Lens::rewrite`], for a statement that may name hidden columns.

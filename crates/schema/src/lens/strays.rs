@@ -4,18 +4,16 @@
 //! original, where newer clients never look.
 
 use crate::App;
-use crate::copies::{Filled, is_followed, named};
+use crate::copies::{Named, follow_file, is_followed, named};
 use crate::names::HIDDEN;
 use crate::plan::Plan;
-use crate::sql::{Tokens, literal, quote};
+use crate::sql::{literal, quote};
 use crate::text::Entry;
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Version};
 
 /// A table, or one of its columns.
 type Place = (TableId, Option<ColumnId>);
-/// The same by name, within one file.
-type Named = (String, Option<String>);
 
 const WRITES: [&str; 3] = ["INSERT", "UPDATE", "DELETE"];
 
@@ -79,10 +77,7 @@ fn copies(app: &App, last: Version, original: Place) -> Vec<Place> {
     let mut places = vec![original];
     for pair in app.unpacked_from(Version(1)).versions()[..last.0 as usize].windows(2) {
         let mut names = Vec::from_iter(places.iter().filter_map(|it| name(&pair[0].schema, *it)));
-        let tokens = Tokens::new(&pair[1].sql);
-        for statement in tokens.statements() {
-            follow(&mut names, tokens.text(statement));
-        }
+        follow_file(&mut names, &pair[1].sql);
         for place in names.iter().filter_map(|it| place(&pair[1].schema, it)) {
             if !places.contains(&place) && place.1.is_some() == original.1.is_some() {
                 places.push(place);
@@ -90,40 +85,6 @@ fn copies(app: &App, last: Version, original: Place) -> Vec<Place> {
         }
     }
     places
-}
-
-/// Takes the holders of some values through one statement.
-fn follow(holders: &mut Vec<Named>, sql: &str) {
-    let (tokens, mut at) = (Tokens::new(sql), 0);
-    let is = |name: &String, other: &str| name.eq_ignore_ascii_case(other);
-    if tokens.eat(&mut at, &["DROP", "TABLE"]) {
-        tokens.eat(&mut at, &["IF", "EXISTS"]);
-        let table = tokens.eat_name(&mut at);
-        holders.retain(|it| !is(&it.0, &table));
-    } else if tokens.eat(&mut at, &["ALTER", "TABLE"]) {
-        let table = tokens.eat_name(&mut at);
-        let of_table = holders.iter_mut().filter(|it| is(&it.0, &table));
-        if tokens.eat(&mut at, &["RENAME", "TO"]) {
-            return of_table.for_each(|it| it.0 = tokens.name(at));
-        }
-        let (verb, at) = (at, at + 1 + usize::from(tokens.is(at + 1, "COLUMN")));
-        let is_it = |it: &Named| it.1.as_ref().is_some_and(|column| tokens.names(at, column));
-        if tokens.is(verb, "RENAME") {
-            of_table.filter(|it| is_it(it)).for_each(|it| it.1 = Some(tokens.name(at + 2)));
-        } else if tokens.is(verb, "DROP") {
-            holders.retain(|it| !(is(&it.0, &table) && is_it(it)));
-        }
-    } else {
-        let names = Vec::from_iter(holders.iter().map(|it| it.1.as_deref().unwrap_or(&it.0)));
-        let updated = holders.iter().find(|it| it.1.is_some()).map(|it| it.0.clone());
-        match (Filled::by(sql, &names, updated.as_deref()), updated) {
-            (Some(Filled::Table(table)), _) => holders.push((table, None)),
-            (Some(Filled::Columns(columns)), Some(table)) => {
-                holders.extend(columns.into_iter().map(|column| (table.clone(), Some(column))));
-            }
-            _ => {}
-        }
-    }
 }
 
 fn name(schema: &Schema, (table, column): Place) -> Option<Named> {

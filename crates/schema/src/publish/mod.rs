@@ -4,6 +4,7 @@
 //! has been built with it and every live version has been tried on that database.
 
 mod conversions;
+mod former_keys;
 mod inheritance;
 mod reading;
 mod rebuilds;
@@ -23,6 +24,7 @@ mod transactions;
 mod triggers;
 
 use crate::App;
+use crate::names::Names;
 use crate::plan::Plan;
 use crate::sql::{cause, mentions};
 use crate::storage::Storage;
@@ -124,6 +126,8 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     let (mut storage, stages, retypes) =
         stages::lay_out(&storing, &first, &events, &rebuildings, tests, retypes)?;
     inheritance::check_counters(&storage, &events)?;
+    let previous = (Version(version.0 - 1), &Names::of(&first));
+    former_keys::keep_conflict_targets(previous, &published, oldest_live, &mut storage)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
     let plan = Plan { storage, ids, stages, retypes, secret: Some(migration.secret) };

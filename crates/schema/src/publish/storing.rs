@@ -1,5 +1,6 @@
 //! Works out how a schema is stored, given how it was stored and which versions are still live.
 
+use super::former_keys;
 use crate::names::{Names, column_mark, table_mark};
 use crate::retyping;
 use crate::sql::affinity::Affinity;
@@ -66,6 +67,8 @@ impl<'a> Storing<'a> {
                 });
             }
         }
+        former_keys::keep_indexes([self.published, before], schema, &mut storage);
+        former_keys::keep_actions(self.published, schema, &mut storage);
         let in_triggers = mentioned(storage.triggers.iter().map(|trigger| &trigger.template));
         for table in storage.tables.iter_mut().filter(|table| table.says(&["AUTOINCREMENT"])) {
             table.counters = self.names_written_under(table.id, schema, &in_triggers);
@@ -74,7 +77,7 @@ impl<'a> Storing<'a> {
         storage
     }
 
-    /// A dropped table loses its foreign keys, and the columns that this same migration added: no
+    /// A dropped table loses its foreign keys as rules, and the columns that this same migration added: no
     /// version knows those, so history could not build them.
     fn dropped_table(&self, dropped: &StoredTable) -> StoredTable {
         let mut table = StoredTable { as_declared: false, ..dropped.clone() };

@@ -28,14 +28,18 @@ pub fn first_breakage(app: &App, storage: &Storage, database: &Connection) -> Op
     let readable: Vec<_> = readable.filter(|name| read(database, name).is_ok()).collect();
     let mut fitted = HashSet::new();
     app.versions()[newest.oldest_live.0 as usize - 1..].iter().rev().find_map(|live| {
-        let lens = Lens::new(storage, &newest.schema, &live.schema, live.version);
         let found = unfit_table(live, newest, storage)
             .or_else(|| unfit_virtual_table(&live.schema, previous, &newest.schema))
             .or_else(|| unfit_view(storage, &newest.schema, &live.schema));
         let found = found.or_else(|| {
             let is_newest = live.version == newest.version;
+            let lens = match Lens::of_client(app, storage, [newest, live]) {
+                Ok(lens) => lens,
+                Err(error) => return Some((String::new(), error.message)),
+            };
+            let triggers = || lens.entries.iter().filter(|entry| entry.kind == "trigger");
             let is_risky =
-                |table: &Table| is_newest || storage.triggers.iter().any(|t| t.table == table.id);
+                |table: &Table| is_newest || triggers().any(|it| it.table_name == table.name);
             fitted.insert(lens.key()).then_some(())?;
             probe(database, &lens, &live.schema, &is_risky)
                 .or_else(|| unreadable(database, &live.schema, &readable))

@@ -26,10 +26,30 @@ pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-/// SQL for whether two values are the very same. Comparing a retyped column converts it, but not
-/// in this one spelling, which `sqlite/c/comparing.c` knows.
+/// SQL for a value as it was written. The cast converts nothing, and keeps a comparison from converting
+/// a retyped column.
+pub fn as_written(value: &str) -> String {
+    format!("CAST({value} AS __hidden__BLOB)")
+}
+
+/// SQL for whether two values are equal as they were written.
+pub(crate) fn equal_as_written(one: &str, other: &str) -> String {
+    format!("{} IS {} COLLATE BINARY", as_written(one), as_written(other))
+}
+
+/// SQL for whether two values are the very same.
 pub fn same_value(one: &str, other: &str) -> String {
-    format!("(likely({one}) IS likely({other}) COLLATE BINARY AND typeof({one}) = typeof({other}))")
+    format!("({} AND typeof({one}) = typeof({other}))", equal_as_written(one, other))
+}
+
+/// Up to 0.3.1, the queries that publishing wrote had `likely` in place of [`as_written`].
+pub(crate) fn without_likely(select: &str) -> String {
+    let tokens = Tokens::new(select);
+    let mut edits = Edits::new(&tokens);
+    for at in tokens.all().filter(|at| tokens.is(*at, "likely") && tokens.is(at + 1, "(")) {
+        edits.replace(at..tokens.after(at + 1), as_written(tokens.text(tokens.inside(at + 1))));
+    }
+    edits.apply(tokens.all())
 }
 
 pub fn commas<T: AsRef<str>>(items: impl IntoIterator<Item = T>) -> String {

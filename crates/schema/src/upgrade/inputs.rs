@@ -1,5 +1,6 @@
 //! What an upgrade depends on, beside the database and its app.
 
+use super::Partings;
 use std::cell::Cell;
 use tidewater_model::Timestamp;
 
@@ -15,6 +16,9 @@ pub struct Inputs {
     /// Whether the result is the database itself, and not a copy of its past. A copy must get what
     /// an earlier release gave it, where a home refuses to do the same harm.
     pub is_home: bool,
+    /// Where a replay's retypes note the keys that they part, for its caller to judge. A home judges
+    /// its own.
+    pub partings: Option<Partings>,
     /// Whether history may lack the defaults that [versions missed](crate::App::misses_defaults)
     /// which the database is already past.
     pub owes_defaults: bool,

@@ -9,16 +9,16 @@ mod counters;
 mod heirs;
 mod inputs;
 mod keys;
+mod lookups;
 mod lost_words;
 mod missed_defaults;
 mod orphans;
 mod own_names;
 mod own_triggers;
-mod parted;
+mod partings;
 mod rebuild;
 mod repeatable;
 mod reshape;
-mod retyped_keys;
 mod soundness;
 mod steps;
 mod touched;
@@ -38,12 +38,12 @@ use change_counters::ChangeCounters;
 pub use heirs::has_heirs;
 pub use inputs::Inputs;
 use keys::TouchedKeys;
+use lookups::Rows;
 pub use lost_words::{is_sound_by_itself, may_have_lost_words};
-pub use parted::find_parted;
+pub use partings::Partings;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
 use reshape::ReshapeOptions;
-use retyped_keys::RetypedKeys;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
 use std::borrow::Cow;
@@ -109,13 +109,17 @@ struct NamedStorage {
 
 impl NamedStorage {
     fn new(storage: Storage, schema: &Schema, version: Version) -> Self {
-        let lens = Arc::new(Lens::new(&storage, schema, schema, version));
+        let lens = Arc::new(Lens::new(&storage, schema, version));
         let mut searches = Vec::new();
         for search in VirtualTable::all(schema) {
             let sources = search.places.iter().filter_map(|at| search.source(*at));
             searches.extend(sources.map(|source| (search.name.to_owned(), source)));
         }
         Self { storage, names: Names::of(schema), lens, awaited: Vec::new(), searches }
+    }
+
+    fn rows<'a>(&'a self, connection: &'a Connection) -> Rows<'a> {
+        Rows { connection, storage: &self.storage, names: &self.names }
     }
 
     /// The entries, with each table under the name that the database's own objects have for it.
@@ -229,6 +233,8 @@ struct Upgrader<'a> {
     unknowable: Columns,
     /// The tables that an earlier release made again, while a migration of today's runs at a home.
     heirs: Vec<TableId>,
+    /// While a migration runs whose retypes are judged: their notes, and the storage that it has come to.
+    retyping: Option<(Partings, Storage)>,
 }
 
 impl<'a> Upgrader<'a> {
@@ -249,6 +255,7 @@ impl<'a> Upgrader<'a> {
             count_is_unsure: false,
             unknowable: Columns::new(),
             heirs: Vec::new(),
+            retyping: None,
         }
     }
 
@@ -266,10 +273,7 @@ impl<'a> Upgrader<'a> {
         emit: &mut dyn FnMut(Change<'_>),
     ) -> rusqlite::Result<()> {
         let app = app.unpacked_from(from);
-        let published = |version| {
-            app.version(version)
-                .ok_or_else(|| unavailable(format!("there is no version {version}")))
-        };
+        let published = |version| app.version(version).ok_or_else(|| no_version(version));
         let plan =
             |version| Plan::of(published(version)?).map_err(|error| unavailable(error.message));
         let shape_of = |version| -> rusqlite::Result<NamedStorage> {
@@ -296,11 +300,22 @@ impl<'a> Upgrader<'a> {
         if spares && from > Version(0) && from < to {
             own_names::check(self.connection, &app, &shape.lens, [from, to])?;
         }
-        let retyped_keys = match inputs.is_home && from > Version(0) {
-            true => RetypedKeys::count(self.connection, &app, &shape, [from, to])?,
-            false => RetypedKeys::default(),
-        };
+        let mut later = (from.0 + 1..=to.0).filter_map(|it| app.version(Version(it)));
+        let judges = inputs.is_home && later.any(|it| partings::alters_with_keys_on(&it.sql));
+        let partings = inputs.partings.clone().or_else(|| judges.then(Partings::default));
+        let partings = partings.filter(|_| Version(0) < from && from < to);
+        if let Some(partings) = &partings {
+            partings.meet(shape.rows(self.connection), &shape.storage)?;
+        }
         for version in (from.0 + 1..=to.0).map(Version) {
+            // A home may have the orphans of a version that an earlier release ran.
+            let is_blamed = inputs.is_home || Plan::is_current(published(version)?);
+            if let Some(partings) = partings.as_ref().filter(|_| is_blamed)
+                && partings::alters_with_keys_on(&published(version)?.sql)
+            {
+                self.version = version;
+                self.retyping = Some((partings.clone(), plan(Version(version.0 - 1))?.storage));
+            }
             if Plan::has_stages(published(version)?) && !inputs.is_bare {
                 self.version = version;
                 let connection = self.connection;
@@ -347,12 +362,18 @@ impl<'a> Upgrader<'a> {
                 self.restore_written(&shape, &|_, _| true)?;
                 steps::drop_temporary_tables(connection)?;
             }
+            if self.retyping.is_some() {
+                self.note_partings(&shape, &plan(version)?.storage, false)?;
+                self.retyping = None;
+            }
         }
         (self.version, self.line) = (to, None);
         reshape::reshape(self.connection, &shape, &last, way, &mut self.touched)?;
         if inputs.is_home && from > Version(0) {
-            self.refuse_orphaning(&retyped_keys, &last)?;
-            if let Some(failure) = find_parted(self.connection, &app, [from, to], true)? {
+            if let Some(partings) = &partings
+                && let Some(failure) =
+                    partings.find_orphaning(self.connection, (&app, to), &|_| true)?
+            {
                 return Err(misfit(failure.cause));
             }
             self.refuse_heirs(&app, [from, to])?;
@@ -421,9 +442,26 @@ impl<'a> Upgrader<'a> {
         self.restore_written(from, &|table, column| {
             written::ends_between([from, to], way.merge.is_some(), table, column)
         })?;
+        self.note_partings(from, &to.storage, way.merge.is_some())?;
         reshape::reshape(self.connection, from, to, way, &mut self.touched)?;
         // A cascade may fire one of the database's own triggers.
         to.lens.fit(self.connection)
+    }
+
+    /// Comes as the running migration takes rows of this shape to another storage. A merge is tested as
+    /// SQLite tests a rebuild.
+    fn note_partings(
+        &mut self,
+        shape: &NamedStorage,
+        next: &Storage,
+        merges: bool,
+    ) -> rusqlite::Result<()> {
+        let Some((partings, reached)) = &mut self.retyping else { return Ok(()) };
+        if !merges {
+            partings.note(shape.rows(self.connection), self.version, [reached, next])?;
+        }
+        reached.clone_from(next);
+        Ok(())
     }
 
     /// Notes the rows that `work` touches.
@@ -460,6 +498,10 @@ fn misfit(cause: String) -> rusqlite::Error {
         rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_ERROR),
         Some(cause),
     )
+}
+
+fn no_version(version: Version) -> rusqlite::Error {
+    unavailable(format!("there is no version {version}"))
 }
 
 fn unavailable(cause: String) -> rusqlite::Error {

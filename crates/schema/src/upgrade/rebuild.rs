@@ -6,13 +6,12 @@ use super::touched::Touched;
 use super::{FOR_OLDER_VERSIONS, NamedStorage, misfit};
 use crate::describe::to_sqlite;
 use crate::lens::Captured;
-use crate::names::column_mark;
 use crate::passing::{origin, written, written_for};
 use crate::plan::{Merge, Pairing};
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, is_constant};
 use crate::sql::{commas, quote, same_value};
-use crate::storage::{Clause, StoredColumn, StoredTable, TreeKey};
+use crate::storage::{StoredColumn, StoredTable, TreeKey};
 use rusqlite::{Connection, params_from_iter};
 use tidewater_model::schema::Generated;
 use tidewater_model::{ColumnId, Value};
@@ -387,15 +386,9 @@ fn changed_columns(old: &StoredTable, new: &StoredTable) -> Vec<ColumnId> {
     let is_redefined = |column: &StoredColumn| {
         old.column(column.id).is_some_and(|before| meaning(before) != meaning(column))
     };
-    let (mut changed, mut rest): (Vec<_>, Vec<_>) =
-        new.columns.iter().partition(|it| is_redefined(it));
-    let mut next = 0;
-    while let Some(mark) = changed.get(next).map(|it| column_mark(new.id, it.id)) {
-        let reads = |it: &Clause| it.kind == ClauseKind::Generated && it.template.contains(&mark);
-        changed.extend(rest.extract_if(.., |it| it.clauses.iter().any(reads)));
-        next += 1;
-    }
-    changed.into_iter().map(|it| it.id).collect()
+    new.with_generated_from(
+        new.columns.iter().filter(|it| is_redefined(it)).map(|it| it.id).collect(),
+    )
 }
 
 /// Whether old rows get values or keys that history can't tell from the schema alone.

@@ -6,7 +6,7 @@ use super::orphans::Orphans;
 use super::soundness::Sound;
 use super::{NamedStorage, Upgrader, misfit, orphans};
 use crate::plan::{Action, StatementSettings, TransactionEnd};
-use crate::sql::{Tokens, quote};
+use crate::sql::{Tokens, quote, without_likely};
 use rusqlite::config::DbConfig::{
     SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER, SQLITE_DBCONFIG_WRITABLE_SCHEMA,
 };
@@ -61,7 +61,8 @@ impl Upgrader<'_> {
                 })
             }
             Action::Protect { select, cause } => {
-                match self.has_older_readers() && connection.prepare(select)?.exists([])? {
+                let select = without_likely(select);
+                match self.has_older_readers() && connection.prepare(&select)?.exists([])? {
                     true => Err(misfit(cause.clone())),
                     false => Ok(()),
                 }

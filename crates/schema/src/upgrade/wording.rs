@@ -109,9 +109,10 @@ fn retypes_a_child_key(old: &StoredTable, new: &StoredTable) -> bool {
     let is_retyped = |it: &&StoredColumn| {
         old.column(it.id).is_some_and(|was| old.affinity(was, None) != new.affinity(it, None))
     };
-    new.columns.iter().filter(is_retyped).any(|column| {
-        let mark = column_mark(new.id, column.id);
+    let retyped = new.columns.iter().filter(is_retyped).map(|column| column.id);
+    new.with_generated_from(retyped.collect()).into_iter().any(|column| {
+        let mark = column_mark(new.id, column);
         let mut keys = new.clauses().filter(|(_, clause)| clause.kind == ClauseKind::ForeignKey);
-        keys.any(|(beside, clause)| beside == Some(column.id) || clause.template.contains(&mark))
+        keys.any(|(beside, clause)| beside == Some(column) || clause.template.contains(&mark))
     })
 }

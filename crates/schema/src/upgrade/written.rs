@@ -4,7 +4,7 @@ use super::steps::{FLUSH, without_triggers};
 use super::{NamedStorage, Upgrader, misfit};
 use crate::passing::written;
 use crate::sql::affinity::Affinity;
-use crate::sql::{cause, commas, quote};
+use crate::sql::{cause, commas, equal_as_written, quote};
 use crate::storage::{StoredColumn, StoredTable};
 use rusqlite::{Connection, ErrorCode};
 use tidewater_model::{ColumnId, TableId};
@@ -67,9 +67,8 @@ impl Upgrader<'_> {
         let named = |id| quote(&shape.names.column(table.id, id));
         let (name, now, was) = (quote(&plain_name), named(column.id), named(written(column.id)));
         // A foreign key's action may have made it another value. A second retype only spells it otherwise.
-        let is_same = [table.affinity(column, None), Affinity::Real].map(|it| {
-            format!("likely({}) IS likely({}) COLLATE BINARY", it.convert(&was), it.convert(&now))
-        });
+        let is_same = [table.affinity(column, None), Affinity::Real]
+            .map(|it| equal_as_written(&it.convert(&was), &it.convert(&now)));
         let on_conflict = if self.has_older_readers() { "ABORT" } else { "IGNORE" };
         let restore = format!(
             "UPDATE OR {on_conflict} {name} SET {now} = {was}, {was} = NULL \

@@ -116,6 +116,40 @@ fn a_table_that_is_made_again_gets_none_of_the_old_ones_children() {
 }
 
 #[test]
+fn a_refilled_table_keeps_the_old_ones_children_only_with_keys_from_a_copy_of_it() {
+    let (drop, back) = ("DROP TABLE jobs;", "INSERT INTO jobs SELECT * FROM backup");
+    let backup = "CREATE TABLE backup AS SELECT * FROM jobs;";
+    let stranger = "INSERT INTO jobs(cost) SELECT cost FROM leads;";
+    for (earlier, file, adopts) in [
+        ("", format!("{drop} {JOBS}; {stranger} {stranger}"), true),
+        ("", format!("{drop} {JOBS}; INSERT INTO jobs SELECT * FROM leads"), true),
+        (drop, format!("{JOBS}; INSERT INTO jobs SELECT * FROM leads"), true),
+        (backup, format!("{drop} {JOBS}; INSERT INTO jobs(cost) SELECT cost FROM backup"), true),
+        (backup, format!("{drop} {JOBS}; {back} WHERE id = 1; {stranger}"), true),
+        (backup, format!("{drop} {JOBS}; {back}; {stranger}"), false),
+        (backup, format!("{drop} {JOBS}; INSERT INTO jobs VALUES (0, ''); {back}"), false),
+        (&format!("{backup} {drop}"), format!("{JOBS}; {back}"), false),
+        ("", format!("{backup} {drop} {JOBS}; {back}"), false),
+        ("", format!("PRAGMA foreign_keys = OFF; {drop} {JOBS}; {stranger}"), false),
+    ] {
+        let mut fleet = Fleet::new(&format!(
+            "{JOBS}; CREATE TABLE parts(job REFERENCES jobs ON DELETE CASCADE); CREATE TABLE leads(id, cost)"
+        ));
+        fleet.sql(1, "INSERT INTO jobs VALUES (1, ''), (2, '')");
+        fleet.sql(1, "INSERT INTO leads SELECT * FROM jobs");
+        fleet.sql(1, "INSERT INTO parts VALUES (1), (2)");
+        fleet.publish(earlier);
+        fleet.try_publish(&file, Some(3)).unwrap();
+        let failure = fleet.upgrade().err().map(|failure| failure.cause);
+        assert_eq!(
+            failure.map(|it| it.contains("would inherit")),
+            adopts.then_some(true),
+            "{file}"
+        );
+    }
+}
+
+#[test]
 fn a_file_takes_no_id_from_a_counter_that_two_tables_share() {
     let table = "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, a)";
     let mut fleet = Fleet::new(table);

@@ -577,3 +577,49 @@ fn a_retype_is_blamed_for_just_the_orphans_that_it_makes() {
     }
     assert!(refused > 0);
 }
+
+#[test]
+fn a_retype_orphans_no_child_whose_key_is_generated_from_it() {
+    for kind in ["STORED", "VIRTUAL"] {
+        for (raw, parts) in [("'007'", true), ("'7'", false)] {
+            let mut fleet = Fleet::new(&format!(
+                "CREATE TABLE sites(id TEXT PRIMARY KEY);
+                 CREATE TABLE jobs(raw TEXT, bare AS (trim(raw)), site TEXT AS (bare || '') {kind} REFERENCES sites)"
+            ));
+            fleet.sql(1, &format!("INSERT INTO sites VALUES ({raw})"));
+            fleet.sql(1, &format!("INSERT INTO jobs VALUES ({raw})"));
+            fleet.publish("ALTER TABLE jobs ALTER COLUMN raw TO raw INTEGER");
+            assert!(fleet.app.reads_rows(fleet.stored));
+            assert_eq!(fleet.upgrade().is_err(), parts, "{raw}, {kind}");
+        }
+    }
+}
+
+#[test]
+fn a_retype_is_judged_by_the_rows_that_it_meets() {
+    let tidy =
+        "UPDATE jobs SET site = CAST(site AS INTEGER) WHERE typeof(site) = 'text' AND site = 7";
+    let adds = "INSERT INTO sites VALUES ('08'); INSERT INTO jobs VALUES ('08', 0)";
+    for (code, files, parts) in [
+        ("007", &[RETYPED_CHILD, &format!("{KEYS_OFF}; {tidy}")][..], true),
+        ("7", &[&format!("{adds}; {RETYPED_CHILD}")], true),
+        ("007", &[&format!("UPDATE jobs SET site = NULL; {RETYPED_CHILD}")], false),
+        ("7", &[RETYPED_CHILD, &format!("{KEYS_OFF}; UPDATE sites SET id = '0' || id")], false),
+    ] {
+        let mut fleet = with_two_jobs(code);
+        files.iter().for_each(|file| fleet.publish(file));
+        assert_eq!(fleet.upgrade().is_err(), parts, "{files:?}");
+    }
+}
+
+#[test]
+fn a_retype_orphans_no_row_of_a_databases_own_table() {
+    let mut fleet = Fleet::new("CREATE TABLE sites(id TEXT COLLATE NOCASE PRIMARY KEY)");
+    fleet.sql(1, "CREATE TABLE mine(site REFERENCES sites)");
+    fleet.sql(1, "INSERT INTO sites VALUES ('a')");
+    fleet.sql(1, "INSERT INTO mine VALUES ('A')");
+    fleet.publish(
+        "ALTER TABLE sites RENAME TO places; ALTER TABLE places ALTER COLUMN id TO id TEXT",
+    );
+    assert!(fleet.upgrade().unwrap_err().cause.contains("would lose their parents"));
+}

@@ -5,6 +5,7 @@
 
 mod cases;
 mod files;
+mod old_clients;
 mod retypes;
 mod tools;
 

@@ -85,8 +85,14 @@ impl Files {
             return Ok(files);
         }
         let upgrades = Upgrades::between(shared, [past, &current], source.scope)?;
-        let Carried { file: wanted, releases, misfit, .. } =
-            Carried::for_home(shared, past, current.version, without_releases, Some(&upgrades))?;
+        let Carried { file: wanted, releases, misfit, .. } = Carried::for_home(
+            shared,
+            past,
+            current.version,
+            without_releases,
+            Some(&upgrades),
+            &|table| source.scope.has(table),
+        )?;
         if let Some((version, cause)) = misfit {
             return Err(Code::Conflict.error(format!(
                 "the rows that {} had then don't fit release {version} ({cause}), so nothing was \

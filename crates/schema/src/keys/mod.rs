@@ -1,0 +1,16 @@
+//! A storage's unique and foreign keys, by what they mean and not by how they are spelled.
+
+mod foreign;
+mod unique;
+
+pub use foreign::{ForeignKey, OnDelete};
+pub use unique::UniqueKey;
+
+use crate::names::column_mark;
+use crate::storage::{StoredColumn, StoredTable};
+
+/// The column that a token of a template stands for.
+fn marked<'a>(table: &'a StoredTable, word: &str) -> Option<&'a StoredColumn> {
+    word.starts_with('"').then_some(())?;
+    table.columns.iter().find(|column| column_mark(table.id, column.id) == word)
+}

@@ -1,0 +1,183 @@
+//! Gives an older client back what its statements' meaning rests on, and a later release took away:
+//! its collations, its conflict targets, and the foreign keys and triggers of what was dropped.
+//!
+//! No b-tree depends on any of this, so only that client's lens has it.
+
+use super::entries::{TriggerRenderer, trigger_entry};
+use crate::App;
+use crate::keys::{ForeignKey, OnDelete, UniqueKey};
+use crate::names::HIDDEN;
+use crate::plan::Plan;
+use crate::sql::definition::{ClauseKind, TableDefinition};
+use crate::sql::insert::Insert;
+use crate::sql::{Edits, Tokens, mentions};
+use crate::storage::{Clause, Storage, StoredTrigger, collation_in};
+use crate::text::Entry;
+use std::collections::BTreeSet;
+use tidewater_model::schema::{AppVersion, ObjectKind, Schema};
+use tidewater_model::{Result, Version};
+use tidewater_sqlite::clients::collating_for_client;
+
+/// The storage as one client is to be told it, and the triggers that only it fires.
+pub struct FormerRules {
+    pub storage: Storage,
+    pub triggers: Vec<Entry>,
+}
+
+impl FormerRules {
+    /// `storage` is that of `newest`. No version from `client` on may be packed.
+    pub fn of(app: &App, storage: &Storage, [newest, client]: [&AppVersion; 2]) -> Result<Self> {
+        let mut rules = Self { storage: storage.clone(), triggers: Vec::new() };
+        if client.version == newest.version {
+            return Ok(rules);
+        }
+        if storage.indexes.iter().any(|it| it.last_known_in() >= Some(client.version)) {
+            rules.give_conflict_targets(&Plan::of(client)?.storage);
+        }
+        for [last, next] in drops(app, [newest, client]) {
+            let had = Plan::of(last)?.storage;
+            for key in ForeignKey::all(&had).filter(|it| it.is_dropped_in(&next.schema)) {
+                if !key.is_dropped_in(&client.schema) {
+                    rules.give_foreign_key(&key, &newest.schema);
+                }
+            }
+            let renderer = TriggerRenderer::new(storage, &last.schema, &client.schema);
+            for trigger in &had.triggers {
+                if went_with_a_drop(trigger, [&last.schema, &next.schema])
+                    && can_fire(trigger, [&last.schema, &newest.schema], &client.schema)
+                {
+                    rules.give_trigger(trigger, &renderer);
+                }
+            }
+        }
+        // Until here, each column's collation is the one that its keys have.
+        rules.give_collations(&client.schema);
+        Ok(rules)
+    }
+
+    fn give_collations(&mut self, client: &Schema) {
+        for table in &mut self.storage.tables {
+            let Some(known) = client.table(table.id) else { continue };
+            let tokens = Tokens::new(&known.sql);
+            for (column, declared) in
+                known.columns.iter().zip(TableDefinition::new(&tokens).columns)
+            {
+                let own =
+                    collation_in(declared.clause(ClauseKind::Collate).map(|it| tokens.text(it)));
+                let stored = table.columns.iter_mut().find(|it| it.id == column.id);
+                if let Some(stored) = stored.filter(|it| it.collation() != own) {
+                    let template = collating_for_client(&own);
+                    stored.clauses.push(Clause { kind: ClauseKind::Collate, template });
+                    table.as_declared = false;
+                }
+            }
+        }
+    }
+
+    fn give_conflict_targets(&mut self, had: &Storage) {
+        for index in self.storage.indexes.iter_mut().filter(|it| it.last_known_in().is_some()) {
+            let Some(table) = had.table(index.table) else { continue };
+            let key = UniqueKey::of_index(table, index);
+            index.unique = UniqueKey::all(had, table).any(|(it, _)| it == key);
+        }
+    }
+
+    fn give_foreign_key(&mut self, key: &ForeignKey, newest: &Schema) {
+        let former = ForeignKey::former(&self.storage).find(|it| it.joins_as(key));
+        // Unless every client's deletes detach them, rows that newer clients see could go with a
+        // stranger that has taken their parent's id.
+        let is_safe = former.is_some()
+            || newest.table(key.child).is_none()
+            || key.on_delete() == OnDelete::Refuse;
+        if is_safe && key.fits(&self.storage) {
+            let child = self.storage.tables.iter_mut().find(|it| it.id == key.child);
+            let child = child.expect("it fits");
+            let formers = [true, false].map(|cascades| key.former_clause(cascades));
+            child.constraints.retain(|clause| !formers.contains(clause));
+            child.constraints.push(key.clause());
+        }
+    }
+
+    fn give_trigger(&mut self, trigger: &StoredTrigger, renderer: &TriggerRenderer) {
+        // A newer trigger may have its name.
+        let name = format!("{HIDDEN}former_trigger{}", self.triggers.len());
+        let tokens = Tokens::new(&trigger.template);
+        let mut edits = Edits::new(&tokens);
+        edits.replace(2..3, format!(" {name} "));
+        let template = edits.apply(tokens.all());
+        let renamed = StoredTrigger { name, table: trigger.table, template };
+        self.triggers.push(trigger_entry(&renamed, renderer));
+    }
+}
+
+/// Each version that is the last to have one of the client's columns, with the one after it.
+fn drops<'a>(app: &'a App, [newest, client]: [&AppVersion; 2]) -> Vec<[&'a AppVersion; 2]> {
+    let span = (client.version.0..=newest.version.0).filter_map(|it| app.version(Version(it)));
+    let (span, mut places) = (Vec::from_iter(span), BTreeSet::new());
+    for table in &client.schema.tables {
+        for column in &table.columns {
+            let has = |version: &AppVersion| {
+                let table = version.schema.table(table.id);
+                table.is_some_and(|table| table.columns.iter().any(|it| it.id == column.id))
+            };
+            // An id never comes back.
+            places.extend((!has(newest)).then(|| span.partition_point(|it| has(it))));
+        }
+    }
+    places.into_iter().map(|at| [&**span[at - 1], &**span[at]]).collect()
+}
+
+/// Whether it was on a table that `next` drops, or wrote nothing but what that drops. A newer trigger
+/// may do the work of any other.
+fn went_with_a_drop(trigger: &StoredTrigger, [last, next]: [&Schema; 2]) -> bool {
+    let is_dropped = |(table, column): &(String, Option<String>)| {
+        let Some(table) = last.table_named(table) else { return false };
+        let Some(kept) = next.table(table.id) else { return true };
+        let column = column.as_ref().and_then(|name| crate::copies::named(table, name));
+        column.is_some_and(|column| kept.columns.iter().all(|it| it.id != column.id))
+    };
+    let mut declared = last.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
+    let written = declared.find(|it| it.name == trigger.name).map(|it| written_by(&it.sql));
+    next.table(trigger.table).is_none()
+        || written.is_some_and(|all| !all.is_empty() && all.iter().all(is_dropped))
+}
+
+/// The tables that a trigger inserts into or deletes from, and the columns that it updates.
+fn written_by(trigger: &str) -> Vec<(String, Option<String>)> {
+    let (tokens, mut written) = (Tokens::new(trigger), Vec::new());
+    for start in tokens.all().filter(|at| tokens.follows(*at, &["BEGIN", ";"])) {
+        let mut at = start;
+        if let Some(insert) = Insert::at(&tokens, start) {
+            written.push((insert.table, None));
+        } else if tokens.eat(&mut at, &["DELETE", "FROM"]) {
+            written.push((tokens.eat_name(&mut at), None));
+        } else if tokens.eat(&mut at, &["UPDATE"]) {
+            at += if tokens.is(at, "OR") { 2 } else { 0 };
+            let table = tokens.eat_name(&mut at);
+            let set = tokens.until(at, |at| tokens.is(at, "SET")).end;
+            for item in tokens.list(tokens.until(set + 1, |at| tokens.is(at, "WHERE"))) {
+                let columns = match tokens.is(item.start, "(") {
+                    true => tokens.names_in(item.start),
+                    false => vec![tokens.name(item.start)],
+                };
+                written.extend(columns.into_iter().map(|column| (table.clone(), Some(column))));
+            }
+        }
+    }
+    written
+}
+
+/// Whether the client has the trigger's table and views. A virtual table is shared by all versions, so
+/// once another table has the name of the trigger's, its rows are that one's.
+fn can_fire(trigger: &StoredTrigger, [last, newest]: [&Schema; 2], client: &Schema) -> bool {
+    let Some(table) = client.table(trigger.table).and(last.table(trigger.table)) else {
+        return false;
+    };
+    let is_replaced = newest.table_named(&table.name).is_some_and(|it| it.id != table.id);
+    let mut used = last.objects.iter().filter(|it| mentions(&trigger.template, &it.name));
+    used.all(|object| match object.kind {
+        ObjectKind::View => client.objects.iter().any(|it| it.name == object.name),
+        ObjectKind::VirtualTable => !is_replaced,
+        _ => true,
+    })
+}

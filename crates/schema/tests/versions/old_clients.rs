@@ -1,0 +1,153 @@
+//! What older clients keep of the keys, collations and triggers that a release takes away, and what
+//! that may not cost newer ones.
+
+use crate::fleet::Fleet;
+
+const USERS: &str = "CREATE TABLE users(id INTEGER PRIMARY KEY, email TEXT, seen INT DEFAULT 0);
+                     CREATE UNIQUE INDEX one ON users(email)";
+const UPSERT: &str =
+    "INSERT INTO users(email) VALUES ('a') ON CONFLICT (email) DO UPDATE SET seen = seen + 1";
+const INDEXES: &str = "SELECT count(*) FROM main.sqlite_schema WHERE type = 'index' AND rowid";
+
+#[test]
+fn a_key_that_is_gone_finds_old_clients_conflicts_and_constrains_nobody() {
+    let mut fleet = Fleet::new(USERS);
+    fleet.sql(1, UPSERT);
+    fleet.publish("DROP INDEX one; ALTER TABLE users ADD name; UPDATE users SET name = 'Ann'");
+    fleet.publish("UPDATE users SET seen = 10");
+    fleet.sql(1, UPSERT);
+    fleet.sql(1, "REPLACE INTO users(id, email, seen) SELECT 5, email, seen FROM users");
+    assert_eq!(fleet.sql(3, "SELECT * FROM users"), "5|'a'|11|'Ann'");
+    assert!(fleet.try_sql(2, UPSERT).unwrap_err().contains("does not match"));
+
+    fleet.sql(2, "REPLACE INTO users(email) VALUES ('a')");
+    fleet.sql(1, "INSERT INTO users(email) VALUES ('a')");
+    fleet.sql(1, "UPDATE OR REPLACE users SET email = email");
+    assert_eq!(fleet.sql(1, "SELECT id FROM users WHERE email = 'a' ORDER BY id"), "5 6 7");
+    fleet.sql(1, "DELETE FROM users WHERE id = 6");
+    assert_eq!(fleet.sql(3, "SELECT name FROM pragma_index_list('users')"), "");
+    assert_eq!(fleet.sql(3, INDEXES), "1");
+    fleet.try_publish("", Some(2)).unwrap();
+    assert_eq!(fleet.sql(4, INDEXES), "0");
+}
+
+#[test]
+fn a_newer_trigger_goes_by_the_newest_keys_and_collations_whoever_fires_it() {
+    let mut fleet = Fleet::new(&format!("{USERS}; CREATE TABLE events(email)"));
+    fleet.sql(1, "INSERT INTO users(email) VALUES ('a'), ('A')");
+    fleet.publish(
+        "DROP INDEX one; ALTER TABLE users ALTER COLUMN email TO email TEXT COLLATE NOCASE
+           CHECK (email <> 'X');
+         CREATE TRIGGER t AFTER INSERT ON events BEGIN
+           UPDATE users SET seen = 1 WHERE email = NEW.email;
+           INSERT OR IGNORE INTO users(email) VALUES (NEW.email);
+         END",
+    );
+    fleet.sql(1, "INSERT INTO events VALUES ('a')");
+    assert_eq!(fleet.sql(1, "SELECT email, seen FROM users ORDER BY id"), "'a'|1 'A'|1 'a'|0");
+    assert!(fleet.try_sql(1, "UPDATE users SET email = 'x'").unwrap_err().contains("CHECK"));
+    let count = "SELECT count(*) FROM users WHERE email = 'A'";
+    assert_eq!([1, 2].map(|version| fleet.sql(version, count)), ["1", "3"]);
+}
+
+#[test]
+fn an_old_upsert_overwrites_no_row_that_only_a_newer_collation_matches() {
+    let mut fleet = Fleet::new(USERS);
+    fleet.sql(1, "INSERT INTO users(email) VALUES ('A')");
+    fleet.publish("ALTER TABLE users ALTER COLUMN email TO email TEXT COLLATE NOCASE");
+    assert!(fleet.try_sql(1, UPSERT).unwrap_err().contains("UNIQUE"));
+    fleet.sql(2, UPSERT);
+    assert_eq!(fleet.sql(1, "SELECT email, seen FROM users"), "'A'|1");
+}
+
+#[test]
+fn a_key_that_cannot_be_kept_for_a_live_version_must_retire_it() {
+    let rebuild = "CREATE TABLE new(a, b); INSERT INTO new SELECT * FROM t; DROP TABLE t;
+                   ALTER TABLE new RENAME TO t";
+    for (schema, cause) in [
+        ("CREATE TABLE t(a UNIQUE ON CONFLICT REPLACE, b)", "ON CONFLICT REPLACE"),
+        ("CREATE TABLE t(a, b, PRIMARY KEY (a, b) ON CONFLICT IGNORE)", "ON CONFLICT IGNORE"),
+        ("CREATE TABLE t(a, b); CREATE UNIQUE INDEX i ON t(a ->> 'id')", "upserts"),
+    ] {
+        let mut fleet = Fleet::new(schema);
+        fleet.publish("CREATE TABLE other(a)");
+        let refusal = fleet.refusal(rebuild);
+        assert!(refusal.contains(cause) && refusal.contains("--retire-before 3"), "{refusal}");
+        fleet.try_publish(rebuild, Some(3)).unwrap();
+    }
+}
+
+#[test]
+fn a_dropped_table_that_an_index_failed_on_can_be_dropped_without_it() {
+    let mut fleet = Fleet::new("CREATE TABLE t(a); CREATE TABLE other(a)");
+    fleet.sql(1, "INSERT INTO t VALUES (1), (1)");
+    fleet.publish("CREATE UNIQUE INDEX one ON t(a)");
+    fleet.upgrade().unwrap_err();
+    fleet.publish("DROP INDEX one; DROP TABLE t");
+    assert_eq!(fleet.sql(1, "SELECT count(*) FROM t"), "2");
+}
+
+const JOBS: &str = "CREATE TABLE sites(id INTEGER PRIMARY KEY);
+    CREATE TABLE jobs(id INTEGER PRIMARY KEY, site INT NOT NULL REFERENCES sites ON DELETE CASCADE);
+    CREATE INDEX by_site ON jobs(site)";
+
+#[test]
+fn a_dropped_columns_cascade_is_for_old_clients_and_reaches_no_strangers_child() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.sql(1, "INSERT INTO sites VALUES (1), (2)");
+    fleet.sql(1, "INSERT INTO jobs VALUES (1, 1), (2, 2)");
+    fleet.publish("DROP INDEX by_site; ALTER TABLE jobs DROP site");
+    assert!(!fleet.app.reads_rows(fleet.stored));
+    fleet.sql(2, "DELETE FROM sites WHERE id = 2");
+    fleet.sql(2, "INSERT INTO jobs VALUES (3)");
+    assert_eq!(fleet.sql(1, "INSERT INTO sites DEFAULT VALUES RETURNING id"), "2");
+    fleet.sql(1, "DELETE FROM sites");
+    assert_eq!(fleet.sql(1, "SELECT * FROM jobs"), "2|NULL 3|NULL");
+    let plan = fleet.sql(1, "EXPLAIN QUERY PLAN SELECT 1 FROM jobs WHERE site = 1");
+    assert!(plan.contains("INDEX"), "{plan}");
+}
+
+#[test]
+fn a_dropped_parent_takes_no_row_whose_column_the_newest_version_has() {
+    let mut fleet = Fleet::new(JOBS);
+    fleet.sql(1, "INSERT INTO sites VALUES (1)");
+    fleet.sql(1, "INSERT INTO jobs VALUES (1, 1)");
+    fleet.publish("ALTER TABLE jobs ALTER COLUMN site TO site INT; DROP TABLE sites");
+    fleet.sql(1, "DELETE FROM sites");
+    assert_eq!(fleet.sql(2, "SELECT * FROM jobs"), "1|1");
+}
+
+#[test]
+fn a_trigger_that_also_wrote_what_stays_is_not_fired_beside_its_successor() {
+    let count = "UPDATE totals SET n = n + 1";
+    let mut fleet = Fleet::new(&format!(
+        "CREATE TABLE t(a, copy); CREATE TABLE log(a); CREATE TABLE totals(n); INSERT INTO totals VALUES (0);
+         CREATE TRIGGER both AFTER INSERT ON t BEGIN INSERT INTO log VALUES (NEW.a); {count}; END;
+         CREATE TRIGGER copies AFTER INSERT ON t BEGIN UPDATE t SET copy = a WHERE rowid = NEW.rowid; END"
+    ));
+    fleet.publish(&format!(
+        "DROP TRIGGER both; DROP TRIGGER copies; DROP TABLE log; ALTER TABLE t DROP copy;
+         CREATE TRIGGER copies AFTER INSERT ON t BEGIN {count}; END"
+    ));
+    fleet.sql(1, "INSERT INTO t(a) VALUES (7)");
+    assert_eq!(fleet.sql(1, "SELECT * FROM t, totals"), "7|7|1");
+}
+
+#[test]
+fn each_version_lists_just_its_own_counters() {
+    let mut fleet = Fleet::new("CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT)");
+    fleet.publish("ALTER TABLE jobs RENAME TO tasks");
+    fleet.sql(2, "INSERT INTO tasks VALUES (7)");
+    for (version, name) in [(1, "'jobs'"), (2, "'tasks'")] {
+        for select in [
+            "SELECT * FROM sqlite_sequence",
+            "SELECT s.name, seq FROM (SELECT 1) JOIN main.\"sqlite_sequence\" AS s ORDER BY s.rowid",
+            "SELECT sqlite_sequence.name, (SELECT sum(seq) FROM sqlite_sequence) FROM sqlite_sequence",
+        ] {
+            assert_eq!(fleet.sql(version, select), format!("{name}|7"), "{select}");
+        }
+    }
+    fleet.sql(1, "DELETE FROM jobs");
+    fleet.sql(1, "DELETE FROM sqlite_sequence");
+    assert_eq!(fleet.sql(2, "INSERT INTO tasks DEFAULT VALUES RETURNING id"), "1");
+}

@@ -1,0 +1,15 @@
+/* What clients.patch calls, from clients.c. */
+
+static int twTakeCollation(Column*, const char*);
+static const char *twCollationOf(Parse*, const Expr*, Column*);
+static void twHideFromPlanner(Index*);
+static void twTakeFormerKey(Index*);
+static int twIsKeyHere(Parse*, const Index*, int, int, int);
+static int twIsHiddenKey(const FKey*);
+
+/* These are in src/clients.rs. */
+int tidewater_is_hidden(const char *zName);
+u8 tidewater_marked_collation(const char *zName);
+const char *tidewater_client_collation(u8 marked, int isInSchema, int isInTrigger);
+int tidewater_is_former_key(const char *zName);
+int tidewater_resolves_conflicts(int isUpdate, int isInTrigger, int isUpsert, int skipsOrReplaces);

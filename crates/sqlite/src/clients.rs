@@ -1,0 +1,73 @@
+//! The marks by which a schema gives an older client the collations and unique keys that its version
+//! declared, and what `c/clients.c` is to make of them.
+
+use std::ffi::{CStr, c_char, c_int};
+
+/// Begins the names of what a client's version doesn't have.
+pub const HIDDEN: &str = "__hidden__";
+
+/// Begins the name of an index that stands for a unique key which a release has taken away. Where it
+/// is declared `UNIQUE`, it finds the conflicts of inserts that say what to do about one, and
+/// constrains nothing.
+pub const FORMER_KEY: &str = "__hidden__former_";
+
+const COLLATIONS: [&CStr; 3] = [c"BINARY", c"NOCASE", c"RTRIM"];
+
+/// A clause that has the client's statements compare a column by this collation. Its indexes,
+/// constraints and triggers keep the column's own.
+pub fn collating_for_client(collation: &str) -> String {
+    format!("COLLATE {HIDDEN}{collation}")
+}
+
+/// # Safety
+///
+/// `name` must be a C string that outlives the result.
+unsafe fn after<'a>(prefix: &str, name: *const c_char) -> Option<&'a [u8]> {
+    // SAFETY: the caller has promised it.
+    unsafe { CStr::from_ptr(name) }.to_bytes().strip_prefix(prefix.as_bytes())
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tidewater_is_hidden(name: *const c_char) -> c_int {
+    // SAFETY: SQLite's names are C strings.
+    unsafe { after(HIDDEN, name) }.is_some().into()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tidewater_is_former_key(name: *const c_char) -> c_int {
+    // SAFETY: SQLite's names are C strings.
+    unsafe { after(FORMER_KEY, name) }.is_some().into()
+}
+
+/// Its place in [`COLLATIONS`], counted from 1, or zero for a name that is no mark.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tidewater_marked_collation(name: *const c_char) -> u8 {
+    // SAFETY: SQLite's names are C strings.
+    let marked = unsafe { after(HIDDEN, name) };
+    COLLATIONS.iter().position(|it| Some(it.to_bytes()) == marked).map_or(0, |at| at as u8 + 1)
+}
+
+/// Null where all versions must agree, and so go by the newest.
+#[unsafe(no_mangle)]
+extern "C" fn tidewater_client_collation(
+    marked: u8,
+    is_in_schema: c_int,
+    is_in_trigger: c_int,
+) -> *const c_char {
+    match (is_in_schema, is_in_trigger) {
+        (0, 0) => COLLATIONS[usize::from(marked) - 1].as_ptr(),
+        _ => std::ptr::null(),
+    }
+}
+
+/// Whether a write looks for conflicts in a former key. An update doesn't, as its row may rightly
+/// have a twin by now. Nor does a trigger, which a newer version wrote.
+#[unsafe(no_mangle)]
+extern "C" fn tidewater_resolves_conflicts(
+    is_update: c_int,
+    is_in_trigger: c_int,
+    is_upsert: c_int,
+    skips_or_replaces: c_int,
+) -> c_int {
+    (is_update == 0 && is_in_trigger == 0 && (is_upsert != 0 || skips_or_replaces != 0)).into()
+}
