@@ -3,12 +3,16 @@
 //! No two writes to one row are ever in flight together, so a row's revision is known exactly, or
 //! while a write is out, to within one.
 
-use crate::rows::{Cell, Kind, LISTED_COLUMNS, Place, ROWS_PER_CUSTOMER, Rows, TABLES};
+use crate::app;
+use crate::rows::{
+    COMMON_COLUMNS, Cell, Kind, LISTED_COLUMNS, Place, ROWS_PER_CUSTOMER, Rows, TABLES,
+};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, LogNormal, weighted::WeightedAliasIndex};
 use serde::Serialize;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 const ZIPF: f64 = 0.99;
 const BUSIEST_SHARE: f64 = 0.01;
@@ -16,13 +20,24 @@ const UPDATE_SHARE: f64 = 0.8;
 /// The other reads get one row by its id.
 const LISTING_SHARE: f64 = 1.0 / 6.0;
 const FLOODED_ROWS: usize = 10_000;
-const ALL_COLUMNS: usize = 10;
+/// This share of the app's workspaces is in use. The rest get [`IDLE_TRAFFIC`] of the requests.
+const ACTIVE_SHARE: f64 = 0.2;
+const IDLE_TRAFFIC: f64 = 0.01;
+/// A row's age, as a share of its table, is a random share to this power. So half of the app's
+/// requests are about the newest eighth of a table.
+const RECENCY: i32 = 3;
 
 pub struct Fleet {
     pub rows: Rows,
     popularity: WeightedAliasIndex<f64>,
-    preloaded: Vec<[u32; 3]>,
-    states: Vec<Mutex<[Vec<RowState>; 3]>>,
+    states: Vec<Mutex<Vec<Vec<RowState>>>>,
+    app: Option<App>,
+}
+
+/// What only `--traffic app` has.
+struct App {
+    table_popularity: WeightedAliasIndex<f64>,
+    newest_version: AtomicU32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -45,6 +60,10 @@ pub struct Request {
     pub span: Span,
     /// Its place in [`Traffic::statements`](crate::traffic::Traffic::statements).
     pub statement: usize,
+    /// The schema version that the client names.
+    pub version: Option<u32>,
+    /// How many columns a read shows.
+    pub columns: usize,
     /// For a write, the revision that it makes. For a read, those acknowledged before it began.
     pub revisions: Vec<u32>,
     /// For a write, another in the same transaction. For a read, the rows that it joins by id.
@@ -57,12 +76,15 @@ pub enum Span {
     Row,
     Customer,
     Range(u32),
+    /// The parent of each row of that range.
+    Parents(u32),
 }
 
 impl Request {
     fn new(kind: Kind, place: Place, span: Span, revisions: Vec<u32>) -> Self {
         let statement = place.table * Kind::ALL.len() + kind as usize;
-        Self { kind, place, span, statement, revisions, partner: None }
+        let columns = if kind == Kind::List { LISTED_COLUMNS } else { COMMON_COLUMNS };
+        Self { kind, place, span, statement, version: None, columns, revisions, partner: None }
     }
 
     pub fn is_write(&self) -> bool {
@@ -104,26 +126,56 @@ impl Totals {
 }
 
 impl Fleet {
-    /// Busy databases tend to be the large ones.
+    /// For the plain traffic's three tables.
     pub fn new(seed: u64, databases: u32, mean_rows: u32) -> Self {
         let weights = shifted_zipf(databases);
-        let mut random = SmallRng::seed_from_u64(!seed);
-        let spread = LogNormal::new(0.0, 0.8).expect("a valid deviation");
-        let sizes: Vec<f64> =
-            weights.iter().map(|w| w.sqrt() * spread.sample(&mut random)).collect();
-        let scale = f64::from(mean_rows) * f64::from(databases) / sizes.iter().sum::<f64>();
-        let split = |size: &f64| {
-            let rows = (size * scale).round() as u32;
-            [rows.div_ceil(3), (rows + 1) / 3, rows / 3]
+        let split = |size: f64| {
+            let rows = size.round() as u32;
+            vec![rows.div_ceil(3), (rows + 1) / 3, rows / 3]
         };
-        let preloaded: Vec<_> = sizes.iter().map(split).collect();
-        let loaded = |count| vec![RowState { revision: 1, in_doubt: false }; count as usize];
-        Self {
-            rows: Rows::new(seed),
-            popularity: WeightedAliasIndex::new(weights).expect("positive weights"),
-            states: preloaded.iter().map(|counts| counts.map(loaded).into()).collect(),
-            preloaded,
-        }
+        let preloaded = sizes(seed, &weights, 0.8, mean_rows).into_iter().map(split).collect();
+        Self::of(Rows::new(seed), preloaded, weights, None)
+    }
+
+    /// A table's size follows its popularity, which falls with its rank.
+    pub fn of_app(seed: u64, databases: u32, mean_rows: u32) -> Self {
+        let mut weights = shifted_zipf((f64::from(databases) * ACTIVE_SHARE).ceil() as u32);
+        let idle_count = f64::from(databases) - weights.len() as f64;
+        let idle_weight = weights.iter().sum::<f64>() * IDLE_TRAFFIC / idle_count;
+        weights.resize(databases as usize, idle_weight);
+
+        let mut rows = Rows::new(seed);
+        rows.tables = app::tables();
+        let shares: Vec<_> = (1..=rows.tables.len()).map(|rank| 1.0 / rank as f64).collect();
+        let (total, mut random) = (shares.iter().sum::<f64>(), SmallRng::seed_from_u64(seed));
+        let split = |size: f64| {
+            shares.iter().map(|it| (size * it / total + random.random::<f64>()) as u32).collect()
+        };
+        let preloaded = sizes(seed, &weights, 1.2, mean_rows).into_iter().map(split).collect();
+        let table_popularity = WeightedAliasIndex::new(shares).expect("positive weights");
+        let app = App { table_popularity, newest_version: app::FIRST_VERSION.into() };
+        Self::of(rows, preloaded, weights, Some(app))
+    }
+
+    fn of(mut rows: Rows, preloaded: Vec<Vec<u32>>, weights: Vec<f64>, app: Option<App>) -> Self {
+        let loaded = |count: &u32| vec![RowState { revision: 1, in_doubt: false }; *count as usize];
+        let states = preloaded.iter().map(|counts| Mutex::new(counts.iter().map(loaded).collect()));
+        let states = states.collect();
+        rows.preloaded = preloaded;
+        let popularity = WeightedAliasIndex::new(weights).expect("positive weights");
+        Self { rows, popularity, states, app }
+    }
+
+    pub fn is_app(&self) -> bool {
+        self.app.is_some()
+    }
+
+    pub fn newest_version(&self) -> u32 {
+        self.app.as_ref().map_or(1, |app| app.newest_version.load(Relaxed))
+    }
+
+    pub fn set_newest_version(&self, version: u32) {
+        self.app.iter().for_each(|app| app.newest_version.store(version, Relaxed));
     }
 
     pub fn databases(&self) -> u32 {
@@ -136,12 +188,12 @@ impl Fleet {
     }
 
     pub fn preloaded(&self, db: u32, table: usize) -> u32 {
-        self.preloaded[db as usize][table]
+        self.rows.preloaded[db as usize][table]
     }
 
     pub fn preloaded_rows(&self, db: u32, table: usize) -> impl Iterator<Item = Vec<Cell<'_>>> {
         let ids = 0..self.preloaded(db, table);
-        ids.map(move |id| self.rows.row(Place { db, table, id }, 1, ALL_COLUMNS))
+        ids.map(move |id| self.rows.parameters(Kind::Insert, Place { db, table, id }, 1))
     }
 
     /// Picks the default traffic's next request. Its outcome must be given to [`Fleet::settle`].
@@ -173,12 +225,24 @@ impl Fleet {
     }
 
     pub(crate) fn pick_table(&self, random: &mut SmallRng) -> (u32, usize) {
-        (self.popularity.sample(random) as u32, random.random_range(0..TABLES.len()))
+        let db = self.popularity.sample(random) as u32;
+        match &self.app {
+            Some(app) => (db, app.table_popularity.sample(random)),
+            None => (db, random.random_range(0..TABLES.len())),
+        }
     }
 
     pub(crate) fn pick_row(&self, random: &mut SmallRng, db: u32, table: usize) -> Place {
         let count = self.states[db as usize].lock()[table].len() as u32;
-        Place { db, table, id: random.random_range(0..count.max(1)) }
+        Place { db, table, id: self.pick_id(random, count) }
+    }
+
+    fn pick_id(&self, random: &mut SmallRng, count: u32) -> u32 {
+        if !self.is_app() {
+            return random.random_range(0..count.max(1));
+        }
+        let age = random.random::<f64>().powi(RECENCY) * f64::from(count);
+        count.saturating_sub(1 + age as u32)
     }
 
     pub(crate) fn write(&self, random: &mut SmallRng, db: u32, table: usize) -> Request {
@@ -194,7 +258,7 @@ impl Fleet {
     ) -> Request {
         let rows = &mut self.states[db as usize].lock()[table];
         let count = rows.len() as u32;
-        let first = random.random_range(0..count.max(1));
+        let first = self.pick_id(random, count);
         let tries = if random.random_bool(updates) { count.min(8) } else { 0 };
         let mut ids = (first..first + tries).map(|id| id % count);
         let id = ids.find(|id| !rows[*id as usize].in_doubt).unwrap_or(count);
@@ -208,12 +272,20 @@ impl Fleet {
         let (first, count) = match span {
             Span::Row => (place.id, 1),
             Span::Customer => (place.id - place.id % ROWS_PER_CUSTOMER, ROWS_PER_CUSTOMER),
-            Span::Range(count) => (place.id - place.id % count, count),
+            Span::Range(count) | Span::Parents(count) => (place.id - place.id % count, count),
         };
-        let rows = &self.states[place.db as usize].lock()[place.table];
-        let revision = |id| rows.get(id as usize).map_or(0, |row| row.revision);
-        let revisions = (first..first + count).map(revision).collect();
-        Request::new(kind, Place { id: first, ..place }, span, revisions)
+        let mut request = Request::new(kind, Place { id: first, ..place }, span, Vec::new());
+        let tables = self.states[place.db as usize].lock();
+        let revision = |it: Place| Some(tables[it.table].get(it.id as usize)?.revision);
+        let places = (0..count as usize).map(|offset| self.place_at(&request, offset));
+        request.revisions = places.map(|it| it.and_then(revision).unwrap_or(0)).collect();
+        request
+    }
+
+    /// One of the rows that a read is about. A row may have no parent.
+    fn place_at(&self, request: &Request, offset: usize) -> Option<Place> {
+        let place = Place { id: request.place.id + offset as u32, ..request.place };
+        if matches!(request.span, Span::Parents(_)) { self.rows.parent(place) } else { Some(place) }
     }
 
     pub fn parameters(&self, request: &Request) -> Vec<Cell<'static>> {
@@ -242,15 +314,15 @@ impl Fleet {
 
     /// A read must show all that was acknowledged before it began, and nothing unsent.
     fn is_fresh(&self, request: &Request, answer: &Answer<'_>) -> bool {
-        let columns = if request.kind == Kind::List { LISTED_COLUMNS } else { ALL_COLUMNS };
+        let columns = request.columns;
         let shows = |request: &Request, offset: usize, row: Option<&[Cell]>| {
-            let place = Place { id: request.place.id + offset as u32, ..request.place };
-            let possible = request.revisions[offset]..=self.state(place).highest();
+            let Some(place) = self.place_at(request, offset) else { return row.is_none() };
+            let possible = request.revisions[offset]..=self.highest_revision(place);
             self.revision_shown(place, row, columns).is_some_and(|it| possible.contains(&it))
         };
         let mut rows = answer.rows.iter().peekable();
         let all_fresh = (0..request.revisions.len()).all(|offset| {
-            let id = Cell::Integer(i64::from(request.place.id) + offset as i64);
+            let id = self.rows.key(Place { id: request.place.id + offset as u32, ..request.place });
             let row = rows.next_if(|row| row.first() == Some(&id)).map(Vec::as_slice);
             match (&request.partner, row.and_then(|row| row.split_at_checked(columns))) {
                 (Some(partner), Some((own, joined))) => {
@@ -264,14 +336,20 @@ impl Fleet {
     }
 
     /// `None` if the row isn't what any revision looks like.
-    fn revision_shown(&self, place: Place, row: Option<&[Cell]>, columns: usize) -> Option<u32> {
+    pub(crate) fn revision_shown(
+        &self,
+        place: Place,
+        row: Option<&[Cell]>,
+        columns: usize,
+    ) -> Option<u32> {
         let Some(row) = row else { return Some(0) };
         let Cell::Integer(revision) = *row.get(1)? else { return None };
         (row == self.rows.row(place, revision as u32, columns)).then_some(revision as u32)
     }
 
-    fn state(&self, Place { db, table, id }: Place) -> RowState {
-        self.states[db as usize].lock()[table].get(id as usize).copied().unwrap_or_default()
+    /// The last that has been sent.
+    pub(crate) fn highest_revision(&self, Place { db, table, id }: Place) -> u32 {
+        self.states[db as usize].lock()[table].get(id as usize).map_or(0, |row| row.highest())
     }
 
     /// Once traffic has stopped, checks every row of a table that differs from the preload, and
@@ -280,15 +358,12 @@ impl Fleet {
         let mut states = self.states[db as usize].lock();
         let mut changed = changed.iter().peekable();
         let (mut wrong, mut present) = (0, 0);
+        let columns = self.rows.tables[table].written_columns().count();
         for (id, state) in (0..).zip(&mut states[table]) {
-            let shown = match changed.next_if(|row| row.first() == Some(&Cell::Integer(id.into())))
-            {
+            let place = Place { db, table, id };
+            let shown = match changed.next_if(|row| row.first() == Some(&self.rows.key(place))) {
                 None if id < self.preloaded(db, table) => Some(1),
-                row => self.revision_shown(
-                    Place { db, table, id },
-                    row.map(Vec::as_slice),
-                    ALL_COLUMNS,
-                ),
+                row => self.revision_shown(place, row.map(Vec::as_slice), columns),
             };
             match shown.filter(|shown| (state.revision..=state.highest()).contains(shown)) {
                 Some(revision) => *state = RowState { revision, in_doubt: false },
@@ -314,6 +389,25 @@ impl Fleet {
         }
         totals
     }
+
+    /// How many rows the triggers have put in `activity`: one for each update of their tables.
+    pub fn activity(&self, totals: &[Totals]) -> i64 {
+        let logged = self.rows.tables.iter().zip(totals).filter(|(table, _)| table.logs_activity);
+        logged.map(|(_, totals)| totals.history[0] - totals.live[0]).sum()
+    }
+
+    pub fn all_totals(&self) -> Vec<Totals> {
+        (0..self.rows.tables.len()).map(|table| self.totals(table)).collect()
+    }
+}
+
+/// Each database's rows. Busy databases tend to be the large ones.
+fn sizes(seed: u64, weights: &[f64], deviation: f64, mean_rows: u32) -> Vec<f64> {
+    let mut random = SmallRng::seed_from_u64(!seed);
+    let spread = LogNormal::new(0.0, deviation).expect("a valid deviation");
+    let sizes: Vec<f64> = weights.iter().map(|w| w.sqrt() * spread.sample(&mut random)).collect();
+    let scale = f64::from(mean_rows) * weights.len() as f64 / sizes.iter().sum::<f64>();
+    sizes.iter().map(|size| size * scale).collect()
 }
 
 /// Weights by rank, shifted just enough to hold the busiest to its share.
@@ -333,14 +427,14 @@ mod tests {
     use super::*;
 
     fn answer(fleet: &Fleet, place: Place, revision: u32) -> Result<Answer<'static>, Failure> {
-        Ok(Answer { rows: vec![fleet.rows.row(place, revision, ALL_COLUMNS)], affected: 0 })
+        Ok(Answer { rows: vec![fleet.rows.row(place, revision, COMMON_COLUMNS)], affected: 0 })
     }
 
     #[test]
     fn the_busiest_database_takes_one_percent_and_the_mean_has_100_rows() {
         let weights = shifted_zipf(100_000);
         assert!((weights[0] / weights.iter().sum::<f64>() - 0.01).abs() < 0.0002);
-        let rows: u32 = Fleet::new(1, 10_000, 100).preloaded.iter().flatten().sum();
+        let rows: u32 = Fleet::new(1, 10_000, 100).rows.preloaded.iter().flatten().sum();
         assert!((995_000..1_005_000).contains(&rows));
     }
 
@@ -360,6 +454,31 @@ mod tests {
     }
 
     #[test]
+    fn the_apps_workspaces_are_heavy_tailed_and_mostly_idle() {
+        let fleet = Fleet::of_app(1, 3000, 800);
+        let mut sizes: Vec<u32> = fleet.rows.preloaded.iter().map(|it| it.iter().sum()).collect();
+        sizes.sort();
+        assert!((2_390_000..2_410_000).contains(&sizes.iter().sum::<u32>()));
+        assert!(sizes[2999] > 100 * sizes[1500], "{} and {}", sizes[2999], sizes[1500]);
+        let mut random = SmallRng::seed_from_u64(1);
+        let idle = (0..100_000).filter(|_| fleet.pick_table(&mut random).0 >= 600).count();
+        assert!((800..1200).contains(&idle), "{idle}");
+    }
+
+    #[test]
+    fn a_child_must_be_shown_with_its_own_parent() {
+        let fleet = Fleet::of_app(1, 1, 1000);
+        let child = Place { db: 0, table: 1, id: 5 };
+        let partner = Some(Box::new(fleet.read(Kind::List, child, Span::Parents(1))));
+        let join = Request { partner, ..fleet.read(Kind::List, child, Span::Range(1)) };
+        let is_right = |id| {
+            let row = [child, Place { db: 0, table: 0, id }].map(|it| fleet.rows.row(it, 1, 4));
+            fleet.settle(&join, &Ok(Answer { rows: vec![row.concat()], affected: 0 }))
+        };
+        assert_eq!([1, 2, 5].map(is_right), [false, true, false]);
+    }
+
+    #[test]
     fn stale_lost_and_doubled_writes_are_wrong() {
         let fleet = Fleet::new(1, 1, 30);
         let mut random = SmallRng::seed_from_u64(1);
@@ -376,6 +495,6 @@ mod tests {
 
         let count = fleet.preloaded(0, table).into();
         assert_eq!(fleet.audit(0, table, &[], count), 1);
-        assert_eq!(fleet.audit(0, table, &[fleet.rows.row(place, 2, ALL_COLUMNS)], count), 0);
+        assert_eq!(fleet.audit(0, table, &[fleet.rows.row(place, 2, COMMON_COLUMNS)], count), 0);
     }
 }

@@ -194,6 +194,16 @@ impl Pool {
         body: &[u8],
         on_reply: impl FnOnce(Result<(u16, &[u8]), Failure>) -> T,
     ) -> T {
+        self.post_with_key(path, None, body, on_reply).await
+    }
+
+    pub async fn post_with_key<T>(
+        &self,
+        path: std::fmt::Arguments<'_>,
+        idempotency_key: Option<uuid::Uuid>,
+        body: &[u8],
+        on_reply: impl FnOnce(Result<(u16, &[u8]), Failure>) -> T,
+    ) -> T {
         let _permit = self.permits.acquire().await;
         let mut connection = match self.take().await {
             Ok(connection) => connection,
@@ -204,7 +214,11 @@ impl Pool {
         let (buffer, headers, length) =
             (&mut connection.buffer, &self.endpoint.headers, body.len());
         buffer.clear();
-        let _ = write!(buffer, "POST {path} HTTP/1.1\r\n{headers}content-length: {length}\r\n\r\n");
+        let _ = write!(buffer, "POST {path} HTTP/1.1\r\n{headers}");
+        if let Some(key) = idempotency_key {
+            let _ = write!(buffer, "idempotency-key: {key}\r\n");
+        }
+        let _ = write!(buffer, "content-length: {length}\r\n\r\n");
         buffer.extend_from_slice(body);
         match within_time(connection.exchange()).await {
             Ok((status, start)) => {

@@ -1,25 +1,33 @@
 //! `tidewater bench`: Fernroute's traffic at the highest rate that keeps the limits, with every
 //! answer checked and the CPU of every server process counted.
 //!
-//! The default traffic, in `rows` and `fleet`, is frozen: figures are compared across versions.
+//! Each kind of traffic is frozen: figures are compared across versions.
 
+mod app;
+mod cores;
 mod cpu;
+mod distant_store;
+mod files;
 pub mod fleet;
 mod hrana;
 mod http;
 mod measure;
+mod nodes;
 mod orm;
 mod pasts;
 mod paths;
 mod postgres;
 mod postgres_servers;
+mod postgres_values;
 mod restores;
 pub mod rows;
+pub mod table;
 mod tidewater;
 mod traffic;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::value_parser;
+use cores::Cores;
 use fleet::{Fleet, Totals};
 use measure::{Driver, Measurement};
 use postgres::Postgres;
@@ -34,12 +42,15 @@ use tidewater_model::Timestamp;
 use traffic::{Load, Target, Traffic};
 
 const POSTGRES_CONNECTIONS: [usize; 4] = [32, 64, 128, 256];
+/// The app's rows take this many times the page caches of its three edges together.
+const DATA_TO_CACHES: u64 = 4;
+const LEAST_PAGE_CACHE: u64 = 16 << 20;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
-    /// How many databases to make
-    #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
-    databases: u32,
+    /// How many databases to make [default: 3,000 for the app's traffic, and otherwise 100,000]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    databases: Option<u32>,
     /// The length of the measured run
     #[arg(long, default_value_t = 240, value_parser = value_parser!(u64).range(1..=86_400))]
     seconds: u64,
@@ -49,9 +60,12 @@ pub struct Options {
     /// Run the peer and not Tidewater, to give each its own rate
     #[arg(long, requires = "against")]
     peer_only: bool,
-    /// The kind of statements to send
-    #[arg(long, value_enum, default_value_t)]
-    traffic: Traffic,
+    /// The kind of statements to send [default: app, or plain with --url, --regions, --scenario or --evacuate]
+    #[arg(long, value_enum)]
+    traffic: Option<Traffic>,
+    /// The cores that each system's servers get for the app's traffic [default: half, up to 12]
+    #[arg(long, conflicts_with = "url", value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    cores: Option<u16>,
     /// End with one line of JSON
     #[arg(long)]
     json: bool,
@@ -68,21 +82,21 @@ pub struct Options {
     /// Reads to each write
     #[arg(long, default_value_t = 6)]
     reads: u16,
-    /// The mean number of rows to preload in a database
-    #[arg(long, default_value_t = 100)]
-    rows: u32,
+    /// The mean number of rows to preload in a database [default: 800 for the app's traffic, and otherwise 100]
+    #[arg(long)]
+    rows: Option<u32>,
     /// The seed of the data [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
-    /// Threads that send requests [default: three for every eight cores]
+    /// Threads that send requests [default: three for every eight cores, or for every four that the servers leave]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Print the figures of each second
     #[arg(long)]
     each_second: bool,
-    /// Regions in the benchmark's own cluster
-    #[arg(long, default_value_t = 3, conflicts_with = "url")]
-    regions: u32,
+    /// Regions in the benchmark's own cluster. The app's traffic has one [default: 3]
+    #[arg(long, conflicts_with = "url")]
+    regions: Option<u32>,
     /// The most threads that may serve on each edge of the benchmark's own cluster
     #[arg(long, conflicts_with = "url", value_name = "N", value_parser = value_parser!(u16).range(1..))]
     edge_threads: Option<u16>,
@@ -130,6 +144,10 @@ struct Report {
     wrong: u64,
     seed: u64,
     databases: u32,
+    /// For the app's traffic: the servers' cores, each edge's cache, and all edges' files at the end.
+    server_cores: usize,
+    page_cache_bytes: Option<u64>,
+    edges_disk_bytes: u64,
     lake: serde_json::Value,
     expected_totals: Vec<Totals>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -162,17 +180,18 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     if options.paths.is_wanted() {
         return paths::run(options, seed);
     }
+    let cores = &options.set_cores_aside()?;
     if options.peer_only {
-        let peer = options.measure_postgres(seed, &Measurement::default())?;
+        let peer = options.measure_postgres(seed, cores, &Measurement::default())?;
         if options.json {
             println!("{}", serde_json::to_string(&peer)?);
         }
         return Ok(if peer.postgres_wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
-    let mut report = options.measure_tidewater(seed)?;
+    let mut report = options.measure_tidewater(seed, cores)?;
     println!("Tidewater: {}, {} wrong", report.run, report.wrong);
     if options.against.is_some() {
-        let peer = options.measure_postgres(seed, &report.run)?;
+        let peer = options.measure_postgres(seed, cores, &report.run)?;
         peer.ratio
             .inspect(|ratio| println!("Writes for each core-second: {ratio:.2} times the peer's"));
         report.comparison = Some(peer);
@@ -193,10 +212,53 @@ pub fn run(options: &Options) -> Result<ExitCode> {
 }
 
 impl Options {
-    fn measure_tidewater(&self, seed: u64) -> Result<Report> {
-        let (fleet, threads) = (self.fleet(seed), self.threads());
-        let target = Tidewater::start(self, seed)?;
-        eprintln!("Loading {} databases into Tidewater, with seed {seed}", self.databases);
+    fn traffic(&self) -> Traffic {
+        let is_beyond_app = self.url.is_some() || self.regions.is_some() || self.has_event();
+        self.traffic.unwrap_or(if is_beyond_app { Traffic::Plain } else { Traffic::App })
+    }
+
+    fn has_event(&self) -> bool {
+        self.scenario.is_some() || self.evacuate.is_some()
+    }
+
+    /// How many databases there are, and their mean number of rows.
+    fn size(&self) -> (u32, u32) {
+        let usual = if self.traffic() == Traffic::App { (3000, 800) } else { (100_000, 100) };
+        (self.databases.unwrap_or(usual.0), self.rows.unwrap_or(usual.1))
+    }
+
+    /// `None` leaves each system its own default.
+    fn page_cache_bytes(&self) -> Option<u64> {
+        let data = u64::from(self.size().0) * u64::from(self.size().1) * app::ROW_BYTES;
+        let is_ours = self.traffic() == Traffic::App && self.url.is_none();
+        is_ours.then_some((data / DATA_TO_CACHES / 3).max(LEAST_PAGE_CACHE))
+    }
+
+    fn set_cores_aside(&self) -> Result<Cores> {
+        if self.traffic() != Traffic::App {
+            ensure!(self.cores.is_none(), "--cores goes with --traffic app");
+            return Ok(Cores::default());
+        }
+        ensure!(!self.has_event(), "--scenario and --evacuate don't take --traffic app");
+        ensure!(self.regions.is_none_or(|count| count == 1), "--traffic app has one region");
+        match self.url {
+            Some(_) => Ok(Cores::default()),
+            None => Cores::set_aside(self.cores.map(usize::from)),
+        }
+    }
+
+    fn secure_setup(&self, cores: &Cores) -> nodes::Setup {
+        let cache = self.page_cache_bytes().map(|bytes| ("page_cache", bytes as i64));
+        let threads = self.edge_threads.map(|most| ("threads", most.into()));
+        let edge = cache.into_iter().chain(threads).map(|(key, n)| (key.into(), n.into()));
+        let (program, cores) = (self.program.clone(), cores.clone());
+        nodes::Setup { secure: true, has_distant_store: true, program, cores, edge: edge.collect() }
+    }
+
+    fn measure_tidewater(&self, seed: u64, cores: &Cores) -> Result<Report> {
+        let (fleet, threads, databases) = (self.fleet(seed), self.threads(), self.size().0);
+        let target = Tidewater::start(self, self.secure_setup(cores), seed)?;
+        eprintln!("Loading {databases} databases into Tidewater, with seed {seed}");
         let started = Instant::now();
         target.load(fleet, threads)?;
         if let Some(kilobytes) = self.evacuate {
@@ -206,6 +268,7 @@ impl Options {
         target.digest()?;
         let mut driver = self.driver(&target, fleet);
         driver.settle()?;
+        target.set_store_slow(true);
         if let Some(time) = self.start_at {
             std::thread::sleep(Timestamp(time.as_microsecond()).since(Timestamp::now()));
         }
@@ -228,19 +291,23 @@ impl Options {
             _ => (self.measure(&mut driver)?, None),
         };
         let lake = target.lake_status()?;
+        let edges_disk_bytes = target.data_folders().iter().map(|it| files::disk_bytes(it)).sum();
+        target.set_store_slow(false);
 
         eprintln!("Checking homes and lake against what was acknowledged");
         let mut wrong = driver.wrong + target.audit_homes(fleet, threads)?;
-        let expected_totals: Vec<_> = (0..rows::TABLES.len()).map(|t| fleet.totals(t)).collect();
+        let expected_totals = fleet.all_totals();
         if !self.no_lake_audit {
-            wrong += target.audit_lake(&expected_totals)?;
+            wrong += target.audit_lake(fleet, &expected_totals)?;
         }
-        let databases = self.databases;
         Ok(Report {
             run,
             wrong,
             seed,
             databases,
+            server_cores: cores.count(),
+            page_cache_bytes: self.page_cache_bytes(),
+            edges_disk_bytes,
             lake,
             expected_totals,
             evacuation,
@@ -249,10 +316,12 @@ impl Options {
         })
     }
 
-    fn measure_postgres(&self, seed: u64, ours: &Measurement) -> Result<Comparison> {
+    fn measure_postgres(&self, seed: u64, cores: &Cores, ours: &Measurement) -> Result<Comparison> {
         eprintln!("Loading the same rows into PostgreSQL");
         let fleet = self.fleet(seed);
-        let target = Postgres::start_loaded(fleet, self.traffic)?;
+        let (cores, page_cache_bytes) = (cores.clone(), self.page_cache_bytes());
+        let setup = postgres_servers::Setup { cores, has_tls: fleet.is_app(), page_cache_bytes };
+        let target = Postgres::start_loaded(fleet, self.traffic(), setup)?;
         let mut driver = self.driver(&target, fleet);
         driver.settle()?;
         let rate = self.rate.map_or_else(|| driver.highest_trial(), |rate| Ok(rate.into()))?;
@@ -260,7 +329,7 @@ impl Options {
         for connections in POSTGRES_CONNECTIONS {
             eprintln!("  with {connections} connections:");
             target.connections.store(connections, Ordering::Relaxed);
-            trials.push((driver.run(rate, Duration::from_secs(5))?, connections));
+            trials.push((driver.trial(rate)?, connections));
         }
         let merit = |run: &Measurement| {
             (run.is_promising(), run.writes_per_core_second.unwrap_or(0.0) as u64)
@@ -292,7 +361,8 @@ impl Options {
 
     /// Requests in flight on every thread refer to it, and it is needed until the process ends.
     fn fleet(&self, seed: u64) -> &'static Fleet {
-        Box::leak(Box::new(Fleet::new(seed, self.databases, self.rows)))
+        let make = if self.traffic() == Traffic::App { Fleet::of_app } else { Fleet::new };
+        Box::leak(Box::new(make(seed, self.size().0, self.size().1)))
     }
 
     fn driver<'a, T>(&self, target: &'a T, fleet: &'static Fleet) -> Driver<'a, T> {
@@ -301,7 +371,7 @@ impl Options {
             reads_per_write: self.reads.into(),
             time: Duration::from_secs(self.seconds),
             threads: self.threads(),
-            traffic: self.traffic,
+            traffic: self.traffic(),
             gives_up: false,
         };
         Driver { target, fleet, load, each_second: self.each_second, wrong: 0 }
@@ -309,6 +379,8 @@ impl Options {
 
     fn threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.map_or((cores * 3 / 8).max(1), usize::from)
+        // For the app's traffic, this process has only its own cores.
+        let share = if self.page_cache_bytes().is_some() { 6 } else { 3 };
+        self.threads.map_or((cores * share / 8).max(1), usize::from)
     }
 }

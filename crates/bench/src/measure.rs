@@ -1,11 +1,11 @@
 //! One measured stretch of traffic, and the search for the highest rate that keeps the limits.
 
+use crate::app::surroundings::{keep_files_cold, ship_releases};
 use crate::fleet::Fleet;
-use crate::traffic::{Load, Outcome, P99_LIMIT, Tally, Target, offer};
+use crate::traffic::{Load, Outcome, P99_LIMIT, Stop, Tally, Target, offer};
 use anyhow::Result;
 use serde::Serialize;
 use std::collections::BTreeMap;
-use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 const LAG_SECONDS: f64 = 30.0;
@@ -30,6 +30,13 @@ pub struct Measurement {
     pub usual_second_p99_ms: f64,
     pub worst_second_p99_ms: f64,
     pub lag_max_seconds: f64,
+    pub device_read_mb_per_second: f64,
+    /// How long each of the app's releases took to ship.
+    pub releases_ms: Vec<f64>,
+    /// The reads of the app's past, whose times no limit covers.
+    pub past_reads: usize,
+    pub past_p50_ms: f64,
+    pub past_max_ms: f64,
     pub refused: u64,
     pub unknown: u64,
     pub within_limits: bool,
@@ -96,19 +103,41 @@ impl<T: Target> Driver<'_, T> {
     }
 
     pub fn highest_trial(&mut self) -> Result<f64> {
-        search(|rate| Ok(self.run(rate, TRIAL)?.is_promising()))
+        search(|rate| Ok(self.trial(rate)?.is_promising()))
     }
 
     pub fn run(&mut self, writes_per_second: f64, time: Duration) -> Result<Measurement> {
+        self.measure(writes_per_second, time, false)
+    }
+
+    /// A short run, with no releases.
+    pub fn trial(&mut self, writes_per_second: f64) -> Result<Measurement> {
+        self.measure(writes_per_second, TRIAL, true)
+    }
+
+    fn measure(
+        &mut self,
+        writes_per_second: f64,
+        time: Duration,
+        is_trial: bool,
+    ) -> Result<Measurement> {
         let (target, load) = (self.target, Load { writes_per_second, time, ..self.load });
-        let (running, stopped) = mpsc::channel::<()>();
-        let (outcome, lag) = std::thread::scope(|scope| {
-            let watcher = scope.spawn(move || watch_lag(target, stopped));
-            let outcome = offer(target, self.fleet, load);
-            drop(running);
-            (outcome, watcher.join().expect("the lag watcher"))
+        let (fleet, stop) = (self.fleet, &Stop::default());
+        let has_releases = fleet.is_app() && !is_trial;
+        let (outcome, lag, releases, past) = std::thread::scope(|scope| {
+            let lag = scope.spawn(|| watch_lag(target, stop));
+            let releases =
+                has_releases.then(|| scope.spawn(|| ship_releases(target, fleet, time, stop)));
+            let past = fleet.is_app().then(|| {
+                scope.spawn(|| keep_files_cold(target, stop));
+                scope.spawn(|| target.read_the_past(fleet, stop))
+            });
+            let outcome = offer(target, fleet, load);
+            stop.now();
+            (outcome, result_of(Some(lag)), result_of(releases), result_of(past))
         });
-        let Outcome { seconds, elapsed, cpu_seconds, gave_up } = outcome?;
+        let (Outcome { seconds, elapsed, cpu_seconds, device_bytes, gave_up }, mut past) =
+            (outcome?, past?);
         let elapsed = elapsed.as_secs_f64();
 
         let (mut total, mut p99s) = (Tally::default(), Vec::new());
@@ -125,7 +154,13 @@ impl<T: Target> Driver<'_, T> {
         let cores: f64 = run.cores.values().sum();
         run.writes_per_core_second = (cores > 0.0).then(|| (run.writes_per_second / cores).round());
         run.offered_writes_per_second = writes_per_second.round();
-        run.lag_max_seconds = lag?;
+        (run.lag_max_seconds, run.releases_ms) = (lag?, releases?);
+        run.device_read_mb_per_second = (device_bytes as f64 / 1e5 / elapsed).round() / 10.0;
+        past.times.sort();
+        let ms = |time: Option<&Duration>| time.map_or(0.0, |time| time.as_millis() as f64);
+        (run.past_reads, run.past_max_ms) = (past.times.len(), ms(past.times.last()));
+        run.past_p50_ms = ms(past.times.get(past.times.len() / 2));
+        total.wrong += past.wrong;
         p99s.sort_by(f64::total_cmp);
         (run.usual_second_p99_ms, run.worst_second_p99_ms) =
             (p99s[p99s.len() / 2], p99s[p99s.len() - 1]);
@@ -154,10 +189,14 @@ impl<T: Target> Driver<'_, T> {
     }
 }
 
+fn result_of<T: Default>(thread: Option<std::thread::ScopedJoinHandle<Result<T>>>) -> Result<T> {
+    thread.map_or(Ok(T::default()), |thread| thread.join().expect("a thread beside the run"))
+}
+
 /// A lake that doesn't answer is at least as far behind as it has been silent.
-fn watch_lag(target: &impl Target, stopped: mpsc::Receiver<()>) -> Result<f64> {
+fn watch_lag(target: &impl Target, stop: &Stop) -> Result<f64> {
     let mut worst = 0.0f64;
-    while stopped.recv_timeout(Duration::from_secs(1)) == Err(mpsc::RecvTimeoutError::Timeout) {
+    while !stop.comes_within(Duration::from_secs(1)) {
         let asked = Instant::now();
         let silence = |error| {
             Some(asked.elapsed().as_secs_f64()).filter(|it| *it >= LAG_SECONDS).ok_or(error)
@@ -199,6 +238,15 @@ impl std::fmt::Display for Measurement {
             let cores: Vec<_> =
                 self.cores.iter().map(|(role, n)| format!("{role} {n:.2}")).collect();
             write!(f, ", {rate} writes/core-s (cores: {})", cores.join(", "))?;
+        }
+        if self.device_read_mb_per_second > 0.0 {
+            write!(f, ", {} MB/s from disk", self.device_read_mb_per_second)?;
+        }
+        if !self.releases_ms.is_empty() {
+            write!(f, ", releases {:?} ms", self.releases_ms)?;
+        }
+        if self.past_reads > 0 {
+            write!(f, ", past p50/max {}/{} ms", self.past_p50_ms, self.past_max_ms)?;
         }
         if self.refused + self.unknown > 0 {
             write!(f, ", {} refused, {} unknown", self.refused, self.unknown)?;

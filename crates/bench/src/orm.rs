@@ -17,6 +17,19 @@ pub enum Dialect {
     Postgres,
 }
 
+impl Dialect {
+    pub fn spell(self, sql: String) -> String {
+        if self == Self::Postgres { sql.replace('?', "$") } else { sql }
+    }
+
+    pub fn insert<'a>(self, table: &str, columns: impl Iterator<Item = &'a str>) -> String {
+        let names = columns.chain((self == Self::Postgres).then_some("workspace")).zip(1..);
+        let (names, values): (Vec<_>, Vec<_>) =
+            names.map(|(name, number)| (format!("\"{name}\""), format!("?{number}"))).unzip();
+        format!("INSERT INTO {table} ({}) VALUES ({})", names.join(", "), values.join(", "))
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Spelling {
     Prisma,
@@ -27,20 +40,26 @@ enum Spelling {
 const SPELLINGS: [Spelling; 3] = [Spelling::Prisma, Spelling::Drizzle, Spelling::SqlAlchemy];
 
 #[derive(Clone, Copy, PartialEq)]
-enum Shape {
+pub enum Shape {
     Plain(Kind),
     Page,
     Join,
 }
 
-fn shapes() -> impl Iterator<Item = Shape> {
-    Kind::ALL.into_iter().map(Shape::Plain).chain([Shape::Page, Shape::Join])
+impl Shape {
+    pub fn all() -> impl Iterator<Item = Self> {
+        Kind::ALL.into_iter().map(Self::Plain).chain([Self::Page, Self::Join])
+    }
+
+    pub fn number(self) -> usize {
+        Self::all().position(|it| it == self).expect("a listed shape")
+    }
 }
 
 /// Every text, in the order of [`Request::statement`].
 pub fn statements(dialect: Dialect) -> Vec<String> {
     let mut texts = Vec::new();
-    for shape in shapes() {
+    for shape in Shape::all() {
         for table in 0..TABLES.len() {
             texts.extend(SPELLINGS.map(|spelling| Text { dialect, spelling, table }.of(shape)));
         }
@@ -53,8 +72,8 @@ pub fn next(fleet: &Fleet, random: &mut SmallRng, is_write: bool) -> Request {
     let (db, table) = fleet.pick_table(random);
     let (other, spelling) = (next_table(table), random.random_range(0..SPELLINGS.len()));
     let spelled = |shape: Shape, request: Request| {
-        let shape = shapes().position(|it| it == shape).expect("a listed shape");
-        let statement = (shape * TABLES.len() + request.place.table) * SPELLINGS.len() + spelling;
+        let statement =
+            (shape.number() * TABLES.len() + request.place.table) * SPELLINGS.len() + spelling;
         Request { statement, ..request }
     };
     let plain = |request: Request| spelled(Shape::Plain(request.kind), request);
@@ -103,7 +122,7 @@ impl Text {
                 let filter = self.filter(&format!("{} = ?1", self.column("customer")), 1);
                 format!("SELECT {listed} FROM {table} {filter} ORDER BY {id} ASC")
             }
-            Shape::Plain(Kind::Insert) => self.insert(),
+            Shape::Plain(Kind::Insert) => self.dialect.insert(&table, COLUMNS.split(", ")),
             Shape::Plain(Kind::SetStatus) => format!("{set} {}", by_id(3)),
             Shape::Plain(Kind::SetStatusAndNote) => format!("{set}, \"note\" = ?4 {}", by_id(4)),
             Shape::Page => {
@@ -121,7 +140,7 @@ impl Text {
                 format!("SELECT {listed}, {more} FROM {from} {filter} ORDER BY {id} ASC")
             }
         };
-        if self.dialect == Dialect::Postgres { sql.replace('?', "$") } else { sql }
+        self.dialect.spell(sql)
     }
 
     fn table(self) -> String {
@@ -166,18 +185,5 @@ impl Text {
             Spelling::Drizzle => " LIMIT 1",
             _ => " LIMIT 1 OFFSET 0",
         }
-    }
-
-    fn insert(self) -> String {
-        let workspace = (self.dialect == Dialect::Postgres).then_some("workspace");
-        let names = COLUMNS.split(", ").chain(workspace).zip(1..);
-        let (names, values): (Vec<_>, Vec<_>) =
-            names.map(|(name, number)| (format!("\"{name}\""), format!("?{number}"))).unzip();
-        format!(
-            "INSERT INTO {} ({}) VALUES ({})",
-            self.table(),
-            names.join(", "),
-            values.join(", ")
-        )
     }
 }

@@ -1,6 +1,7 @@
 //! The benchmark's app. A row is a function of the seed, its place and its revision, so any answer
 //! can be checked without keeping the data.
 
+use crate::table::{Content, Table};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, weighted::WeightedAliasIndex};
@@ -9,6 +10,7 @@ pub use tidewater_client::hrana::Cell;
 pub const TABLES: [&str; 3] = ["jobs", "visits", "invoices"];
 pub const COLUMNS: &str =
     "id, revision, status, title, customer, due, updated, amount, detail, note";
+pub const COMMON_COLUMNS: usize = 10;
 /// A listing shows this many of [`COLUMNS`].
 pub const LISTED_COLUMNS: usize = 4;
 pub const ROWS_PER_CUSTOMER: u32 = 3;
@@ -79,12 +81,16 @@ pub fn migration() -> String {
 }
 
 pub struct Rows {
+    pub tables: Vec<Table>,
+    /// How many rows each table of each database starts with.
+    pub preloaded: Vec<Vec<u32>>,
     seed: u64,
     words: Vec<String>,
     frequency: WeightedAliasIndex<f32>,
 }
 
 impl Rows {
+    /// For the plain traffic's tables.
     pub fn new(seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut pick = |letters: &[u8]| char::from(letters[random.random_range(0..letters.len())]);
@@ -95,10 +101,12 @@ impl Rows {
         };
         let weights = (0..VOCABULARY).map(|rank| 1.0 / (rank as f32 + 10.0)).collect();
         let frequency = WeightedAliasIndex::new(weights).expect("positive weights");
-        Self { seed, words: (0..VOCABULARY).map(word).collect(), frequency }
+        let (tables, words) =
+            (TABLES.map(Table::plain).into(), (0..VOCABULARY).map(word).collect());
+        Self { tables, preloaded: Vec::new(), seed, words, frequency }
     }
 
-    /// The first `count` of [`COLUMNS`].
+    /// The first `count` of [`COLUMNS`] and the table's extras.
     pub fn row(&self, place: Place, revision: u32, count: usize) -> Vec<Cell<'static>> {
         (0..count).map(|column| self.cell(place, revision, column)).collect()
     }
@@ -108,7 +116,13 @@ impl Rows {
         let columns: &[usize] = match kind {
             Kind::Get => &[0],
             Kind::List => &[4],
-            Kind::Insert => &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9],
+            Kind::Insert => {
+                return self.row(
+                    place,
+                    revision,
+                    self.tables[place.table].written_columns().count(),
+                );
+            }
             Kind::SetStatus => &[0, 2, 6],
             Kind::SetStatusAndNote => &[0, 2, 6, 9],
         };
@@ -121,10 +135,42 @@ impl Rows {
         FIRST_DAY + i64::from(place.id) * 600 + i64::from(revision) * 86_400 + within_the_day
     }
 
+    pub fn key(&self, place: Place) -> Cell<'static> {
+        if !self.tables[place.table].has_uuids {
+            return Cell::Integer(place.id.into());
+        }
+        let uuid = uuid::Builder::from_random_bytes(self.random(place, 0, 0).random()).into_uuid();
+        Cell::Text(uuid.to_string().into())
+    }
+
+    /// Neighbours share a parent, which is always one of the preloaded rows.
+    pub fn parent(&self, place: Place) -> Option<Place> {
+        let table = self.tables[place.table].parent?;
+        let id = (place.id / 2).checked_rem(self.preloaded[place.db as usize][table])?;
+        Some(Place { table, id, ..place })
+    }
+
+    fn extra(&self, place: Place, column: usize) -> Cell<'static> {
+        let extra = &self.tables[place.table].extras[column - COMMON_COLUMNS];
+        let random = || self.random(place, column, 0);
+        match (extra.content, extra.is_written) {
+            (Content::Flag, is_written) => {
+                Cell::Integer((is_written && random().random_bool(0.2)).into())
+            }
+            (_, false) => Cell::Null,
+            (Content::Number, _) => Cell::Integer(place.id.into()),
+            (Content::ParentKey, _) => self.parent(place).map_or(Cell::Null, |it| self.key(it)),
+            _ if self.random(place, column, 1).random_bool(0.5) => Cell::Null,
+            (Content::Label, _) => self.text(random(), 14),
+            (Content::Time, _) => Cell::Integer(FIRST_DAY + random().random_range(0..31_536_000)),
+            (Content::Money, _) => Cell::Real(f64::from(random().random_range(1..90_000)) / 100.0),
+        }
+    }
+
     fn cell(&self, place: Place, revision: u32, column: usize) -> Cell<'static> {
         let lasting = || self.random(place, column, 0);
         match column {
-            0 => Cell::Integer(place.id.into()),
+            0 => self.key(place),
             1 => Cell::Integer(revision.into()),
             2 => {
                 let first = lasting().random_range(0..STATUSES.len());
@@ -137,7 +183,8 @@ impl Rows {
             6 => Cell::Integer(self.updated(place, revision)),
             7 => Cell::Real(f64::from(lasting().random_range(1_000..200_000)) / 100.0),
             8 => self.text(lasting(), 110),
-            _ => self.text(self.random(place, column, revision / 2), 64),
+            9 => self.text(self.random(place, column, revision / 2), 64),
+            _ => self.extra(place, column),
         }
     }
 

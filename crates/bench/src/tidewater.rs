@@ -4,34 +4,43 @@ pub mod evacuation;
 mod failures;
 mod overload;
 pub mod scenario;
+mod support;
 
+use crate::app::{self, releases};
 use crate::fleet::{Answer, Failure, Fleet, Request, Totals};
 use crate::http::{Endpoint, Pool};
+use crate::nodes::{Nodes, Setup};
 use crate::orm::Dialect;
-use crate::rows::{COLUMNS, Cell, Kind, TABLES, migration};
-use crate::traffic::{self, Target, on_threads};
+use crate::rows::{Cell, migration};
+use crate::table::{Content, Table};
+use crate::traffic::{self, PastReads, Stop, Target, Traffic, on_threads};
 use crate::{Options, cpu, hrana};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tidewater_dev::{Client, Cluster};
 use tidewater_model::Timestamp;
 
-/// To each node, from all threads together.
-const CONNECTIONS: usize = 384;
+/// To each node, from all threads together. They are opened as they are needed, and this many
+/// carry 200,000 requests a second that each take 10 ms.
+const CONNECTIONS: usize = 2048;
 const WARM_CONNECTIONS: usize = 48;
 const DATABASES_PER_CREATE: usize = 1000;
 const CREATES_AT_ONCE: usize = 8;
 const ROWS_PER_LOAD: usize = 200;
+const TABLES_PER_AUDIT: usize = 8;
 /// Loads and audits in flight for each edge.
 const SIDE_BY_SIDE: usize = 8;
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
 
 pub struct Tidewater {
     own: Option<Cluster>,
+    /// In its place, for the app's traffic.
+    secure: Option<Nodes>,
     admin: Client,
     app: String,
     layout: Arc<Layout>,
@@ -42,6 +51,8 @@ struct Layout {
     prefix: String,
     regions: Vec<(String, Vec<Endpoint>)>,
     statements: Vec<String>,
+    /// Each write has an idempotency key.
+    has_keys: bool,
     /// The first region's edges that a scenario has found not to be ready.
     shunned: [AtomicBool; 3],
 }
@@ -65,9 +76,11 @@ impl Layout {
 }
 
 impl Tidewater {
-    pub fn start(options: &Options, seed: u64) -> Result<Self> {
-        let own = options.url.is_none().then(|| {
-            let regions = options.regions.to_string();
+    pub fn start(options: &Options, setup: Setup, seed: u64) -> Result<Self> {
+        let is_app = options.traffic() == Traffic::App;
+        let secure = (options.url.is_none() && is_app).then(|| Nodes::start(setup)).transpose()?;
+        let own = (options.url.is_none() && !is_app).then(|| {
+            let regions = options.regions.unwrap_or(3).to_string();
             let auth = options.auth.then_some("--auth");
             let threads = options.edge_threads.map(|most| format!("--edge-threads={most}"));
             let flags = ["--regions", &regions].into_iter().chain(auth).chain(threads.as_deref());
@@ -75,11 +88,23 @@ impl Tidewater {
             Cluster::start(program, &flags.collect::<Vec<_>>())
         });
         let own = own.transpose()?;
-        let manifest = own.as_ref().map(Cluster::manifest);
-        let token = manifest.as_ref().map_or(options.token.clone(), |own| own.token.clone());
-        let url = manifest.map(|own| own.url).or(options.url.clone()).expect("one or the other");
-        let admin = Client::trusting(url.trim_end_matches('/'), options.ca.as_deref())?;
+        let (url, token, ca) = match (own.as_ref().map(Cluster::manifest), &secure) {
+            (Some(own), _) => (Some(own.url), own.token, None),
+            (_, Some(nodes)) => {
+                (Some(nodes.admin.url.clone()), nodes.admin_token.clone(), nodes.authority())
+            }
+            _ => (options.url.clone(), options.token.clone(), options.ca.clone()),
+        };
+        let admin = Client::trusting(url.expect("a cluster").trim_end_matches('/'), ca.as_deref())?;
         let admin = token.iter().fold(admin, |admin, token| admin.with_token(token));
+        if is_app {
+            // Only an app that exists can have a token.
+            publish(&admin, &options.app, &app::tables(), 1)?;
+        }
+        let token = match token {
+            Some(_) if is_app => Some(app_token(&admin, &options.app)?),
+            token => token,
+        };
 
         let mut regions = std::collections::BTreeMap::<String, Vec<_>>::new();
         let cluster = admin.patiently(|admin| admin.get("/v1/cluster"))?;
@@ -87,8 +112,7 @@ impl Tidewater {
             let text = |field: &str| node[field].as_str().unwrap_or_default().to_owned();
             let wanted = options.only.is_empty() || options.only.contains(&text("region"));
             if node["role"] == "edge" && wanted {
-                let endpoint =
-                    Endpoint::new(&text("url"), token.as_deref(), options.ca.as_deref())?;
+                let endpoint = Endpoint::new(&text("url"), token.as_deref(), ca.as_deref())?;
                 regions.entry(text("region")).or_default().push(endpoint);
             }
         }
@@ -96,14 +120,19 @@ impl Tidewater {
         let layout = Layout {
             prefix: format!("w{:08x}", seed as u32),
             regions: regions.into_iter().collect(),
-            statements: options.traffic.statements(Dialect::Sqlite),
+            statements: options.traffic().statements(Dialect::Sqlite),
+            has_keys: is_app,
             shunned: Default::default(),
         };
-        Ok(Self { own, admin, app: options.app.clone(), layout: Arc::new(layout) })
+        Ok(Self { own, secure, admin, app: options.app.clone(), layout: Arc::new(layout) })
     }
 
     pub fn load(&self, fleet: &Fleet, threads: usize) -> Result<()> {
-        self.admin.persistently(|admin| admin.publish(&self.app, 1, &migration()))?;
+        if fleet.is_app() {
+            (2..=app::FIRST_VERSION).try_for_each(|version| self.release(fleet, version))?;
+        } else {
+            self.admin.persistently(|admin| admin.publish(&self.app, 1, &migration()))?;
+        }
         let describe = |db| {
             let region = &self.layout.regions[self.layout.region_of(db)].0;
             json!({"name": format!("{}-{db}", self.layout.prefix), "region": region, "app": self.app})
@@ -120,9 +149,12 @@ impl Tidewater {
             creating.into_iter().try_for_each(|thread| thread.join().expect("a creating thread"))
         })?;
         // Ignoring rows that are there makes a load safe to repeat.
-        let inserts = TABLES.map(|t| Kind::Insert.sql(t).replacen("INSERT", "INSERT OR IGNORE", 1));
+        let insert = |table: &Table| Dialect::Sqlite.insert(&table.name, table.written_columns());
+        let inserts = fleet.rows.tables.iter().map(insert);
+        let inserts: Vec<_> =
+            inserts.map(|it| it.replacen("INSERT", "INSERT OR IGNORE", 1)).collect();
         self.for_each_database(fleet, threads, async |edges, db| {
-            let rows = (0..TABLES.len()).flat_map(|table| {
+            let rows = (0..inserts.len()).flat_map(|table| {
                 let sql = inserts[table].as_str();
                 fleet.preloaded_rows(db, table).map(move |row| (sql, row))
             });
@@ -140,44 +172,76 @@ impl Tidewater {
 
     /// Returns how many rows differ from what was acknowledged.
     pub fn audit_homes(&self, fleet: &Fleet, threads: usize) -> Result<u64> {
-        let sql = TABLES.map(|table| {
-            let changed = "WHERE revision <> 1 OR id >= ?1 ORDER BY id";
+        let sql = fleet.rows.tables.iter().map(|table| {
+            let (name, order) = (&table.name, table.order());
+            let columns = table.written_columns().collect::<Vec<_>>().join(", ");
+            let changed = format!("WHERE revision <> 1 OR {order} >= ?1 ORDER BY {order}");
             [
-                format!("SELECT {COLUMNS} FROM {table} {changed}"),
-                format!("SELECT count(*) FROM {table}"),
+                format!("SELECT {columns} FROM {name} {changed}"),
+                format!("SELECT count(*) FROM {name}"),
             ]
         });
-        self.for_each_database(fleet, threads, async |edges, db| {
-            let statements = sql.iter().enumerate().flat_map(|(table, [changed, count])| {
-                let preloaded = Cell::Integer(fleet.preloaded(db, table).into());
+        let sql: Vec<_> = sql.enumerate().collect();
+        let audit_tables = async |edges: &Edges, db, tables: &[(usize, [String; 2])]| {
+            let statements = tables.iter().flat_map(|(table, [changed, count])| {
+                let preloaded = Cell::Integer(fleet.preloaded(db, *table).into());
                 [(changed.as_str(), vec![preloaded]), (count.as_str(), Vec::new())]
             });
             let audit = |answers: Vec<Answer<'_>>| {
-                let audit_table = |table: usize| match answers[2 * table + 1].rows[0][0] {
-                    Cell::Integer(count) => fleet.audit(db, table, &answers[2 * table].rows, count),
+                let audit_table = |(at, (table, _)): (usize, &(usize, _))| match answers[2 * at + 1]
+                    .rows[0][0]
+                {
+                    Cell::Integer(count) => fleet.audit(db, *table, &answers[2 * at].rows, count),
                     _ => 1,
                 };
-                (0..TABLES.len()).map(audit_table).sum()
+                tables.iter().enumerate().map(audit_table).sum::<u64>()
             };
             edges.insist(db, &hrana::encode(statements), audit).await
+        };
+        self.for_each_database(fleet, threads, async |edges, db| {
+            let mut wrong = 0;
+            for tables in sql.chunks(TABLES_PER_AUDIT) {
+                wrong += audit_tables(edges, db, tables).await?;
+            }
+            Ok(wrong)
         })
     }
 
     /// Returns how many tables' live rows or histories differ from `totals`.
-    pub fn audit_lake(&self, totals: &[Totals]) -> Result<u64> {
+    pub fn audit_lake(&self, fleet: &Fleet, totals: &[Totals]) -> Result<u64> {
+        let (columns, ours) = (Totals::SQL, format!("WHERE _db LIKE '{}-%'", self.layout.prefix));
+        let mut checks = Vec::new();
+        for (table, totals) in fleet.rows.tables.iter().zip(totals) {
+            let name = &table.name;
+            checks.push((format!("SELECT {columns} FROM {name} {ours}"), totals.live.to_vec()));
+            let mut history = format!("history.{name} {ours}");
+            if has_gained_a_default(table, fleet.newest_version()) {
+                // An upgrade may show a revision again, but no record shows a row twice.
+                let twice = "GROUP BY _db, _lsn, id HAVING count(*) > 1";
+                checks.push((
+                    format!("SELECT count(*) FROM (SELECT 1 FROM {history} {twice}) t"),
+                    vec![0],
+                ));
+                history = format!("(SELECT DISTINCT _db, id, revision, updated FROM {history}) t");
+            }
+            checks.push((format!("SELECT {columns} FROM {history}"), totals.history.to_vec()));
+        }
+        if fleet.is_app() {
+            checks.push((
+                format!("SELECT count(*) FROM activity {ours}"),
+                vec![fleet.activity(totals)],
+            ));
+        }
         let (at, mut wrong) = (json!(Timestamp::now().to_string()), 0);
-        for (table, totals) in TABLES.iter().zip(totals) {
-            for (schema, sums) in [("", totals.live), ("history.", totals.history)] {
-                let (columns, prefix) = (Totals::SQL, &self.layout.prefix);
-                let sql =
-                    format!("SELECT {columns} FROM {schema}{table} WHERE _db LIKE '{prefix}-%'");
-                let answer =
-                    self.admin.persistently(|admin| admin.query(&self.app, &sql, at.clone()))?;
-                let found = [0, 1, 2].map(|column| answer["rows"][0][column].as_i64().unwrap_or(0));
-                if found != sums {
-                    eprintln!("wrong: {sql} gave {found:?}, and {sums:?} was acknowledged");
-                    wrong += 1;
-                }
+        for (sql, sums) in checks {
+            let answer =
+                self.admin.persistently(|admin| admin.query(&self.app, &sql, at.clone()))?;
+            let found =
+                (0..sums.len()).map(|column| answer["rows"][0][column].as_i64().unwrap_or(0));
+            let found: Vec<_> = found.collect();
+            if found != sums {
+                eprintln!("wrong: {sql} gave {found:?}, and {sums:?} was acknowledged");
+                wrong += 1;
             }
         }
         Ok(wrong)
@@ -185,11 +249,16 @@ impl Tidewater {
 
     /// Has our own cluster compact the preload now, and not half a minute into a run.
     pub fn digest(&self) -> Result<()> {
-        if self.own.is_some() {
+        if self.own.is_some() || self.secure.is_some() {
             self.lag_seconds()?;
             self.admin.persistently(|admin| admin.post("/v1/lake/compact", json!({})))?;
         }
         Ok(())
+    }
+
+    /// Loading and auditing aren't timed, so they go without S3's delays.
+    pub fn set_store_slow(&self, is_slow: bool) {
+        self.secure.iter().flat_map(|it| &it.distant_store).for_each(|it| it.set_slow(is_slow));
     }
 
     pub fn lake_status(&self) -> Result<serde_json::Value> {
@@ -226,6 +295,26 @@ impl Tidewater {
     }
 }
 
+/// An app server has one token for all of its app's databases.
+fn app_token(admin: &Client, app: &str) -> Result<String> {
+    let reply = admin.persistently(|admin| admin.post("/v1/tokens", json!({"app": app})))?;
+    Ok(reply["token"].as_str().context("a token")?.into())
+}
+
+/// Publishes one of the app's versions, and retires those that are too old.
+fn publish(admin: &Client, app: &str, tables: &[Table], version: u32) -> Result<()> {
+    let sql = releases::migration(tables, version, Dialect::Sqlite).join(";\n");
+    let body = json!({"sql": sql, "retire_before": releases::oldest_live(version)});
+    admin.persistently(|it| it.put(&format!("/v1/apps/{app}/versions/{version}"), body.clone()))?;
+    Ok(())
+}
+
+/// Whether a release since the load has given the table's rows a new column with a default.
+fn has_gained_a_default(table: &Table, newest_version: u32) -> bool {
+    let shipped = app::FIRST_VERSION + 1..=newest_version;
+    table.extras.iter().any(|it| it.content == Content::Flag && shipped.contains(&it.since))
+}
+
 impl Target for Tidewater {
     type Client = Edges;
 
@@ -234,9 +323,28 @@ impl Target for Tidewater {
     }
 
     fn cpu_seconds(&self) -> Vec<(String, f64)> {
+        if let Some(nodes) = &self.secure {
+            return nodes.cpu_seconds();
+        }
         let nodes = self.own.iter().flat_map(Cluster::nodes);
         let role = |node: &tidewater_dev::Node| format!("{:?}", node.role).to_lowercase();
         nodes.filter_map(|node| Some((role(&node), cpu::tree_seconds(node.pid?)))).collect()
+    }
+
+    fn device_bytes(&self) -> u64 {
+        self.secure.as_ref().map_or(0, Nodes::device_bytes)
+    }
+
+    fn data_folders(&self) -> Vec<PathBuf> {
+        self.secure.iter().flat_map(Nodes::edge_folders).collect()
+    }
+
+    fn release(&self, fleet: &Fleet, version: u32) -> Result<()> {
+        publish(&self.admin, &self.app, &fleet.rows.tables, version)
+    }
+
+    fn read_the_past(&self, fleet: &Fleet, stop: &Stop) -> Result<PastReads> {
+        self.support(fleet, stop)
     }
 
     /// The worse of what the lake reports, and how long the present takes to become readable.
@@ -255,24 +363,36 @@ pub struct Edges {
 }
 
 impl Edges {
-    /// Posts to a random node of the database's first region.
+    /// Posts to a random node of the database's first region. `view` is empty, or the rest of the
+    /// database's URL.
     async fn post<T>(
         &self,
-        db: u32,
+        (db, view): (u32, &str),
+        key: Option<uuid::Uuid>,
         body: &[u8],
         on_outcome: impl FnOnce(Result<Vec<Answer<'_>>, Failure>) -> T,
     ) -> T {
         let (region, prefix) = (self.layout.region_of(db), &self.layout.prefix);
         let pool = &self.pools[region][self.layout.pick_edge(region)];
-        let path = format_args!("/db/{prefix}-{db}/v2/pipeline");
-        pool.post(path, body, |reply| on_outcome(reply.and_then(hrana::decode))).await
+        let path = format_args!("/db/{prefix}-{db}/{view}v2/pipeline");
+        pool.post_with_key(path, key, body, |reply| on_outcome(reply.and_then(hrana::decode))).await
     }
 
     /// Repeats a request that is safe to repeat until it succeeds.
     async fn insist<T>(&self, db: u32, body: &[u8], read: impl Fn(Vec<Answer>) -> T) -> Result<T> {
+        self.insist_on(db, "", body, read).await
+    }
+
+    async fn insist_on<T>(
+        &self,
+        db: u32,
+        view: &str,
+        body: &[u8],
+        read: impl Fn(Vec<Answer>) -> T,
+    ) -> Result<T> {
         let deadline = Instant::now() + LONGEST_WAIT;
         loop {
-            match self.post(db, body, |outcome| outcome.map(&read)).await {
+            match self.post((db, view), None, body, |outcome| outcome.map(&read)).await {
                 Ok(value) => return Ok(value),
                 Err(failure) if Instant::now() > deadline => bail!("database {db}: {failure:?}"),
                 Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
@@ -294,7 +414,10 @@ impl traffic::Client for Edges {
             1 => hrana::encode([step(request)]),
             _ => hrana::encode_transaction(request.steps().map(step)),
         };
-        self.post(request.place.db, &body, |outcome| {
+        let view = request.version.map(|version| format!("schema/{version}/")).unwrap_or_default();
+        let key = || uuid::Builder::from_random_bytes(rand::random()).into_uuid();
+        let key = (self.layout.has_keys && request.is_write()).then(key);
+        self.post((request.place.db, &view), key, &body, |outcome| {
             on_outcome(outcome.map(|mut answers| Answer {
                 affected: answers.iter().map(|answer| answer.affected).sum(),
                 ..answers.pop().unwrap_or_default()

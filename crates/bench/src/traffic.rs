@@ -1,6 +1,7 @@
 //! Open-loop traffic: requests fall due at random whatever the server does, and are timed from
 //! then.
 
+use crate::app;
 use crate::fleet::{Answer, Failure, Fleet, Request};
 use crate::orm::{self, Dialect};
 use crate::rows::{Kind, TABLES};
@@ -12,6 +13,7 @@ use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::os::fd::OwnedFd;
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Barrier};
@@ -27,10 +29,11 @@ const WARM_UP_SECONDS: u64 = 15;
 /// The p99 of writes, and that of reads, must be within this.
 pub const P99_LIMIT: Duration = Duration::from_millis(10);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Traffic {
+    /// A real app: 120 tables, releases, more data than memory, TLS, tokens and idempotency keys
+    App,
     /// Fifteen short statements, each about one row or three
-    #[default]
     Plain,
     /// Dozens of long statements, with joins, pages of 30 rows and small transactions
     Orm,
@@ -40,6 +43,7 @@ impl Traffic {
     pub(crate) fn statements(self, dialect: Dialect) -> Vec<String> {
         let plain = TABLES.iter().flat_map(|table| Kind::ALL.map(|kind| kind.sql(table)));
         match (self, dialect) {
+            (Self::App, _) => app::statements::all(&app::tables(), dialect),
             (Self::Orm, _) => orm::statements(dialect),
             (_, Dialect::Sqlite) => plain.collect(),
             (_, Dialect::Postgres) => {
@@ -50,6 +54,7 @@ impl Traffic {
 
     fn next(self, fleet: &Fleet, random: &mut SmallRng, is_write: bool) -> Request {
         match self {
+            Self::App => app::next(fleet, random, is_write),
             Self::Plain => fleet.next(random, is_write),
             Self::Orm => orm::next(fleet, random, is_write),
         }
@@ -68,6 +73,50 @@ pub trait Target: Sync {
 
     /// How far behind the changes' consumer is. It may wait to find out.
     fn lag_seconds(&self) -> Result<f64>;
+
+    /// What its server processes have read from disks so far.
+    fn device_bytes(&self) -> u64 {
+        0
+    }
+
+    /// Where its servers keep the rows that they serve. Empty if they are out of sight.
+    fn data_folders(&self) -> Vec<PathBuf> {
+        Vec::new()
+    }
+
+    /// Ships one of the app's versions.
+    fn release(&self, _fleet: &Fleet, _version: u32) -> Result<()> {
+        anyhow::bail!("this run takes no releases")
+    }
+
+    /// Reads the app's past until `stop`, if the system keeps one.
+    fn read_the_past(&self, _fleet: &Fleet, _stop: &Stop) -> Result<PastReads> {
+        Ok(PastReads::default())
+    }
+}
+
+#[derive(Default)]
+pub struct PastReads {
+    pub times: Vec<Duration>,
+    pub wrong: u64,
+}
+
+/// Tells the threads beside a run that it is over.
+#[derive(Default)]
+pub struct Stop(parking_lot::Mutex<bool>, parking_lot::Condvar);
+
+impl Stop {
+    pub fn now(&self) {
+        *self.0.lock() = true;
+        self.1.notify_all();
+    }
+
+    /// Waits for the stop, up to `time`.
+    pub fn comes_within(&self, time: Duration) -> bool {
+        let mut has_come = self.0.lock();
+        self.1.wait_while_for(&mut has_come, |has_come| !*has_come, time);
+        *has_come
+    }
 }
 
 pub trait Client {
@@ -183,6 +232,7 @@ pub struct Outcome {
     /// Until the last of them was answered.
     pub elapsed: Duration,
     pub cpu_seconds: BTreeMap<String, f64>,
+    pub device_bytes: u64,
     pub gave_up: bool,
 }
 
@@ -210,11 +260,12 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
         let sending = scope.spawn(|| on_threads(load.threads, send));
         all.wait();
         std::thread::sleep(warm_up);
-        let (start, before) = (Instant::now(), target.cpu_seconds());
+        let (start, before, read) = (Instant::now(), target.cpu_seconds(), target.device_bytes());
         all.wait();
         let gave_up = load.gives_up && slow.are_too_many(&load);
         let elapsed = start.elapsed().max(if gave_up { Duration::ZERO } else { load.time });
-        let after = target.cpu_seconds();
+        let (after, device_bytes) =
+            (target.cpu_seconds(), target.device_bytes().saturating_sub(read));
         all.wait();
 
         let mut cpu_seconds = BTreeMap::new();
@@ -230,7 +281,7 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
             seconds[0].wrong += warming.iter().map(|tally| tally.wrong).sum::<u64>();
         }
         seconds.truncate(elapsed.as_secs() as usize + 1);
-        Ok(Outcome { seconds, elapsed, cpu_seconds, gave_up })
+        Ok(Outcome { seconds, elapsed, cpu_seconds, device_bytes, gave_up })
     })
 }
 

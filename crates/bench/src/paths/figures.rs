@@ -1,5 +1,6 @@
 //! Times one path: each operation's latency, and the servers' CPU until they have digested them all.
 
+use crate::nodes::Nodes;
 use crate::traffic::on_threads;
 use anyhow::Result;
 use serde::Serialize;
@@ -34,6 +35,16 @@ pub trait Servers: Sync {
             *by_role.entry(role).or_default() += seconds;
         }
         Ok(by_role)
+    }
+}
+
+impl Servers for Nodes {
+    fn cpu_seconds(&self) -> Vec<(String, f64)> {
+        self.cpu_seconds()
+    }
+
+    fn catch_up(&self) -> Result<()> {
+        self.catch_up()
     }
 }
 

@@ -2,11 +2,11 @@
 //! first request after it went cold. All go over TLS, with a token.
 
 use super::figures::Figures;
-use super::nodes::{APP, Nodes, REGION};
 use super::sessions::{Session, post};
 use super::work::{Work, Workspace};
 use super::{CLIENTS, Plan};
 use crate::http::Pool;
+use crate::nodes::{APP, Nodes, REGION};
 use crate::traffic::on_threads;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};

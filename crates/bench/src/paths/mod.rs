@@ -6,20 +6,20 @@
 
 mod figures;
 mod firsts;
-mod nodes;
 mod sessions;
 mod work;
 
 use crate::Options;
 use crate::fleet::Fleet;
+use crate::nodes::{APP, Nodes, Setup};
 use crate::postgres::Postgres;
 use crate::rows::{Rows, migration};
+use crate::traffic::Traffic;
 use crate::traffic::{Target, on_threads};
 use anyhow::Result;
 use clap::builder::PossibleValuesParser;
 use figures::{Figures, Servers};
 use firsts::Firsts;
-use nodes::{APP, Nodes};
 use parking_lot::Mutex;
 use sessions::Session;
 use std::process::ExitCode;
@@ -75,9 +75,11 @@ pub fn run(options: &Options, seed: u64) -> Result<ExitCode> {
     figures.extend(firsts.measure(&mut nodes)?);
     drop(nodes);
     if has_common_paths && options.against.is_some() {
-        figures.extend(
-            plan.on_postgres(&Postgres::start_loaded(&Fleet::new(seed, 1, 0), options.traffic)?)?,
-        );
+        figures.extend(plan.on_postgres(&Postgres::start_loaded(
+            &Fleet::new(seed, 1, 0),
+            Traffic::Plain,
+            Default::default(),
+        )?)?);
     }
     if options.json {
         println!("{}", serde_json::json!({"seed": seed, "paths": figures}));
@@ -86,7 +88,7 @@ pub fn run(options: &Options, seed: u64) -> Result<ExitCode> {
 }
 
 fn start(secure: bool) -> Result<Nodes> {
-    let nodes = Nodes::start(secure)?;
+    let nodes = Nodes::start(Setup { secure, ..Setup::default() })?;
     nodes.admin.persistently(|admin| admin.publish(APP, 1, &migration()))?;
     nodes.admin.persistently(|admin| admin.create_all(&firsts::describe(0..CLIENTS as u32)))?;
     Ok(nodes)

@@ -7,7 +7,8 @@ use super::work::{Step, Trip, Workspace};
 use crate::fleet::Answer;
 use crate::hrana::answers;
 use crate::http::{Endpoint, Pool, Stream};
-use crate::postgres::{cells, parameters, with_workspace};
+use crate::postgres::with_workspace;
+use crate::postgres_values::{cells, run};
 use crate::rows::Cell;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{SinkExt, StreamExt, future::try_join_all};
@@ -128,13 +129,11 @@ async fn in_postgres(
         values.push(args.iter().cloned().chain(workspace).collect::<Vec<_>>());
     }
     let (prepared, start) = (&*prepared, Instant::now());
-    let results = try_join_all(trip.iter().zip(&values).map(async |(step, values)| {
-        let (statement, values) = (&prepared[&step.sql], parameters(values));
-        match statement.columns() {
-            [] => client.execute(statement, &values).await.map(|n| (Vec::new(), n)),
-            _ => client.query(statement, &values).await.map(|rows| (rows, 0)),
-        }
-    }));
+    let results = try_join_all(
+        trip.iter()
+            .zip(&values)
+            .map(async |(step, values)| run(client, &prepared[&step.sql], values).await),
+    );
     let (results, took) = (results.await?, start.elapsed());
     let answers = results.iter().map(|(rows, affected)| {
         let rows = rows.iter().map(cells).collect();

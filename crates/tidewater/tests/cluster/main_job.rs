@@ -26,12 +26,23 @@ fn bench(arguments: &[&str]) -> impl FnOnce() -> Value + use<> {
 
 #[test]
 fn the_benchmark_reports_its_figures_with_nothing_wrong() {
-    let report = bench(&["--seconds", "3"])();
+    let report = bench(&["--seconds", "3", "--traffic", "plain"])();
     assert_eq!((&report["wrong"], &report["unknown"]), (&json!(0), &json!(0)), "{report}");
     for figure in ["writes_per_second", "writes_per_core_second", "ack_p99_ms", "lag_max_seconds"] {
         assert!(report[figure].as_f64().unwrap() > 0.0, "{report}");
     }
     assert!(report["lag_max_seconds"].as_f64().unwrap() < 30.0, "{report}");
+}
+
+#[test]
+fn the_real_app_gets_right_answers_through_two_releases_as_postgres_does() {
+    let report = bench(&["--seconds", "12", "--rows", "100", "--against", "postgres"])();
+    assert_eq!((&report["wrong"], &report["postgres_wrong"]), (&json!(0), &json!(0)), "{report}");
+    for run in [&report, &report["postgres"]] {
+        assert_eq!((&run["unknown"], &run["refused"]), (&json!(0), &json!(0)), "{report}");
+        assert_eq!(run["releases_ms"].as_array().unwrap().len(), 2, "{report}");
+    }
+    assert!(report["past_reads"].as_u64().unwrap() > 0, "{report}");
 }
 
 #[test]

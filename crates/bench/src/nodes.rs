@@ -1,15 +1,14 @@
 //! One region's three edges, a lake node and a store on this machine, with or without TLS and
 //! tokens. `tidewater dev` has no TLS, so these are started as an operator would start them.
 
-use super::figures::Servers;
-use crate::cpu;
+use crate::cores::Cores;
+use crate::distant_store::DistantStore;
 use crate::http::Endpoint;
+use crate::{cpu, files};
 use anyhow::{Context, Result, bail};
-use rustix::fs::{Advice, fadvise};
 use serde_json::json;
-use std::fs::File;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::path::PathBuf;
+use std::process::{Child, Stdio};
 use std::time::Duration;
 use tidewater_auth::{Authority, Scope};
 use tidewater_dev::Client;
@@ -25,10 +24,25 @@ pub struct Nodes {
     /// In the order of the configuration's nodes.
     processes: Vec<Process>,
     config: ClusterConfig,
+    setup: Setup,
+    pub distant_store: Option<DistantStore>,
     pub admin: Client,
     pub admin_token: Option<String>,
     _ports: Ports,
     folder: tempfile::TempDir,
+}
+
+#[derive(Default)]
+pub struct Setup {
+    /// TLS and tokens.
+    pub secure: bool,
+    /// Puts a [`DistantStore`] before the store of a secure cluster.
+    pub has_distant_store: bool,
+    /// Another build of Tidewater.
+    pub program: Option<PathBuf>,
+    pub cores: Cores,
+    /// The table `edge` of cluster.toml.
+    pub edge: toml::Table,
 }
 
 /// A node ends when its standard input is closed, which waiting does.
@@ -41,22 +55,38 @@ impl Drop for Process {
 }
 
 impl Nodes {
-    pub fn start(secure: bool) -> Result<Self> {
+    pub fn start(setup: Setup) -> Result<Self> {
+        let secure = setup.secure;
         let folder = tempfile::Builder::new().prefix("tidewater-").tempdir()?;
         let edges = (1..=3).map(|n| (format!("edge-{n}"), Role::Edge, REGION));
         let central = [("lake", Role::Lake), ("store", Role::Store)];
         let central = central.map(|(name, role)| (name.into(), role, LAKE_REGION));
-        let (mut config, _ports) = loopback::cluster(folder.path(), edges.chain(central))?;
+        let (mut config, mut ports) = loopback::cluster(folder.path(), edges.chain(central))?;
         if secure {
             config = ClusterConfig::of_nodes(config.nodes, config.keys, None);
         }
-        std::fs::write(folder.path().join("cluster.toml"), toml::to_string(&config)?)?;
         tidewater_dev::make_keys(&config)?;
+        let mut distant_store = None;
+        if setup.has_distant_store {
+            let (store, port) = (config.nodes.last().expect("the store").clone(), ports.take()?);
+            distant_store = Some(DistantStore::start(&config, &store, port)?);
+            config.store.endpoints = vec![config.url(&NodeConfig { port, ..store })];
+        }
+        std::fs::write(folder.path().join("cluster.toml"), settings(&config, &setup.edge)?)?;
         let token = Authority::from_folder(&config.keys)?.issue(Scope::Admin, None).0;
         let admin_token = secure.then_some(token);
         let admin = Client::trusting(&config.url(&config.nodes[0]), authority(&config).as_deref())?;
         let admin = admin_token.iter().fold(admin, |admin, token| admin.with_token(token));
-        let mut nodes = Self { processes: Vec::new(), config, admin, admin_token, _ports, folder };
+        let mut nodes = Self {
+            processes: Vec::new(),
+            config,
+            setup,
+            distant_store,
+            admin,
+            admin_token,
+            _ports: ports,
+            folder,
+        };
         nodes.processes =
             nodes.config.nodes.iter().map(|it| nodes.spawn(it)).collect::<Result<_>>()?;
         nodes.wait_until_ready()?;
@@ -64,7 +94,8 @@ impl Nodes {
     }
 
     fn spawn(&self, node: &NodeConfig) -> Result<Process> {
-        let mut command = Command::new(std::env::current_exe()?);
+        let program = self.setup.program.clone().map_or_else(std::env::current_exe, Ok)?;
+        let mut command = self.setup.cores.command(program);
         command.args(["node", tidewater_dev::END_WITH_PARENT, "--name", &node.name, "--config"]);
         command.arg(self.folder.path().join("cluster.toml")).env("TIDEWATER_LOG", "error");
         Ok(Process(command.stdin(Stdio::piped()).spawn()?))
@@ -119,27 +150,46 @@ impl Nodes {
         let edges = self.urls().len();
         drop(self.processes.drain(..edges));
         for (index, edge) in self.config.with_role(Role::Edge).enumerate() {
-            forget_files(&edge.dir)?;
+            files::forget(&edge.dir)?;
             self.processes.insert(index, self.spawn(edge)?);
         }
         self.wait_until_ready()?;
         // Every group has a leader once the lake can be read at the present.
         self.catch_up()
     }
-}
 
-impl Servers for Nodes {
-    fn cpu_seconds(&self) -> Vec<(String, f64)> {
+    pub fn authority(&self) -> Option<PathBuf> {
+        authority(&self.config)
+    }
+
+    pub fn edge_folders(&self) -> Vec<PathBuf> {
+        self.config.with_role(Role::Edge).map(|edge| edge.dir.clone()).collect()
+    }
+
+    pub fn device_bytes(&self) -> u64 {
+        self.processes.iter().map(|process| cpu::tree_device_bytes(process.0.id())).sum()
+    }
+
+    pub fn cpu_seconds(&self) -> Vec<(String, f64)> {
         let role = |node: &NodeConfig| format!("{:?}", node.role).to_lowercase();
         let nodes = self.config.nodes.iter().zip(&self.processes);
         nodes.map(|(node, process)| (role(node), cpu::tree_seconds(process.0.id()))).collect()
     }
 
-    fn catch_up(&self) -> Result<()> {
+    /// Returns once the lake has every write so far.
+    pub fn catch_up(&self) -> Result<()> {
         let now = json!(Timestamp::now().to_string());
         self.admin.persistently(|admin| admin.query(APP, "SELECT 1", now.clone()))?;
         Ok(())
     }
+}
+
+/// Only what differs from the defaults, so that other builds of Tidewater can read it.
+fn settings(config: &ClusterConfig, edge: &toml::Table) -> Result<String> {
+    let mut settings = toml::Table::try_from(config)?;
+    settings.retain(|key, _| ["catalog", "keys", "dev", "store", "node"].contains(&key));
+    settings.insert("edge".into(), edge.clone().into());
+    Ok(toml::to_string(&settings)?)
 }
 
 fn authority(config: &ClusterConfig) -> Option<PathBuf> {
@@ -151,14 +201,4 @@ fn checkpoints(edge: &Client) -> u64 {
     let mut lines = metrics.as_str().unwrap_or_default().lines();
     let line = lines.find(|line| line.starts_with("tidewater_checkpoints_total"));
     line.and_then(|line| line.rsplit(' ').next()?.parse().ok()).unwrap_or(0)
-}
-
-fn forget_files(path: &Path) -> Result<()> {
-    if path.is_dir() {
-        return std::fs::read_dir(path)?.try_for_each(|entry| forget_files(&entry?.path()));
-    }
-    let file = File::open(path)?;
-    // The kernel keeps what it has yet to write.
-    file.sync_data()?;
-    Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
 }
