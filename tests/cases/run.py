@@ -7,6 +7,7 @@ import argparse
 import json
 import math
 import os
+import re
 import subprocess
 import sys
 import tomllib
@@ -21,6 +22,7 @@ from harness import SKIPPED, Cluster, Failure, Json, Rows, cluster, finish, now
 
 HERE = Path(__file__).resolve().parent
 KITS = HERE / "kits"
+CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 
 
 @dataclass(frozen=True)
@@ -149,6 +151,17 @@ def everything(
             yield from outcomes
 
 
+def unlisted(words: Sequence[str]) -> list[str]:
+    """Words that pick just those of the picked scripts that CI doesn't run."""
+    listed = {
+        f"{file.stem}/{name}"
+        for file in CI_LISTS.glob("*.rs")
+        for name in re.findall(r"^ +(\w+)", file.read_text(), re.MULTILINE)
+    }
+    names = [name_of(file) for file in HERE.glob("*/*.py") if file.parent != KITS]
+    return [f"={name}" for name in names if name not in listed and is_picked(name, words)]
+
+
 def show(outcomes: Iterable[Outcome]) -> list[Outcome]:
     """Prints a line for each that doesn't hold, as it comes, and returns them all."""
     seen = []
@@ -171,6 +184,10 @@ if __name__ == "__main__":
     parser.add_argument("words", nargs="*")
     parser.add_argument("--jobs", type=int, default=1, help="cases to run at once")
     parser.add_argument("--verbose", action="store_true", help="show all that scripts print")
+    parser.add_argument("--unlisted", action="store_true", help="only cases that CI leaves out")
     options = parser.parse_args()
-    seen = show(everything(options.words, jobs=options.jobs, verbose=options.verbose))
+    picked = unlisted(options.words) if options.unlisted else options.words
+    if options.unlisted and not picked:
+        parser.error("CI runs every case that those words pick")
+    seen = show(everything(picked, jobs=options.jobs, verbose=options.verbose))
     finish(bool(seen) and all(o.holds or o.kind == "skipped" for o in seen), count(seen))

@@ -301,7 +301,7 @@ fn catch_each(lies: &[(Promise, Doctor)], honest: &Path) {
 }
 
 #[test]
-#[ignore = "needs MinIO: scripts/test-minio runs it"]
+#[ignore = "needs MinIO: scripts/test runs it if it can"]
 fn every_promise_holds_under_faults_with_the_lake_in_minio() {
     run(&mut TempDir::new().unwrap(), &["--plain", "--minio"]);
 }
