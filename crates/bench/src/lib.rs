@@ -60,6 +60,9 @@ pub struct Options {
     /// Run the peer and not Tidewater, to give each its own rate
     #[arg(long, requires = "against")]
     peer_only: bool,
+    /// The peer's connections [default: the best of 32, 64, 128 and 256]
+    #[arg(long, requires = "against", value_name = "N", value_parser = value_parser!(u16).range(1..=512))]
+    peer_connections: Option<u16>,
     /// The kind of statements to send [default: app, or plain with --url, --regions, --scenario or --evacuate]
     #[arg(long, value_enum)]
     traffic: Option<Traffic>,
@@ -324,18 +327,10 @@ impl Options {
         let target = Postgres::start_loaded(fleet, self.traffic(), setup)?;
         let mut driver = self.driver(&target, fleet);
         driver.settle()?;
-        let rate = self.rate.map_or_else(|| driver.highest_trial(), |rate| Ok(rate.into()))?;
-        let mut trials = Vec::new();
-        for connections in POSTGRES_CONNECTIONS {
-            eprintln!("  with {connections} connections:");
-            target.connections.store(connections, Ordering::Relaxed);
-            trials.push((driver.trial(rate)?, connections));
-        }
-        let merit = |run: &Measurement| {
-            (run.is_promising(), run.writes_per_core_second.unwrap_or(0.0) as u64)
+        let best = match self.peer_connections {
+            Some(connections) => connections.into(),
+            None => self.best_connections(&mut driver)?,
         };
-        let best = trials.iter().max_by_key(|(run, _)| merit(run)).expect("some trials").1;
-        eprintln!("  {best} connections did best");
         target.connections.store(best, Ordering::Relaxed);
         let postgres = self.measure(&mut driver)?;
         let rates = ours.writes_per_core_second.zip(postgres.writes_per_core_second);
@@ -350,6 +345,22 @@ impl Options {
             postgres_connections: best,
             postgres_wrong,
         })
+    }
+
+    fn best_connections(&self, driver: &mut Driver<Postgres>) -> Result<usize> {
+        let rate = self.rate.map_or_else(|| driver.highest_trial(), |rate| Ok(rate.into()))?;
+        let mut trials = Vec::new();
+        for connections in POSTGRES_CONNECTIONS {
+            eprintln!("  with {connections} connections:");
+            driver.target.connections.store(connections, Ordering::Relaxed);
+            trials.push((driver.trial(rate)?, connections));
+        }
+        let merit = |run: &Measurement| {
+            (run.is_promising(), run.writes_per_core_second.unwrap_or(0.0) as u64)
+        };
+        let best = trials.iter().max_by_key(|(run, _)| merit(run)).expect("some trials").1;
+        eprintln!("  {best} connections did best");
+        Ok(best)
     }
 
     fn measure(&self, driver: &mut Driver<impl Target>) -> Result<Measurement> {

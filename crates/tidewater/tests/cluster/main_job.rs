@@ -36,7 +36,8 @@ fn the_benchmark_reports_its_figures_with_nothing_wrong() {
 
 #[test]
 fn the_real_app_gets_right_answers_through_two_releases_as_postgres_does() {
-    let report = bench(&["--seconds", "12", "--rows", "100", "--against", "postgres"])();
+    let peer = ["--against", "postgres", "--peer-connections", "8"];
+    let report = bench(&[&["--seconds", "12", "--rows", "100"], &peer[..]].concat())();
     assert_eq!((&report["wrong"], &report["postgres_wrong"]), (&json!(0), &json!(0)), "{report}");
     for run in [&report, &report["postgres"]] {
         assert_eq!((&run["unknown"], &run["refused"]), (&json!(0), &json!(0)), "{report}");
