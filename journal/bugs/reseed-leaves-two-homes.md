@@ -6,6 +6,6 @@
 
 **Fix.** It also looks into a group that holds an unsealed copy of which another group has a later epoch (`history/src/reseed/outranked.rs`). A move that is under way has sealed its copy, and stops no group.
 
-**Limits.** Until that reseed, both serve: that is the known issue of a group whose lost writes no other node had heard of. So is an old copy of a database that no other group holds any more.
+**Since then** [a move leaves its source's mark with the catalog](region-put-back-serves-a-deleted-database.md), so such a group stops by itself if it can reach that.
 
 **Test.** `wrong_reseed_leaves_two_homes_after_a_lost_move`.

@@ -9,3 +9,7 @@ CREATE TABLE leases (
 
 -- By the catalog's clock, when the last lease of a group that is written off has run out.
 ALTER TABLE groups ADD COLUMN leases_end INTEGER;
+
+-- Each reseed that replaced the lake's copy of the catalog, by its record's time, once that copy has
+-- been merged into this one.
+CREATE TABLE merges (reseeded_at INTEGER PRIMARY KEY) STRICT;

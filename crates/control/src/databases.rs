@@ -107,6 +107,15 @@ pub(crate) struct Filter {
     limit: Option<u32>,
 }
 
+fn advancing(databases: &[DbId], from: State, to: State) -> Sql {
+    let sql = Sql::new(
+        "UPDATE databases SET state = ?1, hidden = hidden AND ?1 != 'live',
+            since = iif(?1 = 'loading', max(since, ?2), ?2)
+         WHERE id IN (SELECT value FROM json_each(?3)) AND state = ?4 RETURNING 1",
+    );
+    sql.bind(to).bind(Timestamp::now()).bind(json(&databases)).bind(from)
+}
+
 impl Control {
     pub async fn describe(&self, name: &str) -> Result<Described> {
         self.describe_entry(&self.entry(name).await?).await
@@ -239,7 +248,9 @@ impl Control {
         let mut home = self.router().home(entry.db, &entry.home);
         self.router().call_home(&mut home, GroupCall::Delete(entry.db), Timeouts::SQL).await?;
         self.router().forget(&entry.name);
-        self.advance(&[entry.db], State::Deleting, State::Deleted).await.map(drop)
+        let mark = self.mark_of(home.group()).await?;
+        let deleted = advancing(&[entry.db], State::Deleting, State::Deleted);
+        self.catalog().write([mark, deleted]).await.map(drop)
     }
 
     /// Moves those of `databases` that are in one state to another, and says how many were.
@@ -252,13 +263,7 @@ impl Control {
         if databases.is_empty() {
             return Ok(0);
         }
-        let sql = Sql::new(
-            "UPDATE databases SET state = ?1, hidden = hidden AND ?1 != 'live',
-                since = iif(?1 = 'loading', max(since, ?2), ?2)
-             WHERE id IN (SELECT value FROM json_each(?3)) AND state = ?4 RETURNING 1",
-        );
-        let sql = sql.bind(to).bind(Timestamp::now()).bind(json(&databases)).bind(from);
-        Ok(self.catalog().write([sql]).await?[0].len())
+        Ok(self.catalog().write([advancing(databases, from, to)]).await?[0].len())
     }
 
     /// Takes over a page of the creates, loads and deletes in a group whose callers have gone quiet.

@@ -22,6 +22,7 @@ mod leases;
 mod links;
 mod loading;
 mod losses;
+mod merge;
 mod moves;
 mod nodes;
 mod peers;
@@ -44,6 +45,7 @@ pub use http::{Body, Segments};
 pub use leases::LeaseNote;
 pub use loading::Reservation;
 pub use losses::Fate;
+pub use merge::{AuditRow, DeletedDatabase};
 pub use reseed::Listing;
 
 use std::sync::{Arc, OnceLock};

@@ -202,8 +202,9 @@ impl Control {
             count.bind(&hints).bind(&source.region),
             point.bind(&hints),
             strike.bind(json(&ended)).bind(source.group).bind(target),
+            self.mark_of(source.group).await?,
         ];
-        let [_, _, struck] = self.catalog().write(statements).await?;
+        let [_, _, struck, _] = self.catalog().write(statements).await?;
         let struck = struck.into_iter().map(|mut row| (row.get(), row.flag()));
         Ok(struck.filter(|(_, is_shared)| !is_shared).map(|(db, _)| db).collect())
     }

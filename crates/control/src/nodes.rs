@@ -4,14 +4,30 @@ use crate::Control;
 use crate::evacuation::takes_databases;
 use crate::layout::{Layout, MEMBERS, NodeState};
 use futures::future::join_all;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::{NodeConfig, Role};
-use tidewater_model::home::NodeCall;
-use tidewater_model::{Code, NodeId, Result, check_name};
+use tidewater_model::home::{NodeCall, NodeStatus};
+use tidewater_model::{Code, GroupId, NodeId, Result, check_name};
 
 /// How often a node looks for nodes and write-offs that it missed hearing of, and how soon after a failed look.
 const LEARNING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(1));
+
+/// The catalog's voters that are silent or dead, if `node` is one of them and the rest are no majority.
+fn missing_from_the_catalog(
+    node: NodeId,
+    answers: &BTreeMap<NodeId, NodeStatus>,
+) -> Option<Vec<NodeId>> {
+    let logs = answers.values().flat_map(|status| &status.electorates);
+    let logs = logs.filter(|it| it.group == GroupId::CATALOG && !it.sets.concat().is_empty());
+    let is_missing =
+        |id: &NodeId| !answers.contains_key(id) || logs.clone().any(|it| it.dead.contains(id));
+    logs.clone().max_by_key(|it| it.last)?.sets.iter().find_map(|voters| {
+        let missing = Vec::from_iter(voters.iter().copied().filter(is_missing));
+        (missing.contains(&node) && 2 * missing.len() >= voters.len()).then_some(missing)
+    })
+}
 
 impl Control {
     pub(crate) async fn keep_learning_nodes(self) {
@@ -136,6 +152,7 @@ impl Control {
                 "{name} is answering: stop it for good first, or drain it instead"
             )));
         }
+        self.check_catalog_outlives(&node, edges.iter().map(|edge| edge.id).collect()).await?;
         let call = NodeCall::DeclareDead(vec![node.id]);
         join_all(edges.iter().map(|edge| self.call_node(edge.id, &call, Timeouts::STATUS))).await;
         let sql = Sql::new(
@@ -148,6 +165,22 @@ impl Control {
         written.map(drop).map_err(|error| {
             Code::OutcomeUnknown.error(format!("the edges that answer were told, but {error}"))
         })
+    }
+
+    /// No member counts a dead node's vote again. So if the catalog has no majority without this one,
+    /// it might never have another, and could not even record the death.
+    async fn check_catalog_outlives(&self, node: &NodeConfig, others: Vec<NodeId>) -> Result<()> {
+        if self.layout_within(Timeouts::STATUS).await.is_ok() {
+            return Ok(());
+        }
+        let answers = self.survey(others, Vec::new()).await.nodes;
+        let Some(missing) = missing_from_the_catalog(node.id, &answers) else { return Ok(()) };
+        let missing = Vec::from_iter(missing.into_iter().map(|id| self.node_name(id)));
+        Err(Code::Conflict.error(format!(
+            "nothing was changed, as the catalog lacks its members {}, and has no majority without \
+             them: bring back enough of them first",
+            missing.join(", ")
+        )))
     }
 
     /// Whether `node` answers this one, or one of the `askers`.

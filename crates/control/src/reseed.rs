@@ -2,7 +2,7 @@
 
 use crate::Control;
 use crate::databases::State;
-use crate::layout::{GroupState, Layout};
+use crate::layout::{GroupState, Layout, MEMBERS};
 use futures::future::{join_all, try_join_all};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use tidewater_model::config::Role;
 use tidewater_model::home::{
     DatabaseInfo, GroupCall, GroupReply, GroupRoute, GroupStatus, NodeCall, NodeStatus,
 };
-use tidewater_model::lineage::Rift;
+use tidewater_model::lineage::{Rift, Sender};
 use tidewater_model::mend::{Buffered, Mend, Mended};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Result, Timestamp, Version};
@@ -39,6 +39,11 @@ impl Listing {
 
     pub fn is_deleted(&self) -> bool {
         matches!(self.state, State::Deleting | State::Deleted)
+    }
+
+    /// Whether its delete has finished, so that no group holds it.
+    pub fn has_ended(&self) -> bool {
+        self.state == State::Deleted
     }
 
     pub fn is_being_deleted(&self) -> bool {
@@ -297,7 +302,7 @@ impl Control {
         let mut members: Vec<_> = nodes.into_keys().collect();
         members
             .sort_by_key(|id| config.catalog.iter().position(|it| it == id).unwrap_or(usize::MAX));
-        members.truncate(config.catalog.len());
+        members.truncate(MEMBERS);
         let route = GroupRoute { group: GroupId::CATALOG, region: String::new(), members };
         for member in &route.members {
             let region = config.node(*member).map(|it| it.region.clone()).unwrap_or_default();
@@ -329,6 +334,14 @@ impl Control {
             self.check_all_answered(in_lake.first().copied(), &layout, &nodes)?;
         }
         Ok(in_lake)
+    }
+
+    /// What those of these groups that have a leader would say of themselves in a shipment.
+    pub async fn senders_among(&self, groups: &BTreeSet<GroupId>) -> Vec<Sender> {
+        let held = self.survey_edges().await.into_values().flat_map(|node| node.groups);
+        let held = BTreeSet::from_iter(held.filter(|id| groups.contains(id)));
+        let led = self.survey(Vec::new(), Vec::from_iter(held)).await.groups;
+        led.into_values().filter_map(|led| Some(*led.status.sender?)).collect()
     }
 
     /// Whether most edges answer, and none of those has a group of homes.

@@ -1,8 +1,8 @@
 //! The catalog's and the operator's parts in telling a group that has restarted from an old copy.
 //!
 //! The lake knows only of the writes that reached it. While it is late, leaders leave the time of
-//! their last write with the catalog, and an edge that starts reads those marks. The catalog leaves
-//! its own with every other node.
+//! their last write with the catalog, and an edge that starts reads those marks. So does each move
+//! and delete. The catalog leaves its own with every other node.
 
 use crate::Control;
 use futures::future::join_all;
@@ -11,7 +11,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
-use tidewater_model::home::NodeCall;
+use tidewater_model::home::{GroupReply, NodeCall};
+use tidewater_model::mend::{Mend, Mended};
 use tidewater_model::{Code, GroupId, Result, Timestamp};
 
 const MARK_EVERY: Duration = Duration::from_secs(2);
@@ -28,7 +29,24 @@ pub(crate) struct Vouched {
     unreached: Vec<String>,
 }
 
+fn raise_marks(marks: &[(GroupId, Timestamp)]) -> Sql {
+    let sql = Sql::new(
+        "INSERT INTO marks SELECT value->>0, value->>1 FROM json_each(?) WHERE true
+         ON CONFLICT DO UPDATE SET mark = excluded.mark WHERE mark < excluded.mark",
+    );
+    sql.bind(json(&marks))
+}
+
 impl Control {
+    /// A statement that leaves a group's present mark. It goes with each write by which the catalog
+    /// notes that a database has left the group, so a copy from before that stops and never serves it.
+    pub(crate) async fn mark_of(&self, group: GroupId) -> Result<Sql> {
+        match self.mend(group, Mend::Mark).await? {
+            GroupReply::Mended(Mended::Mark(mark)) => Ok(raise_marks(&[(group, mark)])),
+            other => unreachable!("{other:?} in reply to Mark"),
+        }
+    }
+
     /// The catalog's own mark must not queue behind the others, which wait for the catalog.
     pub(crate) async fn read_marks(self) {
         let (is_catalog, is_home) = (|id| id == GroupId::CATALOG, |id| id != GroupId::CATALOG);
@@ -89,13 +107,9 @@ impl Control {
             tokio::spawn(async move { control.share_catalog_mark(mark).await });
         }
         let is_news = |mark: &&(GroupId, _)| mark.0 != GroupId::CATALOG && !left.contains(mark);
-        let news: Vec<_> = status.late_marks.iter().filter(is_news).collect();
+        let news: Vec<_> = status.late_marks.iter().filter(is_news).copied().collect();
         if !news.is_empty() {
-            let sql = Sql::new(
-                "INSERT INTO marks SELECT value->>0, value->>1 FROM json_each(?) WHERE true
-                 ON CONFLICT DO UPDATE SET mark = excluded.mark WHERE mark < excluded.mark",
-            );
-            self.catalog().write([sql.bind(json(&news))]).await?;
+            self.catalog().write([raise_marks(&news)]).await?;
         }
         *left = status.late_marks;
         Ok(())

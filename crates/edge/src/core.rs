@@ -446,7 +446,9 @@ impl Core {
         let electorates = |group: &GroupId| {
             let status = self.env.raft.status(*group)?;
             let last = (status.last.term, status.last.index);
-            Some(Electorates { group: *group, last, sets: status.electorates })
+            let mut dead = status.electorates.concat();
+            dead.retain(|node| self.env.raft.is_dead(*node));
+            Some(Electorates { group: *group, last, sets: status.electorates, dead })
         };
         NodeStatus {
             electorates: self.groups.keys().filter_map(electorates).collect(),

@@ -133,7 +133,7 @@ impl DrillRun<'_> {
     }
 
     fn reseed(&self) -> Result<()> {
-        self.client.persistently(|client| client.post("/v1/lake/reseed", json!({})))?;
+        self.client.persistently(|client| client.post("/v1/lake/reseed", json!({"yes": true})))?;
         self.await_health("after its reseed")
     }
 

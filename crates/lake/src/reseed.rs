@@ -198,6 +198,31 @@ impl Lake {
         Ok(found.into_iter().flatten().map(|it| (it.db, it)).collect())
     }
 
+    /// Each retained state of a database that a reseed has replaced, with that record's time. The
+    /// newest comes first, and the list ends at a reseed whose time is `known`.
+    pub async fn replaced_states(
+        &self,
+        db: DbId,
+        known: &[Timestamp],
+    ) -> Result<Vec<(Timestamp, Database)>> {
+        let (head, mut replaced) = (self.head().await?, Vec::new());
+        let mut later = self.newest_of(&[db]).await?.remove(&db);
+        while let Some(state) = later {
+            let home = self.rows_at(&state, Lane::LOG_TABLE, [log::HOME_ROW].into());
+            let home = home.try_concat().await?.into_iter().find(|it| it.rowid == log::HOME_ROW);
+            let Some(home) = home.filter(|it| !known.contains(&it.time)) else { break };
+            let before = Cut::at(head.at_or_before(SnapshotId(home.snapshot.0 - 1)));
+            if before.snapshot == SnapshotId(0) || head.horizon.check(before).is_err() {
+                break;
+            }
+            later = self.database_at(db, before).await?;
+            if let Some(Event::Reseed(_)) = home.detail()? {
+                replaced.extend(later.clone().map(|state| (home.time, state)));
+            }
+        }
+        Ok(replaced)
+    }
+
     /// `versions` are in order.
     pub async fn add_versions(&self, versions: &[Arc<AppVersion>]) -> Result<()> {
         let apps = self.objects.apps(&*self.head().await?).await?;

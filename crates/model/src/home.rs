@@ -339,6 +339,8 @@ pub struct Electorates {
     /// The term and index at which that log ends.
     pub last: (Term, u64),
     pub sets: Vec<Vec<NodeId>>,
+    /// Those of them that this member has been told are dead.
+    pub dead: Vec<NodeId>,
 }
 
 /// What one member believes about its group.

@@ -41,6 +41,8 @@ pub enum Mend {
     Recover(Vec<Piece>, BTreeMap<DbId, Timestamp>),
     /// Replies `Done`. Stands in for the lake's receipt, which a group that has stopped doesn't get.
     Register { shards: u32, complete_to: Timestamp },
+    /// Replies `Mark`.
+    Mark,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +62,8 @@ pub enum Mended {
     /// How many shards of the lake the group was founded for.
     Shards(u32),
     Recovered(Vec<Recovered>),
+    /// The time of the group's last entry that had a record, or zero if it may be an old copy.
+    Mark(Timestamp),
 }
 
 /// What a group has yet to hear that the lake holds.

@@ -359,7 +359,7 @@ fn a_group_is_lost_by_the_deaths_of_its_voters_and_not_of_those_that_it_should_h
         let mut layout = World::new(&[4], &[]).layout;
         ids(dead).iter().for_each(|id| layout.nodes.get_mut(id).unwrap().state = NodeState::Dead);
         let sets = sets.iter().map(|set| ids(set)).collect();
-        let log = Electorates { group: route.group, last: <_>::default(), sets };
+        let log = Electorates { group: route.group, last: <_>::default(), sets, dead: Vec::new() };
         let status = NodeStatus { electorates: vec![log], ..NodeStatus::default() };
         let answering = (1..=4).filter(|id| !dead.contains(id) && !silent.contains(id));
         layout

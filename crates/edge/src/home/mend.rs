@@ -45,6 +45,11 @@ impl Home<'_> {
             Mend::Shards => {
                 self.report_mended(&call, Mended::Shards(self.replica.buffer.queues.len() as u32));
             }
+            Mend::Mark => {
+                // An old copy's mark would be held against the newest.
+                let mark = self.is_trusted().then(|| self.replica.state.lineage.last_mark());
+                self.report_mended(&call, Mended::Mark(mark.unwrap_or_default()));
+            }
             Mend::Recover(pieces, last_writes) => self.take_pieces(call, pieces, &last_writes),
             Mend::Register { shards, complete_to } => {
                 self.leader.log.advance_clock(complete_to);

@@ -16,6 +16,7 @@ use tidewater_net::{Net, Service};
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const COMPLAIN_EVERY: u64 = 100;
+const COPIES: usize = 3;
 
 async fn call(net: &Net, node: NodeId, call: &NodeCall) -> Option<NodeStatus> {
     net.call::<_, Result<NodeStatus>>(node, Service::Node, call, ANSWER_TIME).await.ok()?.ok()
@@ -26,7 +27,9 @@ pub async fn found_catalog(net: Net) {
         return;
     }
     let config = net.config();
-    if config.with_role(Role::Edge).count() < config.catalog.len() {
+    // Only `tidewater dev` makes smaller clusters on purpose.
+    let least = if config.dev.is_some() { config.catalog.len() } else { COPIES };
+    if config.with_role(Role::Edge).count() < least {
         return tracing::error!(
             "no cluster is founded, as too few edges are left in the configuration to keep three \
              copies of each write: add edges, and restart this node"

@@ -51,9 +51,9 @@ impl Reseeding {
     /// Those of these databases that have been deleted, and of which no group has more for the lake.
     pub(super) async fn never_to_end(&self, mut alive: Vec<Database>) -> Result<Vec<Database>> {
         // The group that deleted it may have lost that. Until a delete has finished, one may hold it.
-        let is_finished = |it: &Listing| it.is_deleted() && !it.is_being_deleted();
         alive.retain(|it| {
-            self.deleted.contains(&it.db) || self.listings.get(&it.db).is_some_and(is_finished)
+            self.deleted.contains(&it.db)
+                || self.listings.get(&it.db).is_some_and(Listing::has_ended)
         });
         for group in self.routes.keys() {
             if alive.is_empty() {

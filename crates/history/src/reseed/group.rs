@@ -5,6 +5,7 @@ use super::keys::with_keys;
 use super::rows::{Counts, Sides};
 use super::skip::skip_lost_records;
 use super::{ASKED_TOGETHER, Action, Reseeding, Step, WAITING};
+use crate::file::OpenFile;
 use crate::recover::Recovery;
 use crate::{Shared, wait};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -24,8 +25,6 @@ use tidewater_model::{Code, DbId, Epoch, GroupId, Moment, Result, Timestamp};
 /// How many databases' records go to the lake together.
 const BATCH: usize = 128;
 const COMPARED_AT_ONCE: usize = 16;
-/// A preview counts the rows of this many databases in each group.
-const MOST_COUNTED: usize = 1024;
 
 /// What comparing one database needs, in a form that can go to another thread.
 #[derive(Clone)]
@@ -83,7 +82,7 @@ fn was_put_back(status: &GroupStatus) -> bool {
 }
 
 /// Whether a catalog with this rift, which `held` describes, is behind the lake's copy.
-pub(super) fn is_older(rift: Option<Rift>, held: Option<&DatabaseInfo>, last: &Database) -> bool {
+fn is_older(rift: Option<Rift>, held: Option<&DatabaseInfo>, last: &Database) -> bool {
     // One that has lost only what never reached the lake may still be ahead of it.
     matches!(rift, Some(Rift::LakeAhead(_) | Rift::Parted(..)))
         || held.is_none_or(|it| it.written_at < last.last.time && it.position < last.position())
@@ -91,11 +90,12 @@ pub(super) fn is_older(rift: Option<Rift>, held: Option<&DatabaseInfo>, last: &D
 
 impl Reseeding {
     /// A catalog that is behind the lake takes the lake's rows, since those name what the groups hold.
+    /// Its own are then returned, to be merged.
     pub(super) async fn reseed_catalog(
         &mut self,
         route: &GroupRoute,
         status: &GroupStatus,
-    ) -> Result<()> {
+    ) -> Result<Option<OpenFile>> {
         self.halt(route.group).await?;
         // Another reseed may have mended it since, and its rows would then be the newer.
         let rift = self.judge(route.group).await?.rift;
@@ -108,12 +108,13 @@ impl Reseeding {
         let is_same =
             |last: &Database| held.as_ref().is_some_and(|held| held.ends_with(last.last.link()));
         let Some(database) = last.filter(|last| is_behind(last) && !is_same(last)) else {
-            return self.reseed_group(route, status).await;
+            return self.reseed_group(route, status).await.map(|()| None);
         };
         self.note(Action::Recover, route.group, held.as_ref(), Some(&database));
         if self.is_preview {
-            return Ok(());
+            return Ok(None);
         }
+        let saved = self.save_catalog(held.clone()).await;
         let (link, target) = (database.last.link(), route.group);
         let epoch = link
             .position
@@ -129,7 +130,7 @@ impl Reseeding {
                 "Nothing else can be reseeded without it: remove the cause and run this again",
             )?;
         let kept = self.continuing(target, vec![(DbId::CATALOG, link)]).await?;
-        self.rejoin(target, kept).await
+        self.rejoin(target, kept).await.map(|()| saved)
     }
 
     pub(super) async fn reseed_group(
@@ -385,7 +386,7 @@ impl Reseeding {
     ) -> Result<()> {
         let (group, mut head) = (route.group, None);
         if self.is_preview {
-            for info in differing.split_off(differing.len().min(MOST_COUNTED)) {
+            for info in differing.split_off(differing.len().min(self.most_counted)) {
                 self.note(Action::Reseed, group, Some(&info), self.in_lake.get(&info.db));
             }
         } else if !differing.is_empty() {

@@ -1,4 +1,4 @@
-//! `POST /v1/lake/reseed` with `{"preview"?: true, "yes"?: BOOLEAN}`, which needs an admin's token.
+//! `POST /v1/lake/reseed` with `{"preview"?: true, "yes"?: true}`, which needs an admin's token.
 //!
 //! Joins histories that have parted. A lake that is behind first jumps past every snapshot that can
 //! have been given out. Then each group that is out of step is stopped, compared with the lake, and
@@ -10,11 +10,12 @@
 
 pub mod afresh;
 mod buffers;
+mod clashes;
 mod deletes;
 mod group;
 pub mod home;
 mod keys;
-mod newcomer;
+mod merge;
 mod outranked;
 mod rows;
 pub mod skip;
@@ -35,7 +36,7 @@ use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
 use tidewater_model::lineage::Rift;
 use tidewater_model::mend::Mend;
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{Code, DbId, Epoch, GroupId, Result, Timestamp, Version};
+use tidewater_model::{Code, DbId, Epoch, GroupId, Result, SnapshotId, Timestamp, Version};
 
 /// A group whose records have waited this long may have a gap that nothing else shows.
 const STUCK_AFTER: Duration = Duration::from_secs(60);
@@ -43,16 +44,28 @@ const STUCK_AFTER: Duration = Duration::from_secs(60);
 const WAITING: (Duration, usize) = (Duration::from_millis(100), 300);
 const ASKED_TOGETHER: usize = 10_000;
 const MOST_ROUNDS: usize = 4;
+/// A preview counts the rows of this many databases in each group.
+const MOST_COUNTED: usize = 1024;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Options {
     #[serde(default)]
     preview: bool,
-    /// With `false`, it stops short of a step that discards writes. Only with `true` does it take a
-    /// lake that names no cluster for this one's, delete a `head` that is all alone, or found the
-    /// catalog again.
-    yes: Option<bool>,
+    /// Without it, no step discards writes. Nor is a lake that names no cluster taken for this one's,
+    /// a `head` deleted that is all alone, or the catalog founded again.
+    #[serde(default)]
+    yes: bool,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Report {
+    preview: bool,
+    lake_was_behind: bool,
+    last_snapshot_held: SnapshotId,
+    snapshot: SnapshotId,
+    groups: Vec<Value>,
+    databases: Vec<Step>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -89,6 +102,7 @@ struct Reseeding {
     history: History,
     is_preview: bool,
     may_discard: bool,
+    most_counted: usize,
     was_behind: bool,
     /// In a preview, this reads the store even if the lake has stopped.
     lake: Lake,
@@ -98,7 +112,7 @@ struct Reseeding {
     listings: BTreeMap<DbId, Listing>,
     /// The highest epoch in which any group holds each database.
     owners: BTreeMap<DbId, (Epoch, GroupId)>,
-    /// For each group, the databases that the survey also found in another, with that later epoch.
+    /// For each group, its copies that the survey found to be behind, with the later epoch.
     outranked: BTreeMap<GroupId, BTreeMap<DbId, Epoch>>,
     /// Databases that no group holds, and that one still has the next records of, or has been given.
     seen_to: BTreeSet<DbId>,
@@ -121,25 +135,40 @@ struct Reseeding {
 pub(crate) async fn post(
     State(history): State<History>,
     Body(options): Body<Options>,
-) -> Result<Json<Value>> {
+) -> Result<Json<Report>> {
+    if !options.preview && !options.yes {
+        check_nothing_is_discarded(history.clone()).await?;
+    }
     let mut has_begun = false;
-    reseed(history, options, &mut has_begun).await.map_err(|error| match error.code {
-        code if !has_begun || code == Code::OutcomeUnknown => error,
-        _ => Code::OutcomeUnknown.error(format!(
-            "the reseed has begun, and must be run again to its end: {}",
-            error.message
-        )),
+    reseed(history, options, MOST_COUNTED, &mut has_begun).await.map(Json).map_err(|error| {
+        match error.code {
+            code if !has_begun || code == Code::OutcomeUnknown => error,
+            _ => Code::OutcomeUnknown.error(format!(
+                "the reseed has begun, and must be run again to its end: {}",
+                error.message
+            )),
+        }
     })
+}
+
+/// Refuses before any group has been stopped. The run itself stops at a step that no preview sees.
+async fn check_nothing_is_discarded(history: History) -> Result<()> {
+    let plan = reseed(history, Options { preview: true, yes: false }, 0, &mut false).await;
+    match plan.iter().flat_map(|plan| &plan.databases).find(|step| step.discards_writes) {
+        None => Ok(()),
+        Some(step) => Err(Code::Conflict.error(format!("nothing was changed, {}", step.warning()))),
+    }
 }
 
 /// Sets `has_begun` once it may have changed something, so that no failure passes for a refusal.
 async fn reseed(
     history: History,
     Options { preview, yes }: Options,
+    most_counted: usize,
     has_begun: &mut bool,
-) -> Result<Json<Value>> {
+) -> Result<Report> {
     let lake = history.0.lake.clone();
-    let consent = yes == Some(true) && !preview;
+    let consent = yes && !preview;
     let was_adopted = consent && history.0.control.has_no_homes().await && lake.adopt().await?;
     let was_emptied = consent && lake.delete_lone_head().await?;
     *has_begun = was_adopted || was_emptied;
@@ -148,7 +177,8 @@ async fn reseed(
         lake: if preview { stored.clone() } else { lake.clone() },
         history,
         is_preview: preview,
-        may_discard: yes != Some(false),
+        may_discard: yes,
+        most_counted,
         was_behind,
         routes: BTreeMap::new(),
         in_lake: BTreeMap::new(),
@@ -174,9 +204,7 @@ async fn reseed(
     run.was_behind = was_behind;
     if was_behind {
         run.check_shards(&groups, lake.shards(&head)).await?;
-    }
-    if was_behind && !is_catalog_new {
-        run.check_catalog_knows(&stored, &groups, consent).await?;
+        run.check_no_clash(&stored, &fenced, &groups[1..]).await?;
     }
     if was_behind && !preview {
         *has_begun = true;
@@ -192,14 +220,16 @@ async fn reseed(
         hear_from_the_lake(run.control()).await?;
     }
     let (status, mut troubled) = (run.judge(catalog.group).await?, Vec::new());
+    let (mut replaced, mut merging) = (None, None);
     if run.is_troubled(catalog.group, &status).await? {
         troubled.push(describe(&catalog, &status));
         *has_begun = !preview;
-        run.reseed_catalog(&catalog, &status).await?;
+        replaced = run.reseed_catalog(&catalog, &status).await?;
     }
     if !preview {
         // The lake's copy of it may be of an earlier release.
         run.control().prepare_catalog().await?;
+        merging = Some(run.merge_catalogs(replaced).await?);
     }
     // Only a catalog that is in step can say which groups are missing from every disk.
     let emptied = run.control().emptied_groups(&run.ended(&fenced).await, preview).await?;
@@ -218,6 +248,9 @@ async fn reseed(
     let cause = "is known only to the lake, and its databases are rebuilt in other groups";
     troubled.extend(run.strays.iter().map(|id| json!({"id": id, "region": "", "cause": cause})));
     run.survey(&groups).await?;
+    if let Some(merging) = merging {
+        run.finish_merging(merging).await?;
+    }
     let mut reseeded = Vec::new();
     for (route, _) in &groups {
         let status = &run.judge(route.group).await?;
@@ -227,8 +260,8 @@ async fn reseed(
             } else if run.lacks_databases(route.group).await? {
                 let cause = "lacks databases, which are rebuilt from the lake";
                 troubled.push(json!({"id": route.group, "region": route.region, "cause": cause}));
-            } else if run.serves_what_has_moved(route.group).await? {
-                let cause = "serves a database that has moved to another group";
+            } else if run.serves_a_stale_copy(route.group).await? {
+                let cause = "serves a database that has moved to another group, or been deleted";
                 troubled.push(json!({"id": route.group, "region": route.region, "cause": cause}));
             } else {
                 continue;
@@ -257,14 +290,14 @@ async fn reseed(
         run.end_groups_again().await?;
         run.unrecovered.check("Remove the cause and run this again")?;
     }
-    Ok(Json(json!({
-        "preview": preview,
-        "lake_was_behind": was_behind,
-        "last_snapshot_held": head.snapshot,
-        "snapshot": if preview { head.snapshot } else { lake.head().await?.snapshot },
-        "groups": troubled,
-        "databases": *run.steps.lock(),
-    })))
+    Ok(Report {
+        preview,
+        lake_was_behind: was_behind,
+        last_snapshot_held: head.snapshot,
+        snapshot: if preview { head.snapshot } else { lake.head().await?.snapshot },
+        groups: troubled,
+        databases: run.steps.into_inner(),
+    })
 }
 
 /// Waits until the lake has taken the catalog's records, or has turned them away.
@@ -296,17 +329,13 @@ impl Reseeding {
     /// A group's status, with the rift that the lake would find in its next shipment. One that is
     /// idle, stopped or just started may not have heard of that.
     async fn judge(&self, group: GroupId) -> Result<GroupStatus> {
-        self.judge_by(&self.lake, group).await
-    }
-
-    async fn judge_by(&self, lake: &Lake, group: GroupId) -> Result<GroupStatus> {
         for _ in 0..WAITING.1 {
             let mut status = self.control().status_of(group).await?;
             let Some(sender) = &status.sender else {
                 tokio::time::sleep(WAITING.0).await;
                 continue;
             };
-            let found = lake.head().await?.lineage.as_ref().and_then(|it| it.rift(sender));
+            let found = self.lake.head().await?.lineage.as_ref().and_then(|it| it.rift(sender));
             status.rift = match (status.rift, found) {
                 (None, Some(Rift::Awaited))
                 | (None | Some(Rift::Awaited | Rift::Reseeding), Some(Rift::LakeAhead(_))) => found,
@@ -409,10 +438,8 @@ impl Reseeding {
         let steps = self.steps.lock();
         match steps.iter().find(|it| it.discards_writes && !self.may_discard && !self.is_preview) {
             None => Ok(()),
-            Some(Step { name, .. }) => Err(Code::OutcomeUnknown.error(format!(
-                "the reseed has stopped part of the way, as a copy of {name} would go that has writes \
-                 which may be nowhere else: to accept that, run it again with --yes"
-            ))),
+            Some(step) => Err(Code::OutcomeUnknown
+                .error(format!("the reseed has stopped part of the way, {}", step.warning()))),
         }
     }
 
@@ -443,20 +470,13 @@ impl Reseeding {
             held.iter().for_each(|info| self.note_owner(route.group, info));
             holdings.push((route, held));
         }
-        for (route, held) in &holdings {
-            for info in held.iter().filter(|it| !it.is_hidden) {
-                if let Some(owner) =
-                    self.owners.get(&info.db).filter(|it| it.0 > info.position.epoch)
-                {
-                    self.outranked.entry(route.group).or_default().insert(info.db, owner.0);
-                }
-            }
-        }
         self.listings = match control.listings().await {
             Err(_) if self.is_preview => BTreeMap::new(),
             listings => listings?,
         };
+        holdings.iter().for_each(|(route, held)| self.note_outranked(route.group, held));
         if relearn {
+            self.list_the_lakes_deleted().await?;
             let is_replaced = |it: &&Listing| {
                 it.is_wanted() && self.in_lake.get(&it.db).is_some_and(Database::is_deleted)
             };
@@ -657,6 +677,14 @@ impl Reseeding {
 }
 
 impl Step {
+    fn warning(&self) -> String {
+        format!(
+            "as a copy of {} would go that has writes which may be nowhere else: to accept that, run \
+             it again with --yes, or with \"yes\": true over HTTP",
+            self.name
+        )
+    }
+
     fn new(name: &str, group: GroupId, action: Action) -> Self {
         let (home_position, lake_position, lake_time, rows_deleted, rows_inserted) =
             Default::default();

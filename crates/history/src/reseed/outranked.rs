@@ -1,17 +1,40 @@
-//! Finds a group that serves a database which has moved on, because it was put back to before that.
+//! Finds a group that serves a database which has moved on or been deleted, because it was put back
+//! to before that.
 //!
-//! If no witness had heard of the move's seal, nothing else shows that the group is an old copy.
+//! If no witness has the mark of that step, nothing else shows that the group is an old copy.
 
 use super::{ASKED_TOGETHER, Reseeding};
-use tidewater_model::home::GroupReply;
+use tidewater_control::Listing;
+use tidewater_lake::Database;
+use tidewater_model::home::{DatabaseInfo, GroupReply};
 use tidewater_model::mend::Mend;
-use tidewater_model::{GroupId, Result};
+use tidewater_model::{Epoch, GroupId, Result};
+
+/// What a delete outranks every copy with.
+const ENDED: Epoch = Epoch(u32::MAX);
 
 impl Reseeding {
-    /// A move that is under way has sealed the copy before its target has it. So one that is not
-    /// sealed after the survey, and is still there after that, belongs to no such move.
-    pub(super) async fn serves_what_has_moved(&self, group: GroupId) -> Result<bool> {
-        let Some(mut suspects) = self.outranked.get(&group).cloned() else { return Ok(false) };
+    /// Notes those of a group's copies of which another group, the lake or the catalog knows better.
+    pub(super) fn note_outranked(&mut self, group: GroupId, held: &[DatabaseInfo]) {
+        let later = |info: &DatabaseInfo| {
+            let has_ended = self.in_lake.get(&info.db).is_some_and(Database::is_deleted)
+                || self.listings.get(&info.db).is_some_and(Listing::has_ended);
+            let elsewhere = self.owners.get(&info.db).map(|owner| owner.0);
+            let in_lake = self.moved_on(group, info).map(|it| it.position().epoch);
+            let latest = has_ended.then_some(ENDED).max(elsewhere).max(in_lake)?;
+            (latest > info.position.epoch).then_some((info.db, latest))
+        };
+        let outranked = held.iter().filter(|it| !it.is_hidden).filter_map(later).collect();
+        self.outranked.insert(group, outranked);
+    }
+
+    /// A move or a delete that is under way has sealed or removed the copy before anybody else knows
+    /// of it. So one that is not sealed after the survey, and is still there after that, is stale.
+    pub(super) async fn serves_a_stale_copy(&self, group: GroupId) -> Result<bool> {
+        let mut suspects = self.outranked.get(&group).cloned().unwrap_or_default();
+        if suspects.is_empty() {
+            return Ok(false);
+        }
         let targets = self.routes.keys().copied().collect();
         for sealed in self.control().sealed_in(group, targets).await? {
             suspects.remove(&sealed.db);

@@ -48,7 +48,7 @@ impl History {
         unrebuilt.retain(|db| newest.get(db).is_some_and(is_a_skip));
         let listings = control.listings_of(&Vec::from_iter(unrebuilt.iter().copied())).await?;
         // Until its delete has finished, a group may hold it.
-        let deleted = listings.iter().filter(|it| it.is_deleted() && !it.is_being_deleted());
+        let deleted = listings.iter().filter(|it| it.has_ended());
         let mut deleted: Vec<_> = deleted.map(|it| it.db).collect();
         if deleted.is_empty() {
             return Ok(());

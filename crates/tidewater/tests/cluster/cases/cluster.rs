@@ -16,6 +16,7 @@ cases! {
     promise_sigterm_leaves_a_restores_outcome_unknown,
     promise_slow_puts_make_lake_nodes_oust_each_other,
     stop_create_under_a_full_buffer_blocks_evacuation,
+    stop_declaring_two_catalog_members_dead_is_final,
     stop_drained_edge_is_seated_after_its_drain_returned,
     stop_evacuation_never_ends_after_clocks_were_fast fails with "no end or refusal",
     stop_evacuation_strands_database_at_its_former_home,
