@@ -12,3 +12,5 @@
   row is next written. A fork has the lake's.
 - **Cost:** Changing any default reads its table once, where it only edited text.
 - **Test:** The case, and `rows_that_were_copied_without_a_column_keep_its_value`.
+
+Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

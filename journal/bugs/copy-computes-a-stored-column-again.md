@@ -13,3 +13,5 @@
   written.
 - **Cost:** None.
 - **Test:** The case, and `a_copy_keeps_the_values_of_stored_columns`.
+
+Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

@@ -10,3 +10,5 @@
 - **Data that it reached:** Homes are right. `UPDATE t SET c = c` gives the lake the values from then on.
 - **Cost:** None.
 - **Test:** The case, and the engine's `cases/keys.sql`.
+
+Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

@@ -14,8 +14,9 @@ gap ship, and the gap itself is committed, so the cluster hears of snapshots tha
 **Fix of the ids.** The first commit on a `head` of 0.2.0 names the cluster and jumps, as after any other restart of every lake node.
 
 An emptied store had the same fault, with no `head` to jump from: a new lake is founded before any group has said how old it is. So a reseed takes a lake for behind if it lacks the
-catalog, and the catalog is of 0.2.0 and has had no receipt. It marks all ids so far as reused, and jumps as if the lost lake had begun in 1970. Until that reseed the new lake's ids
-count from 1, no time is complete, and `status` asks for it.
+catalog, and the catalog is of 0.2.0 and has had no receipt. It marks all ids so far as reused, and jumps as if the lost lake had begun in 1970. Until that reseed no time is complete,
+and `status` asks for it. An edge with such a group tells a lake node that there has been a lake, so the new one is founded with that jump, and no lost id is given out meanwhile.
+Founding no lake at all was tried first. Nothing could then vouch for the groups, so homes stopped too.
 
 **Cost.** Ids have a gap after an upgrade from 0.2.0, as they do after one from 0.3.0.
 

@@ -2,7 +2,8 @@
 
 - **Found by:** the tester of the operator's tools.
 - **Cause:** Those releases kept idempotency keys only in the home's pages, and sent the lake nothing of them.
-- **Fix:** None is possible. With the homes' disks gone, nothing that is left tells such a key from a new one. The manual said
-  that every repeat is refused, and now says which are.
-- **Data that it reached:** A request that is repeated across the restore, within the key's day, is applied twice.
-- **Test:** `wrong_key_of_an_earlier_release_runs_twice_after_recovery`, which is expected to fail.
+- **Fix:** With the homes' disks gone, nothing tells such a key from a new one, so both are refused. The catalog notes when this version took over. A recovery looks
+  for the database's last write before then that has no key in the lake, and until a key of that write would have expired, a write under an unknown key gets `OUTCOME_UNKNOWN`.
+  Keyed reads, writes without a key, restores and the `COMMIT` of a transaction that began since are not refused.
+- **Cost:** Up to a day with no keyed writes to such a database, if it is lost within a day of the update. Nothing records which earlier version wrote a record, so that goes for 0.3.1 too.
+- **Test:** `no_key_that_an_earlier_version_may_have_taken_runs_again_after_a_recovery`, on the fixture of 0.3.0. It replaces a case in which a planted bug stood in for that version.

@@ -13,3 +13,5 @@ transaction that has not written, its whole request fails.
 moments before that keep the damaged one.
 
 **Cost.** None. **Tests.** The cases.
+
+Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

@@ -8,3 +8,5 @@
 - **Data that it reached:** The home's rows are right. Copy them into a new table, and make the index again, to give them to the lake.
 - **Cost:** None.
 - **Test:** `loss_rename_after_a_recovery_empties_a_table_in_the_lake`.
+
+Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

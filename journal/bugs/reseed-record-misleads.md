@@ -12,3 +12,5 @@
   it is next written.
 - **Cost:** None.
 - **Tests:** The two cases.
+
+Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

@@ -11,7 +11,9 @@
   no gap (`canvass.rs`). A node that starts and finds none running makes ids jump. The short page of stamps gets a
   name of its own, so it never overwrites a rival's (`TWHD` version 3). A skipped id that somebody has heard of shows
   that the store is old. If the store is swapped within 3 s of a node's last read, that node still learns of it only
-  from others.
+  from others. That can't be closed: it takes a copy that is at most a second old, and the only node that knows of the
+  later snapshot may be the committer, which may have died with the store. Asking every node at each read of the newest
+  snapshot would add a round trip to the farthest region, and still miss that case.
 - **Data that it reached:** Ids that were given out twice stay so.
 - **Cost:** With no leader in reach, a lake node that has started or lost the store refuses the newest snapshot. A
   full restart leaves a gap in the ids, and adds some bytes to `head`.

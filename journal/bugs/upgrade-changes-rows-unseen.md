@@ -11,3 +11,5 @@
   and import them as a new database.
 - **Cost:** Such upgrades read the table twice more.
 - **Test:** The cases.
+
+Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

@@ -9,3 +9,5 @@
 - **Data that it reached:** The lake keeps the extra row until that key is next deleted.
 - **Cost:** None.
 - **Test:** The case, and `history_tells_keys_apart_by_their_bytes`.
+
+Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

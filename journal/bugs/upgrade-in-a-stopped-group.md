@@ -11,3 +11,5 @@
   differ need an empty bucket and a reseed, or to be written again.
 - **Cost:** None.
 - **Tests:** The first case.
+
+Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

@@ -13,3 +13,14 @@ ALTER TABLE groups ADD COLUMN leases_end INTEGER;
 -- Each reseed that replaced the lake's copy of the catalog, by its record's time, once that copy has
 -- been merged into this one.
 CREATE TABLE merges (reseeded_at INTEGER PRIMARY KEY) STRICT;
+
+-- The ranges of ids whose databases an earlier version of Tidewater has written, and that have not
+-- been compared with the lake since.
+CREATE TABLE unverified (first INTEGER PRIMARY KEY, last INTEGER NOT NULL) STRICT;
+
+INSERT INTO unverified SELECT 2, max(id) FROM databases HAVING max(id) > 1;
+
+-- When this version took over databases from an earlier one.
+CREATE TABLE updates (at INTEGER PRIMARY KEY) STRICT;
+
+INSERT INTO updates SELECT (unixepoch() + 1) * 1000000 FROM unverified;

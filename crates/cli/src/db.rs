@@ -33,6 +33,8 @@ pub enum Command {
     },
     /// Check FTS3 and FTS4 indexes, and rebuild those that are damaged
     Reindex(crate::reindex::Reindex),
+    /// Compare a database's rows at its home with the lake's, and mend the lake's
+    Verify(crate::verify::Verify),
     #[command(flatten)]
     History(history::Command),
 }
@@ -82,6 +84,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         },
         Command::History(command) => return history::run(command, remote),
         Command::Reindex(reindex) => return reindex.run(remote),
+        Command::Verify(verify) => return verify.run(remote),
         Command::Show { db } => remote.get(&path(&db))?,
         Command::Move { db, region } => {
             remote.post(&(path(&db) + "/move"), json!({"region": region}))?
@@ -93,6 +96,25 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         }
     };
     remote.show(&described, describe)
+}
+
+/// Does some work for one database, or else for every database, so many at a time.
+pub fn each(
+    remote: &Remote,
+    db: Option<&String>,
+    at_once: usize,
+    work: impl Fn(&str) -> Vec<Value> + Sync,
+) -> Result<Vec<Value>> {
+    let names = match db {
+        Some(db) => vec![db.clone()],
+        None => List::default().fetch(remote)?.iter().map(|it| table::field(it, "name")).collect(),
+    };
+    let work = |share: &[String]| Vec::from_iter(share.iter().flat_map(|db| work(db)));
+    Ok(std::thread::scope(|scope| {
+        let shares = names.chunks(names.len().div_ceil(at_once).max(1));
+        let threads: Vec<_> = shares.map(|share| scope.spawn(|| work(share))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("it doesn't panic")).collect()
+    }))
 }
 
 pub fn describe(database: &Value) -> String {

@@ -25,6 +25,7 @@ mod status;
 pub mod table;
 mod token;
 mod top;
+mod verify;
 
 pub use options::with_options_last;
 

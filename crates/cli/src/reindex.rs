@@ -34,24 +34,8 @@ pub struct Reindex {
 
 impl Reindex {
     pub fn run(&self, remote: &Remote) -> Result<()> {
-        let names = match &self.db {
-            Some(db) => vec![db.clone()],
-            None => {
-                let all = crate::db::List::default().fetch(remote)?;
-                all.iter().map(|database| table::field(database, "name")).collect()
-            }
-        };
-        let indexes: Vec<_> = std::thread::scope(|scope| {
-            let shares = names.chunks(names.len().div_ceil(DATABASES_AT_ONCE).max(1));
-            let work = |share: &[String]| -> Vec<_> {
-                share.iter().flat_map(|db| self.database(remote, db)).collect()
-            };
-            let threads: Vec<_> = shares.map(|share| scope.spawn(move || work(share))).collect();
-            threads
-                .into_iter()
-                .flat_map(|thread| thread.join().expect("it doesn't panic"))
-                .collect()
-        });
+        let work = |db: &str| self.database(remote, db);
+        let indexes = crate::db::each(remote, self.db.as_ref(), DATABASES_AT_ONCE, work)?;
         let (sound, others): (Vec<_>, Vec<_>) =
             indexes.into_iter().partition(|index| index["state"] == "sound");
         let failed = others.iter().filter(|index| index["state"] == FAILED).count();

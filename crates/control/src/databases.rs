@@ -121,6 +121,12 @@ impl Control {
         self.describe_entry(&self.entry(name).await?).await
     }
 
+    /// The group that has a database now, and what that says of it.
+    pub async fn find_at_home(&self, name: &str) -> Result<(GroupId, DatabaseInfo)> {
+        let (home, info, _) = self.ask_home(&self.entry(name).await?).await?;
+        Ok((home.group(), info))
+    }
+
     pub(crate) async fn entry(&self, name: &str) -> Result<Entry> {
         check_name("database", name)?;
         let sql = || Entry::select("d.name = ? AND NOT d.hidden").bind(name);

@@ -12,6 +12,7 @@ mod create;
 mod databases;
 mod driver;
 mod dry_run;
+mod earlier;
 mod evacuation;
 mod gauges;
 mod groups;

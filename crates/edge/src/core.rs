@@ -429,7 +429,8 @@ impl Core {
             (!nodes.is_empty()).then_some((*group, nodes))
         };
         let led = self.groups.iter().filter(|(_, group)| group.is_leading());
-        let heard = self.groups.values().map(|group| group.replica.state.lineage.heard);
+        let states = self.groups.values().map(|group| &group.replica.state);
+        let heard = states.map(|it| it.lineage.known_snapshot(it.region.is_some()));
         let unvouched = led.clone().filter(|(_, group)| group.awaits_witness(&self.env));
         let on_copies = unvouched.clone().map(|(id, _)| *id);
         let unvouched = unvouched.map(|(id, group)| {

@@ -53,6 +53,14 @@ impl Lineage {
         }
     }
 
+    /// The highest snapshot that the group knows to have been committed.
+    pub fn known_snapshot(&self, has_had_a_leader: bool) -> Heard {
+        match self.is_inherited.unwrap_or(has_had_a_leader) {
+            true => self.heard.max(Heard::OF_SOME_LAKE),
+            false => self.heard,
+        }
+    }
+
     pub fn is_halted(&self) -> bool {
         self.stopped.is_some() && !self.is_rejoining
     }

@@ -10,7 +10,7 @@ use crate::{Context, Delta, Engine, PAGE_BYTES, Page};
 use rusqlite::Connection;
 use std::sync::Arc;
 use tidewater_model::changes::UsedKey;
-use tidewater_model::{Epoch, Result, schema::Schema};
+use tidewater_model::{Epoch, Result, Timestamp, schema::Schema};
 use tidewater_schema::OwnSchema;
 
 impl Engine {
@@ -63,6 +63,15 @@ impl Engine {
     pub fn bar_keys(&self, context: Context<'_>, keys: &[UsedKey]) -> Result<Delta> {
         let barred = Host::serve(context, |host| {
             keys.iter().try_for_each(|key| self.0.side.bar(host, key))?;
+            Ok(host.draft.borrow_mut().delta()?)
+        });
+        barred.map_err(Stop::into_error)
+    }
+
+    /// For a copy whose keys up to some time are lost, and would have lasted `until` then.
+    pub fn bar_unknown_keys(&self, context: Context<'_>, until: Timestamp) -> Result<Delta> {
+        let barred = Host::serve(context, |host| {
+            self.0.side.bar_unknown(host, until)?;
             Ok(host.draft.borrow_mut().delta()?)
         });
         barred.map_err(Stop::into_error)

@@ -59,6 +59,11 @@ struct ChangedBytes<'a> {
 }
 
 impl Delta {
+    /// Changes nothing in a database of this many pages.
+    pub fn unchanged(page_count: u32) -> Self {
+        DeltaWriter::new(page_count).finish()
+    }
+
     /// How many pages the database has afterwards. Pages from here on are gone.
     pub fn page_count(&self) -> u32 {
         take::<u32>(&self.0).0

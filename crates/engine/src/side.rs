@@ -23,8 +23,13 @@ use tidewater_model::{Code, Epoch, Error, Position, Timestamp, limits};
 const OWN_SCHEMA_KEY: &[u8] = b"";
 /// It holds the epoch of the last recovery, which lost the marks of earlier transactions.
 const RECOVERY_KEY: &[u8] = b"r";
+/// Until it expires, a key that is unknown may be one that a recovery lost.
+const LOST_KEYS_KEY: &[u8] = b"k";
 /// Marks a transaction that changed nothing, though the request that ended it did.
 const LATER_WRITES: &[u8] = b"l";
+
+/// How the keys of restores and loads begin. No recovery leaves one of those under way.
+const OWN_KEYS: &str = "tidewater ";
 
 /// Keys are hashes, so the few that follow a new one are a fair sample. Looking at eight keeps
 /// expired ones to about an eighth of the file.
@@ -121,6 +126,14 @@ impl Side {
         session: &Session,
     ) -> Result<(), Stop> {
         let Some(key) = &request.idempotency_key else { return Ok(()) };
+        // A transaction that is open began after the recovery.
+        if request.session.transaction.is_none()
+            && !key.starts_with(OWN_KEYS)
+            && host.draft.borrow().is_written()
+            && let Some((_, until)) = self.get(host, LOST_KEYS_KEY)?
+        {
+            return Err(lost_keys(Timestamp(until)));
+        }
         // The token may come from a node whose clock is ahead, and must still get its own reply.
         let made = Some(host.now().max(request.token_earliest.unwrap_or_default()));
         let first =
@@ -134,6 +147,11 @@ impl Side {
     /// Keeps a key whose reply is lost, so that its request doesn't run again.
     pub fn bar(&self, host: &Host<'_>, key: &UsedKey) -> Result<(), Stop> {
         self.put(host, &key.hash, key.expires.0, &[])
+    }
+
+    /// Refuses each write under an unknown key until then, as it may be a repeat.
+    pub fn bar_unknown(&self, host: &Host<'_>, until: Timestamp) -> Result<(), Stop> {
+        self.put(host, LOST_KEYS_KEY, until.0, &[])
     }
 
     /// Some may have expired.
@@ -274,6 +292,15 @@ fn digest(request: &SqlRequest) -> [u8; 16] {
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("writing to memory can't fail")
+}
+
+fn lost_keys(until: Timestamp) -> Stop {
+    let message = format!(
+        "this request did not run now, but may have run before: the database was recovered from the \
+         lake, which lacks the Idempotency-Keys that an earlier version of Tidewater took. Until \
+         {until}, read to find out, and send writes without a key"
+    );
+    Code::OutcomeUnknown.error(message).into()
 }
 
 fn damaged() -> Stop {

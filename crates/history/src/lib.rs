@@ -32,6 +32,7 @@ mod retyped;
 mod room;
 pub mod routes;
 mod tables;
+mod verify;
 
 pub use gaps::gap_finder;
 
@@ -105,6 +106,7 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
     }));
     tokio::spawn(history.clone().keep_tidy());
     tokio::spawn(history.clone().keep_ending_the_unrebuilt());
+    tokio::spawn(history.clone().keep_verifying_the_earlier());
     let reader = history.clone();
     net.answer_while_awaited(Service::Past, READS_IN_FLIGHT, move |_, request| {
         reader.clone().read(request)

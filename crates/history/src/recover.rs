@@ -72,11 +72,17 @@ impl Unrecovered {
 impl History {
     /// One that fails holds up none of the others.
     pub(crate) async fn recover(&self, mut recoveries: Vec<Recovery>) -> Result<Unrecovered> {
+        // The catalog can't be asked while it is rebuilt, and no request to it outlasts that.
+        let updated_at = match recoveries.iter().all(|it| it.database.db == DbId::CATALOG) {
+            true => Timestamp(0),
+            false => self.0.control.updated_at().await?,
+        };
         recoveries.sort_by_key(|it| (it.target, it.database.db));
         let batches =
             recoveries.chunk_by(|a, b| a.target == b.target).flat_map(|it| it.chunks(BATCH));
-        let recover =
-            |batch: Vec<_>| self.on_thread(move |shared| Ok(recover_batch(shared, &batch)));
+        let recover = |batch: Vec<_>| {
+            self.on_thread(move |shared| Ok(recover_batch(shared, &batch, updated_at)))
+        };
         let batches: Vec<_> = batches.map(<[_]>::to_vec).map(recover).collect();
         let batches: Vec<_> =
             stream::iter(batches).buffer_unordered(BATCHES_AT_ONCE).try_collect().await?;
@@ -91,13 +97,13 @@ struct Waiting {
     last_writes: BTreeMap<DbId, Timestamp>,
 }
 
-fn recover_batch(shared: &Shared, batch: &[Recovery]) -> Unrecovered {
+fn recover_batch(shared: &Shared, batch: &[Recovery], updated_at: Timestamp) -> Unrecovered {
     let (mut unrecovered, mut sent) = (Unrecovered::default(), Vec::new());
     let mut waiting = Waiting::default();
     let mut rest = batch.iter();
     let outcome = rest.try_for_each(|recovery| {
         let Recovery { database, epoch, .. } = recovery;
-        let rebuilt = rebuild(shared, database, *epoch);
+        let rebuilt = rebuild(shared, database, *epoch, updated_at);
         match rebuilt.and_then(|copy| Ok((copy, last_write(shared, database)?))) {
             Ok((copy, last_write)) => {
                 sent.push(recovery);
@@ -164,7 +170,12 @@ fn last_write(shared: &Shared, database: &Database) -> Result<Timestamp> {
     }
 }
 
-fn rebuild(shared: &Shared, database: &Database, epoch: Epoch) -> Result<Copy> {
+fn rebuild(
+    shared: &Shared,
+    database: &Database,
+    epoch: Epoch,
+    updated_at: Timestamp,
+) -> Result<Copy> {
     let mut copy = Copy::new(shared, Arc::new(database.clone()))?;
     copy.load(shared, |_, _| true)?;
     // Each recovery's epoch is far past the last one's, and so past any id that was given out since.
@@ -183,6 +194,11 @@ fn rebuild(shared: &Shared, database: &Database, epoch: Epoch) -> Result<Copy> {
             let delta = shared.engine.bar_keys(Context::new(&mut pages, None), keys)?;
             copy.store.apply(&delta, &shared.folder).map_err(failed)?;
         }
+    }
+    if let Some(until) = wait(shared.lake.end_of_unlogged_keys(database, updated_at))? {
+        let mut pages = Reader::new(&copy.store);
+        let delta = shared.engine.bar_unknown_keys(Context::new(&mut pages, None), until)?;
+        copy.store.apply(&delta, &shared.folder).map_err(failed)?;
     }
     Ok(copy)
 }

@@ -3,12 +3,13 @@
 use crate::files::log;
 use crate::manifest::{Head, Lane, LaneFiles, Run};
 use crate::objects::Outcome;
-use crate::{Database, Horizon, Lake, Rows, StoredRow};
+use crate::{Cut, Database, Horizon, Lake, Rows, StoredRow};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::changes::UsedKey;
+use tidewater_model::record::Event;
 use tidewater_model::{Result, SnapshotId, Timestamp, limits};
 
 impl Lake {
@@ -24,6 +25,36 @@ impl Lake {
             rows.iter().flat_map(StoredRow::used_keys).filter(|key| key.expires > now).collect()
         };
         rows.try_flatten().map_ok(keys).boxed()
+    }
+
+    /// When the keys expire that the database's writes `before` some time may have had, if any may
+    /// still be alive. A write whose key is in the log doesn't count.
+    pub async fn end_of_unlogged_keys(
+        &self,
+        database: &Database,
+        before: Timestamp,
+    ) -> Result<Option<Timestamp>> {
+        let after = self.keys_live_after();
+        if before <= after {
+            return Ok(None);
+        }
+        let (horizon, mut last) = (self.objects.latest().horizon, None);
+        // Under a short retention, the last record that has expired stands for all before it.
+        if horizon.time > after && horizon.snapshot > SnapshotId(0) {
+            let expired = self.database_at(database.db, Cut::at(horizon.snapshot)).await?;
+            last = expired.map(|it| it.last.time.min(before)).filter(|time| *time > after);
+        }
+        let (after_snapshot, after_time) = (Some(horizon.snapshot), Some(after));
+        let rows = Rows::Changes { after_snapshot, after_time };
+        let mut batches = self.stored(database, Lane::LOG_TABLE, rows);
+        while let Some(rows) = batches.try_next().await? {
+            for row in rows.iter().filter(|it| it.rowid == log::POSITION_ROW && it.time < before) {
+                if row.logged_record()?.event == Event::Write && row.used_keys().is_empty() {
+                    last = last.max(Some(row.time));
+                }
+            }
+        }
+        Ok(last.map(|time| time.plus(self.key_life())))
     }
 
     /// How far a shard's log may expire, if its keys hold that back from the horizon.
@@ -57,9 +88,13 @@ impl Lake {
 
     /// The key of a record up to this time has expired.
     fn keys_live_after(&self) -> Timestamp {
+        self.options.now().minus(self.key_life())
+    }
+
+    fn key_life(&self) -> Duration {
         // The setting may have been lowered from its default since.
         let life = Duration::from_secs(self.net.config().edge.idempotency_key_seconds.into());
-        self.options.now().minus(life.max(limits::IDEMPOTENCY_KEY_LIFE))
+        life.max(limits::IDEMPOTENCY_KEY_LIFE)
     }
 }
 

@@ -26,7 +26,7 @@ use tidewater_model::config::Role;
 use tidewater_model::lineage::{Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::shipping::Shipment;
-use tidewater_model::{DbId, Error, NodeId, ShardId};
+use tidewater_model::{DbId, Error, NodeId, ShardId, SnapshotId};
 use tidewater_net::{Incoming, Responder, Service};
 use tidewater_store::Limit;
 use tokio::sync::mpsc;
@@ -262,7 +262,8 @@ impl Lake {
         let is_sure = self.objects.assure().await.is_ok();
         let jumps_for_nothing = head.has_jumped() && !self.objects.must_jump();
         let heard = *self.objects.heard.lock();
-        is_sure && !jumps_for_nothing && !head.lacks(heard)
+        let counts_afresh = head.snapshot == SnapshotId(1) && heard == Heard::OF_SOME_LAKE;
+        is_sure && !jumps_for_nothing && !counts_afresh && !head.lacks(heard)
     }
 
     /// Those whose files are known to be in the store. The others' records are sent again.

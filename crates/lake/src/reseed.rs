@@ -125,6 +125,7 @@ impl Lake {
         if base.head.reseeded_at() != reseeded_at {
             return Err(raced());
         }
+        heard.retain(|it| *it != Heard::OF_SOME_LAKE);
         heard.extend(reused_since.map(|time| Heard { snapshot: base.head.snapshot, time }));
         let (mut reused, mut sound_to) = (Vec::new(), Lineage::NEVER);
         for it @ Heard { snapshot, time } in

@@ -33,6 +33,11 @@ pub struct Heard {
     pub time: Timestamp,
 }
 
+impl Heard {
+    /// All that a group of 0.2.0 or earlier knows until its first receipt: that there was a lake.
+    pub const OF_SOME_LAKE: Self = Self { snapshot: SnapshotId(1), time: Timestamp(0) };
+}
+
 /// What the lake keeps of a group's shipments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {

@@ -1,9 +1,12 @@
-//! What reseeding and the recovery of a lost region ask of a group. Each call is safe to repeat.
+//! What reseeding, verifying and the recovery of a lost region ask of a group.
+//!
+//! Each call is safe to repeat.
 
+use crate::changes::Changes;
 use crate::home::{GroupRoute, NewDatabase};
 use crate::lineage::{Heard, Link};
 use crate::record::Record;
-use crate::schema::AppVersion;
+use crate::schema::{AppVersion, Schema};
 use crate::{AppId, DbId, Epoch, Lsn, Position, Timestamp, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -40,9 +43,36 @@ pub enum Mend {
     /// Replies `Recovered`, with one for each piece. The times are when those databases were last written.
     Recover(Vec<Piece>, BTreeMap<DbId, Timestamp>),
     /// Replies `Done`. Stands in for the lake's receipt, which a group that has stopped doesn't get.
-    Register { shards: u32, complete_to: Timestamp },
+    Register {
+        shards: u32,
+        complete_to: Timestamp,
+    },
     /// Replies `Mark`.
     Mark,
+    Compare(ComparisonId, Compare),
+}
+
+/// Names one comparison of a database with the lake. It is random, and lasts for one leader's term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ComparisonId(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Compare {
+    /// Replies `Lent`.
+    Begin(DbId),
+    /// Replies `Pages`, from this one on, as they were when it began.
+    Pages(u32),
+    /// Replies `Logged`.
+    Mend(Mends),
+    /// Replies `Done`.
+    End,
+}
+
+/// What would have made the lake agree with the home when a comparison began.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Mends {
+    pub changes: Changes,
+    pub own_schema: Option<Arc<Schema>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +94,12 @@ pub enum Mended {
     Recovered(Vec<Recovered>),
     /// The time of the group's last entry that had a record, or zero if it may be an old copy.
     Mark(Timestamp),
+    Lent {
+        position: Position,
+        version: Version,
+    },
+    /// The database's position after the mends.
+    Logged(Position),
 }
 
 /// What a group has yet to hear that the lake holds.

@@ -10,9 +10,13 @@ use crate::env::CallId;
 use crate::leader::{self, Began, CommitKind, Ticket, Want};
 use crate::pages::{Fault, View};
 use tidewater_engine::{App, Commit, Delta};
+use tidewater_model::changes::Changes;
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Error, Position, Version};
 use tidewater_replication::Disk;
+
+/// A prepared commit keeps no second copy of more changes than this.
+const FOLLOWED_BYTES: usize = 4 << 20;
 
 /// Which record a commit will be.
 #[derive(Clone, Copy)]
@@ -28,6 +32,8 @@ pub struct Prepared {
     view: View,
     item: Vec<u8>,
     summary: Summary,
+    /// For comparisons with the lake.
+    followed: Option<Changes>,
 }
 
 struct Summary {
@@ -84,7 +90,8 @@ impl Place {
     ) -> Result<Prepared, Fault> {
         let checks = view.apply(disk, &commit.delta)?;
         let item = self.item(commit, &checks).to_vec();
-        Ok(Prepared { place: self, view, item, summary: Summary::of(commit) })
+        let followed = leader::followed(commit).filter(|it| it.0.len() <= FOLLOWED_BYTES).cloned();
+        Ok(Prepared { place: self, view, item, summary: Summary::of(commit), followed })
     }
 }
 
@@ -140,7 +147,7 @@ impl Home<'_> {
                 commit,
             );
         }
-        self.note_logged(place, &Summary::of(commit), ticket);
+        self.note_logged(place, &Summary::of(commit), leader::followed(commit), ticket);
         Ok(ticket)
     }
 
@@ -152,7 +159,7 @@ impl Home<'_> {
         call: Option<CallId>,
         then: impl FnOnce(&mut Home<'_>, Result<Ticket, Error>) + Send + 'static,
     ) {
-        let Prepared { place, view, item, summary } = prepared;
+        let Prepared { place, view, item, summary, followed } = prepared;
         let queue = self.replica.buffer.queue_of(place.db);
         let staged = self.leader.shipper.backlog.stage(queue, summary.cost);
         let kind = if place.upgrade { CommitKind::Upgrade } else { CommitKind::Write };
@@ -171,7 +178,7 @@ impl Home<'_> {
             }
             let ticket = home.log_ready(ready);
             home.leader.cache.put(view);
-            home.note_logged(place, &summary, ticket);
+            home.note_logged(place, &summary, followed.as_ref(), ticket);
             then(home, Ok(ticket));
         });
     }
@@ -206,7 +213,16 @@ impl Home<'_> {
         Ok(())
     }
 
-    fn note_logged(&mut self, place: Place, summary: &Summary, ticket: Ticket) {
+    fn note_logged(
+        &mut self,
+        place: Place,
+        summary: &Summary,
+        followed: Option<&Changes>,
+        ticket: Ticket,
+    ) {
+        if let Some(changes) = followed {
+            self.leader.comparisons.note_logged(place.db, place.position, changes);
+        }
         let latest = self.latest(place.db);
         if !place.upgrade {
             latest.written = ticket;

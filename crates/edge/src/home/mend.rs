@@ -6,7 +6,7 @@
 use super::{Home, Waiter};
 use crate::entry::Item;
 use crate::leader::{Call, Ticket};
-use crate::pages::{Fault, WholePages};
+use crate::pages::{Fault, Reader, WholePages};
 use crate::state::Fate;
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +45,7 @@ impl Home<'_> {
             Mend::Shards => {
                 self.report_mended(&call, Mended::Shards(self.replica.buffer.queues.len() as u32));
             }
+            Mend::Compare(id, step) => self.compare(call, id, step),
             Mend::Mark => {
                 // An old copy's mark would be held against the newest.
                 let mark = self.is_trusted().then(|| self.replica.state.lineage.last_mark());
@@ -106,20 +107,7 @@ impl Home<'_> {
             Err(refusal) => return self.answer(&call, Ticket::default(), Err(refusal)),
         };
         let position = self.latest(db).position;
-        let read = move |disk: &dyn Disk| {
-            let mut reader = view.reader(disk);
-            let count = reader.count();
-            let mut pages =
-                vec![[0; PAGE_BYTES]; count.saturating_sub(first).min(PAGES_AT_ONCE) as usize];
-            let read: Result<(), PageFault> =
-                (first..).zip(&mut pages).try_for_each(|(number, page)| reader.read(number, page));
-            match read {
-                Ok(()) => {
-                    Ok(Mended::Pages { position, count, bytes: pages.into_flattened().into() })
-                }
-                Err(_) => Err(reader.fault.take().unwrap_or(Fault::Loading)),
-            }
-        };
+        let read = move |disk: &dyn Disk| read_pages(view.reader(disk), position, first);
         self.spawn(Some(call.id), read, move |home, pages| match pages {
             Ok(pages) => home.report_mended(&call, pages),
             Err(fault) => home.wait_for_repair(db, call, &fault),
@@ -230,6 +218,21 @@ impl Home<'_> {
                 home.after(ticket, Waiter::Report(id, Box::new(reply)));
             });
         });
+    }
+}
+
+pub(super) fn read_pages(
+    mut reader: Reader<'_>,
+    position: Position,
+    first: u32,
+) -> Result<Mended, Fault> {
+    let count = reader.count();
+    let mut pages = vec![[0; PAGE_BYTES]; count.saturating_sub(first).min(PAGES_AT_ONCE) as usize];
+    let read: Result<(), PageFault> =
+        (first..).zip(&mut pages).try_for_each(|(number, page)| reader.read(number, page));
+    match read {
+        Ok(()) => Ok(Mended::Pages { position, count, bytes: pages.into_flattened().into() }),
+        Err(_) => Err(reader.fault.take().unwrap_or(Fault::Loading)),
     }
 }
 

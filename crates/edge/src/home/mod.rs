@@ -9,6 +9,7 @@
 
 mod beside;
 mod commit;
+mod compare;
 mod filling;
 mod loading;
 mod log;
@@ -35,8 +36,8 @@ use crate::core::Core;
 use crate::entry::Item;
 use crate::env::{CallId, Env, JobKind};
 use crate::leader::{
-    Call, Deadlines, Deferred, Held, Loads, Locks, Log, Parked, ProposedApps, Quota, Ready,
-    Rewrites, Rifts, Screened, Shipper, Staging, Sweep, Turns,
+    Call, Comparisons, Deadlines, Deferred, Held, Loads, Locks, Log, Parked, ProposedApps, Quota,
+    Ready, Rewrites, Rifts, Screened, Shipper, Staging, Sweep, Turns,
 };
 use crate::moves::Moves;
 use crate::pages::{Cache, Fault, View};
@@ -68,6 +69,7 @@ pub struct Leader {
     rewrites: Rewrites,
     deadlines: Deadlines,
     loads: Loads,
+    comparisons: Comparisons,
     /// The latest by which members were asked for.
     members_turn: Turn,
 }
@@ -93,6 +95,7 @@ impl Leader {
             rewrites: Rewrites::default(),
             deadlines: Deadlines::default(),
             loads: Loads::new(env.now.steady),
+            comparisons: Comparisons::default(),
             members_turn: Turn(term, Duration::ZERO),
         }
     }
@@ -256,6 +259,7 @@ impl Home<'_> {
         self.give_turns();
         self.retry_parked();
         self.leader.deadlines.upkeep(self.env.now.steady);
+        self.leader.comparisons.upkeep(self.env.now.steady);
         self.leader.locks.check_timeouts(self.env);
         if self.leader.locks.is_window_over(self.env.now.steady) {
             if self.is_trusted() {

@@ -5,6 +5,7 @@
 
 mod apps;
 mod call;
+mod comparisons;
 mod deadlines;
 mod delivery;
 mod held;
@@ -25,6 +26,7 @@ mod vouching;
 
 pub use apps::ProposedApps;
 pub use call::{Basis, Began, Call, LONGEST_WAIT, Speculation, count_shed};
+pub use comparisons::{Comparisons, followed, still_due};
 pub use deadlines::Deadlines;
 pub use delivery::{Delivery, Due, UpgradeFailure};
 pub use held::Held;

@@ -19,7 +19,7 @@ pub use backlog::Backlog;
 pub use cache::Cache;
 pub use change::{PageChange, WholePages};
 pub use store::{Backlogs, PageStore};
-pub use view::{Fault, View};
+pub use view::{Fault, Reader, View};
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::DbId;

@@ -150,8 +150,17 @@ impl View {
 
     /// As [`View::reader`], but no checkpoint can overtake it from now on. That keeps garbage on the disk.
     pub fn pinned_reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
-        let pin = Some(self.packs.pin(self.file));
-        Reader { pin, ..self.reader(disk) }
+        self.reader_through(disk, self.pin())
+    }
+
+    /// It may block.
+    pub fn pin(&self) -> Arc<Pin> {
+        self.packs.pin(self.file)
+    }
+
+    /// As [`View::pinned_reader`], with a pin that outlasts the reader.
+    pub fn reader_through<'a>(&'a mut self, disk: &'a dyn Disk, pin: Arc<Pin>) -> Reader<'a> {
+        Reader { pin: Some(pin), ..self.reader(disk) }
     }
 
     /// Pages for the core's thread, which gives up on a request that needs the disk, or much of its file.

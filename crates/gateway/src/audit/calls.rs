@@ -37,7 +37,9 @@ impl Audited {
         let (action, subjects): (_, &[_]) = match (request.method().as_str(), &path[..]) {
             ("GET", ["v1", "history", db, "export"]) => ("export", &[("db", db)]),
             ("GET", ["v1", "history", db, route, ..]) => ("read", &[("db", db), ("route", route)]),
-            ("POST", ["v1", "history", db, it @ ("restore" | "fork")]) => (*it, &[("db", db)]),
+            ("POST", ["v1", "history", db, it @ ("restore" | "fork" | "verify")]) => {
+                (*it, &[("db", db)])
+            }
             ("PUT", ["v1", "history", db, "import", _]) => ("import", &[("db", db)]),
             ("DELETE", ["v1", "databases", db]) => ("delete", &[("db", db)]),
             ("POST", ["v1", "databases", db, "move"]) => ("move", &[("db", db)]),

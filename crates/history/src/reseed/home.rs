@@ -48,8 +48,18 @@ fn table_sql(table: &Table, columns: &[Column]) -> Result<TableSql> {
 impl HomeCopy {
     /// Fails with `CONFLICT` if the database is written meanwhile.
     pub fn fetch(shared: &Shared, group: GroupId, info: &DatabaseInfo) -> Result<Self> {
+        Self::fetch_by(shared, group, info, |first| Mend::Pages(info.db, first))
+    }
+
+    /// `pages` gives the call for the pages from one on.
+    pub fn fetch_by(
+        shared: &Shared,
+        group: GroupId,
+        info: &DatabaseInfo,
+        pages: impl Fn(u32) -> Mend,
+    ) -> Result<Self> {
         let ask =
-            |first| match wait(shared.control.mend(group, Mend::Pages(info.db, first)))? {
+            |first| match wait(shared.control.mend(group, pages(first)))? {
                 GroupReply::Mended(Mended::Pages { position, count, bytes })
                     if position == info.position =>
                 {

@@ -88,7 +88,7 @@ impl Reseeding {
 
 fn rebuild(shared: &Shared, catalog: Database) -> Result<OpenFile> {
     let mut copy = Copy::new(shared, Arc::new(catalog))?;
-    copy.load(shared, |_, table| ["audit", "databases"].contains(&&*table.name))?;
+    copy.load(shared, |_, table| ["audit", "databases", "updates"].contains(&&*table.name))?;
     OpenFile::new(shared, &copy.store)
 }
 
@@ -111,6 +111,13 @@ fn merge(shared: &Shared, other: &OpenFile) -> Result<Vec<(DbId, Timestamp)>> {
             revoked.extend_from_slice(page);
             Ok(())
         })?;
+    }
+    if has("updates")? {
+        let at = |row: &Row<'_>| row.get(0).map(Timestamp);
+        let sql = "SELECT at FROM updates ORDER BY at DESC LIMIT 1";
+        in_pages(other, sql, at, |last| wait(control.merge_update(Some(last[0]))))?;
+    } else if has("databases")? {
+        wait(control.merge_update(None))?;
     }
     Ok(revoked)
 }

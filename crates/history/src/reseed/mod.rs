@@ -17,7 +17,7 @@ pub mod home;
 mod keys;
 mod merge;
 mod outranked;
-mod rows;
+pub mod rows;
 pub mod skip;
 mod unrebuilt;
 

@@ -1,7 +1,7 @@
-//! The one record that makes the lake's rows of a database the home's.
+//! Compares a home's rows with the lake's, and makes the reseed's record that joins them.
 //!
-//! Both sides are read in order of key, so memory doesn't grow with the database. A row that differs
-//! is a delete and an insert.
+//! Both sides are read in order of key, so memory doesn't grow with the database. In that record, a row
+//! that differs is a delete and an insert.
 
 use super::home::{HomeCopy, stored_columns};
 use super::skip::lsn_past;
@@ -25,7 +25,44 @@ pub struct Counts {
     pub inserted: u64,
 }
 
-/// Where the changes go. Without a record they are only counted.
+/// Takes the rows in which two sides differ, in order of table and key. A row of the lake's comes
+/// with its table, or with `None` if the lake shows that as dropped. Such a row is no loss.
+pub trait Differences {
+    fn only_in_lake(&mut self, held: &StoredRow, table: Option<&Table>) -> Result<()>;
+    fn only_at_home(&mut self, table: &Table, key: Key<'_>, row: Row<'_>) -> Result<()>;
+    fn changed(
+        &mut self,
+        old: (&StoredRow, Option<&Table>),
+        table: &Table,
+        row: Row<'_>,
+    ) -> Result<()>;
+}
+
+/// The change that deletes a row of the lake's. `fields` takes its primary key.
+pub fn deletion<'a>(
+    held: &'a StoredRow,
+    table: Option<&Table>,
+    fields: &'a mut Vec<u8>,
+) -> Change<'a> {
+    let columns = table.map_or(&[][..], |table| &table.columns);
+    for (column, value) in columns.iter().zip(held.values(columns)) {
+        if table.is_some_and(|table| table.primary_key.contains(&column.id)) {
+            Row::push_field(fields, column.id, value);
+        }
+    }
+    Change { table: held.table, op: Op::Delete, key: held.key(), row: Row(fields) }
+}
+
+/// Which of the lake's rows may stay, if they have the home's values.
+#[derive(Clone, Copy, PartialEq)]
+enum Keep {
+    None,
+    /// The home may yet give out the id of a column that only the lost history had.
+    WithoutLostColumns,
+    All,
+}
+
+/// Where a reseed's changes go. Without a record they are only counted.
 struct Sink<'a> {
     lake: &'a Lake,
     record: Option<&'a Record>,
@@ -50,16 +87,14 @@ impl Sink<'_> {
         Ok(())
     }
 
-    /// `table` is `None` if the lake shows it as dropped. Its rows are then no loss.
-    fn delete(&mut self, row: &StoredRow, table: Option<&Table>) -> Result<()> {
+    fn delete(&mut self, held: &StoredRow, table: Option<&Table>) -> Result<()> {
         self.counts.deleted += u64::from(table.is_some());
-        let (mut fields, columns) = (Vec::new(), table.map_or(&[][..], |table| &table.columns));
-        for (column, value) in columns.iter().zip(row.values(columns)) {
-            if table.is_some_and(|table| table.primary_key.contains(&column.id)) {
-                Row::push_field(&mut fields, column.id, value);
-            }
-        }
-        self.add(Change { table: row.table, op: Op::Delete, key: row.key(), row: Row(&fields) })
+        self.add(deletion(held, table, &mut Vec::new()))
+    }
+
+    fn insert(&mut self, table: &Table, key: Key<'_>, row: Row<'_>) -> Result<()> {
+        self.counts.inserted += 1;
+        self.add(Change { table: table.id, op: Op::Insert, key, row })
     }
 
     /// Only between keys, so that a key's delete and insert stay in one file.
@@ -79,6 +114,28 @@ impl Sink<'_> {
             _ => self.inline.extend(changes),
         }
         Ok(())
+    }
+}
+
+impl Differences for Sink<'_> {
+    fn only_in_lake(&mut self, held: &StoredRow, table: Option<&Table>) -> Result<()> {
+        self.flush_if_full()?;
+        self.delete(held, table)
+    }
+
+    fn only_at_home(&mut self, table: &Table, key: Key<'_>, row: Row<'_>) -> Result<()> {
+        self.flush_if_full()?;
+        self.insert(table, key, row)
+    }
+
+    fn changed(
+        &mut self,
+        (held, old): (&StoredRow, Option<&Table>),
+        table: &Table,
+        row: Row<'_>,
+    ) -> Result<()> {
+        self.only_in_lake(held, old)?;
+        self.insert(table, held.key(), row)
     }
 }
 
@@ -152,6 +209,28 @@ impl Sides<'_> {
         let next_sequence = RECORD_BYTES as u32;
         let mut sink =
             Sink { lake: self.lake, record, counts, waiting, table, next_sequence, inline, parts };
+        // Rows of a later version than the home's would show values in columns that it adds afresh.
+        let is_newer = self.in_lake.is_some_and(|it| it.version > self.home.database.version);
+        let keep = |id: TableId, is_same_table| match id.belongs_to_app() {
+            true if !is_newer => Keep::All,
+            false if is_same_table => Keep::WithoutLostColumns,
+            _ => Keep::None,
+        };
+        self.compare_tables(keep, &mut sink)?;
+        sink.flush().map(|()| sink)
+    }
+
+    /// For two sides that are at the same record.
+    pub fn compare_one_history(&self, found: &mut impl Differences) -> Result<()> {
+        self.compare_tables(|_, _| Keep::All, found)
+    }
+
+    /// `keep` is also told whether both sides define the table alike.
+    fn compare_tables(
+        &self,
+        keep: impl Fn(TableId, bool) -> Keep,
+        found: &mut impl Differences,
+    ) -> Result<()> {
         let by_id = |tables: Vec<Table>| {
             tables.into_iter().map(|it| (it.id, it)).collect::<BTreeMap<_, _>>()
         };
@@ -161,8 +240,6 @@ impl Sides<'_> {
             let release = self.shared.release(database.app, database.version)?;
             in_lake = by_id(tables::stored(release.app.as_ref(), database)?);
         }
-        // Rows of a later version than the home's would show values in columns that it adds afresh.
-        let is_newer = self.in_lake.is_some_and(|it| it.version > self.home.database.version);
         let own = self.in_lake.into_iter().flat_map(|it| items(self.lake.rows_without_app(it)));
         let mut own =
             own.filter(|row| !row.as_ref().is_ok_and(|row| row.table.belongs_to_app())).peekable();
@@ -170,27 +247,27 @@ impl Sides<'_> {
             at_home.keys().chain(in_lake.keys()).copied().collect();
         for id in ids {
             let (table, old) = (at_home.get(&id), in_lake.get(&id));
+            let keep = keep(id, table == old);
             if id.belongs_to_app() {
                 let whole = self.in_lake.filter(|it| it.app.is_some());
                 let mut rows =
                     whole.into_iter().flat_map(|it| items(self.lake.rows(it, id))).peekable();
-                self.compare_table((id, table, old), !is_newer, &mut rows, &mut sink)?;
+                self.compare_table((id, table, old), keep, &mut rows, found)?;
             } else {
-                self.compare_table((id, table, old), table == old, &mut own, &mut sink)?;
+                self.compare_table((id, table, old), keep, &mut own, found)?;
             }
         }
         // The home may yet give out the ids of tables that only the lost history made and dropped.
-        own.try_for_each(|row| sink.delete(&row?, None))?;
-        sink.flush().map(|()| sink)
+        own.try_for_each(|row| found.only_in_lake(&row?, None))
     }
 
     /// Takes the lake's `rows` up to the end of one table's.
     fn compare_table(
         &self,
         (id, table, old): (TableId, Option<&Table>, Option<&Table>),
-        may_keep: bool,
+        keep: Keep,
         rows: &mut Peekable<impl Iterator<Item = Result<StoredRow>>>,
-        sink: &mut Sink<'_>,
+        found: &mut impl Differences,
     ) -> Result<()> {
         let mut next_up_to = |key: Option<Key<'_>>| {
             let is_due = |row: &StoredRow| {
@@ -203,31 +280,24 @@ impl Sides<'_> {
             let columns = stored_columns(table);
             let last_column = table.columns.iter().map(|column| column.id).max();
             self.home.in_order(table, |key, row| {
-                sink.flush_if_full()?;
                 while let Some(held) = next_up_to(Some(key))? {
-                    let is_same = || {
-                        held.values(&columns)
-                            .into_iter()
-                            .zip(row.fields())
-                            .all(|(a, b)| same(a, b.1))
-                    };
-                    // The home may yet give out the id of a column that only the lost history had.
-                    let has_lost_column =
-                        || !id.belongs_to_app() && held.last_column() > last_column;
-                    let is_here = (held.table, held.key()) == (id, key);
-                    if may_keep && is_here && is_same() && !has_lost_column() {
-                        return Ok(());
+                    if (held.table, held.key()) != (id, key) {
+                        found.only_in_lake(&held, definition(&held))?;
+                        continue;
                     }
-                    sink.flush_if_full()?;
-                    sink.delete(&held, definition(&held))?;
+                    let may_stay = keep == Keep::All
+                        || keep == Keep::WithoutLostColumns && held.last_column() <= last_column;
+                    let mut values = held.values(&columns).into_iter().zip(row.fields());
+                    return match may_stay && values.all(|(a, b)| same(a, b.1)) {
+                        true => Ok(()),
+                        false => found.changed((&held, old), table, row),
+                    };
                 }
-                sink.counts.inserted += 1;
-                sink.add(Change { table: id, op: Op::Insert, key, row })
+                found.only_at_home(table, key, row)
             })?;
         }
         while let Some(held) = next_up_to(None)? {
-            sink.flush_if_full()?;
-            sink.delete(&held, definition(&held))?;
+            found.only_in_lake(&held, definition(&held))?;
         }
         Ok(())
     }

@@ -62,6 +62,7 @@ impl History {
             .route("/v1/history/{db}/export", get(export::get))
             .route("/v1/history/{db}/restore", post(restore::post))
             .route("/v1/history/{db}/restore/{id}", delete(restore::control::cancel))
+            .route("/v1/history/{db}/verify", post(crate::verify::post))
             .route("/v1/history/{db}/fork", post(load::fork))
             .route("/v1/history/{db}/import", post(load::begin))
             .route(

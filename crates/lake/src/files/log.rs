@@ -14,7 +14,6 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use tidewater_formats::{Format, stored};
 use tidewater_model::changes::{Op, Row, UsedKey};
-use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record, Reseed};
 use tidewater_model::schema::Schema;
 use tidewater_model::{
@@ -44,9 +43,7 @@ pub fn rows_of(record: &Record, fields: &mut Vec<u8>, mut add: impl FnMut(TableI
     Row::push_field(fields, EPOCH, ValueRef::Integer(record.epoch.0.into()));
     match &record.event {
         Event::Write | Event::LargeWrite { .. } => {
-            if let Some(UsedKey { hash, expires }) = record.changes.used_keys().next()
-                && !planted("keep-no-keys")
-            {
+            if let Some(UsedKey { hash, expires }) = record.changes.used_keys().next() {
                 Row::push_field(fields, KEY[0], ValueRef::Blob(&hash));
                 Row::push_field(fields, KEY[1], ValueRef::Integer(expires.0));
             }

@@ -179,7 +179,8 @@ impl Head {
 
     /// Whether a snapshot is known not to be this one or one before it.
     pub fn lacks(&self, heard: Heard) -> bool {
-        if heard.time < self.reseeded_at() {
+        // An empty store is given a lake all the same, so that the groups can be vouched for.
+        if heard.time < self.reseeded_at() || heard == Heard::OF_SOME_LAKE {
             return false;
         } else if self.lineage.as_ref().is_some_and(|lineage| lineage.has_skipped(heard)) {
             return true;

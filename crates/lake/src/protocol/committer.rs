@@ -9,7 +9,7 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::NodeId;
-use tidewater_model::lineage::{ClusterId, Sender};
+use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
 
 /// How long an offer waits for those of the other nodes.
@@ -24,6 +24,8 @@ pub(super) struct Committer<Caller> {
     cluster: ClusterId,
     shards: u32,
     pub must_jump: bool,
+    /// The cluster has had a lake, and nobody knows how far its ids went.
+    pub replaces_a_lake: bool,
     /// The `head` to build on, while this node is the committer. No tag means an empty lake.
     base: Option<(State, Option<Tag>)>,
     members: BTreeMap<NodeId, Duration>,
@@ -35,8 +37,19 @@ pub(super) struct Committer<Caller> {
 impl<Caller> Committer<Caller> {
     pub fn new(me: NodeId, cluster: ClusterId, shards: u32) -> Self {
         let (members, waiting, waiting_since) = Default::default();
-        let (must_jump, base, putting) = (false, None, None);
-        Self { me, cluster, shards, must_jump, base, members, waiting, waiting_since, putting }
+        let (must_jump, replaces_a_lake, base, putting) = (false, false, None, None);
+        Self {
+            me,
+            cluster,
+            shards,
+            must_jump,
+            replaces_a_lake,
+            base,
+            members,
+            waiting,
+            waiting_since,
+            putting,
+        }
     }
 
     pub fn is_acting(&self) -> bool {
@@ -106,7 +119,7 @@ impl<Caller> Committer<Caller> {
     pub fn advance(&mut self, now: Now, rng: &mut impl Rng, out: &mut Vec<Output<Caller>>) {
         self.members.retain(|_, heard| now.elapsed < *heard + MEMBER_TIMEOUT);
         let Some((base, tag)) = &self.base else { return };
-        let jumping = self.must_jump && tag.is_some();
+        let jumping = if tag.is_some() { self.must_jump } else { self.replaces_a_lake };
         let claiming = jumping || tag.is_none() || base.head.committer != self.me;
         if !claiming && !self.has_gathered(now) {
             return;
@@ -132,7 +145,7 @@ impl<Caller> Committer<Caller> {
             draft.found(self.cluster, self.me, self.shards);
         }
         if jumping {
-            draft.jump(&[]);
+            draft.jump(tag.is_none().then_some(Heard::OF_SOME_LAKE).as_slice());
         }
         draft.head.shards.iter_mut().zip(owners).for_each(|(shard, node)| shard.ingester = node);
         offers.iter().for_each(|offer| draft.add(offer));

@@ -253,6 +253,7 @@ impl<Caller> Node<Caller> {
         self.release_shipments(now, out);
         self.ingester.advance(now, &mut self.rng, out);
         self.check_base(out);
+        self.committer.replaces_a_lake = self.store_check.highest() == Heard::OF_SOME_LAKE;
         self.committer.advance(now, &mut self.rng, out);
         self.reach_committer(now, out);
         self.witness.answer(self.heard(), self.trouble().is_none(), now, out);

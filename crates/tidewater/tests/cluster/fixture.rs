@@ -97,6 +97,7 @@ fn every_released_version_s_data_opens_whole() {
         tar(cluster.dir(), "-xzf", &archive, &[]);
         cluster.start_again().unwrap();
         check(&cluster);
+        printed(&cluster, &["db", "verify", "--all"]);
     }
 }
 
@@ -113,6 +114,58 @@ fn a_bucket_that_names_no_cluster_is_enough_to_rebuild_one() {
     });
     let costs = cluster.client().patiently(|it| it.sql("acme", "SELECT id, cost FROM jobs"));
     assert_eq!(costs.unwrap(), json!([[1, 31], [2, 2.5]]));
+}
+
+/// In this fixture a planted bug gave the lake three wrong rows of `acme`, and none of `sound`.
+#[test]
+fn the_lake_is_mended_unasked_where_an_earlier_version_left_it_different() {
+    let options = [&["--regions", "1"], &OPTIONS[2..]].concat();
+    let mut cluster = Cluster::prepare(PROGRAM, &options, &[]).unwrap();
+    tar(cluster.dir(), "-xzf", &folder().join("differing/0.3.1.tar.gz"), &[]);
+    cluster.start_again().unwrap();
+    let (client, jobs) =
+        (cluster.client(), "SELECT id, note FROM jobs WHERE _db = 'acme' ORDER BY 1");
+    let right = json!([[1, "one"], [2, "two"], [4, "four"]]);
+    eventually("it is mended", || (query_now(&client, "field", jobs) == right).then_some(()));
+    let before = rows_at(&client, "acme", "r3", "SELECT * FROM jobs");
+    assert_eq!(before, json!([[2, "wrong"], [3, "ghost"], [4, "four"]]));
+    assert_eq!(client.get("/v1/databases/sound").unwrap()["lsn"], 2);
+}
+
+/// 0.3.0 sent the lake no keys. They last so long here that any of the fixture's writes may have one.
+#[test]
+fn no_key_that_an_earlier_version_may_have_taken_runs_again_after_a_recovery() {
+    let options = [&OPTIONS[..], &["--set", "edge.idempotency_key_seconds=4000000000"]].concat();
+    let mut cluster = Cluster::prepare(PROGRAM, &options, &[]).unwrap();
+    tar(cluster.dir(), "-xzf", &folder().join("0.3.0.tar.gz"), &[]);
+    cluster.start_again().unwrap();
+    let client = cluster.client();
+    let keyed =
+        |db, key, sql| client.with_header("Idempotency-Key", key).patiently(|it| it.sql(db, sql));
+    client.patiently(|it| it.create("new", REGIONS[1], Some("field"))).unwrap();
+    client.sql("new", "INSERT INTO jobs (id, cost) VALUES (1, 0)").unwrap();
+    assert_eq!(keyed("acme", "before", RAISE_COST).unwrap(), json!([[32]]));
+    query_now(&client, "field", "SELECT 1");
+
+    let lost = cluster.nodes().into_iter().filter(|it| it.name.starts_with(REGIONS[1]));
+    let lost = Vec::from_iter(lost);
+    lost.iter().for_each(|node| cluster.kill(&node.name).unwrap());
+    for node in lost {
+        std::fs::remove_dir_all(&node.dir).unwrap();
+        cluster.start_node(&node.name).unwrap();
+    }
+    eventually("it is reseeded", || {
+        tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+    });
+    for key in ["before", "perhaps from 0.3.0"] {
+        assert_eq!(keyed("acme", key, RAISE_COST).unwrap_err().code, "OUTCOME_UNKNOWN");
+    }
+    assert_eq!(
+        keyed("acme", "a read", "SELECT cost FROM jobs WHERE id = 1").unwrap(),
+        json!([[32]])
+    );
+    assert_eq!(client.sql("acme", RAISE_COST).unwrap(), json!([[33]]));
+    assert_eq!(keyed("new", "any", RAISE_COST).unwrap(), json!([[1]]));
 }
 
 /// In this fixture the store is a copy from when `kept`, `written` and `deleted` had only row 1. Then
@@ -236,6 +289,8 @@ fn snapshot_ids_jump_after_an_upgrade_from_0_2_0_on_an_emptied_store() {
     let cluster = with_two_stores();
     std::fs::remove_dir_all(cluster.dir().join("store/objects")).unwrap();
     let cluster = upgraded(cluster);
+    let early = cluster.client().patiently(|it| it.get("/v1/lake")).unwrap()["snapshot"].take();
+    assert!(early.as_u64() > Some(1000), "a new lake gives out the lost one's ids: {early}");
     assert_ids_jump(&cluster);
     let reused = cluster.client().query("field", "SELECT count(*) FROM jobs", json!(1));
     assert_eq!(reused.unwrap_err().code, "PAST_RETENTION");

@@ -46,6 +46,7 @@ mod tallies;
 mod tokens;
 mod top;
 mod twice;
+mod verify;
 mod vouching;
 mod websocket;
 mod write_off;
