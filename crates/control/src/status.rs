@@ -564,6 +564,13 @@ impl Findings<'_> {
                 );
                 found.push((what, remedy));
             }
+            for db in &led.status.unrebuilt {
+                let what =
+                    format!("{db} is not served, as a reseed could not rebuild it in {name}");
+                let remedy = "remove the cause that the reseed gave, and run `tidewater lake \
+                              reseed` again. Or delete the database";
+                found.push((what, remedy.into()));
+            }
             if lag_seconds(led) > LAG_SECONDS {
                 let what = format!("the lake is {:.0} s behind {name}", lag_seconds(led));
                 found.push((what, "check the lake nodes, the store and the links to them".into()));

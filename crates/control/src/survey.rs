@@ -51,7 +51,7 @@ impl Control {
         timeouts: Timeouts,
     ) -> Result<LeaderReport> {
         match self.router().call_group(group, GroupCall::Status, timeouts).await? {
-            (GroupReply::Status(status), leader) => Ok(LeaderReport { leader, status }),
+            (GroupReply::Status(status), leader) => Ok(LeaderReport { leader, status: *status }),
             (other, _) => unreachable!("{other:?} in reply to Status"),
         }
     }

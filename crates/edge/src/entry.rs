@@ -37,7 +37,7 @@ pub enum Item<'a> {
         effect: Effect<'a>,
     },
     Delete(DbId),
-    /// Stops a database that the group has never had from being created here.
+    /// Stops a database that the group has never had from being created here, and ends its stub.
     Bar(DbId),
     Reveal(DbId),
     RevokeTokens {

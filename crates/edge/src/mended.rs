@@ -5,8 +5,8 @@ use crate::pages::{PageChange, WholePages};
 use crate::replica::Replica;
 use crate::state::{Arriving, Database, Fate, Gone, Hidden, Identity};
 use tidewater_model::home::NewDatabase;
-use tidewater_model::mend::{Fix, Piece, Rebuilt, Recovered};
-use tidewater_model::record::Event;
+use tidewater_model::mend::{Fix, Piece, Rebuilt, Recovered, Stub};
+use tidewater_model::record::{Event, Record};
 use tidewater_model::{DbId, Epoch, GroupId, Position, Timestamp};
 
 impl Replica {
@@ -70,6 +70,37 @@ impl Replica {
         self.state.arriving.remove(&db);
         self.insert(db, Database { identity, position, stored, sealed_for: None });
         self.log_event(db, Event::Adopt { group: self.id, region: self.region() });
+    }
+
+    /// A recovery whose outcome was unknown may have reached this group after all.
+    pub fn keep_stubs(&mut self, mut stubs: Vec<(DbId, Stub)>) {
+        let state = &mut self.state;
+        if state.lineage.is_halted() {
+            stubs.retain(|(db, stub)| {
+                !state.databases.contains_key(db)
+                    && state.highest_epoch(*db) <= stub.last.position.epoch
+            });
+            state.stubs = stubs.into_iter().collect();
+        }
+    }
+
+    pub fn delete_stub(&mut self, db: DbId) {
+        let Some(Stub { app, version, last, .. }) = self.state.stubs.remove(&db) else { return };
+        let Position { epoch, lsn } = last.position;
+        self.state.gone.insert(db, Gone { epoch, fate: Fate::Deleted });
+        self.buffer.push(Record {
+            db,
+            epoch,
+            lsn: lsn.next(),
+            time: self.state.time,
+            follows: last.time,
+            app,
+            version,
+            writer: version,
+            event: Event::Delete,
+            own_schema: None,
+            changes: Default::default(),
+        });
     }
 
     pub fn note_last_write(&mut self, db: DbId, at: Position, time: Timestamp) {

@@ -193,6 +193,7 @@ impl Replica {
             Item::Complete(db, copy) => self.complete(db, copy),
             Item::Delete(db) => self.delete(db),
             Item::Bar(db) => {
+                self.delete_stub(db);
                 if self.state.highest_epoch(db) == Epoch(0) {
                     self.state.gone.insert(db, Gone { epoch: Epoch(1), fate: Fate::Deleted });
                 }
@@ -252,7 +253,8 @@ impl Replica {
             }
             Item::Stop { rift, as_of } => self.state.lineage.stop(rift, as_of),
             Item::Fix(fixes) => fixes.into_iter().for_each(|fix| self.fix(fix)),
-            Item::Rejoin(rejoin) => {
+            Item::Rejoin(mut rejoin) => {
+                self.keep_stubs(std::mem::take(&mut rejoin.stubs));
                 let ends = self.buffer.queues.iter().map(|queue| queue.end).collect();
                 self.state.lineage.rejoin(rejoin, ends, self.state.time);
                 self.state
@@ -388,6 +390,7 @@ impl Replica {
 
     pub fn insert(&mut self, db: DbId, database: Database) {
         self.state.gone.remove(&db);
+        self.state.stubs.remove(&db);
         self.census.add(db, &database);
         self.names.insert((name_hash(&database.identity.name), db));
         self.state.databases.insert(db, database);

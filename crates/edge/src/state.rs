@@ -10,6 +10,7 @@ use crate::versions::Logged;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_model::home::GroupRoute;
+use tidewater_model::mend::Stub;
 use tidewater_model::{AppId, DbId, Epoch, Position, Term, Timestamp, Version};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -38,6 +39,8 @@ pub struct State {
     pub trash: Vec<FileId>,
     pub lineage: Lineage,
     pub pending_parts: Vec<PendingPart>,
+    #[serde(default)]
+    pub stubs: BTreeMap<DbId, Stub>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -40,6 +40,10 @@ impl Unrecovered {
         self.0.contains_key(&db)
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = DbId> {
+        self.0.keys().copied()
+    }
+
     pub fn append(&mut self, mut more: Self) {
         self.0.append(&mut more.0);
     }

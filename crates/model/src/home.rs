@@ -111,7 +111,7 @@ pub enum GroupReply {
     Databases(Vec<DatabaseInfo>),
     /// Each database's epoch at the target, or why it didn't move.
     Moved(Vec<(DbId, Result<Epoch, Refusal>)>),
-    Status(GroupStatus),
+    Status(Box<GroupStatus>),
     Done,
     Trials(Vec<Result<Trial, Untried>>),
     Mended(Mended),
@@ -239,6 +239,8 @@ pub struct GroupStatus {
     pub stalled_on: Vec<GroupId>,
     /// Some of the databases with a damaged page that no member has lent for a while.
     pub unmended: Vec<String>,
+    /// Some of the databases that a reseed could not rebuild here.
+    pub unrebuilt: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -134,6 +134,20 @@ pub struct Rejoin {
     pub time: Timestamp,
     /// What is buffered is never shipped, apart from these databases' records from these times on.
     pub kept: Vec<(DbId, Timestamp)>,
+    /// These replace the stubs that the group has.
+    #[serde(default)]
+    pub stubs: Vec<(DbId, Stub)>,
+}
+
+/// Stands in for a database that a reseed could not rebuild. It has no pages, and serves nothing, but
+/// lets the group log the database's delete as any other, and `status` name it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stub {
+    pub name: String,
+    pub app: Option<AppId>,
+    pub version: Version,
+    /// The lake's last record of it.
+    pub last: Link,
 }
 
 /// Some pages of a database that has been rebuilt from the lake.

@@ -184,6 +184,7 @@ impl<'a> Story<'a> {
             heard: Default::default(),
             time: world.wall_clock(OUTSIDE),
             kept: world.directory.databases.keys().map(|db| (*db, Timestamp(0))).collect(),
+            stubs: Vec::new(),
         });
         insist(sim, group, GroupCall::Mend(Mend::Rejoin(rejoin))).await;
     }

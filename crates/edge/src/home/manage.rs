@@ -70,7 +70,7 @@ impl Home<'_> {
                 Ok(Need::Reply(self.describe(ids.take(*limit as usize))))
             }
             GroupCall::Busiest(count) => Ok(Need::Reply(self.busiest(*count as usize))),
-            GroupCall::Status => Ok(Need::Reply(GroupReply::Status(self.status()))),
+            GroupCall::Status => Ok(Need::Reply(GroupReply::Status(self.status().into()))),
             GroupCall::Publish(versions) if self.holds_back(versions) => Ok(Need::Park(
                 "another group on the same folders is or may be an old copy: see `tidewater status`",
             )),
@@ -221,6 +221,7 @@ impl Home<'_> {
         match self.find(db).map(|_| ()) {
             Ok(()) if self.lock(db).try_take() => Ok(Need::Log(Item::Delete(db))),
             Ok(()) => Ok(Need::Queue(db)),
+            Err(_) if self.replica.state.stubs.contains_key(&db) => Ok(Need::Log(Item::Bar(db))),
             Err(moved @ Refusal::Moved { .. }) => Err(moved),
             Err(_) if self.replica.state.gone.contains_key(&db) => DONE,
             Err(_) => Ok(Need::Log(Item::Bar(db))),

@@ -9,6 +9,7 @@ use tidewater_model::{AppId, DbId, Epoch, Version};
 
 /// How many failed upgrades of one app a status lists.
 const LISTED_FAILURES: usize = 1000;
+const LISTED_STUBS: usize = 20;
 
 impl Home<'_> {
     fn info(&self, db: DbId) -> Option<DatabaseInfo> {
@@ -101,6 +102,7 @@ impl Home<'_> {
             unmended: (self.repairs.unmended(self.env.now.steady))
                 .map(|db| self.replica.name_of(db).into())
                 .collect(),
+            unrebuilt: state.stubs.values().take(LISTED_STUBS).map(|it| it.name.clone()).collect(),
             stalled_on: self.leader.moves.stalled_on(),
             apps: apps.iter().map(|(id, app)| self.app_status(*id, app.newest())).collect(),
         }

@@ -77,6 +77,7 @@ impl State {
             trash: self.trash.clone(),
             lineage: self.lineage.clone(),
             pending_parts: self.pending_parts.clone(),
+            stubs: self.stubs.clone(),
             ..*self
         }
     }

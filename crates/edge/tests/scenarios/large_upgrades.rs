@@ -300,7 +300,7 @@ fn a_reseed_neither_misses_nor_drops_the_parts_that_wait_in_the_buffer() {
 
     mend(Mend::Halt);
     let (time, kept) = (upgrade.time, vec![(LARGE, upgrade.time)]);
-    mend(Mend::Rejoin(Rejoin { heard: <_>::default(), time, kept }));
+    mend(Mend::Rejoin(Rejoin { heard: <_>::default(), time, kept, stubs: Vec::new() }));
     fleet.lake.down = false;
     check_backfilled(&mut fleet, A, LARGE);
 }

@@ -7,7 +7,12 @@ use tidewater_model::{Code, NodeId, Timestamp};
 use tidewater_replication::{Disk, SimDisk};
 
 fn rejoin(fleet: &Fleet) -> GroupCall {
-    let rejoin = Rejoin { heard: <_>::default(), time: fleet.now().wall, kept: Vec::new() };
+    let rejoin = Rejoin {
+        heard: <_>::default(),
+        time: fleet.now().wall,
+        kept: Vec::new(),
+        stubs: Vec::new(),
+    };
     GroupCall::Mend(Mend::Rejoin(rejoin))
 }
 

@@ -492,7 +492,7 @@ fn a_deleted_databases_packs_and_confirmed_spool_files_go() {
 fn members_that_were_decided_on_before_the_last_call_or_election_are_refused() {
     let mut fleet = Fleet::new();
     let status = |fleet: &mut Fleet| match fleet.call(A, GroupCall::Status) {
-        Ok(GroupReply::Status(status)) => status,
+        Ok(GroupReply::Status(status)) => *status,
         other => panic!("{other:?}"),
     };
     let (members, drained) = (route(A).members, route(B).members[0]);

@@ -16,7 +16,7 @@ use tidewater_engine::App;
 use tidewater_lake::{Database, Lake, manifest::Head};
 use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
 use tidewater_model::lineage::{Link, Rift};
-use tidewater_model::mend::{Fix, Mend, Mended, Rejoin};
+use tidewater_model::mend::{Fix, Mend, Mended, Rejoin, Stub};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::GroupNews;
@@ -470,6 +470,16 @@ impl Reseeding {
         self.control().forget_lost(&[], &[], &homes).await
     }
 
+    /// A delete goes to the group that the catalog names.
+    fn stubs_for(&self, group: GroupId) -> Vec<(DbId, Stub)> {
+        let is_its = |db: &DbId| self.listings.get(db).is_some_and(|it| it.home == group);
+        let unrebuilt = self.unrecovered.ids().filter(|db| *db != DbId::CATALOG && is_its(db));
+        let stub = |Database { db, name, app, version, last, .. }: &Database| {
+            (*db, Stub { name: name.clone(), app: *app, version: *version, last: last.link() })
+        };
+        unrebuilt.filter_map(|db| self.in_lake.get(&db)).map(stub).collect()
+    }
+
     async fn rejoin(&self, group: GroupId, mut kept: BTreeMap<DbId, Timestamp>) -> Result<()> {
         if self.is_preview {
             return Ok(());
@@ -485,7 +495,9 @@ impl Reseeding {
         if head.is_reseeding(group) {
             self.lake.tell(&[group], GroupNews::Reseeded(time)).await?;
         }
-        let rejoin = Rejoin { heard: head.heard(), time, kept: kept.into_iter().collect() };
+        let stubs = self.stubs_for(group);
+        let time = stubs.iter().map(|(_, stub)| stub.last.time).fold(time, Ord::max);
+        let rejoin = Rejoin { heard: head.heard(), time, kept: kept.into_iter().collect(), stubs };
         self.control().mend(group, Mend::Rejoin(rejoin)).await?;
         for _ in 0..WAITING.1 {
             let status = self.control().status_of(group).await?;

@@ -1,6 +1,6 @@
-//! Ends in the lake the databases that a reseed could not rebuild, once they are deleted.
+//! Ends in the lake the databases that a reseed could not rebuild, if they are deleted with no stub.
 //!
-//! No home has such a database, so none logs its delete. Its log ends with the record that its
+//! Reseeds up to 0.3.1 left none, so no home logs such a delete. Its log ends with the record that its
 //! recovery began with, and that is how every lake node finds it. Any of them may end it.
 
 use super::skip::is_a_skip;

@@ -38,7 +38,7 @@ cases! {
     promise_command_gives_no_code_for_unknown_outcome,
     promise_refused_reseed_is_applied_and_not_audited,
     stop_delete_never_ends_after_a_reseed_of_two_former_homes,
-    promise_status_is_silent_about_a_database_that_was_not_rebuilt fails with "expected status to name acme",
+    promise_status_is_silent_about_a_database_that_was_not_rebuilt,
     stop_drained_edge_hides_emptied_groups_from_reseed,
     stop_drained_edge_that_missed_a_reseed_takes_no_seat,
     stop_emptied_catalog_cannot_be_reseeded,
@@ -99,6 +99,6 @@ cases! {
     wrong_running_lake_node_keeps_a_lost_schema_version,
     wrong_stalled_lake_node_answers_from_old_store,
     wrong_timeline_says_a_reseed_deleted_rows_of_a_dropped_table,
-    wrong_unrebuilt_database_deleted_in_an_outage_is_live_until_its_end fails with "['acme', 15000]",
+    wrong_unrebuilt_database_deleted_in_an_outage_is_live_until_its_end,
     wrong_whole_cluster_put_back_reuses_snapshots,
 }
