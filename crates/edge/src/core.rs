@@ -54,6 +54,7 @@ pub struct Core {
 impl Core {
     /// Reads the node's checkpoints and log.
     pub fn open(config: Config, disk: Arc<dyn Disk>, now: Now) -> io::Result<Self> {
+        crate::earlier::convert_all(&*disk, &config)?;
         let found = checkpoint::load_all(&*disk, config.raft.seed)?;
         let bases = found.sound.iter().map(|(replica, base)| (replica.id, base.clone())).collect();
         let (mut raft, log_writer) = Raft::open(config.raft.clone(), disk.clone(), bases, now)?;

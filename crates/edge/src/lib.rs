@@ -20,6 +20,7 @@ mod checkpoint;
 mod config;
 mod copy;
 mod core;
+mod earlier;
 mod entry;
 mod env;
 mod files;

@@ -53,6 +53,11 @@ impl Format {
         Self { was_bare: true, ..self.after(earlier) }
     }
 
+    /// Whether a value is in this very version.
+    pub fn is_of(self, bytes: &[u8]) -> bool {
+        bytes.strip_prefix(self.magic).and_then(<[u8]>::first) == Some(&self.version)
+    }
+
     fn append<T: Serialize + ?Sized>(self, value: &T, out: &mut Vec<u8>) {
         out.extend_from_slice(self.magic);
         out.push(self.version);

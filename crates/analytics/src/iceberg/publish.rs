@@ -25,8 +25,6 @@ use tidewater_schema::sql::commas;
 
 pub(super) const ROOT: &str = "iceberg";
 pub(super) const INDEX_FILE: &str = "files";
-/// What 0.2.0 and earlier had in its place.
-pub(super) const OLD_INDEX_FILE: &str = "index";
 /// Stands for all earlier snapshots. Without it, DuckDB takes the table to have been empty then.
 const PAST_SNAPSHOT: i64 = i64::MAX;
 /// Its manifest list, which is never written. Readers show the name in their error.

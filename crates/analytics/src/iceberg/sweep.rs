@@ -3,7 +3,7 @@
 //! A team may keep a warehouse of its own under the same folder, so an object is deleted only if its
 //! whole path is one that [`super::publish`] or [`series`] makes.
 
-use super::publish::{INDEX_FILE, OLD_INDEX_FILE, ROOT};
+use super::publish::{INDEX_FILE, ROOT};
 use super::series;
 use futures::{StreamExt, TryStreamExt, future::ready};
 use object_store::ObjectStore;
@@ -41,7 +41,7 @@ fn is_ours(path: &Path) -> bool {
     let named = [INDEX_FILE, "data.avro", "deletes.avro", "snapshot.avro", "table.metadata.json"];
     let is_published =
         publication.split_once('-').is_some_and(|(at, nonce)| is_number(at) && is_nonce(nonce))
-            && (named.contains(&file) || file == OLD_INDEX_FILE || deletes.is_some_and(is_number));
+            && (named.contains(&file) || deletes.is_some_and(is_number));
     let is_series = publication == series::FOLDER && is_number(file);
     check_name("app", app).is_ok() && (is_published || is_series)
 }
@@ -53,13 +53,13 @@ mod tests {
 
     #[tokio::test]
     async fn only_old_publications_are_deleted() {
-        let ours = ["index", "snapshot.avro", "table.metadata.json", "deletes-12.parquet"];
+        let ours = ["files", "snapshot.avro", "table.metadata.json", "deletes-12.parquet"];
         let ours = ours.map(|file| format!("iceberg/crm/41-00c0ffee00c0ffee/{file}"));
         let theirs = [
             "iceberg/crm/2026-01/data.avro",
             "iceberg/crm/41-00c0ffee00c0ffee/notes.txt",
-            "iceberg/crm/41-00c0ffee00c0ffee/x/index",
-            "iceberg/other/iceberg/crm/41-00c0ffee00c0ffee/index",
+            "iceberg/crm/41-00c0ffee00c0ffee/x/files",
+            "iceberg/other/iceberg/crm/41-00c0ffee00c0ffee/files",
             "iceberg/sales/orders/metadata/v1.metadata.json",
         ];
         let store = InMemory::new();

@@ -2,7 +2,7 @@
 
 use super::{Checkpoint, Saving, path, warn_of_leftovers};
 use crate::ledger::Ledger;
-use crate::packs::{Index, Pack, Packs};
+use crate::packs::{Pack, Packs};
 use crate::replica::{self, Replica};
 use crate::sealed::Unreadable;
 use crate::state::State;
@@ -21,18 +21,14 @@ pub fn load(
     let Some(damage::Remains { bytes, .. }) = damage::read_remains(disk, &path(group))? else {
         return Ok(None);
     };
-    let (checkpoint, ledger, packs): (Checkpoint, Option<Ledger>, Vec<Pack>) =
-        CHECKPOINT.open(&bytes)?;
+    let (checkpoint, ledger, packs): (Checkpoint, Ledger, Vec<Pack>) = CHECKPOINT.open(&bytes)?;
     let folder = replica::folder(group, checkpoint.generation);
     let complete = |state: &mut State| {
-        let index = match ledger {
-            Some(ledger) => ledger.read(disk, &folder, state)?,
-            None => Index::of_loose_files(state.files()),
-        };
+        let index = ledger.read(disk, &folder, state)?;
         Ok(Packs::new(folder.into(), index, packs, seed))
     };
     let (mut replica, base) = checkpoint.into_replica(group, complete)?;
-    replica.saving = Saving::new(ledger, replica.pages.packs.loose_bytes());
+    replica.saving = Saving::new(Some(ledger));
     Ok(Some((replica, base)))
 }
 
@@ -43,10 +39,15 @@ pub struct Found {
     pub damaged: Vec<GroupId>,
 }
 
+/// Those that have a folder.
+pub fn groups(disk: &dyn Disk) -> io::Result<Vec<GroupId>> {
+    Ok(disk.list("groups")?.iter().filter_map(|name| name.parse().ok().map(GroupId)).collect())
+}
+
 /// Reads every group's checkpoint, and removes the files that none of them names.
 pub fn load_all(disk: &dyn Disk, seed: u64) -> io::Result<Found> {
     let mut found = Found::default();
-    for group in disk.list("groups")?.iter().filter_map(|name| name.parse().ok().map(GroupId)) {
+    for group in groups(disk)? {
         let (folder, mut keep) = (format!("groups/{group}"), None);
         // The last process may have stopped between replacing the file and syncing its name.
         disk.sync_folder(&folder)?;

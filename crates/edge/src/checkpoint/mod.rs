@@ -9,7 +9,7 @@ mod pace;
 mod run;
 mod share;
 
-pub use load::{load, load_all};
+pub use load::{groups, load, load_all};
 pub use run::Checkpointer;
 pub use share::Saving;
 

@@ -78,8 +78,8 @@ pub struct Ending {
 }
 
 impl Saving {
-    pub fn new(ledger: Option<Ledger>, cleaning_bytes: u64) -> Self {
-        Self { ledger, cleaning_bytes, ..Self::default() }
+    pub fn new(ledger: Option<Ledger>) -> Self {
+        Self { ledger, ..Self::default() }
     }
 
     pub fn ledger(&self) -> Option<Ledger> {
@@ -248,7 +248,12 @@ impl Replica {
             file.map_or(Ok(()), |file| file.sync()).map_err(Failure::Sync)?;
         }
         disk.sync_folder(&format!("{folder}/spool")).map_err(Failure::Sync)?;
-        let ledger = Ledger::new(self.generation);
+        self.store_whole(disk, base, self.generation)
+    }
+
+    /// Stores a checkpoint with a new ledger. No change may be waiting in memory. It blocks.
+    pub fn store_whole(&mut self, disk: &dyn Disk, base: Base, ledger: u64) -> Result<(), Failure> {
+        let ledger = Ledger::new(ledger);
         self.state.begin_restating();
         self.state.restate_some(usize::MAX);
         let news = self.state.take_news(&ledger);
@@ -256,7 +261,7 @@ impl Replica {
             Checkpoint { queues: self.buffer.queues.clone(), ..Checkpoint::brief(self, base) };
         let mut ending = Ending::new(self, checkpoint, (ledger, news), Allowance::default());
         ending.write(disk)?;
-        self.saving = Saving::new(ending.ledger, 0);
+        self.saving = Saving::new(ending.ledger);
         Ok(())
     }
 }

@@ -5,7 +5,6 @@
 //! only by where it begins.
 
 use super::Packs;
-use super::loose::LOOSE;
 use super::writer::{Kind, Pack, WriterState};
 use std::collections::BTreeSet;
 
@@ -23,7 +22,7 @@ pub struct Allowance {
     pub left_bytes: u64,
     /// How much it may write that could also wait. That includes a part of the disk's reserve.
     pub room_bytes: u64,
-    /// About how much of that may go on emptying packs and loose files.
+    /// About how much of that may go on emptying packs.
     pub cleaning_bytes: u64,
 }
 
@@ -35,11 +34,7 @@ pub(super) struct PacksToEmpty {
 }
 
 impl Packs {
-    pub fn loose_bytes(&self) -> u64 {
-        self.state.lock().loose_bytes
-    }
-
-    /// How much must be moved to bring garbage within its bounds, and every image into a pack.
+    /// How much must be moved to bring garbage within its bounds.
     pub fn cleaning_due(&self, allowance: Allowance) -> u64 {
         let unbounded = Allowance { room_bytes: u64::MAX, cleaning_bytes: u64::MAX, ..allowance };
         self.state.lock().to_empty(unbounded).bytes
@@ -57,7 +52,7 @@ impl WriterState {
         links.sort_by_key(|pack| pack.serial);
         let sum =
             |packs: &[&Pack], of: fn(&Pack) -> u64| packs.iter().map(|it| of(it)).sum::<u64>();
-        let needed = self.loose_bytes + sum(&images, |pack| pack.live_bytes);
+        let needed = sum(&images, |pack| pack.live_bytes);
         let mut to_empty = PacksToEmpty::default();
         for (packs, fraction) in [(links, LINK_GARBAGE), (images, IMAGE_GARBAGE)] {
             let bound = allowance.left_bytes.clamp(needed / LEAST_GARBAGE, needed / fraction);
@@ -75,11 +70,6 @@ impl WriterState {
                 to_empty.packs.insert(pack.id);
             }
         }
-        // A loose file is freed only once all of it has moved, so it must not eat into the reserve.
-        let room = allowance.cleaning_bytes.min(allowance.left_bytes / 2);
-        let loose = self.loose_bytes.min(room.saturating_sub(to_empty.bytes));
-        to_empty.packs.extend((loose > 0).then_some(LOOSE));
-        to_empty.bytes += loose;
         to_empty
     }
 

@@ -1,7 +1,6 @@
 //! Takes one checkpoint's changes into the packs, and then cleans them, a step at a time.
 
 use super::cleaning::{Allowance, PacksToEmpty};
-use super::loose::LOOSE;
 use super::slots::SLOT_BYTES;
 use super::{Edits, Head, Packs, Writer, pages_of};
 use crate::files::Failure;
@@ -36,7 +35,6 @@ pub struct Flush {
     next_block: Option<(FileId, u32)>,
     /// No block is here twice.
     pending: VecDeque<Edits>,
-    is_cleaning: bool,
     /// How much of the changes it has written, and of the victims it has moved.
     pub done_bytes: u64,
     /// Pages that it has come across, which fail their checksums. Some may be a move's holes.
@@ -59,7 +57,6 @@ impl Flush {
             next_backlog: (0, None),
             next_block: Some(Default::default()),
             pending: VecDeque::new(),
-            is_cleaning: false,
             done_bytes: 0,
             damaged: Vec::new(),
         }
@@ -73,13 +70,13 @@ impl Flush {
     pub fn step(&mut self, disk: &dyn Disk, bytes: u64) -> Result<(), Failure> {
         let packs = self.packs.clone();
         let mut writer = packs.writer(disk, self.allowance.pack_bytes);
-        let mut to_empty = match self.to_empty.take() {
+        let to_empty = match self.to_empty.take() {
             Some(to_empty) => to_empty,
             None => self.begin(&mut writer)?,
         };
         let mut written = 0;
-        while self.refill(&mut to_empty, bytes.min(COMMIT_BYTES) as usize) && written < bytes {
-            written += self.write_some(&mut writer, &mut to_empty, bytes.min(COMMIT_BYTES))?;
+        while self.refill(&to_empty, bytes.min(COMMIT_BYTES) as usize) && written < bytes {
+            written += self.write_some(&mut writer, &to_empty, bytes.min(COMMIT_BYTES))?;
         }
         self.to_empty = Some(to_empty);
         Ok(())
@@ -94,12 +91,11 @@ impl Flush {
     }
 
     /// Says whether anything is pending afterwards.
-    fn refill(&mut self, to_empty: &mut PacksToEmpty, bytes: usize) -> bool {
+    fn refill(&mut self, to_empty: &PacksToEmpty, bytes: usize) -> bool {
         if self.pending.is_empty() {
             self.sort_some(bytes);
         }
         if self.pending.is_empty() {
-            self.is_cleaning = true;
             self.find_some(to_empty);
         }
         !self.pending.is_empty()
@@ -134,11 +130,8 @@ impl Flush {
         }
     }
 
-    fn find_some(&mut self, to_empty: &mut PacksToEmpty) {
+    fn find_some(&mut self, to_empty: &PacksToEmpty) {
         let Some((file, block)) = self.next_block.take() else { return };
-        if to_empty.bytes == 0 {
-            to_empty.packs.remove(&LOOSE);
-        }
         if to_empty.packs.is_empty() {
             return;
         }
@@ -154,16 +147,14 @@ impl Flush {
     fn write_some(
         &mut self,
         writer: &mut Writer<'_>,
-        to_empty: &mut PacksToEmpty,
+        to_empty: &PacksToEmpty,
         bytes: u64,
     ) -> Result<u64, Failure> {
         let (mut count, mut moved) = (0, 0);
         while count < self.pending.len() && writer.uncommitted_bytes() < bytes {
             let edits = &self.pending[count];
             let head = writer.head(edits.file, edits.block);
-            // Loose files move in order, and not as they happen to change, so that each is soon freed.
-            let moves_image =
-                to_empty.has_image(&head) && (self.is_cleaning || head.image.pack != LOOSE);
+            let moves_image = to_empty.has_image(&head);
             let moves_chain = to_empty.has_chain(&head);
             moved += u64::from(moves_image) * head.image_bytes();
             moved += u64::from(moves_chain) * u64::from(head.chain_bytes);
@@ -178,7 +169,6 @@ impl Flush {
         writer.commit()?;
         let taken: usize = self.pending.drain(..count).map(|edits| edits.bytes.len()).sum();
         self.allowance.room_bytes = self.allowance.room_bytes.saturating_sub(written);
-        to_empty.bytes = to_empty.bytes.saturating_sub(moved);
         self.done_bytes += taken as u64 + moved;
         Ok(written)
     }

@@ -5,8 +5,11 @@ use crate::pages::FileId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// No pack has this id.
+pub const NO_PACK: u32 = 0;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Place {
+pub struct Place {
     pub pack: u32,
     pub offset: u32,
 }
@@ -15,19 +18,19 @@ pub(super) struct Place {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Head {
     /// The block has every edit up to this revision, and none came between that and the file's.
-    pub(super) revision: u64,
-    pub(super) pages: u8,
-    pub(super) image: Place,
+    pub revision: u64,
+    pub pages: u8,
+    pub image: Place,
     /// The chain may have added more.
-    pub(super) image_pages: u8,
+    pub image_pages: u8,
     /// A bit for each page that the chain edits. The others are read from the image alone.
-    pub(super) edited: u64,
-    pub(super) links: u8,
-    pub(super) last_link: Place,
-    pub(super) last_link_bytes: u32,
+    pub edited: u64,
+    pub links: u8,
+    pub last_link: Place,
+    pub last_link_bytes: u32,
     /// The chain lies in this pack and later ones.
-    pub(super) first_link_pack: u32,
-    pub(super) chain_bytes: u32,
+    pub first_link_pack: u32,
+    pub chain_bytes: u32,
 }
 
 impl Head {
@@ -40,7 +43,7 @@ impl Head {
         super::pages_of(block, self.pages)
     }
 
-    pub(super) fn image_bytes(&self) -> u64 {
+    pub fn image_bytes(&self) -> u64 {
         u64::from(self.image_pages) * SLOT_BYTES as u64
     }
 }

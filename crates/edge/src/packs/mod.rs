@@ -11,7 +11,6 @@ mod cleaning;
 mod edits;
 mod flush;
 mod index;
-mod loose;
 mod pin;
 mod slots;
 mod source;
@@ -22,9 +21,9 @@ mod writer;
 pub use cleaning::Allowance;
 pub use edits::Edits;
 pub use flush::Flush;
-pub use index::{Head, Index};
+pub use index::{Head, Index, NO_PACK, Place};
 pub use pin::Pin;
-pub use slots::{Slot, Slots, checksum};
+pub use slots::{SLOT_BYTES, Slot, Slots, checksum};
 pub use source::{Reach, Source};
 pub use writer::{Pack, Writer};
 
@@ -94,9 +93,6 @@ impl Packs {
     /// The same blocks in another folder, by hard links. Neither writes where the other reads.
     pub fn share(&self, disk: &dyn Disk, folder: Arc<str>, seed: u64) -> io::Result<Arc<Self>> {
         let (state, index) = (self.state.lock(), self.index.read());
-        if state.loose_bytes > 0 {
-            return Err(io::Error::other("some pages are not in packs yet"));
-        }
         let link = |id: &u32| disk.link(&path(&self.folder, *id), &path(&folder, *id));
         let linked = state.packs.keys().try_for_each(link);
         linked.and_then(|()| disk.sync_folder(&packs_folder(&folder)))?;
@@ -115,15 +111,11 @@ impl Packs {
 
     /// Deletes the files that no block needs. The stored checkpoint must have the index as it is.
     pub fn remove_unused(&self, disk: &dyn Disk) -> io::Result<()> {
-        let (state, index) = (self.state.lock(), self.index.read());
+        let state = self.state.lock();
         let pins: Vec<_> = state.pins.iter().filter_map(Weak::upgrade).collect();
         let is_needed = |id| state.has(id) || pins.iter().any(|pin| pin.keeps(id));
         let is_used = |name: &str| u32::from_str_radix(name, 16).is_ok_and(is_needed);
-        let packs = crate::files::remove_others(disk, &packs_folder(&self.folder), is_used);
-        match pins.is_empty() {
-            true => packs.and(loose::remove_unused(disk, &self.folder, &index)),
-            false => packs,
-        }
+        crate::files::remove_others(disk, &packs_folder(&self.folder), is_used)
     }
 }
 

@@ -57,7 +57,7 @@ impl Slots {
         &mut self.bytes
     }
 
-    pub(super) fn into_bytes(self) -> Vec<u8> {
+    pub fn into_bytes(self) -> Vec<u8> {
         self.bytes
     }
 

@@ -1,7 +1,6 @@
 //! Reads blocks. Whatever is missing or can't be read comes out as pages that fail their checksums.
 
 use super::index::{Head, Place};
-use super::loose::{self, LOOSE};
 use super::slots::{SLOT_BYTES, Slots};
 use super::{BLOCK_PAGES, Packs, Pin, bit};
 use crate::pages::FileId;
@@ -30,14 +29,11 @@ pub(super) struct Chain {
     pub is_broken: bool,
 }
 
-/// A pack's id, or a loose file's.
-type Name = (u32, FileId);
-
 /// Keeps the files open that it has used lately.
 pub struct Source<'a> {
     reach: Reach<'a>,
     packs: Arc<Packs>,
-    open: VecDeque<(Name, Option<Box<dyn File>>)>,
+    open: VecDeque<(u32, Option<Box<dyn File>>)>,
     /// The last that was read, by its last link.
     chain: Option<(Place, Chain)>,
     has_missed_a_file: bool,
@@ -136,14 +132,11 @@ impl<'a> Source<'a> {
     ) -> io::Result<Slots> {
         let (block, first) = (numbers.start / BLOCK_PAGES, numbers.start % BLOCK_PAGES);
         let in_image = u32::from(head.image_pages).saturating_sub(first).min(numbers.len() as u32);
-        let offset = match head.image.pack {
-            LOOSE => loose::offset(numbers.start),
-            _ => u64::from(head.image.offset) + u64::from(first) * SLOT_BYTES as u64,
-        };
+        let offset = u64::from(head.image.offset) + u64::from(first) * SLOT_BYTES as u64;
         let mut slots = Slots::new(file.db, numbers);
         if in_image > 0 {
             let bytes = &mut slots.bytes_mut()[..in_image as usize * SLOT_BYTES];
-            self.read_at(file, head.image, bytes, offset)?;
+            self.read_at(head.image.pack, bytes, offset)?;
         }
         if head.edited & wanted == 0 {
             slots.spoil(head.edited);
@@ -170,7 +163,7 @@ impl<'a> Source<'a> {
         let mut links = Vec::new();
         while links.len() < head.links.into() {
             let mut link = vec![0; size as usize];
-            self.read_at(file, place, &mut link, place.offset.into())?;
+            self.read_at(place.pack, &mut link, place.offset.into())?;
             let check = link.split_off(link.len() - 4);
             if check != link_check(file, block, &link) {
                 break;
@@ -184,33 +177,25 @@ impl<'a> Source<'a> {
     }
 
     /// Leaves `bytes` as they are if the file is lost.
-    fn read_at(&mut self, file: FileId, place: Place, bytes: &mut [u8], at: u64) -> io::Result<()> {
-        let name = (place.pack, if place.pack == LOOSE { file } else { FileId::default() });
-        let known = match self.open.iter().position(|(open, _)| *open == name) {
+    fn read_at(&mut self, pack: u32, bytes: &mut [u8], at: u64) -> io::Result<()> {
+        let known = match self.open.iter().position(|(open, _)| *open == pack) {
             Some(known) => known,
             None => {
-                let opened = self.open_file(file, place)?;
+                let opened = self.open_file(pack)?;
                 self.has_missed_a_file |= opened.is_none();
                 self.open.truncate(OPEN_FILES - 1);
-                self.open.push_front((name, opened));
+                self.open.push_front((pack, opened));
                 0
             }
         };
         self.open[known].1.iter().try_for_each(|it| damage::read_around(&**it, bytes, at).map(drop))
     }
 
-    fn open_file(&self, file: FileId, place: Place) -> io::Result<Option<Box<dyn File>>> {
-        let path = match place.pack {
-            LOOSE => loose::path(&self.packs.folder, file),
-            pack => super::path(&self.packs.folder, pack),
-        };
-        let opened = damage::unless_lost(match self.reach {
+    fn open_file(&self, pack: u32) -> io::Result<Option<Box<dyn File>>> {
+        let path = super::path(&self.packs.folder, pack);
+        damage::unless_lost(match self.reach {
             Reach::Disk(disk) => disk.open(&path),
             Reach::Cached(disk) => disk.open_cached(&path),
-        })?;
-        match opened {
-            Some(opened) if place.pack == LOOSE && loose::is_outdated(&*opened, place)? => Ok(None),
-            other => Ok(other),
-        }
+        })
     }
 }

@@ -1,6 +1,7 @@
 //! Packs against pages in memory, starting from a file that 0.2.0 left in mid-checkpoint.
 
-use super::{Allowance, Flush, Index, Packs, Reach, Slots, Source, checksum, loose};
+use super::{Allowance, Flush, Packs, Reach, Slots, Source, checksum};
+use crate::earlier::loose;
 use crate::pages::{Extent, PageChange, PageStore, Stored, View};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_bytes::{ByteBuf, Bytes};
@@ -74,10 +75,21 @@ impl Model {
     }
 }
 
-fn loose_store(disk: &dyn Disk, stored: Stored, bytes: &[u8]) -> PageStore {
+fn unconverted_store(disk: &dyn Disk, stored: Stored, bytes: &[u8]) -> PageStore {
     disk.replace(&loose::path("here", stored.file(DB)), bytes).unwrap();
-    let index = Index::of_loose_files([(DB, stored)].into_iter());
+    let index = loose::index([(DB, stored)].into_iter());
     PageStore::new(Packs::new("here".into(), index, Vec::new(), 1))
+}
+
+fn convert(disk: &dyn Disk, store: &PageStore) {
+    assert!(loose::pack_some(disk, &store.packs, 32 << 10, 0).is_ok());
+    loose::remove_unused(disk, &store.packs).unwrap();
+}
+
+fn loose_store(disk: &dyn Disk, stored: Stored, bytes: &[u8]) -> PageStore {
+    let store = unconverted_store(disk, stored, bytes);
+    convert(disk, &store);
+    store
 }
 
 /// `look` runs after each step.
@@ -125,6 +137,23 @@ fn a_torn_loose_file_and_any_changes_after_it_read_right_at_every_step() {
         }
         assert!(disk.list("here/pages").unwrap().is_empty());
     }
+}
+
+/// That is how 0.3.0 and 0.3.1 left a file that they had yet to move.
+#[test]
+fn a_loose_file_keeps_the_chains_of_its_blocks() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    model.change();
+    let mut stored = model.stored();
+    let mut store = unconverted_store(&disk, stored, &model.loose_file());
+    for _ in 0..3 {
+        store.commit(DB, &mut stored, model.change());
+        checkpoint(&disk, &mut store, 0, |_| {});
+    }
+    convert(&disk, &store);
+    assert!(store.packs.index.read().get(stored.file(DB), 0).links > 1);
+    assert!(!loose::has_any(&disk, "here").unwrap());
+    model.check(&disk, &store, &stored);
 }
 
 #[test]

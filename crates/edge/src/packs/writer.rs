@@ -1,7 +1,6 @@
 //! Appends images and links to packs, and counts how much of each pack is still needed.
 
-use super::index::{Head, Index, Place};
-use super::loose::LOOSE;
+use super::index::{Head, Index, NO_PACK, Place};
 use super::slots::{SLOT_BYTES, Slot};
 use super::source::{self, Reach, Source};
 use super::{BLOCK_PAGES, Block, Packs, Pin};
@@ -43,7 +42,6 @@ pub struct Pack {
 /// What the writer keeps between jobs.
 pub(super) struct WriterState {
     pub packs: BTreeMap<u32, Pack>,
-    pub loose_bytes: u64,
     pub pins: Vec<Weak<Pin>>,
     /// The pack that each kind is appended to. Every start begins new ones.
     pub open: [Option<u32>; 2],
@@ -61,7 +59,6 @@ impl WriterState {
         let mut state = Self {
             next_serial: packs.iter().map(|pack| pack.serial + 1).max().unwrap_or(0),
             packs: packs.into_iter().map(|pack| (pack.id, pack)).collect(),
-            loose_bytes: 0,
             pins: Vec::new(),
             open: [None; 2],
             unsynced: BTreeMap::new(),
@@ -82,9 +79,8 @@ impl WriterState {
     }
 
     fn count(&mut self, head: &Head, change: impl Fn(&mut u64, u64)) {
-        match head.image.pack {
-            LOOSE => change(&mut self.loose_bytes, head.image_bytes()),
-            pack => change(&mut self.pack(pack).live_bytes, head.image_bytes()),
+        if head.image.pack != NO_PACK {
+            change(&mut self.pack(head.image.pack).live_bytes, head.image_bytes());
         }
         if head.links > 0 {
             change(&mut self.pack(head.first_link_pack).live_bytes, head.chain_bytes.into());
@@ -93,7 +89,7 @@ impl WriterState {
 
     fn open_pack(&mut self, kind: Kind) -> &mut Pack {
         while self.open[kind as usize].is_none() {
-            let id = self.random.random_range(LOOSE + 1..=u32::MAX);
+            let id = self.random.random_range(NO_PACK + 1..=u32::MAX);
             if let Entry::Vacant(place) = self.packs.entry(id) {
                 place.insert(Pack { id, kind, serial: self.next_serial, bytes: 0, live_bytes: 0 });
                 (self.open[kind as usize], self.has_new_names) = (Some(id), true);
@@ -153,6 +149,12 @@ impl Writer<'_> {
         let pages = (slots.len() / SLOT_BYTES) as u8;
         let head = Head { revision, pages, image, image_pages: pages, ..Head::default() };
         self.heads.push((file, block, head));
+    }
+
+    /// Stores a block's image in a new place, and keeps its chain.
+    pub fn replace_image(&mut self, file: FileId, block: u32, head: Head, slots: &[u8]) {
+        let (image, _) = self.append(Kind::Images, |buffer| buffer.extend_from_slice(slots));
+        self.heads.push((file, block, Head { image, ..head }));
     }
 
     /// `head` is the block's as it will be, but for the new link.

@@ -236,6 +236,10 @@ impl Fleet {
     }
 
     pub fn start(&mut self, node: NodeId) {
+        self.try_to_start(node).unwrap();
+    }
+
+    pub fn try_to_start(&mut self, node: NodeId) -> std::io::Result<()> {
         let mut config = Config::new(node, "here", self.random.random());
         (config.lakes, config.disk_reserve_bytes) = (vec![LAKE], 1 << 20);
         (config.chunk_bytes, config.parcel_bytes) = (8 << 10, 16 << 10);
@@ -243,7 +247,7 @@ impl Fleet {
         (config.raft.segment_bytes, config.raft.retain_bytes) = (32 << 10, 32 << 10);
         (self.tweak)(&mut config);
         let core = Core::open(config, Arc::new(self.disks[&node].clone()), self.now());
-        self.cores.insert(node, core.unwrap());
+        core.map(|core| _ = self.cores.insert(node, core))
     }
 
     /// Cuts a node's power.

@@ -5,6 +5,7 @@ mod buffer;
 mod copies;
 #[path = "../../../control/src/counting.rs"]
 mod counting;
+mod earlier;
 mod examinations;
 mod fleet;
 mod founding;

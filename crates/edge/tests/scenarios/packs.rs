@@ -1,12 +1,11 @@
-//! What checkpoints cost, the garbage that they leave, and the folders of earlier releases.
+//! What checkpoints cost, and the garbage that they leave.
 
 use crate::fleet::*;
 use crate::storage::{files, scribble, work};
 use rand::Rng;
-use std::path::Path;
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase};
-use tidewater_model::{DbId, GroupId, NodeId, Value};
-use tidewater_replication::{Disk, SimDisk};
+use tidewater_model::{DbId, NodeId};
+use tidewater_replication::Disk;
 
 pub fn bytes_in(fleet: &Fleet, node: NodeId, kind: &str) -> u64 {
     let size = |path: &String| fleet.disks[&node].open(path).unwrap().size().unwrap();
@@ -134,77 +133,4 @@ fn a_checkpoint_that_finds_the_disk_full_at_any_point_goes_on_later() {
     assert_eq!(files(&fleet, node, "ledger").len(), 1);
     fleet.restart_group(A);
     fleet.check_members(A, DB);
-}
-
-fn copy_in(disk: &SimDisk, root: &Path, folder: &Path) {
-    for entry in std::fs::read_dir(folder).unwrap() {
-        let path = entry.unwrap().path();
-        if path.is_dir() {
-            copy_in(disk, root, &path);
-        } else {
-            let name = path.strip_prefix(root).unwrap().to_str().unwrap();
-            disk.replace(name, &std::fs::read(&path).unwrap()).unwrap();
-        }
-    }
-}
-
-/// The edges of a released version's fixture that are home to `acme`.
-fn released_disks(version: &str) -> Vec<(NodeId, SimDisk)> {
-    let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/../tidewater/tests/fixtures");
-    let (folder, mut tar) = (tempfile::tempdir().unwrap(), std::process::Command::new("tar"));
-    tar.arg("-C").arg(folder.path()).arg("-xzf").arg(format!("{fixtures}/{version}.tar.gz"));
-    assert!(tar.status().unwrap().success());
-    let load = |node: u32| {
-        let (disk, root) = (SimDisk::default(), folder.path().join(format!("eu-west-{node}")));
-        copy_in(&disk, &root, &root);
-        (NodeId(node + 3), disk)
-    };
-    (1..=3).map(load).collect()
-}
-
-fn has_loose_files(disk: &SimDisk, group: GroupId) -> bool {
-    let folder = format!("groups/{group}");
-    let has_some =
-        |inner: &String| !disk.list(&format!("{folder}/{inner}/pages")).unwrap().is_empty();
-    disk.list(&folder).unwrap().iter().any(has_some)
-}
-
-#[test]
-fn a_released_versions_files_become_packs_though_the_power_is_cut_at_any_point() {
-    let acme = DbId(2);
-    for (version, group) in [("0.1.0", GroupId(2)), ("0.2.0", GroupId(3))] {
-        let released = released_disks(version);
-        let (mut operations, mut interrupted) = (0, 0);
-        loop {
-            let mut fleet = Fleet::with(|config| config.checkpoint_bytes = 1);
-            fleet.lake.down = true;
-            (1..=6).for_each(|node| fleet.crash(NodeId(node)));
-            for (node, disk) in &released {
-                fleet.disks.insert(*node, disk.copy());
-                fleet.start(*node);
-                fleet.disks[node].fail_after(operations);
-            }
-            fleet.wait(5.0);
-            let is_left = |fleet: &Fleet| {
-                released.iter().any(|it| has_loose_files(&fleet.disks[&it.0], group))
-            };
-            let was_done = !is_left(&fleet);
-            interrupted += u32::from(!was_done);
-            released.iter().for_each(|(node, _)| fleet.crash(*node));
-            released.iter().for_each(|(node, _)| fleet.start(*node));
-            fleet.until("the old files are gone", |fleet| !is_left(fleet));
-            for _ in 0..2 {
-                let costs = fleet.sql(group, acme, "SELECT sum(cost), count(*) FROM jobs");
-                assert_eq!(costs, [[Value::Real(33.5), 4.into()]], "{version}, {operations}");
-                assert_eq!(fleet.sql(group, acme, "PRAGMA integrity_check"), [["ok".into()]]);
-                released.iter().for_each(|(node, _)| fleet.crash(*node));
-                released.iter().for_each(|(node, _)| fleet.start(*node));
-            }
-            if was_done {
-                break;
-            }
-            operations += 1;
-        }
-        assert!(interrupted > 10);
-    }
 }

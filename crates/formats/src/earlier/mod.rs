@@ -3,6 +3,17 @@
 //! **The definitions here are frozen.** Each is a copy of a live one as it was in 0.3.1. Old bytes are
 //! read into the copy and written out in today's encoding, where its fields have the numbers of the
 //! live one's. So a live definition can grow with no change here: its new fields take their defaults.
+//!
+//! | What | Is converted |
+//! | --- | --- |
+//! | Checkpoints, ledgers and loose page files | Once, before an edge serves, by `edge/src/earlier` |
+//! | The shared log and spool files | As they are read, until they are trimmed or shipped |
+//! | `head`, manifests and Postgres clients' notes | As they are read, until they are next replaced |
+//! | Versions, plans, stamps, the lake's log and side files | As they are read, for good |
+//! | Iceberg publications | Never, as they last an hour |
+//!
+//! What plans of formats 1 and 2 mean is in `schema/src/earlier.rs`. The file `audit-1` is taken over in
+//! `gateway/src/audit/file.rs`, and revocations of 0.2.0 in `tidewater/src/revoked_earlier.rs`.
 
 use crate::codec;
 use serde::de::{DeserializeOwned, Error as _, SeqAccess, Visitor};
