@@ -25,6 +25,8 @@ mod entry;
 mod env;
 mod files;
 mod fitness;
+#[cfg(test)]
+mod golden;
 mod group;
 mod home;
 mod leader;

@@ -148,4 +148,18 @@ mod tests {
         page[MAGIC.len()] += 1;
         assert!(Header::decode(&page).unwrap_err().message.contains("format 1"));
     }
+
+    #[test]
+    fn golden_bytes_keep_their_meaning() {
+        let encode = |header: &Header| header.encode().to_vec();
+        let decode =
+            |_, page: &[u8]| Header::decode(page.try_into().unwrap()).map_err(|it| it.message);
+        tidewater_golden::Golden {
+            name: "page-0",
+            version: FORMAT,
+            encode: &encode,
+            decode: &|version, page| decode(version, page),
+        }
+        .check();
+    }
 }

@@ -320,4 +320,12 @@ mod tests {
         assert_eq!((reply.results, made), (vec![Ok(Output::Sequence)], Timestamp(9)));
         assert_eq!(reply.position.to_string(), "1.5");
     }
+
+    #[test]
+    fn golden_bytes_keep_their_meaning() {
+        tidewater_golden::stored::<Own>("own", OWN);
+        tidewater_golden::stored::<Remembered<Results, Session>>("reply", REPLY);
+        tidewater_golden::fixed::<Own>("own-in-fingerprint");
+        tidewater_golden::fixed::<tidewater_model::sql::Command>("command-in-digest");
+    }
 }

@@ -62,3 +62,8 @@ fn foreign() -> Error {
          open a new stream by sending a null baton",
     )
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::stored::<Stream>("baton", BATON);
+}

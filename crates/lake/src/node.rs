@@ -325,3 +325,9 @@ impl Lake {
         Ok(written)
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::message::<Call>("lake-call");
+    tidewater_golden::message::<crate::protocol::Bulletin>("lake-bulletin");
+}

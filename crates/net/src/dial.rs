@@ -188,3 +188,9 @@ fn forget(net: &Net, connection: &Arc<Connection>) {
         outgoing.remove(&key);
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::message::<Greeting>("greeting");
+    tidewater_golden::message::<crate::frame::Head>("frame");
+}

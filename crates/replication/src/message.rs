@@ -117,3 +117,9 @@ pub(crate) struct Floor {
     pub sufficient: bool,
     pub trust: Trust,
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::message::<Message>("raft");
+    tidewater_golden::message::<crate::peers::ClockNote>("raft-clock");
+}

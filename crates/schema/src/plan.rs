@@ -156,3 +156,8 @@ impl Plan {
         version.plan.get(MAGIC.len() + 1) != Some(&0)
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::stored::<Plan>("plan", PLAN);
+}

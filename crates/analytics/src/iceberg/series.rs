@@ -178,3 +178,9 @@ impl Catalog {
         }
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::stored::<Series>("iceberg-series", Series::FORMAT);
+    tidewater_golden::stored::<super::publish::Index>("iceberg-index", stored::ICEBERG_INDEX);
+}

@@ -78,3 +78,8 @@ impl Catalogued {
         Ok(())
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::stored::<Catalogued>("catalogued-types", Catalogued::FORMAT);
+}

@@ -223,3 +223,8 @@ impl Ledger {
         crate::files::remove_others(disk, &format!("{folder}/ledger"), is_kept)
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::stored::<Frame>("ledger", LEDGER);
+}

@@ -134,4 +134,22 @@ mod tests {
         let id = ObjectId { born: Timestamp(1_800_000_000_000_000), nonce: u64::MAX };
         assert_eq!(ObjectId::from_path(&id.path(Some(ShardId(3)), Kind::Parquet)), Some(id));
     }
+
+    #[test]
+    fn golden_bytes_keep_their_meaning() {
+        use tidewater_model::{record::Event, schema::Schema};
+        tidewater_golden::stored::<Head>("head", Head::FORMAT);
+        tidewater_golden::stored::<ShardManifest>("shard", ShardManifest::FORMAT);
+        tidewater_golden::stored::<LaneFiles>("archive", LaneFiles::FORMAT);
+        tidewater_golden::stored::<Vec<Mixed>>("fresh-page", <Vec<Mixed>>::FORMAT);
+        tidewater_golden::stored::<Vec<Stamp>>("stamps", <Vec<Stamp>>::FORMAT);
+        tidewater_golden::stored::<Directory>("directory", Directory::FORMAT);
+        tidewater_golden::stored::<AppIndex>("app-index", AppIndex::FORMAT);
+        tidewater_golden::stored::<AppVersion>("app-version", AppVersion::FORMAT);
+        tidewater_golden::stored::<crate::StoredPart>("part", stored::PART);
+        tidewater_golden::stored::<Event>("logged-event", stored::LOGGED_EVENT);
+        tidewater_golden::stored::<Schema>("logged-schema", stored::LOGGED_SCHEMA);
+        tidewater_golden::stored::<AppVersion>("definition", stored::DEFINITION);
+        tidewater_golden::fixed::<tidewater_model::changes::UsedKey>("logged-key");
+    }
 }

@@ -115,3 +115,8 @@ pub fn next_frame(segment: &[u8], from: usize, salt: u64) -> Option<Range<usize>
         (is_sound && !body.is_empty()).then_some(body)
     })
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::inner::<Record>("log-record", LOG_SEGMENT.version);
+}

@@ -64,3 +64,8 @@ impl Generations {
         types.next().filter(|first| types.all(|it| it == *first))
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::stored::<Generations>("duckdb-types", Generations::FORMAT);
+}

@@ -1,0 +1,164 @@
+//! Makes up a value of any type. Its numbers all differ, and need their types' full width.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde::Deserialize;
+use serde::de::value::{Error, U32Deserializer};
+use serde::de::{self, DeserializeSeed, Deserializer, Visitor};
+
+/// How often an option or a list has something in it.
+const FILLED: f64 = 0.75;
+
+pub struct Sampler {
+    random: StdRng,
+    count: u8,
+    last_flag: bool,
+}
+
+impl Sampler {
+    pub fn make<T: Deserialize<'static>>(seed: u64) -> T {
+        let random = StdRng::seed_from_u64(seed);
+        T::deserialize(&mut Self { random, count: 0, last_flag: seed.is_multiple_of(2) }).unwrap()
+    }
+
+    fn next<T: From<u8>>(&mut self) -> T {
+        self.count = self.count.wrapping_add(1);
+        self.count.into()
+    }
+
+    /// Neighbours differ, so that swapping them shows.
+    fn flag(&mut self) -> bool {
+        self.last_flag = !self.last_flag;
+        self.last_flag
+    }
+
+    fn text(&mut self) -> &'static str {
+        self.next::<u8>().to_string().leak()
+    }
+
+    fn some(&mut self) -> Items<'_> {
+        let left = self.random.random_bool(FILLED).into();
+        Items { sampler: self, left }
+    }
+
+    fn exactly(&mut self, left: usize) -> Items<'_> {
+        Items { sampler: self, left }
+    }
+}
+
+/// Each line is one of serde's methods: its name, its arguments before the visitor, and its result.
+macro_rules! methods {
+    ($this:ident, $visitor:ident; $($name:ident($($argument:tt: $type:ty),*) => $body:expr;)*) => {
+        $(fn $name<V: Visitor<'static>>($this, $($argument: $type,)* $visitor: V)
+            -> Result<V::Value, Error> {
+            $body
+        })*
+    };
+}
+
+type Name = &'static str;
+type Names = &'static [Name];
+
+impl Deserializer<'static> for &mut Sampler {
+    type Error = Error;
+
+    methods! { self, visitor;
+        deserialize_any() => visitor.visit_unit();
+        deserialize_bool() => visitor.visit_bool(self.flag());
+        deserialize_u8() => visitor.visit_u8(self.next());
+        deserialize_u16() => visitor.visit_u16(1000 + self.next::<u16>());
+        deserialize_u32() => visitor.visit_u32(100_000 + self.next::<u32>());
+        deserialize_u64() => visitor.visit_u64(5_000_000_000 + self.next::<u64>());
+        deserialize_u128() => visitor.visit_u128((1 << 100) + self.next::<u128>());
+        deserialize_i32() => visitor.visit_i32(-100_000 - self.next::<i32>());
+        deserialize_i64() => visitor.visit_i64(-5_000_000_000 - self.next::<i64>());
+        deserialize_f32() => visitor.visit_f32(0.5 + self.next::<f32>());
+        deserialize_f64() => visitor.visit_f64(0.5 + self.next::<f64>());
+        deserialize_str() => visitor.visit_borrowed_str(self.text());
+        deserialize_string() => visitor.visit_borrowed_str(self.text());
+        deserialize_bytes() => visitor.visit_borrowed_bytes([self.next::<u8>(); 16].to_vec().leak());
+        deserialize_byte_buf() => visitor.visit_bytes(self.text().as_bytes());
+        deserialize_option() => match self.random.random_bool(FILLED) {
+            true => visitor.visit_some(self),
+            false => visitor.visit_none(),
+        };
+        deserialize_seq() => visitor.visit_seq(self.some());
+        deserialize_map() => visitor.visit_map(self.some());
+        deserialize_newtype_struct(_: Name) => visitor.visit_newtype_struct(self);
+        deserialize_tuple(items: usize) => visitor.visit_seq(self.exactly(items));
+        deserialize_tuple_struct(_: Name, items: usize) => visitor.visit_seq(self.exactly(items));
+        deserialize_struct(_: Name, fields: Names) => visitor.visit_seq(self.exactly(fields.len()));
+        deserialize_enum(_: Name, variants: Names) => visitor.visit_enum(self.exactly(variants.len()));
+    }
+
+    serde::forward_to_deserialize_any! {
+        <W: Visitor<'static>> i8 i16 char unit unit_struct identifier ignored_any
+    }
+
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+}
+
+/// The rest of a list, a map or a struct, or the variants to choose from.
+struct Items<'a> {
+    sampler: &'a mut Sampler,
+    left: usize,
+}
+
+impl de::SeqAccess<'static> for Items<'_> {
+    type Error = Error;
+
+    fn next_element_seed<S: DeserializeSeed<'static>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, Error> {
+        let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
+        self.left = left;
+        seed.deserialize(&mut *self.sampler).map(Some)
+    }
+}
+
+impl de::MapAccess<'static> for Items<'_> {
+    type Error = Error;
+
+    fn next_key_seed<S: DeserializeSeed<'static>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, Error> {
+        de::SeqAccess::next_element_seed(self, seed)
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'static>>(&mut self, seed: S) -> Result<S::Value, Error> {
+        seed.deserialize(&mut *self.sampler)
+    }
+}
+
+impl<'a> de::EnumAccess<'static> for Items<'a> {
+    type Error = Error;
+    type Variant = &'a mut Sampler;
+
+    fn variant_seed<S: DeserializeSeed<'static>>(
+        self,
+        seed: S,
+    ) -> Result<(S::Value, Self::Variant), Error> {
+        let variant = self.sampler.random.random_range(0..self.left as u32);
+        Ok((seed.deserialize(U32Deserializer::new(variant))?, self.sampler))
+    }
+}
+
+impl de::VariantAccess<'static> for &mut Sampler {
+    type Error = Error;
+
+    fn unit_variant(self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn newtype_variant_seed<S: DeserializeSeed<'static>>(self, seed: S) -> Result<S::Value, Error> {
+        seed.deserialize(self)
+    }
+
+    methods! { self, visitor;
+        tuple_variant(items: usize) => visitor.visit_seq(self.exactly(items));
+        struct_variant(fields: Names) => visitor.visit_seq(self.exactly(fields.len()));
+    }
+}
