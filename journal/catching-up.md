@@ -12,6 +12,7 @@ A change of leader, or 15 s of silence, also began it again from nothing.
   swap at the end is the one that copies always had. Only the blocks that were brought are read again before it.
 - A copy is no longer dropped for the log that it holds. The leader lets that log go, the member installs the copy all the same, and the
   next round brings what changed. Each round is durable progress, and only the last needs the log.
+- The leader keeps only the packs of the checkpoint that it is sending. It used to delete none during a copy, which a long round could not afford.
 - The draft outlasts its attempt for ten minutes, so another attempt or another leader goes on from it.
 
 **Not taken.** Reading the log for a laggard from the disk. It costs what was written, and not what differs, and any bound on it leaves the

@@ -213,6 +213,14 @@ impl<'a> Story<'a> {
         images.push((node, image));
         reached("ending: a member put back from any image");
         self.restart_on(images).await;
+        // It may be in the middle of giving up its log.
+        for _ in 0..sim.pick(&[0, 0, 1, 3]) {
+            sim.sleep(ms(sim.pick(&[2, 20, 200]))).await;
+            sim.with(|world| {
+                world.cut_power(node);
+                world.start(node);
+            });
+        }
         self.check().await;
     }
 

@@ -72,8 +72,6 @@ pub struct Ending {
     ledger: Option<Ledger>,
     allowance: Allowance,
     segment_bytes: u64,
-    /// Whether a copy is reading the files of an earlier checkpoint.
-    keeps_files: bool,
     cleaning_bytes: u64,
 }
 
@@ -166,9 +164,7 @@ impl Group {
             replica.buffer.queues.iter().zip(queue_ends).map(|(queue, end)| queue.up_to(end));
         checkpoint.queues = queues.collect();
         let ending = Ending::new(replica, checkpoint, (ledger, news), allowance);
-        let (segment_bytes, keeps_files) =
-            (env.config.parcel_bytes as u64, self.copies.is_sending());
-        Work::End(Box::new(Ending { segment_bytes, keeps_files, ..ending }))
+        Work::End(Box::new(Ending { segment_bytes: env.config.parcel_bytes as u64, ..ending }))
     }
 
     /// Says whether the share has ended.
@@ -291,7 +287,6 @@ impl Ending {
             ledger: None,
             allowance,
             segment_bytes: u64::MAX,
-            keeps_files: false,
             cleaning_bytes: 0,
         }
     }
@@ -307,9 +302,7 @@ impl Ending {
         self.checkpoint.store(disk, self.group, ledger, packs)?;
         warn_of_leftovers(self.remove_spooled(disk));
         warn_of_leftovers(Ledger::remove_all_but(Some(ledger), disk, &folder));
-        if !self.keeps_files {
-            warn_of_leftovers(self.packs.remove_unused(disk));
-        }
+        warn_of_leftovers(self.packs.remove_unused(disk));
         self.cleaning_bytes = self.packs.cleaning_due(self.allowance);
         Ok(())
     }

@@ -108,10 +108,6 @@ impl Copies {
         }
     }
 
-    pub fn is_sending(&self) -> bool {
-        !self.sending.is_empty()
-    }
-
     pub fn stop_sending(&mut self) {
         self.waiting.clear();
         self.sending.clear();
@@ -169,7 +165,8 @@ impl Group {
         };
         self.copies.sending.insert(member, sending);
         let strict = self.copies.failures < STRICT_ATTEMPTS;
-        let open = move |disk: &dyn Disk| Reader::open(disk, id, strict);
+        let packs = self.replica.pages.packs.clone();
+        let open = move |disk: &dyn Disk| Reader::open(disk, id, &packs, strict);
         env.spawn_for(self.key(), JobKind::Files, open, move |group, env, reader| match reader {
             Ok(reader) => group.send_chunk(env, member, copy, 0, reader),
             Err(error) => {

@@ -4,7 +4,7 @@
 use super::{CHECKPOINT, Offer, Piece};
 use crate::buffer::Segment;
 use crate::checkpoint::{self, Checkpoint};
-use crate::packs::{Block, BlockId, Packs, Reach, Source};
+use crate::packs::{Block, BlockId, Packs, Pin, Reach, Source};
 use crate::pages::FileId;
 use bytes::Bytes;
 use std::collections::{BTreeSet, VecDeque};
@@ -21,6 +21,8 @@ pub struct Reader {
     pub base: Base,
     /// As of the checkpoint.
     packs: Arc<Packs>,
+    /// Later checkpoints leave those packs, and no others, so a slow copy can't fill the disk.
+    _pin: Arc<Pin>,
     /// Where the offers go on, until all blocks have been offered.
     next_block: Option<(FileId, u32)>,
     /// Those that are still to be offered.
@@ -37,13 +39,14 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub fn open(disk: &dyn Disk, group: GroupId, strict: bool) -> io::Result<Self> {
+    pub fn open(disk: &dyn Disk, group: GroupId, live: &Packs, strict: bool) -> io::Result<Self> {
         let loaded = checkpoint::load(disk, group, 0).map_err(io::Error::other)?;
         let (replica, base) = loaded.ok_or(io::ErrorKind::NotFound)?;
         let (checkpoint, mut bytes) = (Checkpoint::whole(&replica, base.clone()), Vec::new());
         COPY.seal(&checkpoint, &mut bytes);
         Ok(Self {
             base,
+            _pin: live.pin_packs_of(&replica.pages.packs),
             packs: replica.pages.packs,
             next_block: Some(Default::default()),
             segments: checkpoint.segments().cloned().collect(),

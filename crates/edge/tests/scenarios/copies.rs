@@ -76,3 +76,16 @@ fn a_copy_ends_though_the_leader_cannot_keep_the_log_that_follows_it() {
     messages_to_catch_up(&mut fleet);
     fleet.check_members(A, DB);
 }
+
+#[test]
+fn a_slow_copy_does_not_keep_the_leader_from_deleting_later_packs() {
+    let (mut fleet, _) = large_fleet();
+    start_empty(&mut fleet);
+    fleet.until("a copy has begun", |fleet| fleet.copy_messages > 4);
+    fleet.cut.insert(MEMBER);
+    let leader = fleet.leader(A);
+    let before = fleet.disks[&leader].used_bytes();
+    (0..600).for_each(|_| change_a_few_rows(&mut fleet));
+    let grown = fleet.disks[&leader].used_bytes() - before;
+    assert!(grown < before / 4, "{before} bytes grew by {grown}");
+}
