@@ -41,5 +41,9 @@ three are now the latency times the requests that they cover, if that is more. S
 changed what a lake that is short of CPU tells the edges. Confirming a shipment early from the watermarks was not built, because a
 receipt also vouches for its sender's mark and news.
 
+A reseed sent each group's news as a shipment, which waited for a round's puts. News now goes straight to the committer. With
+7 s for each put but `head`'s, a reseed of seven groups took 83 s with only the changes above, and 57 s with this one too. 0.3.1 took 68 s.
+Each is one run on a busy machine. Groups are still mended one after another, and each with changed rows takes a round or two.
+
 **Cost.** While rounds are over a second late, each node makes a put and a delete about once a second. A hung put or get now fails
 after 30 s in all, where a small put failed after 10 s. An edge waits up to 106 s for a lake node that is alive and says nothing.

@@ -9,6 +9,6 @@
   while reads are answered doubles the time of later ones, up to 16 times, and they go one by one. A fast put halves it again.
 - **Data that it reached:** None was harmed.
 - **Cost:** A large put that is never answered is given up 32 s later. While a store answers reads and no puts, that grows
-  to 11 minutes.
+  to many minutes, so such a put is given up 10 s after small puts are answered again.
 - **Tests:** `lake`: `a_large_put_has_time_to_share_a_slow_store_with_others` and
   `a_large_put_gets_more_time_from_a_store_that_is_slower_still`.

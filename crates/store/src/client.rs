@@ -5,7 +5,7 @@
 //! hold up a pooled connection. A get returns only once its whole body has come.
 
 use crate::endpoint::Endpoint;
-use crate::failure::{failed, within};
+use crate::failure::{failed, late, within};
 use crate::probe::{patiently, probe};
 use crate::tries::{Limit, Tries};
 use crate::uploads::Uploads;
@@ -107,7 +107,10 @@ impl Client {
             metrics::counter!("tidewater_store_put_bytes_total").increment(bytes as u64);
             let upload = self.uploads.begin(bytes, tries.time()).await;
             let put = endpoint.store.put_opts(&key, body.clone(), opts.clone());
-            let put = within(upload.timeout, endpoint.request("put", put)).await;
+            let put = tokio::select! {
+                put = within(upload.timeout, endpoint.request("put", put)) => put,
+                waited = self.uploads.until_lost(&upload) => Err(late(waited)),
+            };
             self.uploads.end(upload, put.is_ok());
             match put {
                 Err(Error::AlreadyExists { .. } | Error::Precondition { .. })

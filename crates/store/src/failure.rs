@@ -68,9 +68,13 @@ pub(crate) fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>)
     Error::Generic { store: "S3", source: cause.into() }
 }
 
+pub(crate) fn late(waited: Duration) -> Error {
+    failed(Late(waited))
+}
+
 pub(crate) async fn within<T>(
     limit: Duration,
     request: impl Future<Output = Result<T, Error>>,
 ) -> Result<T, Error> {
-    tokio::time::timeout(limit, request).await.map_err(|_| failed(Late(limit)))?
+    tokio::time::timeout(limit, request).await.map_err(|_| late(limit))?
 }

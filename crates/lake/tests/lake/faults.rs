@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::Options;
 use tidewater_model::changes::Changes;
-use tidewater_model::shipping::Shipment;
-use tidewater_model::{Code, Moment, NodeId, Timestamp};
+use tidewater_model::shipping::{GroupNews, Shipment};
+use tidewater_model::{Code, GroupId, Moment, NodeId, Timestamp};
 
 /// Receipts may be lost here, so the checks are at times: they need no record's snapshot.
 async fn check_times(node: &Node, world: &mut World) {
@@ -218,6 +218,26 @@ fn p9_a_lake_whose_puts_go_unanswered_is_not_only_busy() {
     run(is_not_busy_while_the_store_hangs(|verb| verb == Verb::Put));
 }
 
+#[test]
+fn p9_the_lake_catches_up_soon_after_a_long_time_of_unanswered_puts() {
+    for minutes in [3, 7, 20, 45] {
+        run(async {
+            let (node, mut world) = start(1, |_| {}).await;
+            log_a_megabyte(&mut world);
+            let for_ever = Fate::Slow(Duration::from_secs(1 << 20));
+            node.store.set(move |verb, _| if verb == Verb::Put { for_ever } else { Fate::Done });
+            let back = tokio::time::Instant::now() + Duration::from_secs(60 * minutes);
+            while tokio::time::Instant::now() < back {
+                let refusal = node.ship(&world.shipment(true)).await.unwrap_err();
+                assert_eq!(refusal.code, Code::Unavailable, "{refusal}");
+            }
+            node.store.set(|_, _| Fate::Done);
+            world.settle(&node).await;
+            assert!(back.elapsed() < Duration::from_secs(30), "{:?}", back.elapsed());
+        });
+    }
+}
+
 /// Or edges would stop slowing a bulk load where that matters most.
 #[test]
 fn p8_a_lake_whose_large_puts_are_slow_is_only_busy() {
@@ -230,6 +250,24 @@ fn p8_a_lake_whose_large_puts_are_slow_is_only_busy() {
         });
         let refusal = node.ship(&world.shipment(true)).await.unwrap_err();
         assert_eq!(refusal.code, Code::NotYet, "{refusal}");
+    });
+}
+
+/// A reseed gives news of each group in turn, so on a slow store those waits would add up.
+#[test]
+fn news_of_a_group_does_not_wait_for_a_rounds_files() {
+    run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        node.store.set(|verb, path| match (verb, path.extension()) {
+            (Verb::Put, Some("parquet")) => Fate::Slow(Duration::from_secs(9)),
+            _ => Fate::Done,
+        });
+        world.act(10);
+        let (shipment, groups) = (world.shipment(true), [GroupId(99)]);
+        tokio::time::timeout(Duration::from_secs(2), node.ship(&shipment)).await.unwrap_err();
+        let told = node.lake.tell(&groups, GroupNews::Register);
+        tokio::time::timeout(Duration::from_secs(2), told).await.unwrap().unwrap();
+        assert!(node.store.peek().await.unwrap().groups.contains_key(&groups[0]));
     });
 }
 
