@@ -15,6 +15,8 @@ pub struct Headers<'a> {
     pub schema: Option<&'a [u8]>,
     pub forward: Option<&'a [u8]>,
     pub idempotency_key: Option<&'a [u8]>,
+    /// The name and version that libSQL's Rust library, and so its Python client, gives itself.
+    pub client: Option<&'a [u8]>,
 }
 
 impl<'a> Headers<'a> {
@@ -29,6 +31,7 @@ impl<'a> Headers<'a> {
             ("tidewater-schema", &mut self.schema),
             ("tidewater-forward", &mut self.forward),
             ("idempotency-key", &mut self.idempotency_key),
+            ("x-libsql-client-version", &mut self.client),
         ];
         if let Some((_, field)) = known.into_iter().find(|it| it.0.eq_ignore_ascii_case(name)) {
             field.get_or_insert(value);

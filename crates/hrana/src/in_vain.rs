@@ -67,6 +67,12 @@ impl InVain {
     }
 }
 
+/// Whether a statement's first word is one of these.
+pub fn starts_with_any(sql: &str, words: &[&str]) -> bool {
+    let tokens = Tokens::new(&sql[..sql.floor_char_boundary(LONGEST_BYTES)]);
+    tokens.statements().first().is_some_and(|first| tokens.is_any(first.start, words))
+}
+
 fn are_off(session: &Session) -> bool {
     session.pragmas.iter().any(|(name, value)| name == NAME && *value == 0)
 }

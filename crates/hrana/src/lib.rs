@@ -18,10 +18,12 @@ mod rows;
 mod salvage;
 pub mod socket;
 mod standing;
+mod stray;
 mod write;
 
 pub use baton::Batons;
 pub use ending::Ending;
-pub use in_vain::InVain;
+pub use in_vain::{InVain, starts_with_any};
 pub use mark::Mark;
+pub use stray::refuse_stray;
 pub use write::Encode;

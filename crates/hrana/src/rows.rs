@@ -66,11 +66,16 @@ impl<W: Write> Json<'_, W> {
             }
             ValueRef::Blob(bytes) => {
                 self.put(br#"{"type":"blob","base64":""#)?;
-                let mut encoder = EncoderWriter::new(self, &BASE64_STANDARD_NO_PAD);
-                encoder.write_all(bytes)?;
-                encoder.finish()?.put(br#""}"#)
+                self.base64(bytes)?;
+                self.put(br#""}"#)
             }
         }
+    }
+
+    fn base64(&mut self, bytes: &[u8]) -> Result<()> {
+        let mut encoder = EncoderWriter::new(self, &BASE64_STANDARD_NO_PAD);
+        encoder.write_all(bytes)?;
+        encoder.finish().map(drop)
     }
 
     /// Most text is plain ASCII, and needs no check of its encoding.
@@ -78,15 +83,19 @@ impl<W: Write> Json<'_, W> {
     fn text(&mut self, text: &[u8]) -> Result<()> {
         match self.copy_until(text, |word| to_escape(word) | word & each(0x80))? {
             [] => Ok(()),
-            rest => self.escape(rest),
+            rest => self.escape(rest, text),
         }
     }
 
-    fn escape(&mut self, text: &[u8]) -> Result<()> {
-        match str::from_utf8(text) {
+    fn escape(&mut self, rest: &[u8], whole: &[u8]) -> Result<()> {
+        match str::from_utf8(rest) {
             Ok(valid) => self.escape_valid(valid),
-            // JSON can't carry it. `CAST(x AS BLOB)` gives a client the exact bytes.
-            Err(_) => self.escape_valid(&String::from_utf8_lossy(text)),
+            // A JSON string can't hold it, so its bytes follow in a field that libSQL's clients skip.
+            Err(_) => {
+                self.escape_valid(&String::from_utf8_lossy(rest))?;
+                self.put(br#"","base64":""#)?;
+                self.base64(whole)
+            }
         }
     }
 
@@ -187,6 +196,7 @@ fn to_escape(word: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use base64::Engine;
     use proptest::prelude::*;
 
     /// The text, after enough of a row that it crosses the buffer's end anywhere.
@@ -195,10 +205,15 @@ mod tests {
         ValueRef::Text(filler.as_bytes()).encode(&mut values);
         ValueRef::Text(text).encode(&mut values);
         write(&mut json, &values, 2).unwrap();
+        let exact = match str::from_utf8(text) {
+            Ok(_) => String::new(),
+            Err(_) => format!(r#","base64":"{}""#, BASE64_STANDARD_NO_PAD.encode(text)),
+        };
         let [filler, text] = [filler.as_bytes(), text]
             .map(|it| serde_json::to_string(&String::from_utf8_lossy(it)).unwrap());
-        let wanted =
-            format!(r#"[{{"type":"text","value":{filler}}},{{"type":"text","value":{text}}}]"#);
+        let wanted = format!(
+            r#"[{{"type":"text","value":{filler}}},{{"type":"text","value":{text}{exact}}}]"#
+        );
         assert_eq!(String::from_utf8(json).unwrap(), wanted);
     }
 

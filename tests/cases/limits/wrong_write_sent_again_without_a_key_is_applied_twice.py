@@ -1,6 +1,6 @@
-"""A client that loses a reply and sends its statement again on a new WebSocket writes twice."""
+"""Go's client loses a reply, sends its statement again on a new WebSocket, and writes twice."""
 
-# Go's client does that unasked. This plays its part, through a relay that drops the first reply.
+# It does that unasked. This plays its part, through a relay that drops the first reply.
 
 from guards_kit import WebSocket
 from harness import Json, cluster, finish
@@ -8,7 +8,7 @@ from known_kit import relay
 
 
 def insert(url: str) -> Json:
-    client = WebSocket(url, "/db/acme/", "")
+    client = WebSocket(url, "/db/acme/", "", "hrana1")
     client.request("open_stream", stream_id=1)
     return client.request("execute", stream_id=1, stmt={"sql": "INSERT INTO jobs VALUES (1)"})
 
@@ -18,6 +18,7 @@ with cluster() as c:
     c.rows("acme", "CREATE TABLE jobs(id)")
     with relay(c, b"") as url:
         assert insert(url) == {"type": "closed"}
-    insert(c.url)
+    told = insert(c.url)
     rows = c.rows("acme", "SELECT id FROM jobs")
-    finish(rows == [[1]], f"expected one row, got {rows}")
+    wanted = [] if told["type"] == "response_error" else [[1]]
+    finish(rows == wanted, f"expected {wanted} after {told}, got {rows}")

@@ -10,6 +10,7 @@ import { createDatabase, manage, now } from "./cluster.js";
 
 const INSERT = "INSERT INTO entries VALUES (?)";
 const FAULTS = ["a request is cut", "a reply is cut", "a proxy answers 502"];
+const AFTER_FIRST_LINE = "a reply is cut after its first line";
 
 /** @typedef {(host: string) => Record<string, string>} Added The headers that a proxy sets. */
 const NODE = new URL(process.env.TIDEWATER_URL ?? "").host;
@@ -49,6 +50,11 @@ async function throughProxy(t, added = () => ({})) {
     // The URL says when the driver forgot its transaction.
     const path = clock.isMinuteLater ? asked.url.replace(/(?<=\/in\/\w+-)\d+/, "1") : asked.url;
     const passed = request(new URL(path.slice(prefix.length), db.url), options, (reply) => {
+      if (fault === AFTER_FIRST_LINE) {
+        return reply.once("data", (/** @type {Buffer} */ data) =>
+          answer.write(data.subarray(0, data.indexOf("\n") + 1), () => asked.socket.end()),
+        );
+      }
       if (fault) return reply.resume().on("end", () => asked.socket.destroy());
       // As nginx mends a redirect to its backend.
       const { location } = reply.headers;
@@ -194,6 +200,22 @@ test("a COMMIT whose reply is cut is not said to be rolled back", async (t) => {
   await assert.rejects(connection.exec("ROLLBACK"), { code: "OUTCOME_UNKNOWN" });
   await connection.run(INSERT, ["next"]);
   assert.deepEqual(await entries(), ["kept", "next"]);
+});
+
+// An open bug of the driver's. It has had the reply's first line, and so sends its next request
+// with a baton, just as if the app had seen its BEGIN succeed.
+test("expected to fail: a write after a BEGIN that threw commits by itself", async (t) => {
+  const { connection, faults, entries } = await throughProxy(t);
+  faults.push(AFTER_FIRST_LINE);
+  await assert.rejects(connection.run("BEGIN"));
+  await connection.run(INSERT, ["alone"]);
+  assert.deepEqual(await entries(), [], "the bug is gone: expect the row, and rename this test");
+});
+
+test("text that is not UTF-8 is still a string", async (t) => {
+  const sql = "SELECT CAST(x'61ff' AS TEXT) AS x";
+  assert.equal((await (await throughProxy(t)).connection.get(sql)).x, "a\ufffd");
+  assert.equal((await createClient(await createDatabase()).execute(sql)).rows[0].x, "a\ufffd");
 });
 
 /** @type {[string, Added, RegExp][]} */

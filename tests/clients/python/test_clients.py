@@ -184,10 +184,59 @@ def test_scripts_after_such_a_script_still_run(db: Database) -> None:
     assert db.connect().execute("SELECT a FROM t").fetchall() == [(2,), (3,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client has closed its session")
-def test_a_write_after_such_a_script_waits_for_the_commit(db: Database) -> None:
-    with_open_savepoint(db).execute("INSERT INTO t VALUES (2)")
+def test_a_script_of_one_statement_after_such_a_script_still_runs(db: Database) -> None:
+    with_open_savepoint(db).executescript("INSERT INTO t VALUES (2);")
+    assert db.connect().execute("SELECT a FROM t").fetchall() == [(2,)]
+
+
+def test_a_write_after_such_a_script_is_refused_and_the_connection_recovers(db: Database) -> None:
+    connection = with_open_savepoint(db)
+    assert connection.execute("SELECT a FROM t").fetchall() == []
+    with pytest.raises(ValueError, match="leaves a savepoint open"):
+        connection.execute("INSERT INTO t VALUES (2)")
+    connection.execute("INSERT INTO t VALUES (3)")
     assert db.connect().execute("SELECT a FROM t").fetchall() == []
+    connection.commit()
+    assert db.connect().execute("SELECT a FROM t").fetchall() == [(3,)]
+
+
+def test_writes_in_autocommit_are_not_taken_for_such_a_write(db: Database) -> None:
+    connection = libsql.connect(db.url, auth_token=db.token, isolation_level=None)
+    connection.execute("CREATE TABLE t (a)")
+    assert connection.execute("INSERT INTO t VALUES (1) RETURNING a").fetchall() == [(1,)]
+    connection.execute("INSERT INTO t VALUES (2)")
+    connection.executemany("INSERT INTO t VALUES (?)", [(3,), (4,)])
+    for sql in ["/* now */ begin immediate", "INSERT INTO t VALUES (5)", "COMMIT"]:
+        connection.execute(sql)
+    connection.execute("INSERT INTO t VALUES (6)")
+    assert db.connect().execute("SELECT count(*) FROM t").fetchall() == [(6,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is sent just as in autocommit")
+def test_a_write_with_returning_after_such_a_script_waits_for_the_commit(db: Database) -> None:
+    with_open_savepoint(db).execute("INSERT INTO t VALUES (2) RETURNING a").fetchall()
+    assert db.connect().execute("SELECT a FROM t").fetchall() == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the client drops the error")
+def test_a_script_that_fails_raises(db: Database) -> None:
+    with pytest.raises(ValueError, match="no such table"):
+        db.connect().executescript("INSERT INTO missing VALUES (1);")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with keys on, SQLite cascades too")
+def test_a_table_that_is_rebuilt_as_alembic_does_it_keeps_its_children(db: Database) -> None:
+    db.connect().executescript("""
+        CREATE TABLE jobs (id INTEGER PRIMARY KEY);
+        CREATE TABLE visits (job REFERENCES jobs ON DELETE CASCADE);
+        INSERT INTO jobs VALUES (1);
+        INSERT INTO visits VALUES (1);""")
+    with db.engine().begin() as connection:
+        connection.exec_driver_sql("CREATE TABLE _alembic_tmp_jobs (id INTEGER PRIMARY KEY)")
+        connection.exec_driver_sql("INSERT INTO _alembic_tmp_jobs SELECT id FROM jobs")
+        connection.exec_driver_sql("DROP TABLE jobs")
+        connection.exec_driver_sql("ALTER TABLE _alembic_tmp_jobs RENAME TO jobs")
+    assert db.connect().execute("SELECT * FROM visits").fetchall() == [(1,)]
 
 
 def test_a_savepoint_needs_a_transaction(db: Database) -> None:
@@ -250,3 +299,16 @@ def test_sqlalchemy_creates_writes_and_reflects(db: Database) -> None:
 @pytest.mark.xfail(strict=True, raises=ValueError, reason="the client's JSON has no infinity")
 def test_an_infinite_value_is_read(db: Database) -> None:
     assert db.connect().execute("SELECT 9e999").fetchall() == [(float("inf"),)]
+
+
+def test_text_that_is_not_utf8_can_be_read(db: Database) -> None:
+    sql = "SELECT x, CAST(x AS BLOB) FROM (SELECT CAST(x'61ff' AS TEXT) AS x)"
+    assert db.connect().execute(sql).fetchall() == [("a\ufffd", b"a\xff")]
+    with db.engine().connect() as connection:
+        assert connection.exec_driver_sql(sql).scalar() == "a\ufffd"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client reads only a JSON string")
+def test_texts_that_differ_in_invalid_bytes_read_differently(db: Database) -> None:
+    one, other = db.connect().execute("SELECT CAST(x'fe' AS TEXT), CAST(x'ff' AS TEXT)").fetchone()
+    assert one != other

@@ -16,6 +16,7 @@ use hyper::StatusCode;
 use hyper::header::{HeaderName, HeaderValue, LOCATION};
 use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
+use tidewater_hrana::refuse_stray;
 use tidewater_model::sql::{Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, Position, Result};
 
@@ -87,6 +88,9 @@ impl Call<'_> {
         }
         self.rights.db = self.rights.db.or(exchange.database());
 
+        if let Some(results) = headers.client.and_then(|client| refuse_stray(client, &request)) {
+            return Ok(self.reply(databases, exchange, results, None));
+        }
         if self.is_version_3 {
             exchange.note_drivers_batch(&request);
         }

@@ -13,12 +13,16 @@ use tokio_tungstenite::tungstenite::{Message, WebSocket, connect};
 struct Socket(WebSocket<MaybeTlsStream<TcpStream>>);
 
 impl Socket {
-    /// Connects as Go's client does behind a proxy that adds the token, and opens stream 0.
     fn open(cluster: &Cluster) -> Self {
+        Self::offering("hrana2", cluster)
+    }
+
+    /// Connects as if behind a proxy that adds the token, and opens stream 0.
+    fn offering(protocol: &str, cluster: &Cluster) -> Self {
         let manifest = cluster.manifest();
         let url = format!("{}/db/a/", manifest.url.replacen("http", "ws", 1));
         let request = ClientRequestBuilder::new(url.parse().unwrap())
-            .with_sub_protocol("hrana1")
+            .with_sub_protocol(protocol)
             .with_header("authorization", format!("Bearer {}", manifest.token.unwrap()));
         let mut socket = Self(connect(request).unwrap().0);
         assert_eq!(socket.ask(json!({"type": "hello", "jwt": ""}))["type"], "hello_ok");
@@ -75,6 +79,43 @@ fn a_pooled_connection_serves_again_after_its_commit_came_too_late() {
     }
     assert_eq!(socket.execute("INSERT INTO t VALUES (5)")["type"], "response_ok");
     assert_eq!(cluster.client().sql("a", "SELECT n FROM t").unwrap(), json!([[2], [5]]));
+}
+
+/// It offers only `hrana1`, and sends a statement again if its reply is lost.
+#[test]
+fn gos_client_writes_only_in_a_transaction() {
+    let cluster = cluster();
+    let mut socket = Socket::offering("hrana1", &cluster);
+    for sql in [
+        "INSERT INTO t VALUES (0)",
+        "/* BEGIN */ WITH x AS (SELECT 0) INSERT INTO t SELECT * FROM x RETURNING n",
+        "DROP TABLE t",
+        "PRAGMA user_version = 3",
+    ] {
+        let message = socket.execute(sql)["error"]["message"].to_string();
+        assert!(message.contains("https://"), "{sql}: {message}");
+    }
+    assert_eq!(socket.execute("SELECT x")["error"]["code"], "SQL_INPUT_ERROR");
+    for sql in [
+        "PRAGMA foreign_keys = OFF",
+        "-- one\n begin immediate",
+        "INSERT INTO t SELECT 1 + foreign_keys FROM pragma_foreign_keys",
+        "COMMIT",
+        "SELECT * FROM t",
+        "SAVEPOINT s",
+        "INSERT INTO t VALUES (2)",
+        "RELEASE s",
+    ] {
+        assert_eq!(socket.execute(sql)["type"], "response_ok", "{sql}");
+    }
+    assert_eq!(cluster.client().sql("a", "SELECT n FROM t").unwrap(), json!([[1], [2]]));
+}
+
+#[test]
+fn text_that_is_not_utf8_comes_with_its_bytes() {
+    let reply = Socket::open(&cluster()).execute("SELECT CAST(x'61ff' AS TEXT)");
+    let exact = json!({"type": "text", "value": "a\u{fffd}", "base64": "Yf8"});
+    assert_eq!(reply["response"]["result"]["rows"], json!([[exact]]));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! When the node stops, the connection closes at a moment when it has neither, and no cursor
 //! that is unread.
 
+mod resending;
 mod wire;
 
 use super::target::Target;
@@ -31,7 +32,7 @@ use std::time::Duration;
 use tidewater_catalog::Forward;
 use tidewater_hrana::InVain;
 use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
-use tidewater_model::sql::{SqlReply, SqlRequest};
+use tidewater_model::sql::{Access, SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -66,14 +67,17 @@ pub fn accept(
     let mut response = create_response_with_body(&request, Body::empty).map_err(|error| {
         Code::BadRequest.error(format!("this is not a valid WebSocket handshake: {error}"))
     })?;
-    if let Some(protocol) = subprotocol(request.headers())? {
+    let protocol = subprotocol(request.headers())?;
+    let resends = protocol == Some(resending::SUBPROTOCOL);
+    if let Some(protocol) = protocol {
         response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(protocol));
     }
     let header_token = Headers::from(request.headers()).bearer().map(Arc::from);
     tidewater_threads::spawn_movable(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
         let wire = Wire::new(upgraded, databases.admission.hold(NO_DATABASE)).await;
-        let route = Route { unsent: Unsent::new(&target.name), databases, target, forward };
+        let route =
+            Route { unsent: Unsent::new(&target.name), databases, target, forward, resends };
         let (socket, calls) = (Socket::default(), FuturesUnordered::new());
         let (route, seat, token, closing_since) = (&route, &*seat, None, None);
         Conversation {
@@ -110,6 +114,8 @@ struct Route {
     target: Target<'static>,
     forward: Forward,
     unsent: Unsent,
+    /// Whether the client sends a statement again if its reply is lost.
+    resends: bool,
 }
 
 impl Route {
@@ -118,13 +124,22 @@ impl Route {
     }
 
     async fn run(&self, token: Option<Arc<str>>, request: SqlRequest) -> Result<SqlReply> {
-        let rights = self.rights(token.as_deref())?;
+        let mut rights = self.rights(token.as_deref())?;
+        let may_only_read = self.resends
+            && rights.access == Access::ReadWrite
+            && resending::is_lone_statement(&request);
+        if may_only_read {
+            rights.access = Access::ReadOnly;
+        }
         let admitted = self.databases.admission.admit(&self.target.name)?;
         let mut reply = self
             .databases
             .run(&admitted, &self.target, &rights, self.forward, request)
             .await?
             .reply;
+        if may_only_read {
+            resending::explain_refusals(&mut reply.results);
+        }
         if is_worth_counting(&mut reply.results) {
             self.unsent.count(&mut reply.results);
         }

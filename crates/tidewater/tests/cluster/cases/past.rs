@@ -174,6 +174,7 @@ cases! {
     wrong_only_deleted_without_release_doubles_rows_that_a_trigger_updated,
     wrong_only_deleted_without_release_gives_children_to_a_stranger,
     wrong_overlapping_restores_bring_rows_back_twice,
+    wrong_own_sql_on_an_export_takes_a_retyped_value_as_written fails with "expected [[2]] in the export, got [[1]]",
     wrong_past_drops_a_row_whose_key_was_minus_zero,
     wrong_past_forgets_name_used_1000_times,
     wrong_past_keeps_a_stored_least_real,
