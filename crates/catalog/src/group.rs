@@ -137,7 +137,9 @@ impl Group {
     async fn ask(&self, net: &Net, nodes: BTreeSet<NodeId>) -> Seen {
         let call = NodeCall::Locate { names: Vec::new(), groups: vec![self.id] };
         let (mut seen, mut newest) = (Seen::Nothing, None);
+        let (mut answered, mut followers) = (Vec::new(), Vec::new());
         canvass(net, nodes, &call, |node, status| {
+            answered.push(node);
             let Some(view) = status.views.into_iter().find(|view| view.group == self.id) else {
                 return false;
             };
@@ -150,10 +152,17 @@ impl Group {
             }
             self.hint(&view.members);
             self.hint(view.leader.as_slice());
+            followers.extend(view.leader.map(|leader| (node, leader)));
             seen = Seen::Members;
             false
         })
         .await;
+        // The leader may be alive, and only the link to it cut.
+        for (follower, leader) in followers {
+            if seen != Seen::Leader && !answered.contains(&leader) {
+                net.seek_detour(leader, follower);
+            }
+        }
         seen
     }
 }

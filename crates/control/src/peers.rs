@@ -112,7 +112,7 @@ impl Control {
             return self.answers(node.id).await;
         }
         // A store has no control to ask.
-        let connect = tokio::net::TcpStream::connect((node.host.as_str(), node.port));
+        let connect = tidewater_net::addresses::connect(&node.host, node.port);
         matches!(tokio::time::timeout(ANSWER_TIME, connect).await, Ok(Ok(_)))
     }
 

@@ -19,8 +19,7 @@ use std::time::Duration;
 use tidewater_model::Result;
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::limits::STATEMENT_TIME;
-use tidewater_net::{Net, tls};
-use tokio::net::TcpStream;
+use tidewater_net::{Net, addresses, tls};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
@@ -114,8 +113,7 @@ impl Proxy {
     async fn open(&self, node: &NodeConfig, limit: Duration, watched: bool) -> io::Result<Sender> {
         self.check_link(node)?;
         let attempt = async {
-            let socket = TcpStream::connect((node.host.as_str(), node.port)).await?;
-            socket.set_nodelay(true)?;
+            let socket = addresses::connect(&node.host, node.port).await?;
             let socket = match &self.tls {
                 Some(tls) => Either::Left(tls.connect(tls::identity(node.id), socket).await?),
                 None => Either::Right(socket),

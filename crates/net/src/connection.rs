@@ -161,6 +161,23 @@ impl Connection {
         *self.phase.subscribe().wait_for(|phase| wanted(*phase)).await.expect("self is the sender")
     }
 
+    pub fn is_open(&self) -> bool {
+        *self.phase.borrow() == Phase::Open
+    }
+
+    /// The node at the other end of the socket.
+    pub fn next_hop(&self) -> NodeId {
+        if let Traffic::Through(node) = self.traffic { node } else { self.peer }
+    }
+
+    /// Asks for a sign of life, unless one is due.
+    pub fn ping(&self) {
+        let mut state = self.state.lock();
+        if state.silent_ticks.is_none() {
+            self.signal(&mut state, (Kind::Ping, Service::Node, 0));
+        }
+    }
+
     pub fn is_closed(&self) -> bool {
         *self.phase.borrow() == Phase::Closed
     }
@@ -448,7 +465,7 @@ impl Connection {
             }
             let read = reader.read_buf(&mut buffer).await;
             // A cut link is silent, as on a real network, and what it held back may come late.
-            while net.is_cut(self.peer) {
+            while net.is_cut(self.next_hop()) {
                 tokio::time::sleep(TICK).await;
             }
             if read? == 0 {

@@ -2,7 +2,7 @@
 
 use crate::connection::Connection;
 use crate::frame::Traffic;
-use crate::{Net, tls};
+use crate::{Net, addresses, tls};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
 use std::{io, path::PathBuf, time::Duration};
@@ -22,7 +22,7 @@ const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const WELCOME: u8 = 1;
 
-/// Reads, writes and encrypts for [`Traffic::Copy`] and [`Traffic::Overflow`].
+/// Reads, writes and encrypts for [`Traffic::Copy`], [`Traffic::Overflow`] and detours.
 pub(crate) static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("copies").enable_time().build().expect("a thread starts")
@@ -41,6 +41,9 @@ struct Greeting {
     region: String,
     to: NodeId,
     traffic: Traffic,
+    /// Asks to be put through to this node, whose greeting then follows.
+    #[serde(default)]
+    onward: Option<NodeId>,
 }
 
 fn dev_folder(net: &Net) -> Option<PathBuf> {
@@ -54,15 +57,16 @@ fn halves(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> (Reader, Writ
 
 /// Dials, runs the connection, and makes way for the next one when it ends.
 pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
-    match timeout(HANDSHAKE_TIME, dial(&net, &connection)).await.unwrap_or_else(|e| Err(e.into())) {
+    match dial(&net, &connection).await {
         Ok((reader, writer)) => {
-            let delay = net.round_trip(connection.peer) / 2;
+            let region = net.config().node(connection.peer).map(|peer| peer.region.clone());
+            let delay = one_way_delay(&net, &connection, &region.unwrap_or_default());
             run(&net, &connection, reader, writer, delay).await;
         }
         Err(error) => {
             tracing::debug!(peer = %connection.peer, %error, "can't connect");
             if error.kind() == io::ErrorKind::ConnectionRefused {
-                let _ = net.0.stopped.send(connection.peer);
+                let _ = net.0.stopped.send(connection.next_hop());
             }
             connection.close();
             sleep(REDIAL_PAUSE).await;
@@ -75,7 +79,7 @@ async fn run(net: &Net, connection: &Arc<Connection>, from: Reader, to: Writer, 
     let (traffic, net, connection) = (connection.traffic, net.clone(), connection.clone());
     let running = async move { connection.run(&net, from, to, delay).await };
     match traffic {
-        Traffic::Copy | Traffic::Overflow => {
+        Traffic::Copy | Traffic::Overflow | Traffic::Through(_) => {
             drop(AbortOnDropHandle::new(COPIES.spawn(running)).await)
         }
         Traffic::Thread(thread) => tidewater_threads::run_on(thread.into(), running).await,
@@ -83,20 +87,49 @@ async fn run(net: &Net, connection: &Arc<Connection>, from: Reader, to: Writer, 
     }
 }
 
+/// What `latency_ms` adds on the way to a peer in this region.
+fn one_way_delay(net: &Net, connection: &Connection, region: &str) -> Duration {
+    let (config, here) = (net.config(), &net.my_config().region);
+    let hop = config.node(connection.next_hop()).filter(|hop| hop.id != connection.peer);
+    let hop = hop.map_or(here, |hop| &hop.region);
+    (config.round_trip(here, hop) + config.round_trip(hop, region)) / 2
+}
+
 async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)> {
+    let (peer, hop, traffic) = (connection.peer, connection.next_hop(), connection.traffic);
+    let socket = open_socket(net, hop).await?;
+    let handshakes = async {
+        let (reader, writer) =
+            greet(net, socket, hop, traffic, Some(peer).filter(|it| *it != hop)).await?;
+        match hop == peer {
+            true => Ok((reader, writer)),
+            false => greet(net, tokio::io::join(reader, writer), peer, traffic, None).await,
+        }
+    };
+    timeout(HANDSHAKE_TIME, handshakes).await?
+}
+
+async fn open_socket(net: &Net, node: NodeId) -> io::Result<Socket> {
     let config = net.config();
-    let peer = config.node(connection.peer).ok_or_else(|| io::Error::other("unknown node"))?;
-    if net.is_cut(peer.id) {
+    let node = config.node(node).ok_or_else(|| io::Error::other("unknown node"))?;
+    if net.is_cut(node.id) {
         return Err(io::Error::other("the link is cut"));
     }
     if net.0.closing.is_cancelled() {
         return Err(io::Error::other("this node is stopping"));
     }
-    let stream = TcpStream::connect((peer.host.as_str(), peer.peer_port)).await?;
-    stream.set_nodelay(true)?;
-    let stream = Socket::new(stream);
+    Ok(Socket::new(timeout(HANDSHAKE_TIME, addresses::connect(&node.host, node.peer_port)).await??))
+}
+
+async fn greet(
+    net: &Net,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    to: NodeId,
+    traffic: Traffic,
+    onward: Option<NodeId>,
+) -> io::Result<(Reader, Writer)> {
     let (mut reader, mut writer) = match &net.0.tls {
-        Some(tls) => halves(tls.connector.connect(tls::identity(peer.id), stream).await?),
+        Some(tls) => halves(tls.connector.connect(tls::identity(to), stream).await?),
         None => halves(stream),
     };
     let greeting = crate::frame::encode(&Greeting {
@@ -105,8 +138,9 @@ async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)
         folder: dev_folder(net),
         from: net.me(),
         region: net.my_config().region.clone(),
-        to: peer.id,
-        traffic: connection.traffic,
+        to,
+        traffic,
+        onward,
     });
     writer.write_all(&[&(greeting.len() as u16).to_be_bytes(), &greeting[..]].concat()).await?;
     writer.flush().await?;
@@ -114,6 +148,13 @@ async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)
         return Err(io::Error::other("not a Tidewater node"));
     }
     Ok((reader, writer))
+}
+
+/// Passes bytes both ways, until both ends have hung up.
+async fn put_through(net: Net, (reader, writer): (Reader, Writer), to: NodeId) -> io::Result<()> {
+    let (mut caller, mut callee) = (tokio::io::join(reader, writer), open_socket(&net, to).await?);
+    let passing = async move { tokio::io::copy_bidirectional(&mut caller, &mut callee).await };
+    COPIES.spawn(passing).await?.map(drop)
 }
 
 pub(crate) async fn accept(net: Net, listener: TcpListener) {
@@ -136,6 +177,10 @@ async fn adopt(net: Net, stream: TcpStream) {
         Ok(welcomed) => welcomed,
         Err(error) => return tracing::info!(%error, "refused a peer"),
     };
+    if let Some(to) = greeting.onward {
+        let ended = put_through(net, (reader, writer), to).await;
+        return tracing::debug!(from = %greeting.from, %to, ?ended, "a detour has ended");
+    }
     let connection = Connection::new(&net, greeting.from, greeting.traffic, began);
     {
         let mut outgoing = net.0.outgoing.write();
@@ -145,7 +190,7 @@ async fn adopt(net: Net, stream: TcpStream) {
             *current = connection.clone();
         }
     }
-    let delay = net.config().round_trip(&net.my_config().region, &greeting.region) / 2;
+    let delay = one_way_delay(&net, &connection, &greeting.region);
     run(&net, &connection, reader, writer, delay).await;
     forget(&net, &connection);
 }

@@ -4,6 +4,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{self, Write};
 use tidewater_formats::codec;
+use tidewater_model::NodeId;
 
 /// A record is at most [`tidewater_model::limits::TRANSACTION_BYTES`], and is shipped whole.
 const MAX_FRAME_BYTES: usize = 2 * tidewater_model::limits::TRANSACTION_BYTES;
@@ -52,6 +53,8 @@ pub(crate) enum Traffic {
     Thread(u16),
     /// As `Copy`, for the clients' requests and replies that their own connection has no room for.
     Overflow,
+    /// For the calls that take a [detour](crate::detours) through this node.
+    Through(NodeId),
 }
 
 impl Service {

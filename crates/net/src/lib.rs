@@ -4,8 +4,10 @@
 //! system call. Messages of one kind of traffic arrive in order or not at all. A failed call says whether the
 //! peer can have seen it. Outside `tidewater dev`, both ends prove who they are with mutual TLS.
 
+pub mod addresses;
 mod answering;
 mod connection;
+mod detours;
 mod dial;
 mod files;
 mod frame;
@@ -80,6 +82,7 @@ struct Shared {
     files: Mutex<settings::Files>,
     tls: Option<tls::PeerTls>,
     cuts: RwLock<Cuts>,
+    detours: detours::Detours,
     services: RwLock<FxHashMap<Service, Vec<mpsc::Sender<Incoming>>>>,
     /// The connection that carries what this node sends.
     outgoing: RwLock<FxHashMap<(NodeId, Traffic), Arc<Connection>>>,
@@ -102,6 +105,7 @@ impl Net {
             cluster: identity::claim_folder(&config, &me)?,
             tls: tls.transpose()?,
             cuts: RwLock::new(Cuts::of(&config)),
+            detours: detours::Detours::default(),
             files: Mutex::new(settings::Files::new(&config)),
             config: RwLock::new(Arc::new(config)),
             services: RwLock::default(),
@@ -178,10 +182,8 @@ impl Net {
     /// How long a node has left our messages unanswered, to the nearest tenth of a second. A live
     /// one answers within a round trip and 300 ms, whatever its services are doing.
     pub fn silence(&self, node: NodeId) -> Duration {
-        let outgoing = self.0.outgoing.read();
-        outgoing
-            .get(&(node, Service::Group.traffic()))
-            .map_or(Duration::ZERO, |connection| connection.silence())
+        let way = (node, self.way_to(node, Service::Group));
+        self.0.outgoing.read().get(&way).map_or(Duration::ZERO, |connection| connection.silence())
     }
 
     /// Names a peer each time that its machine says that nothing listens on its port.
@@ -284,7 +286,7 @@ impl Net {
             self.deliver(Incoming { from: to, service, body, responder });
             (None, reply)
         } else {
-            let mut traffic = service.traffic();
+            let mut traffic = self.way_to(to, service);
             loop {
                 let connection = self.connection(to, traffic);
                 connection.opened().await?;
@@ -323,9 +325,13 @@ impl Net {
         }
     }
 
+    fn existing(&self, peer: NodeId, traffic: Traffic) -> Option<Arc<Connection>> {
+        self.0.outgoing.read().get(&(peer, traffic)).cloned()
+    }
+
     fn connection(&self, peer: NodeId, traffic: Traffic) -> Arc<Connection> {
-        if let Some(connection) = self.0.outgoing.read().get(&(peer, traffic)) {
-            return connection.clone();
+        if let Some(connection) = self.existing(peer, traffic) {
+            return connection;
         }
         let mut outgoing = self.0.outgoing.write();
         let connection = outgoing.entry((peer, traffic)).or_insert_with(|| {

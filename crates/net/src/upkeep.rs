@@ -46,6 +46,7 @@ pub(crate) async fn run(net: Net, config_file: Option<PathBuf>) {
             connection.tick();
             !connection.is_closed()
         });
+        net.review_detours();
         if cuts_file.as_ref().is_some_and(|file| changed(file, &mut cuts_seen)) {
             *net.0.cuts.write() = Cuts::of(&net.config());
         }

@@ -43,6 +43,39 @@ async fn a_failed_call_says_whether_it_can_have_run() {
 }
 
 #[tokio::test]
+async fn a_call_goes_round_a_cut_link_as_its_senders_own_until_that_heals() {
+    let folder = tempfile::tempdir().unwrap();
+    let nodes = ["a", "b", "c"].map(|name| (name.into(), Role::Edge, "east"));
+    let (config, _ports) = loopback::cluster(folder.path(), nodes).unwrap();
+    let relay = NodeId(3);
+    let (a, _b, _c) =
+        (start(&config, A).await, start(&config, B).await, start(&config, relay).await);
+    let cut_only = async |from, to| {
+        let mut cuts = Cuts::default();
+        cuts.cut(from, to);
+        std::fs::write(&config.dev.as_ref().unwrap().cuts, serde_json::to_string(&cuts).unwrap())
+            .unwrap();
+        tokio::time::sleep(Cuts::NOTICED_WITHIN).await;
+    };
+    let answer = async |tries| {
+        for _ in 0..tries {
+            if let Ok(answer) = echo(&a, B, Duration::from_millis(500)).await {
+                return Some(answer);
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        None
+    };
+    cut_only(A, B).await;
+    assert_eq!(answer(3).await, None);
+    a.seek_detour(B, relay);
+    assert_eq!(answer(100).await.unwrap(), "1:hi");
+
+    cut_only(A, relay).await;
+    assert_eq!(answer(100).await.unwrap(), "1:hi");
+}
+
+#[tokio::test]
 async fn messages_keep_their_order_and_take_the_injected_time() {
     let (mut config, _keep) = two_nodes();
     config.latency_ms = Some((80, 80));

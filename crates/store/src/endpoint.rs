@@ -4,11 +4,11 @@ use crate::failure::failed;
 use crate::keys::Keys;
 use crate::listing;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredentialProvider, Checksum};
-use object_store::{Certificate, ClientOptions, ObjectStore, Result, RetryConfig};
+use object_store::{ObjectStore, Result, RetryConfig};
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::NodeId;
 use tidewater_model::config::{ClusterConfig, Role};
-use tidewater_net::{Net, tls};
+use tidewater_net::Net;
 
 /// Stands for a store that isn't one of the cluster's nodes, in the list of cut links.
 pub const EXTERNAL_STORE: NodeId = NodeId(0);
@@ -66,15 +66,6 @@ fn s3(
     url: &str,
     is_embedded: bool,
 ) -> io::Result<AmazonS3> {
-    let mut options = ClientOptions::new()
-        .with_allow_http(url.starts_with("http://"))
-        .with_connect_timeout(Duration::from_secs(3))
-        .with_timeout_disabled()
-        .with_pool_idle_timeout(Duration::from_secs(15));
-    if config.dev.is_none() {
-        let authority = std::fs::read(config.keys.join(tls::AUTHORITY_FILE))?;
-        options = options.with_root_certificate(Certificate::from_pem(&authority)?);
-    }
     let builder = AmazonS3Builder::new()
         .with_endpoint(url)
         .with_bucket_name(&config.store.bucket)
@@ -83,8 +74,8 @@ fn s3(
         .with_checksum_algorithm(Checksum::SHA256)
         // Some stores check only the signed hash, which is the same number. Ours would check both.
         .with_unsigned_payload(is_embedded)
-        .with_client_options(options)
-        .with_http_connector(listing::Connector)
+        .with_allow_http(url.starts_with("http://"))
+        .with_http_connector(listing::Connector(crate::http::client(config)?))
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     Ok(builder.build()?)
 }

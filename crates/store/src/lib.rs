@@ -6,6 +6,7 @@
 mod client;
 mod endpoint;
 mod failure;
+mod http;
 mod keys;
 mod listing;
 mod objects;

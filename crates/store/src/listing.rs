@@ -4,16 +4,16 @@
 //! bucket may be shared, and no such key is the lake's, so they are taken out of each page.
 
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::{ClientOptions, Result, path::Path};
 
 #[derive(Debug)]
-pub struct Connector;
+pub struct Connector(pub reqwest::Client);
 
 impl HttpConnector for Connector {
-    fn connect(&self, options: &ClientOptions) -> Result<HttpClient> {
-        Ok(HttpClient::new(Service(ReqwestConnector::default().connect(options)?)))
+    fn connect(&self, _: &ClientOptions) -> Result<HttpClient> {
+        Ok(HttpClient::new(Service(HttpClient::new(self.0.clone()))))
     }
 }
 

@@ -5,6 +5,7 @@ mod demo;
 mod init;
 mod kernel;
 mod leases;
+mod logging;
 mod memory;
 mod node;
 mod revoked_earlier;

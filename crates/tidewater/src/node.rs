@@ -13,7 +13,6 @@ use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_net::{FileKind, Net};
 use tidewater_threads::Threads;
 use tokio::runtime::{Builder, Runtime};
-use tracing_subscriber::EnvFilter;
 
 /// Ingest and compaction on one lake node. Queries have threads of their own.
 const LAKE_THREADS: usize = 8;
@@ -44,8 +43,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
     made.with_context(|| format!("can't make {}", me.dir.display()))?;
     let folder = File::open(&me.dir)?;
     folder.try_lock().with_context(|| format!("another node is using {}", me.dir.display()))?;
-    start_logging(config.dev.is_some());
-    stop_on_panic();
+    let log = crate::logging::Log::start(config.dev.is_some());
     crate::memory::start_budget(&config, me.role)?;
 
     let (threads, runtime) = runtime(&config, &me)?;
@@ -56,6 +54,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
             let net = Net::start(config, me.id, Some(command.config)).await?;
             running = start(net, &threads).await?;
             tracing::info!(node = me.name, "serving");
+            tokio::spawn(log.count_dropped_lines());
             std::future::pending().await
         };
         let orphaned = async {
@@ -158,28 +157,4 @@ fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<(Threads, Runtime)
         Threads::single(),
         Builder::new_multi_thread().worker_threads(workers).enable_all().build()?,
     ))
-}
-
-/// Logs are JSON lines, or under `dev` plain ones. `TIDEWATER_LOG` sets the level.
-fn start_logging(plain: bool) {
-    let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or("warn,tidewater=info".into());
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    // A line that can't be written is dropped. Reporting that, to the same file, would panic.
-    let logs = logs.log_internal_errors(false);
-    if plain { logs.with_ansi(false).init() } else { logs.json().init() }
-}
-
-/// A broken invariant stops the node before it spreads. An analyst's query and a call of the
-/// engine change no shared state, so a panic there fails that alone.
-fn stop_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        let is_query = std::thread::current().name().is_some_and(|name| name.starts_with("query"));
-        let is_contained =
-            tidewater_engine::is_containing_panics() || tidewater_lake::is_containing_panics();
-        if !is_query && !is_contained {
-            std::process::abort();
-        }
-    }));
 }

@@ -1,0 +1,61 @@
+//! Calls to a node whose link is cut, by way of a third node that reaches it.
+//!
+//! The third node only passes bytes on. TLS, the greeting and leases are all between the two ends, so
+//! a call means just what it would on the direct link. Only clients' calls and the searches for
+//! their leaders take a detour. Raft doesn't: a majority can do without one link.
+
+use crate::frame::Traffic;
+use crate::{Net, Service};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tokio::time::Instant;
+
+/// A detour ends once the direct link has been answering for this long.
+const SOUND_FOR: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Detours(RwLock<FxHashMap<NodeId, Detour>>);
+
+#[derive(Clone, Copy)]
+struct Detour {
+    through: NodeId,
+    last_trouble: Instant,
+}
+
+impl Net {
+    /// For a node that doesn't answer, though `through` says that it hears from it. Calls go that
+    /// way from when the node has greeted this one there, so one that is dead changes nothing.
+    pub fn seek_detour(&self, to: NodeId, through: NodeId) {
+        if to != through && ![to, through].contains(&self.me()) {
+            let detour = Detour { through, last_trouble: Instant::now() };
+            let through = self.0.detours.0.write().entry(to).or_insert(detour).through;
+            self.connection(to, Traffic::Through(through));
+        }
+    }
+
+    /// The kind of connection that carries a service's calls to a node now.
+    pub(crate) fn way_to(&self, to: NodeId, service: Service) -> Traffic {
+        let detours = self.0.detours.0.read();
+        let detour = detours.get(&to).filter(|_| matches!(service, Service::Group | Service::Node));
+        let way = detour.map(|detour| Traffic::Through(detour.through));
+        let is_open = |way: &Traffic| self.existing(to, *way).is_some_and(|it| it.is_open());
+        way.filter(is_open).unwrap_or_else(|| service.traffic())
+    }
+
+    /// Ends the detours that have failed or are no longer needed.
+    pub(crate) fn review_detours(&self) {
+        self.0.detours.0.write().retain(|to, detour| {
+            let direct = self.connection(*to, Traffic::Fast);
+            if !direct.is_open()
+                || direct.silence() > self.round_trip(*to) + 3 * crate::upkeep::TICK
+            {
+                detour.last_trouble = Instant::now();
+            }
+            direct.ping();
+            let tunnel = self.existing(*to, Traffic::Through(detour.through));
+            tunnel.is_some_and(|it| !it.is_closed()) && detour.last_trouble.elapsed() < SOUND_FOR
+        });
+    }
+}
