@@ -24,4 +24,5 @@ index or constraint is its app's, since a new database of that app must have it.
 `history/src/clashes.rs`.
 
 The first fix missed `CREATE INDEX`, which fills an index before its table lists it. The tester of fixes found that
-(`wrong_index_made_under_case_sensitive_like_misses_rows`). `REINDEX` mends an index that was made so.
+(`wrong_index_made_under_case_sensitive_like_misses_rows`). A home checks an index with `LIKE` once, and builds it again if it was made so. If that
+would break a unique one, the home logs an error and leaves it.

@@ -26,11 +26,14 @@ Found by the tester of operations and the tester of the manual's caveats. Both c
 - **Failed attempt:** Counting words by language counted prefixes too, as `fts4aux` takes each tree for a language.
 - **Cost:** One reading of each such index and its text, for which the database's requests wait, and one record. A repair that
   fails is logged as an error, and not tried again. The past keeps the index that the home had.
-- **Still open:** With both `content` and `matchinfo=fts3`, nothing says what the index was given. It then has the very rows
-  of a sound one from which the app left those words out, so no fix is possible.
+- **With both `content` and `matchinfo=fts3`,** nothing says what the index was given. It then has the very rows of a sound one from
+  which the app left those words out. So once, in a database from 0.3.1 or earlier, such an index is put in doubt unless it matches a
+  content table, and its searches are refused until it is rebuilt or someone sends `'trust'` (`engine/src/runner/doubts.rs`). The mark is in the first
+  page, as writing it into the index is what once broke sound ones. A load doubts nothing, or each restore and import would stop a sound partial
+  index. So a fork, a recovery, or a restore to before the rebuild may still have the damaged one.
 - **Tests:** `swallowed::an_index_that_has_lost_a_root_…`, `swallowed::one_that_has_lost_words_in_a_merge_…`,
   `earlier::an_index_whose_lost_root_was_merged_away_misses_no_row`, two tests there of sound indexes, and the edge's
-  `examinations`. `an_index_with_neither_its_text_nor_its_sizes_misses_no_row_after_a_merge` is expected to fail.
+  `examinations`. Also `an_index_with_neither_its_text_nor_its_sizes_misses_no_row_after_a_merge`.
 - **The count's first form** broke a sound index with a `languageid` near 2^31, as the tester of the fixes found, since
-  `fts4aux` takes 32 bits. Such an index is now left unchecked, so damage to it would go unseen:
+  `fts4aux` takes 32 bits. Such an index is now treated as one with no sizes:
   `loss_check_breaks_a_sound_full_text_index`.

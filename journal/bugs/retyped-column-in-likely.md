@@ -6,6 +6,6 @@
 - **Fix:** They pass it on as `coalesce` does. `likely(a) IS likely(b) COLLATE BINARY` at first still compared as written, since
   published plans hold that spelling (`wrong_likely_with_a_collation_ignores_a_retype`). Our own SQL now has a cast that no client
   can write, an old plan's query is put in that spelling as it runs, and the exception in C is gone.
-- **Data that it reached:** An index whose expression compares `likely()` of a retyped column needs `REINDEX`.
+- **Data that it reached:** An index whose expression compares `likely()` of a retyped column is checked once by its home, and built again if it is stale.
 - **Cost:** None.
 - **Test:** `retypes::a_hint_to_the_planner_changes_no_comparison`.

@@ -7,7 +7,7 @@
   indexes of those whose inputs were set.
 - **Fix:** A stored column that may rest on a function which reads subtypes counts as changed by every update
   (`sqlite/c/stored.patch`). It gets the value that SQLite gives it.
-- **Data that it reached:** The index stays corrupt until `REINDEX`, and updates of those rows now fail as their deletes
-  did.
+- **Data that it reached:** A home checks such a table once, and builds its indexes again if one is stale
+  (`upgrade/stale_indexes.rs`).
 - **Cost:** Each update of such a table writes those indexes.
 - **Test:** The case.

@@ -5,6 +5,7 @@ use crate::header::Fingerprint;
 use crate::host::Host;
 use crate::meter::Stop;
 use crate::pragmas::Settings;
+use crate::runner::IndexUse;
 use crate::shape::{Own, Shape};
 use crate::sqlite::{File, Handle, Prepared};
 use crate::syntax::Kind;
@@ -149,6 +150,7 @@ pub struct Statement {
     pub writes: bool,
     pub inserts: bool,
     pub reads_remnants: bool,
+    pub index_use: IndexUse,
     pub parameters: Vec<Option<String>>,
     pub columns: Columns,
     /// The memory that it takes.

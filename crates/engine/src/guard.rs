@@ -8,6 +8,7 @@ use crate::remnants::Remnants;
 use crate::syntax::Kind;
 use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use tidewater_model::{Code, Error};
 use tidewater_schema::{Lens, Touch};
 
@@ -24,6 +25,9 @@ pub struct Guard {
     refusal: RefCell<Option<Error>>,
     pragma: Cell<Option<Handling>>,
     saw_remnants: Cell<bool>,
+    saw_match: Cell<bool>,
+    /// The FTS3 and FTS4 tables that were read.
+    indexes_read: RefCell<BTreeSet<String>>,
     /// What SQLite has asked about, while that is wanted.
     touches: RefCell<Option<Vec<Touch>>>,
     pages_are_rebuilt: bool,
@@ -68,6 +72,12 @@ impl Guard {
         self.touches.take().unwrap_or_default()
     }
 
+    /// The FTS3 and FTS4 tables that may have been searched since the last call.
+    pub fn take_searched(&self) -> BTreeSet<String> {
+        let read = self.indexes_read.take();
+        if self.saw_match.take() { read } else { BTreeSet::new() }
+    }
+
     pub fn authorize(
         &self,
         context: AuthContext<'_>,
@@ -80,6 +90,12 @@ impl Guard {
         let Some(kind) = self.watched.get() else { return Authorization::Allow };
         if let AuthAction::Read { table_name, column_name } = context.action {
             self.saw_remnants.update(|saw| saw || remnants.are_in(table_name, column_name));
+            if remnants.has_segments(table_name) {
+                self.indexes_read.borrow_mut().insert(table_name.to_owned());
+            }
+        }
+        if let AuthAction::Function { function_name: "match" } = context.action {
+            self.saw_match.set(true);
         }
         self.judge(context, kind, lens).unwrap_or_else(|message| {
             self.refuse(Code::BadRequest.error(message));

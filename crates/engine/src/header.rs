@@ -6,7 +6,7 @@
 use crate::sqlite::File;
 use crate::{PAGE_BYTES, Page};
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Code, Result, Version};
+use tidewater_model::{Code, Result, TableId, Version};
 
 const MAGIC: &[u8] = b"TWDB";
 const FORMAT: u8 = 2;
@@ -28,11 +28,15 @@ pub struct Header {
     side_pages: u32,
     /// For each extent, how many pages of the main file come before it.
     extents: Vec<u32>,
-    /// These three are for the [examination](crate::examination). Earlier releases left zeros here.
+    /// The rest are for the [examination](crate::examination). Earlier releases left zeros here.
     pub is_examined: bool,
     pub has_logged_defaults: bool,
     /// It was found to have children of a table that was dropped and made again.
     pub has_heirs: bool,
+    /// No index is as 0.3.1 or earlier left it. A load makes ordinary ones anew, so it leaves this set.
+    pub has_checked_entries: bool,
+    /// The full-text indexes that refuse searches, each by the table of its segments.
+    pub doubted_indexes: Vec<TableId>,
 }
 
 impl Header {

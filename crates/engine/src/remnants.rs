@@ -6,6 +6,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use tidewater_model::{Code, Error};
+use tidewater_schema::segments_of;
 use tidewater_schema::sql::Tokens;
 
 /// A module, the end of a table's name, and the column that has the pieces.
@@ -74,6 +75,11 @@ impl Remnants {
 
     pub fn is_empty(&self) -> bool {
         self.places.is_empty()
+    }
+
+    /// Whether this is an FTS3 or FTS4 table.
+    pub fn has_segments(&self, table: &str) -> bool {
+        !self.is_empty() && self.are_in(&segments_of(table), "root")
     }
 
     pub fn are_in(&self, table: &str, column: &str) -> bool {

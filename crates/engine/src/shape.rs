@@ -10,9 +10,12 @@ use rusqlite::Connection;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use tidewater_model::TableId;
 use tidewater_model::schema::{Object, ObjectKind, Schema};
 use tidewater_schema::sql::quote;
-use tidewater_schema::{Captured, Lens, OwnSchema, PutAside, from_sqlite, may_have_lost_words};
+use tidewater_schema::{
+    Captured, Lens, OwnSchema, PutAside, from_sqlite, may_have_lost_words, with_suspect_indexes,
+};
 
 /// Numbers in SQLite's file header that clients may set. They reach the lake as schema objects.
 pub const STORED_PRAGMAS: [&str; 2] = ["user_version", "application_id"];
@@ -67,6 +70,8 @@ pub struct Shape {
     pub has_virtual_tables: bool,
     /// Whether it has a full-text index that an examination would check.
     pub may_have_lost_words: bool,
+    /// Whether it has such an index, or an ordinary one that an earlier release may have left stale.
+    pub has_suspect_index: bool,
     pub remnants: Remnants,
     /// The tables whose copies from their elders are [noted](PutAside).
     pub namesakes: Vec<[String; 2]>,
@@ -103,6 +108,8 @@ impl Shape {
             shape.may_have_lost_words =
                 objects.iter().any(|it| it.kind == "table" && may_have_lost_words(&it.sql));
         }
+        shape.has_suspect_index =
+            shape.may_have_lost_words || !with_suspect_indexes(connection)?.is_empty();
         shape.full_text.retain(|name| {
             connection.table_exists(Some("main"), format!("{name}{CONFIG}").as_str()) == Ok(true)
         });
@@ -111,6 +118,12 @@ impl Shape {
 
     pub fn own_table(&self, name: &str) -> Option<&Captured> {
         self.own_tables.get(name)
+    }
+
+    /// Of one of the app's tables or the database's own, by its name in any case.
+    pub fn table_id(&self, name: &str, lens: Option<&Lens>) -> Option<TableId> {
+        let mut tables = lens.into_iter().flat_map(Lens::tables).chain(self.own_tables.values());
+        tables.find(|table| table.name.eq_ignore_ascii_case(name)).map(|table| table.id)
     }
 
     pub fn configures_virtual_table(&self, table: &str) -> bool {

@@ -9,6 +9,7 @@ static int twIsHiddenKey(const FKey*);
 
 /* These are in src/clients.rs. */
 int tidewater_is_hidden(const char *zName);
+int tidewater_is_unlisted(const char *zIndex);
 u8 tidewater_marked_collation(const char *zName);
 const char *tidewater_client_collation(u8 marked, int isInSchema, int isInTrigger);
 int tidewater_is_former_key(const char *zName);

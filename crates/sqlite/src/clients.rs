@@ -11,6 +11,9 @@ pub const HIDDEN: &str = "__hidden__";
 /// constrains nothing.
 pub const FORMER_KEY: &str = "__hidden__former_";
 
+/// Begins the name of an index by which a parent finds the children in a dropped column.
+pub const CHILDREN: &str = "__hidden__children_";
+
 const COLLATIONS: [&CStr; 3] = [c"BINARY", c"NOCASE", c"RTRIM"];
 
 /// A clause that has the client's statements compare a column by this collation. Its indexes,
@@ -37,6 +40,13 @@ unsafe extern "C" fn tidewater_is_hidden(name: *const c_char) -> c_int {
 unsafe extern "C" fn tidewater_is_former_key(name: *const c_char) -> c_int {
     // SAFETY: SQLite's names are C strings.
     unsafe { after(FORMER_KEY, name) }.is_some().into()
+}
+
+/// Whether `PRAGMA index_list` leaves an index out, as no version declared it.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tidewater_is_unlisted(name: *const c_char) -> c_int {
+    // SAFETY: SQLite's names are C strings.
+    [FORMER_KEY, CHILDREN].iter().any(|prefix| unsafe { after(prefix, name) }.is_some()).into()
 }
 
 /// Its place in [`COLLATIONS`], counted from 1, or zero for a name that is no mark.

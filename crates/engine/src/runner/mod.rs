@@ -5,6 +5,7 @@
 
 mod alter_column;
 mod beneath;
+mod doubts;
 mod failed;
 mod limited;
 mod prepare;
@@ -19,6 +20,7 @@ use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
 use crate::{Writes, arguments, codes, large, remnants};
 use alter_column::AlterColumn;
+pub use doubts::IndexUse;
 use rusqlite::ffi;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
 use tidewater_model::{Code, Error, Value, ValueRef, Version, limits};
@@ -220,6 +222,10 @@ impl Runner<'_, '_> {
             return Err(Stop::NeedsUpgrade(version).into());
         }
         self.check_order(statement, &call.sql)?;
+        self.refuse_doubted_search(statement)?;
+        if self.trust_index(statement)? {
+            return Ok(Rows::default());
+        }
         let wrapped = self.before(statement)?;
         let captured = self.host.capture.borrow().bytes();
         let arguments = call.args.iter().chain(named).map(Value::as_ref);
@@ -235,7 +241,11 @@ impl Runner<'_, '_> {
         let may_have_written = statement.writes
             || matches!(statement.kind, Kind::Savepoint | Kind::Finish)
             || has_captured;
-        self.after(statement, &call.sql, wrapped, may_have_written, result)
+        let rows = self.after(statement, &call.sql, wrapped, may_have_written, result)?;
+        if is_anew {
+            self.end_doubt(statement);
+        }
+        Ok(rows)
     }
 
     fn step<'v>(

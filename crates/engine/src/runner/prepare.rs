@@ -1,6 +1,6 @@
 //! Turns a client's text into a statement, in the names of its version and under the guard.
 
-use super::{Failure, Runner};
+use super::{Failure, IndexUse, Runner};
 use crate::connection::Statement;
 use crate::meter::Stop;
 use crate::pragmas::Handling;
@@ -49,9 +49,9 @@ impl Runner<'_, '_> {
         }
 
         let guard = &self.host.guard;
-        _ = (guard.take_pragma(), guard.take_remnants_read());
+        _ = (guard.take_pragma(), guard.take_remnants_read(), guard.take_searched());
         let prepared = guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
-        let is_reported = guard.take_remnants_read();
+        let (is_reported, searched) = (guard.take_remnants_read(), guard.take_searched());
         let pragma = guard.take_pragma().filter(|_| kind == Kind::Pragma);
         let prepared = prepared.map_err(|()| self.last_error());
         self.host.meter.carry_on(0)?;
@@ -79,6 +79,10 @@ impl Runner<'_, '_> {
         let reads_remnants = matches!(kind, Kind::Rows | Kind::Ddl)
             && !remnants.is_empty()
             && self.parsing(&sql, || remnants.are_open_to(&sql, writes, is_reported))?;
+        let index_use = match self.shape().may_have_lost_words && kind != Kind::Explain {
+            true => self.index_use(&sql, inserts, searched),
+            false => IndexUse::default(),
+        };
         // A retyped column is stored with no type, but clients decode by the one that they declared.
         let columns = prepared.columns(|table, name| {
             let column =
@@ -93,6 +97,7 @@ impl Runner<'_, '_> {
             writes,
             inserts,
             reads_remnants,
+            index_use,
             parameters,
             columns,
             bytes,

@@ -234,7 +234,10 @@ impl Runner<'_, '_> {
         let is_reshaped = self.host.capture.borrow().now.reshaped;
         if is_reshaped {
             let fingerprint = self.shape().fingerprint(&self.connection.handle)?;
-            self.host.draft.borrow_mut().header.fingerprint = fingerprint;
+            let had_suspect = self.host.capture.borrow().committed_shape().has_suspect_index;
+            let header = &mut self.host.draft.borrow_mut().header;
+            header.fingerprint = fingerprint;
+            header.has_checked_entries |= !had_suspect;
             (self.connection.altered, self.connection.has_old_cookie) = (true, true);
         }
         let mut draft = self.host.draft.borrow_mut();

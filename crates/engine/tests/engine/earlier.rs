@@ -32,10 +32,12 @@ impl Home {
         }
     }
 
-    /// Earlier releases' headers end before the two marks that a new database's has last.
-    fn forget_marks(&mut self) {
-        let marks = self.pages.0[0].iter_mut().rev().filter(|byte| **byte != 0);
-        marks.take(2).for_each(|mark| assert_eq!(std::mem::take(mark), 1));
+    /// Earlier releases' headers end before the four marks that a new database's has last.
+    pub fn forget_marks(&mut self) {
+        let page = &mut self.pages.0[0];
+        let last = page.iter().rposition(|byte| *byte != 0).unwrap();
+        assert!(matches!(page[last - 3..=last], [0 | 1, 1, 0, 1]));
+        page[last - 3..=last].fill(0);
     }
 
     /// As an earlier release did, which ran a version as a replay does.
@@ -239,4 +241,36 @@ fn logging_a_missed_default_computes_no_stored_column_again() {
     let records = home.log.len();
     assert_eq!(home.value("SELECT doc FROM jobs"), "[[1]]".into());
     assert_eq!((home.log.len(), home.last_logged()), (records + 1, vec!["[[1]]".into()]));
+}
+
+#[test]
+fn an_index_that_an_earlier_release_left_stale_is_built_again() {
+    // What the index was filled by, and what its definition says.
+    for (schema, was, is) in [
+        ("CREATE INDEX i ON t(n) WHERE name LIKE 'b%'", "LIKE 'b%'", "LIKE 'a%'"),
+        ("CREATE INDEX i ON t(likely(n) = 9)", "= 9)", "= 1)"),
+        ("CREATE INDEX i ON t(n + 9, doc)", "n + 9", "n + 0"),
+    ] {
+        let stored = if schema.contains("doc") { "AS (json_array(n)) STORED" } else { "" };
+        let mut home = Home::with(&format!(
+            "CREATE TABLE t(name, n, doc {stored}); INSERT INTO t(name, n) VALUES ('a', 1); {schema}"
+        ));
+        let page = &mut home.pages.0[1];
+        let at = page.windows(was.len()).position(|it| it == was.as_bytes()).unwrap();
+        page[at..][..is.len()].copy_from_slice(is.as_bytes());
+        home.engine = Engine::new();
+        assert_ne!(home.value("PRAGMA integrity_check"), "ok".into());
+        home.forget_marks();
+        assert_eq!(home.value("PRAGMA integrity_check"), "ok".into(), "{schema}");
+        home.assert_settled();
+    }
+}
+
+#[test]
+fn an_index_that_is_made_today_is_never_examined_as_an_earlier_releases() {
+    let mut home = Home::with("CREATE TABLE t(a)");
+    home.forget_marks();
+    home.sql("CREATE VIRTUAL TABLE notes USING fts4(body, content='', matchinfo=fts3)").unwrap();
+    home.sql("INSERT INTO notes(docid, body) VALUES (1, 'a')").unwrap();
+    assert_eq!(home.value("SELECT count(*) FROM notes WHERE notes MATCH 'a'"), 1.into());
 }

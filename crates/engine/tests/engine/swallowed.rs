@@ -98,10 +98,41 @@ fn one_that_has_lost_words_in_a_merge_fails_only_its_searches() {
 
 #[test]
 fn an_index_with_neither_its_text_nor_its_sizes_misses_no_row_after_a_merge() {
-    crate::open_bug::fails_with("the search misses a row", || {
-        let mut home = damaged(", matchinfo=fts3", "DELETE FROM notes_segdir WHERE idx = 0");
-        assert_ne!(home.sql(SEARCH), Ok(vec![vec![1.into()]]), "the search misses a row");
-    });
+    let mut home = damaged(", matchinfo=fts3", "DELETE FROM notes_segdir WHERE idx = 0");
+    home.forget_marks();
+    home.sql("CREATE VIEW found AS SELECT 1 FROM Notes WHERE body match 'a'").unwrap();
+    for search in [SEARCH, "SELECT * FROM found"] {
+        assert_eq!(home.code(search), "SQLITE_CORRUPT");
+    }
+    home.sql("INSERT INTO notes(docid, body) VALUES (3, 'b')").unwrap();
+    assert_eq!(home.value("SELECT count(*) FROM notes"), 2.into());
+    for sql in ["BEGIN", "INSERT INTO notes(notes) VALUES ('rebuild')", "ROLLBACK"] {
+        home.sql(sql).unwrap();
+    }
+    assert_eq!(home.code(SEARCH), "SQLITE_CORRUPT");
+    home.sql("INSERT INTO notes(notes) VALUES ('rebuild')").unwrap();
+    assert_eq!(home.value(SEARCH), 2.into());
+}
+
+#[test]
+fn such_an_index_is_searched_if_it_matches_its_content_or_is_vouched_for() {
+    for (content, rows, is_doubted) in
+        [("texts", "('a')", false), ("texts", "('a'), ('a')", true), ("''", "('a')", true)]
+    {
+        let mut home = Home::with(&format!(
+            "CREATE TABLE texts(body); INSERT INTO texts VALUES {rows};
+             CREATE VIRTUAL TABLE old USING fts4(body, content={content}, matchinfo=fts3);
+             INSERT INTO old(docid, body) VALUES (1, 'a'); CREATE VIRTUAL TABLE other USING fts4(body)"
+        ));
+        home.forget_marks();
+        home.sql("SELECT * FROM other WHERE other MATCH 'a'").unwrap();
+        home.sql("ALTER TABLE old RENAME TO notes").unwrap();
+        assert_eq!(home.sql(SEARCH).is_err(), is_doubted, "{content}, {rows}");
+        let pages = home.pages.clone();
+        home.sql("INSERT INTO notes(notes) VALUES ('trust');").unwrap();
+        assert!(home.pages.0[1..] == pages.0[1..]);
+        assert_eq!(home.value(SEARCH), 1.into());
+    }
 }
 
 #[test]

@@ -10,10 +10,7 @@ use crate::sql::{Tokens, commas};
 use crate::storage::{Storage, StoredIndex, StoredTable};
 use tidewater_model::Version;
 use tidewater_model::schema::Schema;
-use tidewater_sqlite::clients::FORMER_KEY;
-
-/// Begins the name of an index by which a parent finds the children in a dropped column.
-const CHILDREN: &str = "__hidden__children_";
+use tidewater_sqlite::clients::{CHILDREN, FORMER_KEY};
 
 /// A dropped table keeps its indexes, but not a unique one that the file dropped first, as its rows
 /// may no longer fit that. `before` is the storage one statement ago.

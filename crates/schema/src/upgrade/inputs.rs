@@ -24,6 +24,8 @@ pub struct Inputs {
     pub owes_defaults: bool,
     /// Whether to check each index that [may have lost words](super::may_have_lost_words), and repair it if so.
     pub checks_indexes: bool,
+    /// Whether to do the same for each [ordinary index that may be stale](super::with_suspect_indexes).
+    pub checks_entries: bool,
     /// Makes a new database's schema, and runs no migration.
     pub is_bare: bool,
     /// Is set if a migration draws a random number, so that the result is this database's alone.

@@ -1,7 +1,8 @@
 //! 0.1.0 and 0.2.0 could lose part of an FTS3 or FTS4 index, and a merge then left it well formed.
 //!
 //! One that keeps its own text is rebuilt. Of any other, only the app knows what belongs in it. So
-//! that is made to fail its searches, if it has fewer words than it was given.
+//! that is made to fail its searches, if it has fewer words than it was given. If those can't be counted,
+//! it is in doubt unless it matches its content.
 
 use super::{NamedStorage, Upgrader, steps};
 use crate::sql::{Tokens, cause, quote};
@@ -13,12 +14,7 @@ const LEVELS: i64 = 1024;
 impl Upgrader<'_> {
     pub(super) fn repair_indexes(&mut self, shape: &NamedStorage) -> rusqlite::Result<()> {
         let connection = self.connection;
-        let select =
-            "SELECT name, sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0";
-        let tables: Vec<(String, String)> = (connection.prepare(select)?)
-            .query_map([], |row| row.try_into())?
-            .collect::<Result<_, _>>()?;
-        for (name, sql) in tables.iter().filter(|(_, sql)| may_have_lost_words(sql)) {
+        for (name, sql) in &indexes(connection)? {
             let repair = match keeps_its_text(sql) {
                 true => rebuilding(connection, &quote(name)),
                 false => refusing(connection, name, sql),
@@ -33,6 +29,41 @@ impl Upgrader<'_> {
         }
         steps::drop_temporary_tables(connection)
     }
+}
+
+/// Each FTS3 or FTS4 table's name and definition.
+fn indexes(connection: &Connection) -> rusqlite::Result<Vec<(String, String)>> {
+    let select = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0";
+    let mut tables: Vec<(String, String)> = connection
+        .prepare(select)?
+        .query_map([], |row| row.try_into())?
+        .collect::<Result<_, _>>()?;
+    tables.retain(|(_, sql)| may_have_lost_words(sql));
+    Ok(tables)
+}
+
+/// Those of which nothing tells whether they have lost words. One that was never given any has none to lose.
+pub fn doubtful_indexes(connection: &Connection) -> rusqlite::Result<Vec<String>> {
+    let mut doubtful = Vec::new();
+    for (name, sql) in indexes(connection)?.into_iter().filter(|(_, sql)| !keeps_its_text(sql)) {
+        if keeps_sizes(&sql) && trees(connection, &name)?.is_some() {
+            continue;
+        }
+        let totals = format!("SELECT 1 FROM main.{}", quote(&format!("{name}_stat")));
+        let differs = || match is_malformed(connection, &quote(&name)) {
+            Err(error) if cause(&error).starts_with("unknown tokenizer") => Ok(false),
+            verdict => verdict,
+        };
+        if connection.prepare(&totals)?.exists([])? && (is_contentless(&sql) || differs()?) {
+            doubtful.push(name);
+        }
+    }
+    Ok(doubtful)
+}
+
+/// The table behind an index that lists its segments. Its id outlasts the index's name.
+pub fn segments_of(index: &str) -> String {
+    format!("{index}_segdir")
 }
 
 /// Whether this makes an FTS3 or FTS4 table.
@@ -51,18 +82,32 @@ fn keeps_its_text(create: &str) -> bool {
         || !tokens.all().any(|at| tokens.is(at, "content") && tokens.is(at + 1, "="))
 }
 
+fn is_contentless(create: &str) -> bool {
+    let tokens = Tokens::new(create);
+    let is_empty = |at| tokens.is_any(at, &[",", ")"]) || tokens.name(at).is_empty();
+    tokens.all().any(|mut at| tokens.eat(&mut at, &["content", "="]) && is_empty(at))
+}
+
+fn keeps_sizes(create: &str) -> bool {
+    let tokens = Tokens::new(create);
+    !tokens.all().any(|at| tokens.is(at, "matchinfo") && tokens.is(at + 1, "="))
+}
+
 fn is_corrupt(error: &rusqlite::Error) -> bool {
     error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
 }
 
+fn is_malformed(connection: &Connection, table: &str) -> rusqlite::Result<bool> {
+    let check = format!("PRAGMA main.integrity_check({table})");
+    match connection.query_row(&check, [], |row| row.get::<_, String>(0)) {
+        Err(error) if is_corrupt(&error) => Ok(true),
+        verdict => Ok(verdict?.starts_with("malformed inverted index")),
+    }
+}
+
 /// The SQL that an index needs, which is none if it matches its text.
 fn rebuilding(connection: &Connection, table: &str) -> rusqlite::Result<String> {
-    let check = format!("PRAGMA main.integrity_check({table})");
-    let is_damaged = match connection.query_row(&check, [], |row| row.get::<_, String>(0)) {
-        Err(error) if is_corrupt(&error) => true,
-        verdict => verdict?.starts_with("malformed inverted index"),
-    };
-    Ok(match is_damaged {
+    Ok(match is_malformed(connection, table)? {
         true => format!("INSERT INTO {table}({table}) VALUES ('rebuild'); {}", steps::FLUSH),
         false => String::new(),
     })
@@ -75,7 +120,7 @@ fn refusing(connection: &Connection, name: &str, create: &str) -> rusqlite::Resu
     let Some(trees) = trees(connection, name)? else { return Ok(String::new()) };
     let held = held_words(connection, name, &of_whole_words(&trees, create))?;
     let rootless = |tree: &i64| {
-        let (segments, level) = (quote(&format!("{name}_segdir")), (tree + 1) * LEVELS - 1);
+        let (segments, level) = (quote(&segments_of(name)), (tree + 1) * LEVELS - 1);
         format!("REPLACE INTO main.{segments} VALUES ({level}, 0, 0, 0, 0, NULL);")
     };
     Ok(trees.iter().filter(|_| held < given).map(rootless).collect())
@@ -105,8 +150,7 @@ pub fn is_sound_by_itself(
 /// What the sizes of an index's rows add up to, if it keeps them. An app can leave stale words in it,
 /// but never fewer.
 fn given_words(connection: &Connection, name: &str, create: &str) -> rusqlite::Result<Option<i64>> {
-    let tokens = Tokens::new(create);
-    if tokens.all().any(|at| tokens.is(at, "matchinfo") && tokens.is(at + 1, "=")) {
+    if !keeps_sizes(create) {
         return Ok(None);
     }
     let (mut given, sizes) = (0, quote(&format!("{name}_docsize")));
@@ -119,7 +163,7 @@ fn given_words(connection: &Connection, name: &str, create: &str) -> rusqlite::R
 
 /// None if they can't all be read, as what counts the words takes a tree's number in 32 bits.
 fn trees(connection: &Connection, name: &str) -> rusqlite::Result<Option<Vec<i64>>> {
-    let segments = quote(&format!("{name}_segdir"));
+    let segments = quote(&segments_of(name));
     let select = format!("SELECT level / {LEVELS} FROM main.{segments} UNION SELECT 0");
     let trees: Vec<i64> =
         connection.prepare(&select)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;

@@ -20,6 +20,7 @@ mod rebuild;
 mod repeatable;
 mod reshape;
 mod soundness;
+mod stale_indexes;
 mod steps;
 mod touched;
 pub(crate) mod wording;
@@ -39,13 +40,14 @@ pub use heirs::has_heirs;
 pub use inputs::Inputs;
 use keys::TouchedKeys;
 use lookups::Rows;
-pub use lost_words::{is_sound_by_itself, may_have_lost_words};
+pub use lost_words::{doubtful_indexes, is_sound_by_itself, may_have_lost_words, segments_of};
 pub use partings::Partings;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
 use reshape::ReshapeOptions;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
+pub use stale_indexes::with_suspect_indexes;
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -379,6 +381,9 @@ impl<'a> Upgrader<'a> {
             self.refuse_heirs(&app, [from, to])?;
             let logged = if inputs.owes_defaults { Version(0) } else { from };
             self.write_missed_defaults(&app, &last, logged)?;
+        }
+        if inputs.checks_entries {
+            stale_indexes::repair(self.connection)?;
         }
         if inputs.checks_indexes {
             self.repair_indexes(&last)?;
