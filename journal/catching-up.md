@@ -26,5 +26,4 @@ It now stays while it has one.
 
 **What it costs, and what is left.** A block is 64 KiB, so small writes all over a group make a large difference. The leader still reads all
 its files before a first round, and the member after each. Damage in a block that the member keeps is repaired after the copy, and no longer
-replaced by it. A member that restarts loses the round that was under way. Without hard links, or with pages that are still in the files of
-0.2.0, a first round is whole.
+replaced by it. A member that restarts loses the round that was under way. On a file system without hard links, every round is whole.
