@@ -46,3 +46,4 @@ A lake node that answered from memory, or a member that never stopped, used to b
 word is enough only if a node has read `head` since the question, or every lake node has answered. The others count once the catalog has
 answered too. So a region that reaches neither waits for an operator after two members restart together. Refusing them even with the catalog
 would close the last gap, but would stop a group whenever two members restart during an outage of the lake.
+`a_paused_member_and_the_catalog_do_not_vouch_for_old_rows_while_the_lake_is_away` is marked as expected to fail.

@@ -263,6 +263,28 @@ fn a_member_that_kept_running_vouches_only_with_the_catalog() {
     check_waits_for_the_catalog(&mut fleet);
 }
 
+/// The write reached the lake in time, so the catalog was never told of it.
+#[test]
+fn a_paused_member_and_the_catalog_do_not_vouch_for_old_rows_while_the_lake_is_away() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 1);
+    fleet.wait(3.0);
+    fleet.while_paused(route(A).members[2], |fleet| {
+        let old = images(fleet, 2);
+        fleet.sql(A, DB, "DELETE FROM t");
+        fleet.check_lake(A, DB);
+        fleet.lake.is_out_of_reach = true;
+        old.into_iter().for_each(|(node, image)| put_in(fleet, node, image));
+    });
+    fleet.wait(10.0);
+    let leader = fleet.leader(A);
+    fleet.core(leader).node_call(NodeCall::Marks(vec![(A, Timestamp(0))]));
+    let read = fleet.run(A, DB, request("SELECT * FROM t"));
+    crate::open_bug::fails_with("a deleted row was served", || {
+        assert!(read.is_err(), "a deleted row was served");
+    });
+}
+
 #[test]
 fn r6_a_reseed_vouches_for_a_group_whose_lead_passes_on_just_then() {
     for steps in 0..20 {
