@@ -1,4 +1,6 @@
-# The lake keeps the time of a clock that was fast (open)
+# The lake keeps the time of a clock that was fast
+
+**Fixed** by [one time for the cluster](../cluster-time.md), to which a lake node's clock is clamped. Snapshots that are already dated ahead stay so.
 
 **Found by** the tester of the core. A lake node's clock was 14 minutes fast for 3 s. Afterwards `now()` at the newest snapshot stayed at that time, so "the last 5 minutes" had no rows. `status` passed. No data is lost.
 
@@ -12,4 +14,4 @@
 
 **What a fix would take.** Lake nodes would compare their clocks with the edges', as a group's members do, and one that is out would not commit. That is a change of the protocol.
 
-**Test.** `wrong_lake_clock_freezes_now_after_it_is_mended`, which is expected to fail. Its control passes.
+**Test.** `wrong_lake_clock_freezes_now_after_it_is_mended`. Its control passes.

@@ -18,5 +18,5 @@ then. That needs the clocks to jump between a move's last copy and its seal.
 
 **Test.** `a_move_does_not_spread_the_time_of_clocks_that_were_fast`, in the edge's scenarios.
 
-**Open,** from the tester of fixes: an evacuation tries such a move again until the time has come, and names no cause. Nor does it turn to another target if its own has slow
-clocks (`stop_evacuation_never_ends_after_clocks_were_fast`, which is expected to fail). No fix was tried. The decline stays, since wrong answers in other regions were worse.
+**Since [one time for the cluster](../cluster-time.md),** neither side of a move takes a wrong region's time, and the case below holds. It was open, from the tester of fixes: an evacuation tries such a move again until the time has come, and names no cause. Nor does it turn to another target if its own has slow
+clocks (`stop_evacuation_never_ends_after_clocks_were_fast`). No fix was tried. The decline stays, since wrong answers in other regions were worse.

@@ -1,4 +1,6 @@
-# A read at a time has a later write and lacks an earlier one (open)
+# A read at a time has a later write and lacks an earlier one
+
+**Fixed** by [one time for the cluster](../cluster-time.md), as far as clocks can be measured. What is left is `wrong_read_at_a_time_reorders_writes_within_the_uncertainty`.
 
 **Found by** the tester of the core.
 
@@ -11,4 +13,4 @@ second write. The manual promised their order with no condition.
 to wait until every clock has passed its time. No node knows how far other groups' clocks are, and the tolerance within one group is 500 ms, which would be added to every write.
 Neither was built.
 
-**Test.** `wrong_read_at_a_time_has_later_write_without_earlier`, which is expected to fail.
+**Test.** `wrong_read_at_a_time_has_later_write_without_earlier`.

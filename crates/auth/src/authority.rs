@@ -24,6 +24,8 @@ const RESCAN_PERIOD: Duration = Duration::from_secs(1);
 /// About 30 MB when full. Past it, the least used tokens have their signature checked again.
 const REMEMBERED_TOKENS: usize = 200_000;
 const TOKEN_BYTES: usize = 2048;
+/// Further than this, no clock that dates tokens is ahead of the cluster's time.
+const MOST_AHEAD: Duration = Duration::from_secs(5);
 const MICROS_PER_SECOND: i64 = 1_000_000;
 
 /// Cheap to clone.
@@ -38,6 +40,7 @@ struct Shared {
     revoked: RwLock<Revoked>,
     may_lack_revocations: AtomicBool,
     recorder: OnceLock<Box<Recorder>>,
+    clock: OnceLock<Box<dyn Fn() -> Timestamp + Send + Sync>>,
 }
 
 /// Puts a caller's query of an app, at a moment, in the audit trail.
@@ -108,6 +111,7 @@ impl Authority {
             revoked: RwLock::default(),
             may_lack_revocations: AtomicBool::new(false),
             recorder: OnceLock::new(),
+            clock: OnceLock::new(),
         })))
     }
 
@@ -182,6 +186,20 @@ impl Authority {
         ))
     }
 
+    /// Gives it the cluster's time, by which a database's tokens are dated.
+    pub fn tell_time_with(&self, clock: impl Fn() -> Timestamp + Send + Sync + 'static) {
+        self.0.clock.get_or_init(|| Box::new(clock));
+    }
+
+    /// A database's tokens are revoked by their dates, so one that is dated ahead would outlive that.
+    fn check_date(&self, grant: &Grant) -> Result<()> {
+        let now = self.0.clock.get().map_or_else(Timestamp::now, |clock| clock());
+        if matches!(grant.scope, Scope::Database { .. }) && grant.issued_at > now.plus(MOST_AHEAD) {
+            return Err(refused(&format!("this token is dated ahead, at {}", grant.issued_at)));
+        }
+        Ok(())
+    }
+
     pub fn record_queries_with(
         &self,
         recorder: impl Fn(&Grant, &str, Option<Moment>) -> Recording + Send + Sync + 'static,
@@ -234,6 +252,7 @@ impl Authority {
         validation.validate_exp = false;
         let decoded = jsonwebtoken::decode::<Claims>(token, &key.verifying, &validation);
         let mut grant = Grant::from(decoded.map_err(|_| malformed())?.claims);
+        self.check_date(&grant)?;
         // Only the signed part counts, so no other spelling of a token has another id.
         let signed = blake3::hash(token.rsplit_once('.').unwrap_or_default().0.as_bytes());
         let unique = u64::from_be_bytes(*signed.as_bytes().first_chunk().expect("32 bytes"));

@@ -45,6 +45,19 @@ fn a_token_gives_its_scope_and_nothing_else() {
 }
 
 #[test]
+fn a_databases_token_that_is_dated_ahead_of_the_clusters_time_is_refused() {
+    let (_keys, authority) = cluster();
+    // This node's own clock is an hour slow.
+    let now = Timestamp::now().plus(Duration::from_hours(1));
+    authority.tell_time_with(move || now);
+    let dated = |time| authority.issue_at(time, &Grant::UNCHECKED, None, acme(false), None).0;
+    let (timely, ahead) = (dated(now), dated(now.plus(Duration::from_mins(1))));
+    assert!(!refuses(&authority, &timely));
+    authority.revoke(Revocation::Database(DbId(7), Timestamp(now.0 + 1)));
+    assert!(refuses(&authority, &timely) && refuses(&authority, &ahead));
+}
+
+#[test]
 fn a_token_that_was_verified_before_still_expires() {
     let (_keys, authority) = cluster();
     let (token, grant) = authority.issue(Scope::Admin, Some(Duration::from_secs(1)));

@@ -73,6 +73,14 @@ fn report(status: &Value, with_groups: bool) -> String {
         Value::Null => "The lake didn't answer.".into(),
         _ => format!("Lake: snapshots {oldest} to {snapshot}, {files} files, {lag} behind."),
     });
+    parts.push(match status["time_uncertainty_seconds"].as_f64() {
+        None => "Time: some edge can't measure the cluster's, and goes by its own clock.".into(),
+        Some(0.0) => "Time: writes to different databases keep their order.".into(),
+        Some(seconds) => format!(
+            "Time: writes to different databases keep their order if they are {} ms apart.",
+            (seconds * 1000.0).ceil()
+        ),
+    });
     let evacuating =
         list(&status["regions"]).iter().filter(|region| region["state"] == "evacuating");
     parts.extend(evacuating.map(crate::region::progress));

@@ -6,6 +6,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use tidewater_model::clock::Uncertainty;
 use tidewater_model::{Code, GroupId, NodeId, Result};
 
 pub(crate) const STORE_TIME: Duration = Duration::from_secs(3);
@@ -20,6 +21,8 @@ pub(crate) struct Checkup {
     pub crashes: Vec<String>,
     /// From a lake node that has started: `GET /v1/lake`'s JSON, or why it couldn't be read.
     pub lake: Option<Result<String>>,
+    /// `None` if it doesn't know the cluster's time.
+    pub clock: Option<Uncertainty>,
 }
 
 /// The part of `GET /v1/lake` that bears on health.
@@ -58,6 +61,7 @@ impl Control {
         let (unreached, lake) = futures::join!(join_all(pings.collect::<Vec<_>>()), lake);
         let profile = Some(self.own_profile());
         let crashes = self.0.crashes.get().copied().unwrap_or_default().to_vec();
-        Checkup { unreached: unreached.into_iter().flatten().collect(), profile, crashes, lake }
+        let unreached = unreached.into_iter().flatten().collect();
+        Checkup { unreached, profile, crashes, lake, clock: self.net().clock_uncertainty() }
     }
 }

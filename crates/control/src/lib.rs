@@ -7,6 +7,7 @@
 mod apps;
 mod balance;
 mod checkup;
+mod clock;
 mod counting;
 mod create;
 mod databases;
@@ -92,6 +93,7 @@ impl Control {
         control.serve_peers();
         tokio::spawn(control.clone().drive_when_leading());
         tokio::spawn(control.clone().keep_learning_nodes());
+        tokio::spawn(control.clone().keep_learning_voters());
         tokio::spawn(control.clone().keep_comparing_reach());
         tokio::spawn(control.clone().read_marks());
         tokio::spawn(control.clone().keep_leaving_marks());

@@ -152,6 +152,7 @@ impl Control {
         findings.check_moves(&stalled);
         findings.check_layout();
         findings.check_settings();
+        findings.check_clocks();
         findings.problems.append(&mut problems);
         findings.report()
     }
@@ -624,6 +625,7 @@ impl Findings<'_> {
             "problems": self.problems,
             "warnings": self.warnings,
             "lake": self.lake(),
+            "time_uncertainty_seconds": self.time_uncertainty_seconds(),
             "regions": regions.collect::<Vec<_>>(),
             "nodes": nodes.collect::<Vec<_>>(),
             "groups": groups.collect::<Vec<_>>(),
@@ -631,6 +633,7 @@ impl Findings<'_> {
     }
 }
 
+mod clocks;
 mod leases;
 #[cfg(test)]
 mod tests;

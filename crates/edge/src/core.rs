@@ -66,6 +66,7 @@ impl Core {
             ingesters: Vec::new(),
             marks: BTreeMap::new(),
             leases: Default::default(),
+            clock: Default::default(),
             may_be_on_old_folder: true,
             slow_requests: 0,
             sending_groups: 0,
@@ -144,6 +145,7 @@ impl Core {
 
     /// Sets the time. Call it before each burst of input.
     pub fn tick(&mut self, now: Now) {
+        let now = self.env.clock.correct(now);
         let has_stalled = now.wall.since(self.env.now.wall) >= STALL;
         self.env.now = now;
         self.env.raft.tick(now);
@@ -158,7 +160,7 @@ impl Core {
         let now = self.env.now.steady;
         let is_throttled = self.groups.values().any(|group| group.is_throttled(now));
         let pace = if is_throttled { now + PACE } else { Duration::MAX };
-        self.env.raft.deadline().min(self.next_upkeep).min(pace)
+        self.env.raft.deadline().min(self.next_upkeep).min(pace).min(self.env.clock.deadline())
     }
 
     /// Draws what these calls will read first into the CPU's cache, and changes nothing. A call
@@ -293,6 +295,7 @@ impl Core {
     }
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
+        self.env.release_held_replies();
         if self.env.now.steady >= self.next_upkeep {
             self.next_upkeep = self.env.now.steady + UPKEEP_EVERY;
             self.upkeep();

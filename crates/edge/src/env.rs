@@ -2,6 +2,7 @@
 
 use crate::buffer::Room;
 use crate::callers::Callers;
+use crate::clock::Clock;
 use crate::core::Core;
 use crate::group::Group;
 use crate::home::Loan;
@@ -80,6 +81,7 @@ impl Job {
 pub(crate) struct Env {
     pub config: Config,
     pub now: Now,
+    pub clock: Clock,
     /// When this run of the node began.
     pub started_at: Timestamp,
     pub random: StdRng,
@@ -134,6 +136,9 @@ impl Env {
     }
 
     pub fn reply(&mut self, call: CallId, reply: Reply) {
+        if let Some(until) = self.clock.holds_until {
+            return self.clock.hold(until, call, reply);
+        }
         self.callers.forget(call);
         self.outputs.push(Output::Reply(call, reply));
     }

@@ -17,6 +17,7 @@ mod callers;
 mod census;
 mod checked;
 mod checkpoint;
+mod clock;
 mod config;
 mod copy;
 mod core;

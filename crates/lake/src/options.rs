@@ -40,9 +40,11 @@ pub struct Options {
 }
 
 impl Options {
-    /// As a node's configuration has them, now and after it is reloaded.
+    /// As a node's configuration has them, now and after it is reloaded, and by the cluster's time.
     pub fn following(net: &Net) -> Self {
-        Self { follows: Some(net.clone()), ..Self::new(net.config().lake.clone()) }
+        let timed = net.clone();
+        let clock = Arc::new(move || timed.now());
+        Self { follows: Some(net.clone()), clock, ..Self::new(net.config().lake.clone()) }
     }
 
     pub fn new(config: LakeConfig) -> Self {

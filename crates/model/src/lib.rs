@@ -3,6 +3,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod changes;
+pub mod clock;
 pub mod config;
 pub mod error;
 pub mod home;

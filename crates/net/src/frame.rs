@@ -40,6 +40,8 @@ pub enum Service {
     Top,
     /// Asks a lake node or an edge for the leases that it knows.
     Lease,
+    /// Asks a node what its own clock reads.
+    Clock,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.

@@ -6,6 +6,7 @@
 
 pub mod addresses;
 mod answering;
+mod clock;
 mod connection;
 mod detours;
 mod dial;
@@ -83,6 +84,7 @@ struct Shared {
     tls: Option<tls::PeerTls>,
     cuts: RwLock<Cuts>,
     detours: detours::Detours,
+    time: Mutex<clock::Measurements>,
     services: RwLock<FxHashMap<Service, Vec<mpsc::Sender<Incoming>>>>,
     /// The connection that carries what this node sends.
     outgoing: RwLock<FxHashMap<(NodeId, Traffic), Arc<Connection>>>,
@@ -108,6 +110,7 @@ impl Net {
             detours: detours::Detours::default(),
             files: Mutex::new(settings::Files::new(&config)),
             config: RwLock::new(Arc::new(config)),
+            time: Mutex::default(),
             services: RwLock::default(),
             outgoing: RwLock::default(),
             connections: Mutex::default(),

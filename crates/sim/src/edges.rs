@@ -55,6 +55,7 @@ impl World {
                 self.edge(node).running = Some(Running { core, callers, wake_at: None, free_at });
                 self.wake_edge(node, self.now);
                 self.keep_renewing_lease(self.process(node));
+                self.keep_measuring_time(self.process(node), Default::default());
             }
             Err(error) => self.stop_edge(node, &error),
         }

@@ -31,6 +31,7 @@ enum Ending {
     RivalRecord,
     WrittenOff,
     WrittenOffWhileCutOff,
+    ClocksWrong,
     StorePutBack,
     StoreEmptied,
     AnotherClustersStore,
@@ -38,11 +39,12 @@ enum Ending {
 
 use Ending::*;
 
-const ALL: [Ending; 7] = [
+const ALL: [Ending; 8] = [
     EdgesPutBack,
     RivalRecord,
     WrittenOff,
     WrittenOffWhileCutOff,
+    ClocksWrong,
     StorePutBack,
     StoreEmptied,
     AnotherClustersStore,
@@ -129,6 +131,7 @@ async fn play(sim: &Sim, db: DbId, ending: Ending) {
         WrittenOffWhileCutOff => {
             return crate::leases::write_off_while_cut_off(sim, db, group).await;
         }
+        ClocksWrong => return crate::clocks::write_under_wrong_clocks(sim, db).await,
         StorePutBack | StoreEmptied | AnotherClustersStore => {
             return swap_store(sim, db, ending).await;
         }
@@ -167,12 +170,18 @@ pub async fn write(sim: &Sim, db: DbId) -> bool {
 
 /// Gives the row's id too.
 pub async fn write_row(sim: &Sim, db: DbId) -> (i64, bool) {
+    let outcome = try_write(sim, db).await;
+    sim.sleep(ms(50)).await;
+    outcome
+}
+
+/// The same, and returns as soon as it has its reply.
+pub async fn try_write(sim: &Sim, db: DbId) -> (i64, bool) {
     let id = 1_000_000 + sim.world().next_serial() as i64;
     let sql = format!("INSERT INTO items (id, token, amount) VALUES ({id}, 0, 0)");
     let request = SqlRequest::single(Statement::new(sql, Vec::new()));
     let (mut client, call) = (Client::new(sim), GroupCall::Sql { db, request, witness: None });
     let reply = client.call_group(home_of(sim, db), &call).await;
-    sim.sleep(ms(50)).await;
     (id, matches!(reply, Some(Ok(GroupReply::Sql(reply))) if succeeded(&reply)))
 }
 

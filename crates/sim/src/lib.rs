@@ -12,6 +12,7 @@ mod app;
 mod check;
 mod choices;
 mod clients;
+mod clocks;
 mod coverage;
 mod edges;
 mod endings;

@@ -28,6 +28,8 @@ pub struct Plan {
     pub lakes: Vec<NodeId>,
     pub shards: u32,
     pub one_way_between_regions: Duration,
+    /// In microseconds, there and back. With `None`, edges go by their own clocks.
+    pub path_to_voters: Option<(u64, u64)>,
     pub storms: u32,
     pub storm_time: Duration,
     /// Stretches the storm and all in it, so that the longest timeouts are reached.
@@ -65,6 +67,7 @@ impl Plan {
             regions,
             shards: rng.random_range(1..=3),
             one_way_between_regions: ms(rng.random_range(30..=100)),
+            path_to_voters: rng.random_bool(0.5).then(|| pick(rng, &crate::clocks::PATHS_MICROS)),
             storms: if story == Story::Storm && rng.random_bool(0.15) { 2 } else { 1 },
             slowness: if rng.random_bool(0.04) { 12 } else { 1 },
             storm_time: ms(pick(rng, &[4000, 8000, 12_000])),

@@ -16,6 +16,7 @@ fn the_promises_hold_under_faults() {
     }
     // Seeds that stopped reaching these would pass, and show nothing.
     for path in [
+        "clocks: all wrong together",
         "counter: copies_installed",
         "counter: copies_resumed",
         "counter: large_upgrades put off",
@@ -116,6 +117,12 @@ mod planted {
     fn p5_snapshots_only_rise_and_the_past_never_changes() {
         is_caught("put-head-unconditionally", &["P5"]);
         is_caught("close-time-early", &["P5"]);
+    }
+
+    #[test]
+    fn p5_a_commit_is_dated_between_its_request_and_its_reply() {
+        is_caught("trust-the-own-clock", &["P5: a commit is dated"]);
+        is_caught("reply-before-its-time", &["P5: a commit is dated"]);
     }
 
     #[test]

@@ -90,7 +90,9 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     }
     tidewater_gateway::install_metrics();
     let crashes = tidewater_engine::remember_crashes(&net.my_config().dir)?;
-    let authority = Authority::open(&net.config())?;
+    net.start_keeping_time().await;
+    let (authority, timed) = (Authority::open(&net.config())?, net.clone());
+    authority.tell_time_with(move || timed.now());
     let is_edge = net.my_config().role == Role::Edge;
     let edge = is_edge.then(|| tidewater_edge::start(net.clone(), threads)).transpose()?;
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();

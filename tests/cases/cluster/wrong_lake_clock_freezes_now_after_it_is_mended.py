@@ -1,7 +1,7 @@
 """A lake node's clock is 14 minutes fast for 3 s. Afterwards `now()` stays 14 minutes ahead."""
 
-# `Draft::after` stamps a snapshot `now.max(head.stamp().time)` (lake/src/protocol/fold.rs), and no
-# lake node compares its clock with anything. In the control the clock stays right.
+# A snapshot's time never falls, so the committer must go by the cluster's time.
+# In the control the clock stays right.
 
 import sys
 import time

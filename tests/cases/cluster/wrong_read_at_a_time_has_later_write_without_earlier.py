@@ -1,7 +1,7 @@
 """If two homes' clocks differ, a read at a time can have a later write and lack an earlier one."""
 
-# A commit's time is its leader's wall clock, with no wait before the reply and nothing passed between
-# groups. In the control the clocks agree.
+# Nothing passes between the two groups but the client, so both must go by the cluster's time. In the
+# control the clocks agree.
 
 import sys
 from contextlib import ExitStack

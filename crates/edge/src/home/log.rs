@@ -147,6 +147,14 @@ impl Home<'_> {
     }
 
     pub(super) fn wake(&mut self, waiter: Waiter) {
+        // Whatever it replies may show the last entry.
+        let until = self.env.passing_of(self.replica.state.time);
+        let outer = std::mem::replace(&mut self.env.clock.holds_until, until);
+        self.run_waiter(waiter);
+        self.env.clock.holds_until = outer;
+    }
+
+    fn run_waiter(&mut self, waiter: Waiter) {
         match waiter {
             // It may have taken so long that its database has a new home by now.
             Waiter::Write(call, _) if !self.env.has_lease(self.replica) => {

@@ -104,7 +104,7 @@ impl Log {
     /// group's clock never goes back, so one entry from the future would misdate all that follow.
     pub fn follow_clock(&mut self, env: &Env) {
         if env.raft.clock_agrees(self.group) {
-            self.advance_clock(Timestamp(env.now.wall.0 - 1));
+            self.advance_clock(Timestamp(env.commit_time().0 - 1));
         }
     }
 

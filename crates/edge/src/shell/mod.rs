@@ -119,7 +119,8 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
             .for_disk(stats.f_blocks * stats.f_frsize)
     };
     let started = Instant::now();
-    let mut core = Core::open(config, Arc::new(disk), now(started))?;
+    let mut core = Core::open(config, Arc::new(disk), Now { wall: net.now(), ..now(started) })?;
+    core.set_cluster_time(net.cluster_time(started));
     core.set_secret_seed(rand::random());
     origin::recall(&node.dir, &mut core)?;
     let folder = node.dir.clone();

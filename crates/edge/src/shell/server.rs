@@ -171,6 +171,7 @@ impl Server {
         }
         if self.index == 0 && began >= due {
             state.core.set_lakes(lakes(&node.net));
+            state.core.set_cluster_time(node.net.cluster_time(node.started));
         }
         state.unanswered_calls += self.calls.len();
         leases.into_iter().for_each(|(id, ends)| state.core.renew_lease(id, ends));

@@ -1,0 +1,95 @@
+//! Measures this node against the cluster's time. See [`tidewater_model::clock`].
+
+use crate::{Net, Service};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use std::time::Duration;
+use tidewater_model::clock::{Clocks, Interval, Uncertainty};
+use tidewater_model::config::Role;
+use tidewater_model::{NodeId, Timestamp};
+use tokio::time::{Instant, sleep};
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+/// A node that has just started asks more often, as its first answers came over new connections.
+const ASK_AT_FIRST: (Duration, usize) = (Duration::from_millis(100), 20);
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+const CALLS_AT_ONCE: usize = 256;
+
+/// A node's own clock, and the catalog's voters if it has been told them.
+type Answer = (Timestamp, Option<Vec<NodeId>>);
+
+pub(crate) struct Measurements {
+    /// Where the steady clock of all these begins.
+    zero: Instant,
+    clocks: Clocks,
+    voters: Option<Vec<NodeId>>,
+    median: Option<Interval>,
+}
+
+impl Default for Measurements {
+    fn default() -> Self {
+        Self { zero: Instant::now(), clocks: Clocks::default(), voters: None, median: None }
+    }
+}
+
+impl Net {
+    /// Returns once the cluster's time is known, or every edge has had its time to answer, so that a node
+    /// that starts with a wrong clock dates nothing by it.
+    pub async fn start_keeping_time(&self) {
+        let net = self.clone();
+        self.answer(Service::Clock, CALLS_AT_ONCE, move |_, ()| {
+            std::future::ready::<Answer>((Timestamp::now(), net.0.time.lock().voters.clone()))
+        });
+        // The catalog may have left its founders, so any edge may be a voter.
+        let config = self.config();
+        let asks = config.with_role(Role::Edge).map(|edge| self.clone().ask_time(edge.id));
+        let mut asks: FuturesUnordered<_> = asks.map(tokio::spawn).collect();
+        while asks.next().await.is_some() && self.0.time.lock().median.is_none() {}
+        tokio::spawn(self.0.closing.clone().run_until_cancelled_owned(self.clone().keep_time()));
+    }
+
+    pub fn set_catalog_voters(&self, voters: Vec<NodeId>) {
+        self.0.time.lock().voters = Some(voters);
+    }
+
+    /// The cluster's time, by a steady clock that began at `zero`.
+    pub fn cluster_time(&self, zero: Instant) -> Option<Interval> {
+        let (time, now) = (self.0.time.lock(), Instant::now());
+        Some(Interval { at: now - zero, ..time.median?.moved_to(now - time.zero) })
+    }
+
+    /// This node's time, unless that is known not to be the cluster's.
+    pub fn now(&self) -> Timestamp {
+        let (known, own) = (self.cluster_time(Instant::now()), Timestamp::now());
+        known.map_or(own, |known| known.correct(own))
+    }
+
+    pub fn clock_uncertainty(&self) -> Option<Uncertainty> {
+        Some(self.cluster_time(Instant::now())?.uncertainty(Timestamp::now()))
+    }
+
+    async fn keep_time(self) {
+        for round in 0.. {
+            let voters = self.0.time.lock().voters.clone();
+            for voter in voters.unwrap_or_else(|| self.config().founders()) {
+                tokio::spawn(self.clone().ask_time(voter));
+            }
+            let is_new = round < ASK_AT_FIRST.1 || self.0.time.lock().median.is_none();
+            sleep(if is_new { ASK_AT_FIRST.0 } else { ASK_EVERY }).await;
+        }
+    }
+
+    async fn ask_time(self, node: NodeId) {
+        let (patience, asked) = (ANSWER_TIME + 4 * self.round_trip(node), Instant::now());
+        let answer = self.call::<_, Answer>(node, Service::Clock, &(), patience).await;
+        let (Ok((theirs, voters)), config) = (answer, self.config()) else { return };
+        let mut time = self.0.time.lock();
+        let (asked, now) = (asked - time.zero, time.zero.elapsed());
+        time.clocks.hear(node, asked, now, theirs);
+        time.voters = time.voters.take().or(voters);
+        let region = |id| config.node(id).map_or("", |node| &*node.region);
+        let voters = time.voters.clone().unwrap_or_else(|| config.founders());
+        let voters: Vec<_> = voters.into_iter().map(|id| (id, region(id))).collect();
+        time.median = time.clocks.median(&voters, now, Timestamp::now());
+    }
+}
