@@ -39,6 +39,7 @@ struct Shared {
     keyring: RwLock<Arc<Keyring>>,
     revoked: RwLock<Revoked>,
     may_lack_revocations: AtomicBool,
+    has_lease_ended: AtomicBool,
     recorder: OnceLock<Box<Recorder>>,
     clock: OnceLock<Box<dyn Fn() -> Timestamp + Send + Sync>>,
 }
@@ -110,6 +111,7 @@ impl Authority {
             keyring: RwLock::new(Keyring::new(keys, signer)),
             revoked: RwLock::default(),
             may_lack_revocations: AtomicBool::new(false),
+            has_lease_ended: AtomicBool::new(false),
             recorder: OnceLock::new(),
             clock: OnceLock::new(),
         })))
@@ -176,7 +178,18 @@ impl Authority {
         self.0.may_lack_revocations.store(may_lack, Relaxed);
     }
 
+    /// The same, for a lake node that has long been cut off.
+    pub fn set_has_lease_ended(&self, has_ended: bool) {
+        self.0.has_lease_ended.store(has_ended, Relaxed);
+    }
+
     pub fn check_has_revocations(&self) -> Result<()> {
+        if self.0.has_lease_ended.load(Relaxed) {
+            return Err(Code::Unavailable.error(
+                "this node has reached neither the store nor the catalog within its lease, so it \
+                 can't tell which tokens are revoked: use another node",
+            ));
+        }
         if !self.0.may_lack_revocations.load(Relaxed) {
             return Ok(());
         }

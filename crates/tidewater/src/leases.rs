@@ -82,16 +82,24 @@ impl Renewer {
 
     async fn ask_catalog(&self) -> Option<Renewal> {
         let renewal = self.control.lease_from_catalog().await.ok()?;
-        let leader = self.control.router().leader(GroupId::CATALOG)?;
-        self.revocations.learn_from(leader).await.then_some(renewal)
+        learn_from_catalog(&self.control, &self.revocations).await.then_some(renewal)
     }
+}
+
+/// For a node that has just read the catalog, and so knows who leads it.
+async fn learn_from_catalog(control: &Control, revocations: &Revocations) -> bool {
+    let Some(leader) = control.router().leader(GroupId::CATALOG) else { return false };
+    revocations.learn_from(leader).await
 }
 
 fn store_time(length: Duration) -> Duration {
     STORE_TIME.min(length / 4)
 }
 
-pub fn start_on_lake(net: Net, lake: Lake, control: Control) {
+pub fn start_on_lake(net: Net, lake: Lake, control: Control, revocations: Revocations) {
+    if revocations.authority().needs_tokens() {
+        tokio::spawn(refuse_tokens_when_cut_off(lake.clone(), control.clone(), revocations));
+    }
     tokio::spawn(keep_noting_silence(net.clone(), lake.clone(), control));
     let (started, granted) = (Instant::now(), Arc::new(Mutex::new(Leases::default())));
     net.answer(Service::Lease, CALLS_AT_ONCE, move |edge, length: Duration| {
@@ -104,6 +112,28 @@ pub fn start_on_lake(net: Net, lake: Lake, control: Control) {
             granted.lock().pass_on(started.elapsed())
         }
     });
+}
+
+/// A lake node answers for the past from its caches, so a revoked token would work there for as long as it
+/// was cut off. The store has the revocations too.
+async fn refuse_tokens_when_cut_off(lake: Lake, control: Control, revocations: Revocations) {
+    let length = control.router().net().config().lease;
+    let mut ends = Instant::now() + length;
+    loop {
+        let (asked, time) = (Instant::now(), store_time(length));
+        let catalog = async {
+            control.router().catalog().now().await.is_ok()
+                && learn_from_catalog(&control, &revocations).await
+        };
+        let is_renewed = timeout(time, lake.owns_store()).await == Ok(Ok(true))
+            || timeout(time + ANSWER_TIME, catalog).await == Ok(true);
+        if is_renewed {
+            ends = asked + length;
+        }
+        let left = ends.saturating_duration_since(Instant::now());
+        revocations.authority().set_has_lease_ended(left.is_zero());
+        sleep(lease::pause(left, length, 0)).await;
+    }
 }
 
 /// So that a write-off need not wait for a region that has long been silent. A note about an edge that

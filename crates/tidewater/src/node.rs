@@ -122,7 +122,12 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
                 revocations.clone(),
             ));
         }
-        crate::leases::start_on_lake(net.clone(), lake.clone(), control.clone());
+        crate::leases::start_on_lake(
+            net.clone(),
+            lake.clone(),
+            control.clone(),
+            revocations.clone(),
+        );
         let checked = lake.clone();
         control.check_lake_with(move || {
             let lake = checked.clone();

@@ -1,6 +1,6 @@
 //! An edge serves only under a lease, and a write-off waits for the last one to end.
 
-use crate::support::{cluster, cluster_with, eventually, printed, printed_json};
+use crate::support::{cluster, cluster_with, eventually, now, printed, printed_json, rows_at};
 use crate::write_off::{declare_dead, edges};
 use serde_json::json;
 use std::thread::sleep;
@@ -61,6 +61,34 @@ fn a_region_that_reaches_neither_stops_and_says_why_until_an_operator_vouches() 
     let said = printed(&cluster, &["cluster", "vouch", "ap-south", "--url", &south.url]);
     assert!(said.contains("lease of 8s to ap-south-1, ap-south-2, ap-south-3"), "{said}");
     south.persistently(|it| it.sql("acme", WRITE)).unwrap();
+}
+
+#[test]
+fn a_token_whose_revocation_missed_some_nodes_reads_nothing_there_after_their_lease() {
+    let cluster = cluster_with(&["--regions", "3", "--latency", "0", "--lease", "6s", "--auth"]);
+    let (client, south) = (cluster.client(), create_in_the_south(&cluster));
+    let made = printed_json(&cluster, &["token", "create", "--db", "acme"]);
+    let holder = |client: Client| client.with_token(made["token"].as_str().unwrap());
+    let (south, lake) = (holder(south), holder(cluster.client_of("lake-2").unwrap()));
+    let (moment, read) = (now(), "SELECT * FROM jobs");
+    rows_at(&lake, "acme", &moment, read);
+    cut_off_the_south(&cluster);
+    cluster.cut_from("lake-2", &["us-east", "eu-west", "lake-1", "store"]).unwrap();
+    let cut = Instant::now();
+    declare_dead(&client, "ap-south");
+    eventually("it is declared dead", || {
+        client.post("/v1/nodes/lake-2/declare-dead", json!({})).ok()
+    });
+    client.persistently(|it| it.post("/v1/tokens/revoke", json!({"id": made["id"]}))).unwrap();
+    sleep(Duration::from_secs(6).saturating_sub(cut.elapsed()));
+    assert_eq!(south.sql("acme", read).unwrap_err().code, "UNAVAILABLE");
+    let refusal = lake.sql(&format!("acme/at/{moment}"), read).unwrap_err();
+    assert!(refusal.message.contains("within its lease"), "{refusal}");
+
+    cluster.heal().unwrap();
+    for node in [south, lake] {
+        eventually("it has heard", || node.sql("acme", read).err().filter(|it| it.status == 401));
+    }
 }
 
 #[test]
