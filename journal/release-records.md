@@ -4,7 +4,7 @@
 values. Three rounds of testers each found spellings that the guesses missed: a trigger, a plain self-join, `EXISTS`, an `ON UPDATE` clause.
 Each mend also refused something ordinary. A home had the same question about a write that comes before an upgrade which is put off.
 
-**The record.** Each statement of a plan is compiled on an empty database with its stage's schema (`schema/src/effects`). The authorizer names
+**The record** is made at publishing and kept in the plan. For an earlier version it is worked out again when it is needed. Each statement of a plan is compiled on an empty database with its stage's schema (`schema/src/effects`). The authorizer names
 the tables and columns, also those of triggers, views and foreign keys. It misses four things, and the compiled program shows three: the rows
 that `REPLACE` deletes, a default's `random()`, and a table that is opened in two places. The fourth is the columns of `USING` and `NATURAL`,
 so such a statement counts as reading its tables whole. A statement that can't be compiled counts as doing everything.
@@ -27,4 +27,5 @@ upgrade writes what the other uses. New constraints and triggers count as readin
 
 **Costs.** Such a restore upgrades one more copy of the database for each rehearsal, and `--without-release` of a keyless table one more again.
 If the living and the lost rows don't fit the release together, it is refused. While an upgrade is put off, older clients can't insert into or
-delete from the tables that it uses, and each of their writes is compiled twice.
+delete from the tables that it uses, and each of their writes is compiled twice. Publishing 300 tables and 6,000 inserts took 1.1 s, where it had taken 0.4 s
+(one run each, on a busy machine). Five kinds of restore across each of 18 ordinary releases gave the same counts and refusals as before.

@@ -66,7 +66,7 @@ pub fn decode(format: u8, body: &[u8], sql: &str) -> Option<Plan> {
     for at in 0..stages.len() {
         pair_by_origin(&mut stages[..=at]);
     }
-    Some(Plan { storage, ids, stages, retypes: Retypes::default(), secret: None })
+    Some(Plan { storage, ids, stages, ..Plan::default() })
 }
 
 fn drops_a_table(sql: &str) -> bool {

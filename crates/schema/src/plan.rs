@@ -5,6 +5,7 @@
 
 use crate::describe::Ids;
 use crate::earlier;
+use crate::effects::Effects;
 use crate::retypes::Retypes;
 use crate::storage::Storage;
 use bytes::Bytes;
@@ -28,6 +29,9 @@ pub struct Plan {
     pub retypes: Retypes,
     /// Keys the migration's random numbers.
     pub secret: Option<[u8; 32]>,
+    /// `None` if 0.3.1 or earlier published it.
+    #[serde(default)]
+    pub effects: Option<Effects>,
 }
 
 /// A point in a migration at which a database stops, and the schema at that point.

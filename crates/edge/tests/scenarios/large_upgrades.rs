@@ -619,7 +619,8 @@ fn an_older_clients_write_comes_after_an_upgrade_that_is_put_off() {
 #[test]
 fn only_the_writes_that_commute_with_an_upgrade_go_ahead_of_it() {
     let (mut fleet, mut versions) = large();
-    let more = "CREATE TABLE notes(text); CREATE TABLE bumps(id); CREATE TABLE codes(code, label);
+    let more = "ALTER TABLE t RENAME body TO content;
+        CREATE TABLE notes(text); CREATE TABLE bumps(id); CREATE TABLE codes(code, label);
         CREATE TRIGGER bump AFTER INSERT ON bumps BEGIN UPDATE t SET n = 0 WHERE id = NEW.id; END";
     publish(&mut fleet, &mut versions, more, false);
     fleet.sql(A, LARGE, "INSERT INTO codes VALUES (1, 'a')");
@@ -634,9 +635,9 @@ fn only_the_writes_that_commute_with_an_upgrade_go_ahead_of_it() {
     assert_eq!(code(&as_version(&mut fleet, 4, SUM)), Some(Code::Unavailable));
     for (sql, commutes) in [
         ("INSERT INTO notes VALUES ('a')", true),
-        ("UPDATE t SET body = 'b' WHERE id = 1", true),
+        ("UPDATE t SET content = 'b' WHERE id = 1", true),
         ("UPDATE codes SET label = 'c'", true),
-        ("UPDATE t SET body = n WHERE id = 1", false),
+        ("UPDATE t SET content = n WHERE id = 1", false),
         ("INSERT INTO t(n) VALUES (1)", false),
         ("DELETE FROM t WHERE id = 1", false),
         ("INSERT INTO bumps VALUES (1)", false),
@@ -647,8 +648,19 @@ fn only_the_writes_that_commute_with_an_upgrade_go_ahead_of_it() {
         assert_eq!(code(&reply), (!commutes).then_some(Code::Unavailable), "{sql}");
         assert!(!commutes || rows(&sql_reply(reply)).is_ok(), "{sql}");
     }
+    // A transaction goes as a whole, and an older version is judged under its own names.
+    let old = |session, sql| SqlRequest { version: Some(Version(2)), ..within(session, sql) };
+    let mut reply = fleet.run(A, LARGE, old(Default::default(), "BEGIN"));
+    for sql in ["UPDATE t SET body = 'undone' WHERE id = 2", "UPDATE t SET n = 0 WHERE id = 2"] {
+        reply = fleet.run(A, LARGE, old(sql_reply(reply).session, sql));
+    }
+    assert_eq!(code(&reply), Some(Code::Unavailable));
     disk.set_capacity(None);
     fleet.until("it is upgraded", |fleet| describe(fleet, A, LARGE).version == Version(4));
+    assert_eq!(
+        fleet.sql(A, LARGE, "SELECT count(*) FROM t WHERE content = 'undone'"),
+        [[0.into()]]
+    );
     assert_eq!(fleet.sql(A, LARGE, SUM), [[ROWS.into()]]);
 }
 

@@ -16,11 +16,11 @@ impl Runner<'_, '_> {
         };
         let sql =
             self.parsing(sql, || Ok::<_, Failure>(lens.rewrite(syntax::classify(sql)?.1)?))??;
-        let (spoken, stored) = (lens.tables().collect(), upgrade.stored.tables().collect());
-        let guard = &self.host.guard;
-        guard.start_noting();
-        let access = Access::of(&self.connection.handle, &sql, &Tables { spoken, stored }, || {
-            guard.take_touches()
+        let (handle, guard) = (&self.connection.handle, &self.host.guard);
+        let tables = [&lens, &upgrade.stored].map(|it| it.tables().collect());
+        let access = Tables::read(handle, tables).and_then(|tables| {
+            guard.start_noting();
+            Access::of(handle, &sql, &tables, || guard.take_touches())
         });
         self.host.meter.carry_on(0)?;
         match access?.commutes_with(&upgrade.access) {

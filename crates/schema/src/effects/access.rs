@@ -69,35 +69,40 @@ impl Touch {
 
 /// A connection's tables. Any that is not among them is passed over.
 pub struct Tables<'a> {
-    /// As its statements name them.
-    pub spoken: Vec<&'a Captured>,
-    /// As its `sqlite_schema` names them.
-    pub stored: Vec<&'a Captured>,
+    all: Vec<&'a Captured>,
+    /// For each root page: its table, and whether it holds the rows themselves.
+    roots: HashMap<i64, (TableId, bool)>,
+    /// Whether any view or trigger [`joins_by_name`].
+    has_join_by_name: bool,
 }
 
-impl Tables<'_> {
+impl<'a> Tables<'a> {
+    /// `spoken` are as the connection's statements name them, and `stored` as its `sqlite_schema` does.
+    pub fn read(
+        connection: &Connection,
+        [spoken, stored]: [Vec<&'a Captured>; 2],
+    ) -> rusqlite::Result<Self> {
+        let ids = HashMap::<_, _>::from_iter(
+            stored.iter().map(|it| (it.name.to_ascii_lowercase(), it.id)),
+        );
+        let mut tables = Self { all: spoken, roots: HashMap::new(), has_join_by_name: false };
+        let select = "SELECT type, lower(tbl_name), rootpage, iif(rootpage, '', sql) FROM main.sqlite_schema";
+        for row in connection.prepare(select)?.query_map([], |row| row.try_into())? {
+            let (kind, table, root, sql): (String, String, i64, String) = row?;
+            tables.roots.extend(ids.get(&table).map(|id| (root, (*id, kind == "table"))));
+            tables.has_join_by_name |= kind != "table" && joins_by_name(&sql);
+        }
+        Ok(tables)
+    }
+
     /// A virtual table stands for the tables behind it.
     fn named(&self, name: &str) -> Vec<&Captured> {
-        let all = self.spoken.iter().copied();
+        let all = self.all.iter().copied();
         let is_behind = |it: &&Captured| {
             let owner = it.name.rsplit_once('_').filter(|_| it.shadow);
             owner.is_some_and(|(owner, _)| owner.eq_ignore_ascii_case(name))
         };
         all.filter(|it| it.name.eq_ignore_ascii_case(name) || is_behind(it)).collect()
-    }
-
-    /// For each root page: its table, and whether it holds the rows themselves.
-    fn roots(&self, connection: &Connection) -> rusqlite::Result<HashMap<i64, (TableId, bool)>> {
-        let select = "SELECT rootpage, tbl_name, type = 'table' FROM main.sqlite_schema \
-                      WHERE rootpage > 0";
-        let (mut select, mut roots) = (connection.prepare(select)?, HashMap::new());
-        let ids = self.stored.iter().map(|it| (it.name.to_ascii_lowercase(), it.id));
-        let ids = HashMap::<_, _>::from_iter(ids);
-        for row in select.query_map([], |row| <(i64, String, bool)>::try_from(row))? {
-            let (root, name, holds_rows) = row?;
-            roots.extend(ids.get(&name.to_ascii_lowercase()).map(|id| (root, (*id, holds_rows))));
-        }
-        Ok(roots)
     }
 }
 
@@ -122,13 +127,8 @@ fn program(connection: &Connection, sql: &str) -> rusqlite::Result<Vec<Instructi
 }
 
 /// The authorizer hears nothing of the columns that `USING` and `NATURAL` compare.
-fn joins_by_name(connection: &Connection, sql: &str) -> rusqlite::Result<bool> {
-    let joins = |sql: &str| mentions(sql, "USING") || mentions(sql, "NATURAL");
-    let select = "SELECT sql FROM main.sqlite_schema WHERE type IN ('view', 'trigger') \
-                  AND (sql LIKE '%using%' OR sql LIKE '%natural%')";
-    let mut select = connection.prepare(select)?;
-    let others = select.query_map([], |row| row.get(0))?.collect::<Result<Vec<String>, _>>()?;
-    Ok(joins(sql) || others.iter().any(|it| joins(it)))
+fn joins_by_name(sql: &str) -> bool {
+    mentions(sql, "USING") || mentions(sql, "NATURAL")
 }
 
 impl Access {
@@ -142,11 +142,10 @@ impl Access {
         let (program, touches) = (program(connection, sql), touches());
         let (program, mut access) = (program?, Self::default());
         touches.iter().for_each(|touch| access.note_touch(touch, tables));
-        let roots = tables.roots(connection)?;
-        let opened = access.note_cursors(&program, &roots);
+        let opened = access.note_cursors(&program, &tables.roots);
         let copies_records = program.iter().any(|it| it.opcode == "RowData");
-        if copies_records || joins_by_name(connection, sql)? {
-            let read = tables.spoken.iter().filter(|it| opened.contains(&it.id));
+        if copies_records || tables.has_join_by_name || joins_by_name(sql) {
+            let read = tables.all.iter().filter(|it| opened.contains(&it.id));
             read.for_each(|table| access.read_whole(table));
         }
         access.draws = program.iter().any(|it| {

@@ -17,7 +17,6 @@ pub fn statements(stages: &[Stage]) -> Vec<Effect> {
     for stage in stages {
         stage.merge.iter().for_each(|merge| follow_merge(&mut effects, merge));
         let tables = Vec::from_iter(stage.schema.tables.iter().map(Captured::from));
-        let tables = Tables { spoken: tables.iter().collect(), stored: tables.iter().collect() };
         let mut bench = None;
         for step in &stage.steps {
             let (sql, foreign_keys) = match &step.action {
@@ -25,10 +24,11 @@ pub fn statements(stages: &[Stage]) -> Vec<Effect> {
                 Action::Protect { select, .. } | Action::Refuse { select, .. } => (select, false),
                 _ => continue,
             };
-            let ready = bench.get_or_insert_with(|| Bench::new(stage, &temporary)).as_mut().ok();
+            let ready =
+                bench.get_or_insert_with(|| Bench::new(stage, &tables, &temporary)).as_mut().ok();
             let effect = match ready {
                 Some(ready) if Tokens::new(sql).is_any(0, &["CREATE", "ALTER", "DROP"]) => {
-                    let effect = ready.effect(sql, false, &tables).ok();
+                    let effect = ready.effect(sql, false).ok();
                     temporary = ready.temporary_after(sql).unwrap_or(temporary);
                     bench = None;
                     // Only `CREATE TABLE … AS` uses rows.
@@ -37,10 +37,10 @@ pub fn statements(stages: &[Stage]) -> Vec<Effect> {
                     };
                     Some(filling_temporary(effect))
                 }
-                ready => ready.and_then(|it| it.effect(sql, foreign_keys, &tables).ok()),
+                ready => ready.and_then(|it| it.effect(sql, foreign_keys).ok()),
             };
             effects.push(effect.unwrap_or_else(|| {
-                let all = Access::to_all(&tables.spoken);
+                let all = Access::to_all(&Vec::from_iter(&tables));
                 Effect { own: all.clone(), all, is_copy: false }
             }));
         }
@@ -74,13 +74,14 @@ fn follow_merge(effects: &mut [Effect], Merge { table, replacement, columns, .. 
     }
 }
 
-struct Bench {
+struct Bench<'a> {
     connection: Connection,
+    tables: Tables<'a>,
     touches: Receiver<Touch>,
 }
 
-impl Bench {
-    fn new(stage: &Stage, temporary: &[String]) -> rusqlite::Result<Self> {
+impl<'a> Bench<'a> {
+    fn new(stage: &Stage, tables: &'a [Captured], temporary: &[String]) -> rusqlite::Result<Self> {
         let (mut connection, names) = (scratch(&stage.schema)?, Names::of(&stage.schema));
         // A rebuild's copy also fills the hidden columns that say where its rows came from.
         for table in &stage.schema.tables {
@@ -93,20 +94,21 @@ impl Bench {
         for sql in temporary {
             connection.execute(&sql.replacen("CREATE TABLE", "CREATE TEMP TABLE", 1), [])?;
         }
+        let tables = Tables::read(&connection, [tables; 2].map(Vec::from_iter))?;
         let (sender, touches) = channel();
         connection.authorizer(Some(move |context: AuthContext<'_>| {
             Touch::of(&context).into_iter().for_each(|touch| _ = sender.send(touch));
             Authorization::Allow
         }))?;
-        Ok(Self { connection, touches })
+        Ok(Self { connection, tables, touches })
     }
 
-    fn effect(&self, sql: &str, foreign_keys: bool, tables: &Tables) -> rusqlite::Result<Effect> {
+    fn effect(&self, sql: &str, foreign_keys: bool) -> rusqlite::Result<Effect> {
         let access = |reacts: bool| {
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, reacts)?;
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, reacts && foreign_keys)?;
             self.touches.try_iter().for_each(drop);
-            Access::of(&self.connection, sql, tables, || self.touches.try_iter().collect())
+            Access::of(&self.connection, sql, &self.tables, || self.touches.try_iter().collect())
         };
         let all = access(true)?;
         // A view takes no write without its triggers.

@@ -12,7 +12,7 @@ pub use access::{Access, Tables, Touch};
 pub use rehearsal::{GivenRowids, rehearse};
 
 use crate::App;
-use crate::plan::Plan;
+use crate::plan::{Plan, Stage};
 use crate::storage::{Storage, TreeKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -39,9 +39,8 @@ struct Effect {
 }
 
 impl Effects {
-    pub(crate) fn work_out(before: &Storage, plan: &Plan) -> Self {
-        let statements = compiling::statements(&plan.stages);
-        Self { statements, rules: rules::added(before, &plan.storage) }
+    pub(crate) fn work_out([before, after]: [&Storage; 2], stages: &[Stage]) -> Self {
+        Self { statements: compiling::statements(stages), rules: rules::added(before, after) }
     }
 
     /// Whether one of its statements is a `DELETE` from the table.
@@ -104,6 +103,7 @@ impl Effects {
 }
 
 impl App {
+    /// As they were recorded at publishing, or else worked out again.
     pub fn effects(&self, version: Version) -> Result<Arc<Effects>> {
         if let Some(known) = self.known_effects().get(&version) {
             return Ok(known.clone());
@@ -112,8 +112,16 @@ impl App {
         let app = self.unpacked_from(before);
         let unknown = || Code::NotFound.error(format!("there is no schema version {version}"));
         let plan = Plan::of(app.version(version).ok_or_else(unknown)?)?;
-        let before = app.version(before).map(|it| Plan::of(it)).transpose()?;
-        let effects = Arc::new(Effects::work_out(&before.unwrap_or_default().storage, &plan));
+        let effects = Arc::new(match plan.effects {
+            Some(recorded) => recorded,
+            None => {
+                let before = app.version(before).map(|it| Plan::of(it)).transpose()?;
+                Effects::work_out(
+                    [&before.unwrap_or_default().storage, &plan.storage],
+                    &plan.stages,
+                )
+            }
+        });
         self.known_effects().insert(version, effects.clone());
         Ok(effects)
     }

@@ -12,7 +12,13 @@ fn effects(sql: &str) -> Arc<Effects> {
         let migration = Migration { sql: sql.into(), retire_before, ..Migration::default() };
         versions.push(Arc::new(publish(&versions, &migration).expect(sql)));
     }
-    App::from_iter(versions).effects(Version(2)).unwrap()
+    let recorded = App::from_iter(versions.clone()).effects(Version(2)).unwrap();
+    // An earlier Tidewater's version has no record, and must get the same.
+    let plan = Plan::of(&versions[1]).unwrap();
+    assert_eq!(plan.effects.as_ref(), Some(&*recorded));
+    Arc::make_mut(&mut versions[1]).plan = Plan { effects: None, ..plan }.encode();
+    assert_eq!(App::from_iter(versions).effects(Version(2)).unwrap(), recorded);
+    recorded
 }
 
 fn rebuild(value: &str, more: [&str; 2]) -> String {

@@ -24,6 +24,7 @@ mod transactions;
 mod triggers;
 
 use crate::App;
+use crate::effects::Effects;
 use crate::names::Names;
 use crate::plan::Plan;
 use crate::sql::{cause, mentions};
@@ -130,7 +131,8 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     former_keys::keep_conflict_targets(previous, &published, oldest_live, &mut storage)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
-    let plan = Plan { storage, ids, stages, retypes, secret: Some(migration.secret) };
+    let effects = Some(Effects::work_out([&published, &storage], &stages));
+    let plan = Plan { storage, ids, stages, retypes, secret: Some(migration.secret), effects };
 
     let made = Arc::new(AppVersion {
         app: migration.app,
