@@ -13,3 +13,6 @@
 
 **What the tester of this fix found:** After a `RIGHT JOIN`, the next join compared a `coalesce`, which has no collation or affinity
 (`wrong_export_view_loses_a_keys_collation_after_a_right_join`). For a key that is not retyped, it compares the right table's column again, as before.
+
+After a `FULL JOIN` the shared name is such a `coalesce` wherever it is used, and at a home it has the first column's collation and affinity. It is now
+written as a conversion is, which states both (`wrong_export_view_loses_a_keys_collation_after_a_full_join`).

@@ -21,10 +21,13 @@ has the value from before that, as analysts do, until the row is updated.
 **The first fix** made such a release quadratic if the table's key has another collation than its column, as the tester of fixes found
 (`stop_release_compares_a_stored_column_row_by_row`). Rows are now paired in the key's collation too, and by each table's type if the
 key is retyped (`stop_retyping_a_key_without_rowid_runs_out_of_time`).
-It also copied values that earlier releases had left stale. A row that holds no JSON has its columns computed again, as that can't
-differ (`the_past_computes_a_stale_json_value_again_if_its_row_has_no_json`). One that holds some keeps a stale value until it is updated.
-That stays open (`the_past_has_no_stale_json_value_in_a_row_that_holds_json`, which is expected to fail). The lake doesn't have the home's
-value. Where 0.3.0 quoted what had been nested, its row is the very one that a sound write leaves. Comparing the two forms without their quotes
-would tell some other stale values, but would spoil sound columns that are derived from JSON, such as its length.
+It also copied values that earlier releases had left stale. A load now runs the formula with each input that may be JSON taken both ways. If no way
+gives the lake's value, it takes the plain result, as the home did (`the_past_has_no_stale_json_value_in_a_row_that_holds_json`). An import into an app
+is refused for such a value, or its past would differ from its home. It costs an insert in memory for each way tried, and over ten such inputs
+aren't tried. Where 0.3.0 quoted what had been nested, its row is the very one that a sound write leaves, so the lake can't tell. Comparing the two forms
+without their quotes was not taken, as it would spoil sound columns that are derived from JSON, such as its length.
+
+**A quoted word** in a formula is text until a column of that name is added, and older rows keep what the text gave. So a column whose formula
+quotes a later column's name is copied too (`wrong_past_recomputes_stored_column`).
 
 **Test:** `wrong_past_recomputes_a_stored_json_column`.

@@ -8,10 +8,9 @@ use std::iter::Peekable;
 use tidewater_lake::StoredRow;
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::schema::{Column, Generated, Table};
-use tidewater_model::{Result, ValueRef};
-use tidewater_schema::sql::mentions;
+use tidewater_model::{Result, Value, ValueRef};
 use tidewater_schema::to_sqlite;
-use tidewater_transfer::{TableSql, copied_columns, may_be_json};
+use tidewater_transfer::{Formulas, TableSql, copied_columns};
 
 pub type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
 
@@ -35,38 +34,33 @@ impl Loader {
     /// Only each key's last change is made. It may clash with another row on a unique value, but
     /// then that row is out of date, and its own turn is still to come. A whole table loses no row.
     pub fn write(&mut self, connection: &Connection, room: &mut usize) -> Result<bool> {
-        let (columns, sql) = written_columns(connection, &self.table, true)?;
-        // Earlier releases left some stored values stale in the lake. So those that only JSON's
-        // subtype can have changed are computed again for each row that has no JSON.
-        let computes =
-            columns.iter().any(|it| it.generated.is_some()) && !mentions(&self.table.sql, "like");
-        let plain =
-            computes.then(|| written_columns(connection, &self.table, false)).transpose()?;
+        let (columns, sql) = written_columns(connection, &self.table)?;
+        // Only a release can have left a value stale.
+        let mut formulas = None;
+        if self.table.id.belongs_to_app() && columns.iter().any(|it| it.generated.is_some()) {
+            let names = Vec::from_iter(columns.iter().map(|it| it.name.clone()));
+            formulas = Formulas::of(connection, &self.table.name, &names)?;
+        }
         if !std::mem::replace(&mut self.has_begun, true) && !self.are_changes {
             connection.execute(&sql.delete_all(), []).map_err(failed)?;
         }
         let on_conflict = if self.are_changes { "REPLACE" } else { "ABORT" };
-        let prepare =
-            |sql: &TableSql| connection.prepare(&sql.insert(1, on_conflict)).map_err(failed);
-        let mut insert = prepare(&sql)?;
-        let mut plain =
-            plain.map(|(columns, sql)| prepare(&sql).map(|it| (it, columns))).transpose()?;
+        let mut insert = connection.prepare(&sql.insert(1, on_conflict)).map_err(failed)?;
         let mut delete = connection.prepare(&sql.delete()).map_err(failed)?;
         while *room > 0 {
             let Some(row) = self.rows.next().transpose()? else { return Ok(true) };
             if matches!(self.rows.peek(), Some(Ok(next)) if next.key() == row.key()) {
                 continue;
             }
-            let (insert, columns) = match &mut plain {
-                Some((insert, columns)) if !row.values(columns).iter().any(may_be_json) => {
-                    (insert, &*columns)
-                }
-                _ => (&mut insert, &columns),
-            };
+            let stored = if row.op == Op::Delete { Vec::new() } else { row.values(&columns) };
+            let mended =
+                formulas.as_ref().filter(|_| !stored.is_empty()).and_then(|it| it.mend(&stored));
+            let stored =
+                mended.as_ref().map_or(stored, |it| it.iter().map(Value::as_ref).collect());
             let (statement, values) = match (row.op, row.key()) {
                 (Op::Delete, key) => (&mut delete, key_values(key)),
-                (_, Key::Primary(_)) => (insert, row.values(columns)),
-                (_, key) => (insert, [key_values(key), row.values(columns)].concat()),
+                (_, Key::Primary(_)) => (&mut insert, stored),
+                (_, key) => (&mut insert, [key_values(key), stored].concat()),
             };
             *room = room.saturating_sub(cost(&values));
             let mut run =
@@ -84,16 +78,11 @@ impl Loader {
 }
 
 /// The columns that take the lake's values. SQLite works out the other generated ones again.
-fn written_columns(
-    connection: &Connection,
-    table: &Table,
-    copies: bool,
-) -> Result<(Vec<Column>, TableSql)> {
-    let copied =
-        match copies && table.columns.iter().any(|it| it.generated == Some(Generated::Stored)) {
-            true => copied_columns(connection, &table.name)?,
-            false => Vec::new(),
-        };
+fn written_columns(connection: &Connection, table: &Table) -> Result<(Vec<Column>, TableSql)> {
+    let copied = match table.columns.iter().any(|it| it.generated == Some(Generated::Stored)) {
+        true => copied_columns(connection, &table.name)?,
+        false => Vec::new(),
+    };
     let is_written = |column: &Column| column.generated.is_none() || copied.contains(&column.name);
     let (columns, others): (Vec<_>, Vec<_>) = table.columns.iter().cloned().partition(is_written);
     let place = |id| columns.iter().position(|column| column.id == id);

@@ -3,7 +3,8 @@
 use crate::batches::{Inserts, payload};
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::fit::{Trial, check_columns, check_names, check_objects, check_rowids, generate_alike};
-use crate::{Sink, TableSql, bare, copied_columns, may_be_json};
+use crate::like::{GeneratedColumns, may_be_json};
+use crate::{Formulas, Sink, TableSql, bare, copied_columns, unreadable};
 use rusqlite::Connection;
 use tidewater_model::limits::ROW_BYTES;
 use tidewater_model::{Code, Result, Value};
@@ -87,11 +88,22 @@ pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<
                 computed.sort_by_key(|column| !given.contains(column));
                 let sql = |columns| contents::table_sql_with(file, name, &computed[..columns]);
                 let (plain, table, whole) = (sql(0)?, sql(given.len())?, sql(computed.len())?);
-                // What was built from JSON can't be computed again from the stored row.
+                let first = usize::from(table.has_rowid());
+                let columns =
+                    [&contents::columns(file, name)?.0, &computed[..given.len()]].concat();
+                let formulas = Formulas::of(file, name, &columns)?.filter(|_| is_made(object));
+                let has_changed =
+                    GeneratedColumns::of(file, name).map_err(unreadable)?.may_have_changed();
+                // What was built from JSON can't be computed again from the stored row. But the past
+                // would replace a value that the row can't have given.
                 let check = |row: &[Value]| {
-                    let has_json = row[..plain.width()].iter().any(|it| may_be_json(&it.as_ref()));
+                    let values =
+                        Vec::from_iter(row[first..table.width()].iter().map(Value::as_ref));
+                    let is_kept = (has_changed
+                        || values[..plain.width() - first].iter().any(may_be_json))
+                        && formulas.as_ref().is_none_or(|it| it.mend(&values).is_none());
                     fits(row)?;
-                    trial.add(name, [if has_json { &table } else { &plain }, &whole], row)
+                    trial.add(name, [if is_kept { &table } else { &plain }, &whole], row)
                 };
                 let mut copy = || copy_rows(file, [&table, &whole], check, sink);
                 if is_made(object) { copy()? } else { trial.with_own(object, copy)? }

@@ -18,6 +18,7 @@ mod restore;
 mod rows;
 mod search;
 mod since;
+mod stale;
 mod summary;
 mod table;
 
@@ -25,9 +26,10 @@ pub use batches::Batches;
 pub use contents::each_row;
 pub use fill::{Origin, fill};
 pub use keys::Keys;
-pub use like::{computed_by_like, copied_columns, may_be_json, may_clash};
+pub use like::{computed_by_like, copied_columns, may_clash};
 pub use restore::{Restore, Scope};
 pub use since::Since;
+pub use stale::Formulas;
 pub use summary::{Difference, Summary, TableSummary};
 pub use table::{TableSql, select_values};
 

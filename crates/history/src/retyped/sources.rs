@@ -227,8 +227,8 @@ impl<'a> Scope<'a> {
         let term = format!("{} = {}", left.compared, other.against(left));
         if keeps[1] {
             // `coalesce` would lose the collation and affinity of a key that is not retyped.
-            column.compared =
-                Some(either(left, &other)).filter(|it| keeps[0] || it.written != it.converted);
+            let coalesces = keeps[0] || left.converts() || other.converts();
+            column.compared = coalesces.then(|| either(left, &other));
             column.alone =
                 Some(if keeps[0] { either(column.alone.as_ref()?, &other) } else { other });
         }
@@ -422,11 +422,12 @@ impl<'a> Scope<'a> {
     }
 }
 
-/// The first of two columns that isn't NULL.
+/// The first of two columns that isn't NULL. At a home it has the first's affinity and collation, which
+/// `coalesce` loses just as a conversion does. So it counts as one.
 fn either(left: &Value, right: &Value) -> Value {
     let written = format!("coalesce({}, {})", left.written, right.written);
-    let converted = format!("coalesce({}, {})", left.converted, right.converted);
-    let compared = match left.affinity.filter(|_| written != converted) {
+    let converted = format!("(coalesce({}, {}))", left.converted, right.converted);
+    let compared = match left.affinity {
         Some(affinity) => with_affinity(affinity, &converted),
         None => converted.clone(),
     };

@@ -183,18 +183,39 @@ fn the_past_computes_a_stale_json_value_again_if_its_row_has_no_json() {
 
 #[test]
 fn the_past_has_no_stale_json_value_in_a_row_that_holds_json() {
-    crate::open_bug::fails_with("the past has the stale value", || {
-        let cluster = cluster(1);
-        let client = cluster.client();
-        client.publish("field", 1, "CREATE TABLE t(a, doc AS (json_array(a)) STORED)").unwrap();
-        // As an earlier release has left the row in the lake, once it had computed `doc` again.
-        let import = begin_import(&client, "acme");
-        let row = "INSERT INTO t(a, doc) VALUES ('[120]', '[[110]]')";
-        assert_eq!(add(&client, &import, 1, row), json!({}));
-        client.patiently(|client| client.put(&import, json!({}))).unwrap();
-        let past = rows_at(&client, "acme", &now(), "SELECT doc FROM t");
-        assert_ne!(past, json!([["[[110]]"]]), "the past has the stale value");
-    });
+    let cluster = cluster(1);
+    let client = cluster.client();
+    client.publish("field", 1, "CREATE TABLE t(a, doc AS (json_array(a)) STORED)").unwrap();
+    // As an earlier release has left the row in the lake, once it had computed `doc` again.
+    let import = begin_import(&client, "acme");
+    let row = "INSERT INTO t(a, doc) VALUES ('[120]', '[[110]]')";
+    assert_eq!(add(&client, &import, 1, row), json!({}));
+    client.patiently(|client| client.put(&import, json!({}))).unwrap();
+    let past = rows_at(&client, "acme", &now(), "SELECT doc FROM t");
+    assert_eq!(past, json!([[r#"["[120]"]"#]]));
+}
+
+#[test]
+fn the_past_keeps_each_stored_value_that_a_mix_of_json_and_text_gave() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    let table =
+        "CREATE TABLE t(size AS (length(doc)) STORED, a, b TEXT, pair AS (json_array(a, b)),
+        doc AS (json_object('pair', pair)) STORED, outer_doc AS (json_array(doc, a)) STORED)";
+    client.publish("field", 1, table).unwrap();
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    for write in [
+        "INSERT INTO t(a, b) VALUES ('[1]', '[2]')",
+        "INSERT INTO t(a, b) VALUES (json('[1]'), '[2]')",
+        "INSERT INTO t(a, b) VALUES ('[1]', json('[2]'))",
+        "INSERT INTO t(a, b) VALUES (jsonb('[1]'), json_quote('x')), (1.5, NULL)",
+        "INSERT INTO t(a, b) VALUES (json('[3]'), json('[4]'))",
+        "UPDATE t SET b = json('{}') WHERE rowid = 2",
+    ] {
+        client.sql("acme", write).unwrap();
+    }
+    let read = "SELECT size, doc, outer_doc FROM t";
+    assert_eq!(rows_at(&client, "acme", &now(), read), client.sql("acme", read).unwrap());
 }
 
 fn begin_plain_import(lake: &Client, db: &str, region: &str) -> String {
