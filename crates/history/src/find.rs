@@ -9,7 +9,7 @@ use crate::History;
 use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use tidewater_lake::Database;
-use tidewater_model::{Code, DbId, Moment, Result, SnapshotId, Timestamp};
+use tidewater_model::{Code, DbId, Error, Moment, Result, SnapshotId, Timestamp};
 
 /// At about 50 bytes each.
 const CACHED_DELETIONS: usize = 100_000;
@@ -39,6 +39,17 @@ impl Deletions {
     }
 }
 
+/// The lake blames its groups for a time that has yet to come.
+fn explain(error: Error, moment: Option<Moment>) -> Error {
+    let now = Timestamp::now();
+    match moment {
+        Some(Moment::Time(time)) if error.code == Code::NotYet && time > now => Code::NotYet.error(
+            format!("{time} is in the future, as it is now {now}: ask for an earlier moment"),
+        ),
+        _ => error,
+    }
+}
+
 impl History {
     /// `candidates` come newest first. `None` is the newest snapshot.
     pub(crate) async fn find(
@@ -64,7 +75,7 @@ impl History {
             wanted.filter(|db| Some(*db) == last_gone || !deletions.is_known_by(*db, moment));
         let lookups: Vec<_> = wanted.map(|db| lake.database(db, moment)).collect();
         let (mut found, mut deleted) = (stream::iter(lookups).buffered(LOOKUPS_AT_ONCE), None);
-        while let Some(database) = found.try_next().await? {
+        while let Some(database) = found.try_next().await.map_err(|it| explain(it, moment))? {
             match database.filter(|it| it.first_lsn.is_some()) {
                 Some(gone) if gone.is_deleted() => {
                     deletions.0.insert(gone.db, (gone.last.snapshot, gone.last.time));

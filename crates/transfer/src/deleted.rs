@@ -22,6 +22,8 @@ pub struct Deleted {
     missing: Keys,
     /// Those of them that can't come back.
     left_out: Keys,
+    /// A table that is restored, and one that isn't, whose deleted rows keep some of its own out.
+    pub waits_for: Option<[String; 2]>,
 }
 
 impl Restore<'_> {
@@ -54,16 +56,21 @@ impl Restore<'_> {
                 }
                 rows.each(self.wanted, Some(&deleted.missing), |row| {
                     let found = reference.parents(self, self.wanted, &row)?;
+                    let mut is_elsewhere = false;
                     let has_parent = match parents.zip(found.then.as_ref()) {
                         Some((parents, parent)) if parents.is_among(&deleted.missing, parent) => {
-                            self.scope.has(&parents.name)
-                                && !parents.is_among(&deleted.left_out, parent)
+                            let may_return = !parents.is_among(&deleted.left_out, parent);
+                            is_elsewhere = may_return && !self.scope.has(&parents.name);
+                            may_return && !is_elsewhere
                         }
                         _ => !found.is_gone(),
                     };
                     if !has_parent && !rows.is_among(&deleted.left_out, &row) {
                         rows.note_key(&mut deleted.left_out, &row);
                         has_grown = true;
+                        if is_elsewhere {
+                            deleted.waits_for = Some([rows.name.clone(), reference.parent.clone()]);
+                        }
                     }
                     Ok(())
                 })?;

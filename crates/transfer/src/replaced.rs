@@ -47,34 +47,59 @@ impl Restore<'_> {
         [now, then]: [&ComparedTable; 2],
         summary: &mut Summary,
     ) -> Result<Keys> {
-        let is_in = |rows: &ComparedTable, name: &str| {
-            rows.columns.iter().any(|it| it.eq_ignore_ascii_case(name))
-        };
+        let counterparts =
+            Vec::from_iter(then.columns.iter().map(|it| self.since.column_now(now, it)));
+        let dropped =
+            Vec::from_iter(now.columns.iter().filter(|it| !counterparts.contains(&Some(it))));
+        describe_columns(then, &counterparts, &dropped, summary);
         let null = || "NULL".to_owned();
         let rowid = now.sql.names()[..now.rowids()].first().cloned().unwrap_or_else(null);
-        let columns = then.columns.iter().map(|it| if is_in(now, it) { quote(it) } else { null() });
-        let added = now.columns.iter().filter(|it| !is_in(then, it)).map(|it| quote(it));
-        let values = std::iter::repeat_n(rowid, then.rowids()).chain(columns).chain(added);
-        let select = now.sql.select_values(&Vec::from_iter(values));
+        let columns = counterparts.iter().map(|it| it.map_or_else(null, |it| quote(it)));
+        let values = std::iter::repeat_n(rowid, then.rowids()).chain(columns);
+        let select = now
+            .sql
+            .select_values(&Vec::from_iter(values.chain(dropped.iter().map(|it| quote(it)))));
         let mut paired = Keys::default();
-        contents::each_row(self.current, &select, |row| {
-            let (row, added) = row.split_at(then.sql.width());
+        contents::each_row(self.current, &select, |whole| {
+            let row = &whole[..then.sql.width()];
             let counterpart = match then.primary_key_of(row) {
                 Some(key) => then.with_key(self.wanted, &key)?,
                 None => then.in_place_of(self.wanted, row)?,
             };
-            let Some(was) = counterpart.filter(|it| !then.is_among(&paired, it)) else {
-                summary.note(Some(row), None, self.listed);
+            let Some(mut was) = counterpart.filter(|it| !then.is_among(&paired, it)) else {
+                summary.note(Some(&whole), None, self.listed);
                 return Ok(());
             };
             then.note_key(&mut paired, &was);
-            if !same_row(&row[then.rowids()..], &was[then.rowids()..])
-                || added.iter().any(|value| *value != Value::Null)
-            {
-                summary.note(Some(row), Some(&was), self.listed);
+            was.resize(whole.len(), Value::Null);
+            if !same_row(&whole[then.rowids()..], &was[then.rowids()..]) {
+                summary.note(Some(&whole), Some(&was), self.listed);
             }
             Ok(())
         })?;
         Ok(paired)
     }
+}
+
+/// `counterparts` are the present names of `then`'s columns.
+fn describe_columns(
+    then: &ComparedTable,
+    counterparts: &[Option<&String>],
+    dropped: &[&String],
+    summary: &mut Summary,
+) {
+    let listed = summary.tables.last_mut().expect("the table comes before its rows");
+    listed.columns.extend(dropped.iter().copied().cloned());
+    listed.dropped = dropped.len();
+    // The columns behind a virtual table mean nothing to its users.
+    if listed.table != then.name {
+        return;
+    }
+    let table = &then.name;
+    let kept = then.columns.iter().zip(counterparts).filter_map(|(then, now)| match now {
+        None => Some(format!("The restore brings back the column {table}.{then}")),
+        Some(now) => (*now != then).then(|| format!("The restore renames {table}.{now} to {then}")),
+    });
+    let gone = dropped.iter().map(|it| format!("The restore drops {table}.{it}, with its values"));
+    summary.columns.extend(gone.chain(kept));
 }

@@ -252,6 +252,12 @@ impl Restore<'_> {
                 indexings.push((rows, indexing));
             }
         }
+        if let Some([child, parent]) = deleted.waits_for.as_ref().filter(|_| !summary.writes) {
+            return Err(Code::Conflict.error(format!(
+                "the deleted rows of {child} refer to rows of {parent} that are still deleted, so \
+                 nothing was changed: bring those back first, or the deleted rows of all tables"
+            )));
+        }
         indexings.iter().try_for_each(|(rows, it)| self.index_again(rows, (&deleted, it), sink))
     }
 

@@ -15,9 +15,22 @@ pub struct Since {
     pub renumbered: BTreeSet<String>,
     /// The highest that each `AUTOINCREMENT` counter has been, by the name that its table had then, in lower case.
     pub counters: BTreeMap<String, i64>,
+    /// For each table, its columns that have been renamed: the name that each had then, and has now.
+    pub renamed: BTreeMap<String, Vec<[String; 2]>>,
 }
 
 impl Since {
+    /// The column that one of a table's columns of then is now.
+    pub(crate) fn column_now<'a>(&self, now: &'a ComparedTable, then: &str) -> Option<&'a String> {
+        let renamed = self.renamed.get(&now.name).map_or(&[][..], |it| it);
+        let name = match renamed.iter().find(|[was, _]| was == then) {
+            Some([_, is]) => is,
+            None if renamed.iter().any(|[_, is]| is.eq_ignore_ascii_case(then)) => return None,
+            None => then,
+        };
+        now.columns.iter().find(|it| it.eq_ignore_ascii_case(name))
+    }
+
     pub(crate) fn is_reused(&self, rows: &ComparedTable, row: &[Value]) -> bool {
         self.renumbered.contains(&rows.name) || rows.is_among(&self.reused, row)
     }

@@ -11,6 +11,8 @@ const LISTED_BYTES: usize = 16 << 20;
 pub struct Summary {
     /// The statements that change the schema.
     pub schema: Vec<String>,
+    /// What those do to the columns of the tables that they make anew, each as a sentence.
+    pub columns: Vec<String>,
     /// The tables whose rows change, apart from SQLite's and virtual tables' bookkeeping.
     pub tables: Vec<TableSummary>,
     /// The rows that differ as they are stored, in the tables that are not made anew.
@@ -27,6 +29,8 @@ pub struct TableSummary {
     pub table: String,
     /// A row has these, after its rowid if the table has one.
     pub columns: Vec<String>,
+    /// How many of the last the restore drops. A row that it adds lacks them, and any other has NULL there.
+    pub dropped: usize,
     pub has_rowid: bool,
     /// The places of the primary key in `columns`.
     pub primary_key: Vec<usize>,

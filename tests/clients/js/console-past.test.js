@@ -42,6 +42,34 @@ describe("the console's past", { concurrency: 2 }, () => {
     assert.deepEqual(await rows(page), []);
   });
 
+  test("steps from what one record changed to what its neighbours did", async (t) => {
+    const { client, link } = await workspaceOf("CREATE TABLE jobs (title TEXT)");
+    for (const title of "abcd") await client.execute(`INSERT INTO jobs VALUES ('${title}')`);
+    const page = await open(t, `${link}?tab=activity`);
+    await page.getByText("What changed").nth(1).click();
+    assert.deepEqual(await rows(page), [["c"]]);
+    for (const [way, title] of [
+      ["Earlier", "b"],
+      ["Earlier", "a"],
+      ["Later", "b"],
+    ]) {
+      await page.getByText(way).click();
+      await page.getByRole("cell", { name: title, exact: true }).waitFor();
+      assert.deepEqual(await rows(page), [[title]]);
+    }
+  });
+
+  test("gives the true reason for a future time, and for a page past the end", async (t) => {
+    const { client, link } = await workspaceOf(JOBS);
+    await client.execute("INSERT INTO jobs (id, title) VALUES (1, 'Pump')");
+    const page = await open(t, `${link}?page=3`);
+    assert.deepEqual(await texts(page, ".empty"), ["There is no page 3 It had 1 row then."]);
+    await page.getByText("Go to the last page").click();
+    assert.deepEqual(await rows(page), [["1", "Pump", "NULL"]]);
+    await enter(page, "Go to a time", "2999-01-01T00:00:00Z");
+    await page.getByText("is in the future").waitFor();
+  });
+
   test("links each of eight writers' records to its own change", async (t) => {
     const { client, link, url, authToken } = await workspaceOf(JOBS);
     const insert = (/** @type {number} */ id) =>

@@ -51,6 +51,65 @@ describe("the console's restore", { concurrency: 2 }, () => {
     await page.getByText("Restored by maria").waitFor();
   });
 
+  test("pairs a renamed column with itself, before and after", async (t) => {
+    const { client, mark, link } = await workspaceOf(JOBS);
+    await client.executeMultiple(`CREATE TABLE people(id INTEGER PRIMARY KEY, phone TEXT);
+      INSERT INTO people VALUES (1, 'one'), (2, 'two'), (3, 'three')`);
+    const good = await mark();
+    await client.executeMultiple(`DELETE FROM people WHERE id = 1;
+      ALTER TABLE people RENAME phone TO mobile; UPDATE people SET mobile = 'new' WHERE id = 2`);
+    const page = await open(t, `${link}?at=${good}&tab=restore`);
+    assert.deepEqual((await rows(page)).slice(1), [
+      ["2", "new", "two"],
+      ["1", "one"],
+    ]);
+    assert.deepEqual(await texts(page, "main .notice"), [
+      "The restore renames people.mobile to phone",
+    ]);
+    await confirm(page);
+    await page.getByText("See it now").click();
+    await settled(page);
+    await page.getByRole("link", { name: "Activity" }).click();
+    const [restore] = await texts(page, ".effects");
+    assert.match(
+      restore,
+      /Schema Column people.mobile was renamed to phone people 1 added 1 changed/,
+    );
+    await page.goto(`${page.url().split("?")[0]}?tab=row&table=people&key=[3]`);
+    assert.deepEqual(await texts(page, ".history dl"), ["id 3 phone three"]);
+  });
+
+  test("shows the values of a column that it drops", async (t) => {
+    const { client, mark, link } = await workspaceOf(JOBS);
+    await client.executeMultiple("CREATE TABLE people(name); INSERT INTO people VALUES ('Ann')");
+    const good = await mark();
+    await client.executeMultiple("ALTER TABLE people ADD note; UPDATE people SET note = 'owes'");
+    const page = await open(t, `${link}?at=${good}&tab=restore`);
+    assert.deepEqual((await rows(page)).slice(1), [["Ann", "owes", "NULL"]]);
+    assert.deepEqual(await texts(page, "main .notice"), [
+      "The restore drops people.note, with its values",
+    ]);
+    assert.ok((await texts(page, "th")).includes("note (dropped)"));
+  });
+
+  test("refuses rows whose parents stay deleted, and keeps its controls", async (t) => {
+    const { client, mark, link } =
+      await workspaceOf(`CREATE TABLE customers(id INTEGER PRIMARY KEY);
+      CREATE TABLE jobs(customer REFERENCES customers ON DELETE CASCADE)`);
+    await client.executeMultiple("INSERT INTO customers VALUES (1); INSERT INTO jobs VALUES (1)");
+    const good = await mark();
+    await client.execute("DELETE FROM customers");
+    const page = await open(t, `${link}?at=${good}&tab=restore&deleted=1&only=jobs`);
+    assert.match(
+      (await texts(page, "main [role=alert]"))[0],
+      /rows of customers that are still deleted/i,
+    );
+    await page.getByLabel("Tables to restore").selectOption("");
+    await confirm(page);
+    await page.getByText("See it now").waitFor();
+    assert.equal((await client.execute("SELECT * FROM jobs")).rows.length, 1);
+  });
+
   test("stops when it is cancelled", async (t) => {
     const { client, titles, link } = await emptied();
     const page = await open(t, link);

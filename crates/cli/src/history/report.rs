@@ -67,6 +67,7 @@ fn counts(table: &Value) -> String {
 
 pub fn restore(db: &str, reply: &Value, only: Option<&str>, only_deleted: bool) -> String {
     let mut lines: Vec<_> = list(&reply["schema"]).iter().map(table::text).collect();
+    lines.extend(list(&reply["columns"]).iter().map(|line| table::text(line) + "."));
     for changes in list(&reply["tables"]) {
         let (name, counts) = (table::text(&changes["table"]), counts(changes));
         match list(&changes["rows"]).is_empty() {
@@ -93,6 +94,8 @@ pub fn restore(db: &str, reply: &Value, only: Option<&str>, only_deleted: bool) 
             false => format!(" --table '{}'", name.replace('\'', r"'\''")),
         });
         format!("Restored {db}. To undo that, and what is written after it: tidewater db restore {db} {before}{narrow}")
+    } else if list(&reply["tables"]).iter().any(|it| it["left_out"].is_u64()) {
+        format!("None of the deleted rows can be put back, so {db} is unchanged.")
     } else if only.is_none() && !only_deleted && list(&reply["releases"]).is_empty() {
         format!("{db} is already as it was then.")
     } else {

@@ -2,6 +2,7 @@
 //!
 //! A renamed table or column is compared with its old self, and so is a rebuilt one of the same name.
 
+use super::former_names::FormerNames;
 use super::holdings::{Held, Holdings, Kind, key_places};
 use super::json;
 use super::pairing::{Pairing, Row, Side};
@@ -9,12 +10,13 @@ use super::rules::{Renames, rules};
 use crate::{Shared, items};
 use tidewater_lake::Database;
 use tidewater_model::changes::Op;
-use tidewater_model::schema::{Column, Generated, Object, Table};
+use tidewater_model::schema::{Column, Generated, Object};
 use tidewater_model::{ColumnId, Result, Value};
 
 /// One table at both moments. It exists at one of them at least.
 pub struct Pair<'a> {
     states: [&'a Database; 2],
+    former: &'a FormerNames,
     pub old: Option<&'a Held>,
     pub new: Option<&'a Held>,
     /// Whether ids mean the same at both.
@@ -39,10 +41,17 @@ pub struct Lineup {
     pub key: Vec<usize>,
 }
 
-pub fn pair_up<'a>(from: &'a Holdings, to: &'a Holdings) -> Vec<Pair<'a>> {
+pub fn pair_up<'a>(from: &'a Holdings, to: &'a Holdings, former: &'a FormerNames) -> Vec<Pair<'a>> {
     let states = [&from.state, &to.state];
-    let pair =
-        |old, new, same| Pair { states, old, new, same, stand_in: None, is_former_self: false };
+    let pair = |old, new, same| Pair {
+        states,
+        former,
+        old,
+        new,
+        same,
+        stand_in: None,
+        is_former_self: false,
+    };
     let is_dropped = |held: &Held| held.kind == Kind::Dropped;
     let itself = |among: &'a Holdings, held: &Held| {
         let is_it = |it: &&Held| it.table.id == held.table.id && is_dropped(it) == is_dropped(held);
@@ -75,7 +84,7 @@ pub fn pair_up<'a>(from: &'a Holdings, to: &'a Holdings) -> Vec<Pair<'a>> {
 
 /// What became of tables and their columns, each as a sentence.
 pub fn describe_tables(pairs: &[Pair<'_>], is_wanted: impl Fn(&Pair<'_>) -> bool) -> Vec<String> {
-    let renames = Renames::of(pairs.iter().filter(|pair| pair.same).filter_map(Pair::plain));
+    let renames = Renames::of(pairs.iter().flat_map(Pair::names));
     let wanted = pairs.iter().filter(|pair| !pair.is_former_self && is_wanted(pair));
     wanted.flat_map(|pair| pair.describe(&renames)).collect()
 }
@@ -111,18 +120,32 @@ impl<'a> Pair<'a> {
         self.held().kind == Kind::Plain && !self.is_former_self
     }
 
-    /// Its definitions, if it is a plain table at both moments.
-    fn plain(&self) -> Option<[&'a Table; 2]> {
-        let both = [self.old?, self.new?];
-        both.iter().all(|it| it.kind == Kind::Plain).then(|| both.map(|it| &it.table))
+    /// If it is a plain table at both moments, the old and the new name of it and of each column that
+    /// it keeps, each after its old name.
+    fn names(&self) -> Vec<[&'a String; 3]> {
+        let both = self
+            .old
+            .zip(self.new)
+            .filter(|(old, new)| [old, new].iter().all(|it| it.kind == Kind::Plain));
+        let Some((Held { table: old, .. }, Held { table: new, .. })) = both else {
+            return Vec::new();
+        };
+        let columns = old.columns.iter().filter_map(|was| {
+            Some([&old.name, &was.name, &self.counterpart(was, [&old.columns, &new.columns])?.name])
+        });
+        columns.chain([[&old.name, &old.name, &new.name]]).collect()
     }
 
     /// The lake has no values of a virtual column, so one that is stored at the other moment is another.
-    fn counterpart<'c>(&self, column: &Column, among: &'c [Column]) -> Option<&'c Column> {
-        let found = among.iter().find(|other| match self.same {
-            true => other.id == column.id,
-            false => other.name.eq_ignore_ascii_case(&column.name),
-        });
+    fn counterpart<'c>(
+        &self,
+        column: &Column,
+        [own, among]: [&'c [Column]; 2],
+    ) -> Option<&'c Column> {
+        let found = match self.same {
+            true => among.iter().find(|other| other.id == column.id),
+            false => self.former.counterpart((&self.held().table.name, own), column, among),
+        };
         found.filter(|other| is_virtual(other) == is_virtual(column))
     }
 
@@ -140,7 +163,8 @@ impl<'a> Pair<'a> {
             let by_id = |among: &'a [Column]| {
                 among.iter().find(|it| is_itself && it.id == column.id && !is_virtual(it))
             };
-            let by_name = || self.counterpart(column, seen).filter(|_| place < current);
+            let by_name =
+                || self.counterpart(column, [&table.columns, seen]).filter(|_| place < current);
             let (as_seen, as_remnant) = (by_id(seen).or_else(by_name), by_id(remnants));
             was_seen.push(as_seen.map(|_| true).or(as_remnant.map(|_| false)));
             let unknown = || if self.same { column.clone() } else { lacked(column) };
@@ -235,16 +259,17 @@ impl<'a> Pair<'a> {
             }
         };
         let (table, mut sentences) = (&new.name, Vec::new());
+        let (forth, back) = ([&old.columns[..], &new.columns], [&new.columns[..], &old.columns]);
         if let Some(stand_in) = self.stand_in {
             sentences.push(format!("Table {table} was replaced by {stand_in}"));
         } else if old.name != new.name {
             sentences.push(format!("Table {} was renamed to {table}", old.name));
         }
-        for was in old.columns.iter().filter(|was| self.counterpart(was, &new.columns).is_none()) {
+        for was in old.columns.iter().filter(|was| self.counterpart(was, forth).is_none()) {
             sentences.push(format!("Column {table}.{} was dropped", was.name));
         }
         for column @ Column { name, declared_type, .. } in &new.columns {
-            let Some(was) = self.counterpart(column, &old.columns) else {
+            let Some(was) = self.counterpart(column, back) else {
                 sentences.push(format!("Column {table}.{name} was added"));
                 continue;
             };
@@ -255,8 +280,8 @@ impl<'a> Pair<'a> {
                 sentences.push(format!("Column {table}.{name} was retyped to {declared_type}"));
             }
         }
-        let was = rules(old, |column| self.counterpart(column, &new.columns).is_some());
-        let is = rules(new, |column| self.counterpart(column, &old.columns).is_some());
+        let was = rules(old, |column| self.counterpart(column, forth).is_some());
+        let is = rules(new, |column| self.counterpart(column, back).is_some());
         if !renames.explain(&was, &is) {
             sentences.push(format!("Table {table} has another definition"));
         }

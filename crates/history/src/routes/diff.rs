@@ -13,6 +13,7 @@
 //! those of the columns that the row doesn't have.
 
 use super::comparison::{Lineup, Pair, describe_objects, describe_tables, pair_up};
+use super::former_names::FormerNames;
 use super::holdings::Holdings;
 use super::pairing::Side;
 use super::steps::is_written;
@@ -94,7 +95,11 @@ pub(super) async fn get(
 
 fn all(shared: &Shared, [from, to]: [Database; 2], options: &Options) -> Result<Reply> {
     let (from, to) = (Holdings::at(shared, from)?, Holdings::at(shared, to)?);
-    let every_pair = pair_up(&from, &to);
+    let later = std::cmp::max_by_key(&from.state, &to.state, |it| it.position());
+    let is_reshaped = from.state.db == to.state.db && from.state.own_schema != to.state.own_schema;
+    let former =
+        if is_reshaped { FormerNames::up_to(shared, later)? } else { FormerNames::default() };
+    let every_pair = pair_up(&from, &to, &former);
     let is_wanted = |pair: &Pair<'_>| {
         options.table.as_ref().is_none_or(|name| {
             let held = pair.old.iter().chain(&pair.new);

@@ -5,6 +5,7 @@
 //! Only a record that changes the schema is really compared so. The others are read from their changes.
 
 use super::comparison::{describe_objects, describe_tables, op_of, pair_up};
+use super::former_names::FormerNames;
 use super::holdings::{Held, Holdings, Kind, key_places};
 use super::json;
 use super::pairing::{Pairing, Side, Strays};
@@ -81,8 +82,9 @@ pub fn of(
         }
     }
     for (lsn, [from, to]) in reshapings {
+        let former = FormerNames::of(own.iter().filter(|it| it.0 <= lsn).map(|it| &*it.1));
         let (from, to) = (Holdings::at(shared, from)?, Holdings::at(shared, to)?);
-        let (pairs, effect) = (pair_up(&from, &to), effects.entry(lsn).or_default());
+        let (pairs, effect) = (pair_up(&from, &to, &former), effects.entry(lsn).or_default());
         effect.schema = describe_tables(&pairs, |_| true);
         effect.schema.extend(describe_objects(&from.objects, &to.objects));
         for pair in

@@ -4,6 +4,7 @@
 //! An app's table keeps its id through all of that. One of a database's own gets a new id with each
 //! rebuild, and so has several generations.
 
+use super::former_names::FormerNames;
 use super::json;
 use super::rebuilds::{Aside, Rebuild, took_a_free_name};
 use crate::{Shared, wait};
@@ -75,13 +76,14 @@ fn own(schemas: &[OwnSchemaRecord], table: &Table) -> Vec<Generation> {
         let took_name_in = took_a_free_name(schemas, id);
         Generation { is_dropped, took_name_in, ..Generation::new(id, definitions, columns) }
     };
+    let former = FormerNames::of(schemas.iter().map(|it| &it.schema));
     let newest = std::iter::successors(Some(table.id), |id| successor(schemas, *id)).last();
     let mut generations = vec![generation(newest.unwrap_or(table.id), Vec::new())];
     while let Some(later) = generations.last_mut()
         && let Some(rebuild) = Rebuild::of(schemas, later.id)
     {
         later.rebuilt = Some(rebuild.record.row.clone());
-        let earlier = generation(rebuild.old.id, rebuild.as_before(&later.columns));
+        let earlier = generation(rebuild.old.id, rebuild.as_before(&later.columns, &former));
         later.put_aside = rebuild.put_aside;
         for later in &mut generations {
             let lacked = earlier.columns[later.columns.len()..].iter().cloned();

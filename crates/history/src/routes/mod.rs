@@ -23,6 +23,7 @@ mod comparison;
 pub mod diff;
 mod effects;
 pub mod export;
+mod former_names;
 mod holdings;
 pub(crate) mod json;
 mod lineage;

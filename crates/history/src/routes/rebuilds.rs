@@ -2,6 +2,7 @@
 //!
 //! The two have different ids, and the copy is in the log as inserts. What joins them is a name.
 
+use super::former_names::FormerNames;
 use tidewater_lake::OwnSchemaRecord;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{ColumnId, Lsn, TableId, Value};
@@ -67,14 +68,12 @@ impl<'a> Rebuild<'a> {
         rebuilds.find(|it| it.old.id == latest.old.id && it.put_aside.is_some()).or(Some(latest))
     }
 
-    /// The old table's namesake for each of the new one's columns, or else a column that is NULL.
-    pub fn as_before(&self, columns: &[Column]) -> Vec<Column> {
+    /// The old table's counterpart for each of the new one's columns, or else a column that is NULL.
+    pub fn as_before(&self, columns: &[Column], former: &FormerNames) -> Vec<Column> {
         let before = |column: &Column| {
             let first = self.new.columns.iter().find(|first| first.id == column.id);
-            let name = first.map(|first| &first.name);
-            let old = name.and_then(|name| {
-                self.old.columns.iter().find(|old| old.name.eq_ignore_ascii_case(name))
-            });
+            let new = (self.new.name.as_str(), &self.new.columns[..]);
+            let old = first.and_then(|it| former.counterpart(new, it, &self.old.columns));
             let added_default = if first.is_some() { &Value::Null } else { &column.added_default };
             let added_default = added_default.clone();
             old.cloned().unwrap_or(Column { id: ColumnId(0), added_default, ..column.clone() })

@@ -3,6 +3,7 @@
 //! It is known there by its values. Of several rows that are alike, each keeps its place among them.
 
 use super::comparison::{Pair, op_of, pair_up};
+use super::former_names::FormerNames;
 use super::holdings::Holdings;
 use crate::{Shared, items, wait};
 use std::collections::BTreeSet;
@@ -131,7 +132,10 @@ impl<'a> Rebuilds<'a> {
         let [from, to] = crossing.states.clone().map(|state| Holdings::at(self.shared, state));
         let (from, to) = (from?, to?);
         let is_it = |pair: &Pair<'_>| pair.same && pair.held().table.id == self.table;
-        let Some(pair) = pair_up(&from, &to).into_iter().find(is_it) else { return Ok(None) };
+        let former = FormerNames::default();
+        let Some(pair) = pair_up(&from, &to, &former).into_iter().find(is_it) else {
+            return Ok(None);
+        };
         let (lineup, mut found) = (pair.line_up(), None);
         pair.each_row(self.shared, &lineup, |sides| {
             let rowids = sides.each_ref().map(|side| side.as_ref().map(|side| side.rowid));

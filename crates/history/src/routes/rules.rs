@@ -17,14 +17,7 @@ pub struct Word {
 }
 
 impl Renames {
-    /// From the same tables at two moments.
-    pub fn of<'a>(tables: impl Iterator<Item = [&'a Table; 2]>) -> Self {
-        let names = tables.flat_map(|[old, new]| {
-            let columns = old.columns.iter().filter_map(|was| {
-                Some([&old.name, &was.name, &new.columns.iter().find(|it| it.id == was.id)?.name])
-            });
-            columns.chain([[&old.name, &old.name, &new.name]])
-        });
+    pub fn of<'a>(names: impl Iterator<Item = [&'a String; 3]>) -> Self {
         let renamed = names.filter(|[_, old, new]| old != new);
         Self(renamed.map(|names| names.map(|name| name.to_ascii_lowercase())).collect())
     }

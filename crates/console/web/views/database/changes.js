@@ -15,13 +15,17 @@ import { loadState, whose } from "./log.js";
 /** How many rows of a table are listed. */
 export const LIMITS = { first: 100, more: 5000 };
 
+/** In an address, it compares a record with the one before it. */
+export const PREVIOUS = "previous";
+
 /** @param {Page} page */
 export async function changes(page) {
   const { past, log, pin } = page;
   const { name, at, state, records } = past;
   const isOld = state.lsn < log.to.lsn;
   // From an old moment, what has happened since. From the latest, what happened last.
-  const { against = (isOld ? log.to : (records.at(-2) ?? state)).moment, table: only } = params();
+  const { against: asked = isOld ? log.to.moment : PREVIOUS, table: only } = params();
+  const against = asked === PREVIOUS ? (records.at(-2) ?? state).moment : asked;
   pin({ against });
   const other = await loadState(name, against);
   page.compared = other.time;

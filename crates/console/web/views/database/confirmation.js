@@ -75,7 +75,9 @@ export function confirmation({ name, request, previewed, warning, onRestored }) 
     show([note("Restoring…")], cancel());
     try {
       const reply = await post(path, { ...request, id, if_lsn: ifLsn, limit: 0 });
-      finish(id, reply, note("Nothing differs any more, so nothing was written."));
+      const isStuck = reply.tables.some((/** @type {any} */ table) => table.left_out > 0);
+      const cause = isStuck ? "None of the rows can be put back" : "Nothing differs any more";
+      finish(id, reply, note(`${cause}, so nothing was written.`));
     } catch (error) {
       if (isCancelled || running !== id) return;
       if (!(error instanceof Refusal) || ["", "OUTCOME_UNKNOWN"].includes(error.code)) {

@@ -6,7 +6,7 @@ import { bytes, instant, isRecord, isTime } from "../../format.js";
 import { here, params, pinner } from "../../navigation.js";
 import { action, badge, copyLinkButton, errorNotice, orError } from "../../widgets.js";
 import { activity } from "./activity.js";
-import { changes } from "./changes.js";
+import { PREVIOUS, changes } from "./changes.js";
 import { loadLog, loadPast, whose } from "./log.js";
 import { restore } from "./restore.js";
 import { rowHistory } from "./row.js";
@@ -57,9 +57,13 @@ export async function database(name) {
   const of = tab === "row" ? (params().of ?? past?.state.moment) : null;
   const link = (/** @type {string?} */ to) =>
     here({ at: to, of, page: null, ...(to ? {} : { against: null }) });
+  // Whoever looks at what one record changed steps on to what the next one did.
+  const isOneRecord = tab === "changes" && params().against === past?.records.at(-2)?.moment;
+  const step = (/** @type {string} */ to) =>
+    isOneRecord ? here({ at: to, against: PREVIOUS }) : link(to);
   const content = [
     heading(name, at, log),
-    timeline({ name, log, at, time, compared: page?.compared, past, span, link }),
+    timeline({ name, log, at, time, compared: page?.compared, past, span, link, step }),
     isUpToNow && log.isBehind && h("div", { className: "notice warn", role: "status" }, BEHIND),
     h("nav", { className: "tabs", ariaLabel: "Views" }, Object.entries(TABS).map(tabLink)),
     h("div", "stack", body),

@@ -1,12 +1,12 @@
 // Puts a database back to the chosen moment. Opening the page only previews, and lists the very rows
 // that the restore would write.
 
-import { historyPath, post } from "../../api.js";
+import { Refusal, historyPath, post } from "../../api.js";
 import { h } from "../../dom.js";
 import { count, describeMoment } from "../../format.js";
 import { row, table } from "../../grid.js";
 import { NAVIGATED, databaseLink, go, here, params, refresh } from "../../navigation.js";
-import { card, empty, linkButton, select } from "../../widgets.js";
+import { card, empty, errorNotice, linkButton, select } from "../../widgets.js";
 import { LIMITS, countBadges, tableCard } from "./changes.js";
 import { confirmation } from "./confirmation.js";
 import { forgetLog, whose } from "./log.js";
@@ -42,9 +42,17 @@ export async function restore({ past }) {
   if (done) return outcome(done);
   const { more } = params();
   const limit = more ? LIMITS.more : LIMITS.first;
-  const preview = await post(historyPath(name, "restore"), { ...request, preview: true, limit });
-  /** @type {{current: any, schema: string[], tables: any[], releases: Release[]}} */
-  const { current, schema, tables, releases } = preview;
+  const title = [h("h2", "", `Preview of a restore to ${then}`), h("span", "spacer")];
+  let preview;
+  try {
+    preview = await post(historyPath(name, "restore"), { ...request, preview: true, limit });
+  } catch (error) {
+    if (!(error instanceof Refusal && error.code === "CONFLICT")) throw error;
+    // Another choice may be what it takes.
+    return card([...title, ...filters([])], errorNotice(error));
+  }
+  /** @type {{current: any, schema: string[], columns: string[], tables: any[], releases: Release[]}} */
+  const { current, schema, columns, tables, releases } = preview;
 
   const isEmpty = !schema.length && !tables.length;
   const isUndecided = releases.some((release) => !decision(release));
@@ -64,12 +72,7 @@ export async function restore({ past }) {
     },
   });
   const start = { className: "danger", disabled: isUndecided, onclick: () => dialog.showModal() };
-  const heading = [
-    h("h2", "", `Preview of a restore to ${then}`),
-    h("span", "spacer"),
-    ...filters(tables),
-    !isEmpty && h("button", start, "Restore…"),
-  ];
+  const heading = [...title, ...filters(tables), !isEmpty && h("button", start, "Restore…")];
   const lines = tables.map((counts) => {
     const skipped = `${count(counts.left_out ?? 0, "row")} can't be put back, and will be left out`;
     const note = counts.left_out > 0 && h("span", "alarming", skipped);
@@ -85,6 +88,7 @@ export async function restore({ past }) {
     heading,
     changing.map(releaseNotice),
     dropping.map(droppedNotice),
+    columns.map((sentence) => h("div", "notice warn", h("strong", "", sentence))),
     isEmpty && empty("There is nothing to restore", advice),
     tables.length > 0 && table(["Table", "Rows that the restore would touch"], lines),
     schema.length > 0 && h("pre", "", schema.join(";\n")),

@@ -139,6 +139,11 @@ async function browse(past, name, hasRowid) {
     linkButton("Next", skipped + PAGE < total && here({ page: page + 1 })),
   );
   const none = empty("No rows", find ? "None held that text then." : "There were none here then.");
-  const content = rows.length ? table([...headings, ""], lines) : none;
+  const pages = Math.ceil(total / PAGE);
+  const beyond = [
+    empty(`There is no page ${number(page)}`, `It had ${count(total, noun)} then.`),
+    h("footer", "", h("span", "spacer"), linkButton("Go to the last page", here({ page: pages }))),
+  ];
+  const content = rows.length ? table([...headings, ""], lines) : total > 0 ? beyond : none;
   return card(heading, content, rows.length > 0 && total > PAGE && footer);
 }

@@ -37,11 +37,12 @@ export function describeRecord({ kind, region, schema_version: version }) {
  * @property {Past?} past Null if there was no such database then.
  * @property {string} span
  * @property {(at: string?) => string} link
+ * @property {(at: string) => string} step The link to a neighbouring record.
  */
 
 /** @param {Options} options */
 export function timeline(options) {
-  const { name, log, at, time, past, span, link } = options;
+  const { name, log, at, time, past, span, link, step } = options;
   const title = h("strong", { id: "shown-moment", title: at }, time ? instant(time, true) : "");
   const isLatest = !!past && past.state.lsn >= log.to.lsn;
   const notes = [
@@ -60,13 +61,13 @@ export function timeline(options) {
       });
     // The very next number is quick to find, but a log that was reseeded skips some.
     const following = past && `r${past.state.lsn + 1}${whose(past.state.moment)}`;
-    go(link((await upTo(following).catch(() => upTo(null))).first));
+    go(step((await upTo(following).catch(() => upTo(null))).first));
   };
   const earlier = past?.records.at(-2);
   const heading = [
     h("div", "moment", title, h("span", "hint", notes.filter(Boolean).join(" · "))),
     momentField("moment", "Go to a time", (at) => go(link(at)), log.to.moment),
-    linkButton("‹ Earlier", !!earlier && link(earlier.moment)),
+    linkButton("‹ Earlier", !!earlier && step(earlier.moment)),
     isLatest ? linkButton("Later ›", false) : action("Later ›", next),
     linkButton("Latest", link(log.deleted ? log.to.moment : null)),
   ];

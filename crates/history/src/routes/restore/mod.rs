@@ -14,9 +14,10 @@
 //! can itself be undone. Rows from before a release go through its migrations first. Triggers don't
 //! fire, a lock still holds, and `AUTOINCREMENT` counters never go back.
 //!
-//! The reply is `{"restored", "current", "schema", "tables", "releases", "applied", "lsn"}`: the state
+//! The reply is `{"restored", "current", "schema", "columns", "tables", "releases", "applied", "lsn"}`: the state
 //! that was put back and the one that it replaced, the statements that change the database's own
 //! schema, and `{"table", "inserted", "updated", "deleted", "left_out"?}` for each table that changes.
+//! `columns` says in sentences what those statements drop, rename and bring back.
 //! `releases` has `{"version", "loses", "differs", "left_out", "tables"}` for each that changes the rows
 //! on their way. It `differs` if it gives them other values than it gave at the home.
 //! `lsn` and `moment` are the database's afterwards, and null in a preview.
@@ -179,6 +180,7 @@ impl Job<'_> {
             "restored": json::state(past),
             "current": json::state(&current),
             "schema": summary.schema,
+            "columns": summary.columns,
             "tables": Vec::from_iter(summary.tables.iter().map(|it| reply::table(it, is_listed))),
             "releases": files.releases,
             "applied": lsn.is_some_and(|lsn| lsn != current.position().lsn),

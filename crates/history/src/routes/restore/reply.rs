@@ -55,10 +55,12 @@ pub fn table(table: &TableSummary, is_listed: bool) -> Value {
         name if name.starts_with(HIDDEN) => "(a dropped column)",
         name => name.as_str(),
     };
+    let kept = table.columns.len() - table.dropped;
+    let dropped = shown.partition_point(|at| *at < kept)..shown.len();
     let describe = |row: &Difference| {
         let either = row.after.as_ref().or(row.before.as_ref()).expect("a row at one moment");
         let [before, after] = [&row.before, &row.after].map(|side| {
-            side.as_ref().map(|row| Vec::from_iter(shown.iter().map(|at| row[first + at].as_ref())))
+            side.as_ref().map(|row| Vec::from_iter(shown.iter().map(|at| value(row, first + at))))
         });
         let op = match (&before, &after) {
             (None, _) => Op::Insert,
@@ -67,8 +69,15 @@ pub fn table(table: &TableSummary, is_listed: bool) -> Value {
         };
         let rowid = either[..first].first().map_or(ValueRef::Null, |rowid| rowid.as_ref());
         let key = Vec::from_iter(table.primary_key.iter().map(|at| either[first + at].as_ref()));
-        json::difference(op, &key, rowid, before.as_deref(), after.as_deref())
+        let mut difference = json::difference(op, &key, rowid, before.as_deref(), after.as_deref());
+        if op == Op::Insert && !dropped.is_empty() {
+            difference["absent"] = dropped.clone().collect();
+        }
+        difference
     };
+    if !dropped.is_empty() {
+        reply["dropped"] = dropped.clone().collect();
+    }
     reply["columns"] = shown.iter().map(name).collect();
     reply["key_columns"] = match &table.primary_key[..] {
         [] => json!(["rowid"]),
@@ -77,6 +86,10 @@ pub fn table(table: &TableSummary, is_listed: bool) -> Value {
     reply["rows"] = listed.iter().map(describe).collect();
     reply["truncated"] = json!(table.changed() > listed.len() as u64);
     reply
+}
+
+fn value(row: &[tidewater_model::Value], place: usize) -> ValueRef<'_> {
+    row.get(place).map_or(ValueRef::Null, |it| it.as_ref())
 }
 
 /// The refusal of a restore whose rows wouldn't survive their way through some releases.

@@ -6,6 +6,7 @@ use super::files::{Files, Source, for_each_changed};
 use super::reuse::{note_reused, records_of, rowid_of};
 use crate::rehearsals::Rows;
 use crate::releases::Carried;
+use crate::routes::former_names::FormerNames;
 use crate::routes::json;
 use crate::{items, tables};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -20,6 +21,7 @@ use tidewater_transfer::{Since, Summary};
 pub fn since(source: Source<'_>, files: &Files) -> Result<Since> {
     let (Source { shared, past, scope, .. }, current) = (source, &files.state);
     let mut since = Since { counters: counters(source, current)?, ..Since::default() };
+    since.renamed = renamed_columns(source, current)?;
     if scope.is_everything() {
         return Ok(since);
     }
@@ -42,6 +44,30 @@ pub fn since(source: Source<'_>, files: &Files) -> Result<Since> {
         note_reused((shared, [past, current]), [was, table], (changes, &files.refills), &mut since)
     })?;
     Ok(since)
+}
+
+/// Of the own tables that have the same name at both moments.
+fn renamed_columns(
+    Source { shared, past, .. }: Source<'_>,
+    current: &Database,
+) -> Result<BTreeMap<String, Vec<[String; 2]>>> {
+    let both = past.own_schema.as_ref().zip(current.own_schema.as_ref());
+    let Some((then, now)) = both.filter(|(then, now)| then != now) else {
+        return Ok(BTreeMap::new());
+    };
+    let former = FormerNames::up_to(shared, current)?;
+    let renamed = |table: &Table| {
+        let old = then.table_named(&table.name)?;
+        let names = old.columns.iter().filter_map(|was| {
+            let is = match old.id == table.id {
+                true => table.columns.iter().find(|it| it.id == was.id),
+                false => former.counterpart((&table.name, &old.columns), was, &table.columns),
+            };
+            is.filter(|it| it.name != was.name).map(|it| [was.name.clone(), it.name.clone()])
+        });
+        Some((table.name.clone(), names.collect()))
+    };
+    Ok(now.tables.iter().filter_map(renamed).collect())
 }
 
 struct Renumbered {
