@@ -42,7 +42,10 @@ positions, and a value that is only sorted by one, are no positions.
 ## What it costs
 
 - Each such release makes one record for each database, idle or not, and a consumer gets every row of the table again.
-- A scan of a restated table's history also reads the log of its databases, from its bound or the first such release on.
+  Two releases in a row swept 2,000 idle databases within 2.3 s, for 1.7 CPU-seconds on all edges together. Each got one record.
+- A scan of a restated table's history also reads the log of its databases, from its bound or the first such release on. With those databases, in a
+  test build on a busy machine, a poll that found nothing among 20,000 writes to another table took 20 ms of CPU, against 10 ms for a table that was never restated.
+  With no writes it took 12 ms against 11. Making 200,000 updates took 140 ms, where reading as many stored changes took 20 ms.
 - A query of history that filters by `_lsn`, or by a function of `_time`, is refused once its table or a column that it reads has been
   replaced, until it has a constant bound from after that.
 - Across a default of 0.3.1 or earlier, `SELECT *` with a bound on `_snapshot` is now refused, at old snapshots too. With a bound on `_time` or `_lsn`

@@ -135,7 +135,8 @@ with cluster("--lakes", 1) as c:
         third, "SELECT min(size), max(fax), min(zip), max(code) FROM jobs", [(0.5, 0.5, "007", 10)]
     )
     check(third, "SELECT id FROM jobs WHERE size = 4 AND code > 9 AND zip < '9'", [(2,)])
-    check(third, "SELECT count(*) FROM history.jobs WHERE size IS NULL", [(1,)])
+    # The row's insert, and its update for the new default.
+    check(third, "SELECT count(*) FROM history.jobs WHERE size IS NULL", [(2,)])
     for duck in [first, second]:
         for sql in [
             "size FROM jobs",
