@@ -36,3 +36,6 @@
 
 **Checked independently:** loads don't show where a statement begins, so a client that never pauses can't be moved on both safely
 and without an error. The same check found that the single table could be mended.
+
+**Since 0.4.0** the namespace `APP@SNAPSHOT` is exact (`an_iceberg_namespace_that_names_a_snapshot_stays_there`). The plain namespace is as before, since making it
+exact would have a long-lived engine attach again for new rows.

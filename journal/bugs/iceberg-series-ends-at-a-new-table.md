@@ -12,3 +12,6 @@
 - **Test:** `wrong_iceberg_join_with_a_new_table_sees_half_a_transaction`.
 - **What that broke,** found by the tester of the fixes of SQL across databases (`stop_busy_iceberg_client_has_a_renamed_table_under_neither_name`): A renamed table's old name
   was gone at the newest snapshot, and its new one wasn't at the client's. A name that the client's snapshot lacks is now looked up there by its table's id.
+- **What that broke in turn:** After `y` became `z` and `x` became `y`, a busy client got the old `y` under both names, one by name and one by id. A table is now found by its id only if its
+  old name can no longer be loaded, and is otherwise refused until the client moves on (`a_busy_iceberg_client_never_has_one_table_under_two_names`). Looking every name up by id would
+  change a name's meaning in the middle of a statement.

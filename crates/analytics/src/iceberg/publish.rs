@@ -217,7 +217,7 @@ impl Catalog {
     }
 }
 
-fn being_rewritten() -> tidewater_model::Error {
+pub fn being_rewritten() -> tidewater_model::Error {
     Code::Unavailable.error("compaction is rewriting this table: try again")
 }
 

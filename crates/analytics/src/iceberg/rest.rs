@@ -1,6 +1,7 @@
 //! The reading half of Iceberg's REST protocol.
 
 use super::Catalog;
+use super::publish::{Published, being_rewritten};
 use crate::sql::AppAt;
 use axum::Json;
 use axum::extract::{Extension, Path, RawQuery, State};
@@ -12,7 +13,7 @@ use serde_json::{Value, json};
 use std::sync::Arc;
 use tidewater_auth::Grant;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Error};
+use tidewater_model::{Code, Error, Moment, SnapshotId};
 
 /// An error, and the exception that Iceberg's clients know it by if its code doesn't tell.
 pub struct RestError(Option<&'static str>, Error);
@@ -31,6 +32,8 @@ pub struct OfTable {
     table: String,
 }
 
+/// The namespace `APP@SNAPSHOT` has the app's tables at that snapshot.
+const AT: char = '@';
 const NO_SUCH_TABLE: Option<&str> = Some("NoSuchTableException");
 
 impl From<Error> for RestError {
@@ -87,8 +90,8 @@ pub async fn namespace(
     Extension(grant): Extension<Grant>,
     Path(InApp { app }): Path<InApp>,
 ) -> Reply {
-    catalog.app(&grant, &app).await?;
-    Ok(Json(json!({"namespace": [app], "properties": {}})))
+    let snapshot = catalog.app(&grant, &app).await?.view.cut.snapshot.to_string();
+    Ok(Json(json!({"namespace": [app], "properties": {"tidewater.snapshot": snapshot}})))
 }
 
 pub async fn namespace_exists(
@@ -104,8 +107,8 @@ pub async fn tables(
     Extension(grant): Extension<Grant>,
     Path(InApp { app }): Path<InApp>,
 ) -> Reply {
-    let app = catalog.app(&grant, &app).await?;
-    let tables = app.tables().map(|table| json!({"namespace": [app.name()], "name": table.name}));
+    let found = catalog.app(&grant, &app).await?;
+    let tables = found.tables().map(|table| json!({"namespace": [app], "name": table.name}));
     Ok(Json(json!({"identifiers": tables.collect::<Value>()})))
 }
 
@@ -127,17 +130,27 @@ pub async fn table(
     let table = table_named(&newest, &table)?;
     let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let is_duckdb = agent.to_ascii_lowercase().contains("duckdb");
-    // DuckDB takes no snapshot that is younger than its statement, and its threads' statements would
-    // age behind a load that waits.
-    let load = catalog.join_series(&grant, client.as_deref(), &newest, table, !is_duckdb).await?;
-    let app = &load.app;
-    let table = super::series::table_in(app, &table.name, table.id)
-        .expect("a series is joined where the table is");
-    let key = (app.app.version.app, table.id, app.view.cut.snapshot);
-    let publishing = async { catalog.publish(app, table).await.map(Arc::new) };
-    let published =
-        catalog.during_load(&load, catalog.published.try_get_with(key, publishing)).await?;
-    let published = published.map_err(Arc::unwrap_or_clone)?;
+    let published = match app.contains(AT) {
+        true => catalog.published(&newest, table).await.map_err(|error| {
+            match error == being_rewritten() {
+            true => Code::BadRequest.error(format!(
+                "the files of {app} are no longer fit for Iceberg: name a newer snapshot, or read \
+                 this one with Tidewater's SQL"
+            )),
+            false => error,
+        }
+        })?,
+        false => {
+            // DuckDB takes no snapshot that is younger than its statement, and its threads'
+            // statements would age behind a load that waits.
+            let may_wait = !is_duckdb;
+            let load =
+                catalog.join_series(&grant, client.as_deref(), &newest, table, may_wait).await?;
+            let table = super::series::table_in(&load.app, &newest, table)
+                .expect("a series is joined where the table is");
+            catalog.during_load(&load, catalog.published(&load.app, table)).await??
+        }
+    };
     let metadata = match is_duckdb {
         true => published.metadata_for_duckdb(),
         false => published.metadata.clone(),
@@ -169,10 +182,33 @@ fn table_named<'a>(app: &'a AppAt, name: &str) -> Reply<&'a Table> {
 }
 
 impl Catalog {
-    async fn app(&self, grant: &Grant, name: &str) -> Reply<AppAt> {
+    async fn app(&self, grant: &Grant, namespace: &str) -> Reply<AppAt> {
+        let (name, at) =
+            namespace.split_once(AT).map_or((namespace, None), |it| (it.0, Some(it.1)));
         grant.check_lake(name)?;
-        let reader = self.engine.reader();
-        Ok(AppAt::of_view(reader, name, self.view().await?).await?)
+        let (reader, newest) = (self.engine.reader(), self.view().await?);
+        let view = match at.map(|it| it.parse().map(SnapshotId)) {
+            None => newest,
+            Some(Ok(snapshot)) if snapshot <= newest.cut.snapshot => {
+                reader.lake.view(Some(Moment::Snapshot(snapshot))).await?
+            }
+            // Engines repeat a load that is unavailable, and hide why one wasn't found.
+            Some(_) => {
+                let newest = newest.cut.snapshot;
+                let advice = format!(
+                    "after {AT} give the id of a snapshot that this catalog has reached: its newest \
+                     is {name}{AT}{newest}"
+                );
+                return Err(Code::BadRequest.error(advice).into());
+            }
+        };
+        Ok(AppAt::of_view(reader, name, view).await?)
+    }
+
+    async fn published(&self, app: &AppAt, table: &Table) -> Result<Arc<Published>, Error> {
+        let key = (app.app.version.app, table.id, app.view.cut.snapshot);
+        let publishing = async { self.publish(app, table).await.map(Arc::new) };
+        self.published.try_get_with(key, publishing).await.map_err(Arc::unwrap_or_clone)
     }
 
     /// To the protocol, a table in a missing namespace is a missing table.

@@ -71,10 +71,15 @@ impl Series {
     }
 }
 
-/// The table that has this name at a series' snapshot, or else the one that has since been given it.
-pub fn table_in<'a>(app: &'a AppAt, name: &str, id: TableId) -> Option<&'a Table> {
-    let named = app.tables().find(|it| it.name.eq_ignore_ascii_case(name));
-    named.or_else(|| app.tables().find(|it| it.id == id))
+/// What the name of one of `newest`'s tables means at a series' snapshot: the table that had it, or
+/// else the one that has since been given it, unless its old name can still be loaded too.
+pub fn table_in<'a>(app: &'a AppAt, newest: &AppAt, table: &Table) -> Option<&'a Table> {
+    let is_namesake = |a: &Table, b: &Table| a.name.eq_ignore_ascii_case(&b.name);
+    let renamed = || {
+        let old = app.tables().find(|it| it.id == table.id)?;
+        newest.tables().all(|it| !is_namesake(it, old)).then_some(old)
+    };
+    app.tables().find(|it| is_namesake(it, table)).or_else(renamed)
 }
 
 /// A table's place in a series.
@@ -97,7 +102,7 @@ impl Catalog {
         table: &Table,
         may_wait: bool,
     ) -> Result<Load> {
-        let (name, table) = (&table.name, table.id);
+        let (named, name, table) = (table, &table.name, table.id);
         let path =
             Folder(format!("{}/{FOLDER}", newest.name())).path(&notes::name_of(grant, client));
         let (snapshot, mut waits) = (newest.view.cut.snapshot, 0);
@@ -126,7 +131,7 @@ impl Catalog {
             };
             let (series, app) =
                 series.zip(earlier).unwrap_or_else(|| (Series::new(snapshot, now), newest.clone()));
-            if table_in(&app, name, table).is_none() {
+            if table_in(&app, newest, named).is_none() {
                 // Engines repeat a load that is unavailable, and hide why one wasn't found.
                 return Err(Code::BadRequest.error(format!(
                     "this client is still reading snapshot {}, which has no table {name:?} yet: \

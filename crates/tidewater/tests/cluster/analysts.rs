@@ -559,6 +559,61 @@ fn duckdb_stays_at_its_iceberg_snapshot_and_never_waits_for_the_next() {
 }
 
 #[test]
+fn an_iceberg_namespace_that_names_a_snapshot_stays_there() {
+    let app = TwoTables::new();
+    let reader = app.attach();
+    let first = eventually("the table is loaded", || app.move_on().and(app.load(&reader, 0)));
+    let newest = eventually("the catalog moves on", || {
+        app.move_on().and(app.load(&app.attach(), 0)).filter(|newest| *newest > first)
+    });
+    let get = |path: String| app.lakes[1].get(&format!("/iceberg/v1/namespaces/field{path}"));
+    for (snapshot, table) in [(first, "t1"), (newest, "t0"), (first, "t0")] {
+        let loaded = get(format!("@{snapshot}/tables/{table}")).unwrap();
+        assert_eq!(loaded["metadata"]["current-snapshot-id"], snapshot);
+    }
+    let listed = get(format!("@{first}/tables")).unwrap();
+    assert_eq!(listed["identifiers"][0]["namespace"], json!([format!("field@{first}")]));
+    let named = get(String::new()).unwrap()["properties"]["tidewater.snapshot"].take();
+    assert!(named.as_str().unwrap().parse::<u64>().unwrap() >= newest);
+    for unknown in ["999999999", "", "now"] {
+        assert_eq!(get(format!("@{unknown}/tables/t0")).unwrap_err().status, 400);
+    }
+}
+
+#[test]
+fn a_busy_iceberg_client_never_has_one_table_under_two_names() {
+    let app = TwoTables::new();
+    app.client.publish("field", 2, "CREATE TABLE x (in_x); CREATE TABLE y (in_y)").unwrap();
+    let load = |reader: &Value, table: &str| {
+        let path = format!("/iceberg/v1/{}/namespaces/field/tables/{table}", reader.as_str()?);
+        let mut loaded = app.client.get(&path).ok()?;
+        Some(loaded["metadata"]["schemas"][0]["fields"][0]["name"].take())
+    };
+    let mut versions = 3..;
+    // A busy machine can spoil a round with a pause, and then the names are passed on once more.
+    eventually("the client stays behind a release", || {
+        let version = versions.next()?;
+        let (last, next) = (format!("z{version}"), format!("x{version}"));
+        let first = if version == 3 { "x".into() } else { format!("x{}", version - 1) };
+        eventually("it is listed", || app.move_on().and(load(&app.attach(), &first)));
+        let reader = app.attach();
+        let held = app.load(&reader, 0)?;
+        let release = format!(
+            "ALTER TABLE y RENAME TO {last}; ALTER TABLE {first} RENAME TO y;
+             CREATE TABLE {next} (in_{next})"
+        );
+        app.client.publish("field", version, &release).unwrap();
+        eventually("the catalog has the release", || {
+            app.load(&reader, 1).and(app.move_on()).and(app.load(&reader, 0))?;
+            load(&app.attach(), &last)
+        });
+        let columns = [load(&reader, "y")?, load(&reader, &last).unwrap_or_default()];
+        assert_ne!(columns[0], columns[1]);
+        (app.load(&reader, 0)? == held).then_some(())
+    });
+}
+
+#[test]
 fn an_iceberg_statement_that_pauses_between_its_loads_has_one_snapshot() {
     crate::open_bug::fails_with("one statement has two snapshots", || {
         let app = TwoTables::new();
