@@ -32,8 +32,8 @@
   its clients. Now they stop only for the connection that read them. The server sees just the same of one client that lists on one connection and copies on another, so
   that client is now refused for up to ten minutes after a change of type. `wrong_binary_copy_is_not_in_the_types_that_were_told` expected its `COPY` to work. It now
   expects the refusal, and the right rows once that connection has read the catalogs.
-- **Still open:** A client can be misled if another of its token has seen the new type and ten minutes have passed
-  (`old_types_count_long_after_another_client_has_seen_the_new`, which is expected to fail). Counting old types for ever would refuse a partitioned read for ever.
+- **Left open until 0.4.0:** A client can be misled if another of its token has seen the new type and ten minutes have passed
+  (`old_types_count_long_after_another_client_has_seen_the_new`). Counting old types for ever would refuse a partitioned read for ever.
   Nor is a result remembered if the store takes no write then.
 - **Slow views** (`wrong_catalogs_list_a_slow_views_numbers_as_text`, found by the same review): A view that took over 10 s was listed
   with its declared types, so SQLAlchemy joined its counts as text. Its columns are now listed as `unknown`, so tools go by the
@@ -45,3 +45,6 @@
   A column that is converted is read a value at a time.
 - **Tests:** The cases, and `wrong_binary_copy_is_not_in_the_types_that_were_told`, whose DuckDBs of several ages, ADBC and
   psycopg stay connected through new types and a release. `stop_slow_view_blocks_the_catalogs` has a view that never ends.
+- **Closed in 0.4.0:** The note keeps the types themselves, for good, and a `COPY` is planned with each set of them, so no moment needs to be retained. A query fails if its note
+  can't be written. Only the columns that a query names are noted, which spares a token that has never read a column. The cost is that a client which asks on one connection and
+  copies on another needs a cast or a new token once a column that it has read changes its type. Notes of 0.3.1 have no types, and are dropped.

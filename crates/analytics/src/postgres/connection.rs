@@ -31,7 +31,7 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_auth::Grant;
-use tidewater_model::{Code, Moment, Result};
+use tidewater_model::{Code, Result};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 /// The way to the client.
@@ -202,7 +202,8 @@ impl Connection {
     ) -> PgWireResult<Box<Query>> {
         let query = self.plan(statement, parameters, Purpose::Query).await?;
         if let Some(sight) = self.sight(&query, statement).map_err(failure)? {
-            self.server.results.note(&self.server.engine, &sight).await;
+            let noting = self.server.results.note(&self.server.engine, &sight);
+            self.interruptible(noting).await?.map_err(failure)?;
         }
         Ok(query)
     }
@@ -216,7 +217,8 @@ impl Connection {
         });
         let tables = Vec::from_iter(named.map(|it| Relation::of(app, it)));
         let caller = self.server.authority.verify(self.login()?.token.as_deref())?;
-        Ok(Some(Sight::new(app, &caller, self.settings.lock().moment(), &tables)))
+        let is_seen = |column: &str| exact.words.takes_any || exact.words.contains(column);
+        Ok(Some(Sight::new(app, &caller, &tables, is_seen)))
     }
 
     /// Refuses a binary `COPY` whose client may go by a result with other types.
@@ -226,13 +228,19 @@ impl Connection {
         statement: &ClientStatement,
         parameters: ParamValues,
     ) -> PgWireResult<()> {
-        let Some(sight) = self.sight(query, statement).map_err(failure)? else { return Ok(()) };
-        let engine = &self.server.engine;
-        let listed = self.catalogued.lock().clone().map(|it| it.1);
-        for moment in sight.other_moments(engine, listed.as_deref()).await.map_err(failure)? {
+        let sight = self.sight(query, statement).map_err(failure)?;
+        let (Some(sight), Some(app), Ok(exact)) = (sight, &query.app, &statement.exact) else {
+            return Ok(());
+        };
+        let (engine, listed) = (&self.server.engine, self.catalogued.lock().clone().map(|it| it.1));
+        let expectations = sight.expectations(engine, listed.as_deref(), exact.words.takes_any);
+        for mut expected in expectations.await.map_err(failure)? {
+            let types = app.relations().filter_map(|(schema, kind, table)| {
+                Some((kind, table.id, expected.remove(&listing::path_of(schema, &table.name))?))
+            });
+            let then = app.clone().typed(Typing::ByTable(types.collect()));
             let planning = async {
-                let app = AppAt::resolve(engine.reader(), &self.login()?.app, Some(moment)).await?;
-                engine.planner(app, statement.exact.clone()?).await?.plan(parameters.clone()).await
+                Planner::new(engine.session(), then, exact.clone())?.plan(parameters.clone()).await
             };
             match self.interruptible(planning).await? {
                 Ok(then) => {
@@ -240,7 +248,7 @@ impl Connection {
                     results::check_types(&then.columns()?, &query.columns()?).map_err(failure)?;
                 }
                 Err(error) if error.code.is_transient() => return Err(failure(error)),
-                // The query had no result then, or the moment is no longer retained.
+                // With those types the query had no result.
                 Err(_) => {}
             }
         }
@@ -277,7 +285,7 @@ impl Connection {
                 let relations = match duckdb::list(engine, &app, &mut statement.ast).await? {
                     Some(relations) => relations,
                     None if listing::tells_types(&statement.ast) => {
-                        self.list(&app, &caller, moment).await?
+                        self.list(&app, &caller).await?
                     }
                     None => app.relations().map(|it| Relation::of(&app, it)).collect(),
                 };
@@ -303,17 +311,12 @@ impl Connection {
     }
 
     /// The columns with their types, which a binary `COPY` may go by from now on.
-    async fn list(
-        &self,
-        app: &AppAt,
-        caller: &Grant,
-        moment: Option<Moment>,
-    ) -> Result<Vec<Relation>> {
+    async fn list(&self, app: &AppAt, caller: &Grant) -> Result<Vec<Relation>> {
         let engine = &self.server.engine;
         let relations = self.server.lister.list(engine, app).await?;
         let told = noted::note(engine, app, caller, &relations).await?;
-        let sight = Sight::new(app, caller, moment, &relations);
-        sight.write(engine).await?;
+        let sight = Sight::new(app, caller, &relations, |_| true);
+        self.server.results.note(engine, &sight).await?;
         *self.catalogued.lock() = Some((told.into(), sight.into()));
         *self.described.lock() = Described::default();
         Ok(relations)

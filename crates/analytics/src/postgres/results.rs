@@ -1,12 +1,14 @@
-//! The moments whose types a token has seen in results or in the catalogs. A client may take a query's types from a
-//! result on one connection, and run its binary `COPY`, which names no types, on another.
+//! The types that a token has seen in results or in the catalogs. A client may take a query's types
+//! from a result on one connection, and run its binary `COPY`, which names no types, on another.
 //!
-//! Noting each query would cost each a write. So a moment is noted for each table that a query names,
-//! and again only when that table's types have changed. A `COPY` is planned at those moments too.
+//! Nothing says when a client has stopped counting on them, so they are kept for good. Noting each
+//! query would cost each a write. So the types of its tables' columns are noted, which seldom change,
+//! and a `COPY` is planned with each set of those too.
 
 use super::listing::Relation;
 use super::told::Columns;
 use crate::sql::AppAt;
+use crate::tables::{ColumnTypes, Listed};
 use crate::{Engine, notes};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -15,26 +17,19 @@ use std::time::Duration;
 use tidewater_auth::Grant;
 use tidewater_formats::{Format, stored};
 use tidewater_lake::manifest::Stored;
-use tidewater_model::{Code, Moment, Result, Timestamp};
+use tidewater_model::{Code, Error, Result};
 
-/// The last types that a token saw always count. It may have several clients, so others do this long.
-const COUNTED_TIME: Duration = Duration::from_secs(600);
-/// Types that are seen again are noted again after this long.
-const FRESH_TIME: Duration = Duration::from_secs(60);
-const MOMENTS_A_TABLE: usize = 16;
+/// After this long a node looks again whether the store has a note, as it may have been put back.
+const TRUSTED_TIME: Duration = Duration::from_secs(600);
 const CACHED_NOTES: u64 = 16_384;
-/// A query that has its rows doesn't wait longer for a store that takes no writes.
-const WRITE_TIME: Duration = Duration::from_secs(3);
+/// With how many sets of types a `COPY` is planned.
+const MOST_PLANS: usize = 64;
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Seen {
-    /// A checksum of the table's columns.
-    columns: u32,
-    moment: Moment,
-    at: Timestamp,
-}
+/// A table's columns in order, in lower case. One that can't have been in the result has no type.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Seen(Vec<(String, Option<Listed>)>);
 
-/// By a table's path, with the latest last.
+/// By a table's path.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Note(BTreeMap<String, Vec<Seen>>);
 
@@ -42,135 +37,193 @@ impl Stored for Note {
     const FORMAT: Format = stored::SEEN_TYPES;
 }
 
-/// Some tables' columns at one moment, as one token sees them.
+/// By a table's path, the columns that a client may expect in other types than they have.
+pub type Expectation = BTreeMap<String, ColumnTypes>;
+
+/// Some tables' columns, as one token sees them now.
 pub struct Sight {
     path: Path,
     tables: Vec<(String, Seen)>,
 }
 
-/// What this node has lately noted.
-pub struct Results(moka::sync::Cache<(Path, String, u32), ()>);
+/// What this node knows to be noted.
+pub struct Results(moka::sync::Cache<(Path, String, Seen), ()>);
 
 impl Default for Results {
     fn default() -> Self {
         let cache = moka::sync::Cache::builder().max_capacity(CACHED_NOTES);
-        Self(cache.time_to_live(FRESH_TIME).build())
+        Self(cache.time_to_live(TRUSTED_TIME).build())
     }
 }
 
 impl Results {
-    pub async fn note(&self, engine: &Engine, sight: &Sight) {
+    /// A client must not learn types that aren't noted.
+    pub async fn note(&self, engine: &Engine, sight: &Sight) -> Result<()> {
         let key =
-            |(table, seen): &(String, Seen)| (sight.path.clone(), table.clone(), seen.columns);
+            |(table, seen): &(String, Seen)| (sight.path.clone(), table.clone(), seen.clone());
         if sight.tables.iter().all(|it| self.0.contains_key(&key(it))) {
-            return;
+            return Ok(());
         }
-        let writing = tokio::time::timeout(WRITE_TIME, sight.write(engine));
-        if !matches!(writing.await, Ok(Ok(()))) {
-            tracing::warn!("the types of a Postgres client's result could not be noted");
-        }
+        let store = &**engine.reader().lake.store();
+        notes::update(store, &sight.path, |note| sight.add_to(note)).await?;
         sight.tables.iter().for_each(|it| self.0.insert(key(it), ()));
+        Ok(())
+    }
+}
+
+impl Seen {
+    fn type_of(&self, name: &str) -> Option<Listed> {
+        self.0.iter().find(|it| it.0 == name)?.1
+    }
+
+    /// Whether it has all of the other's columns in their order, and none in another type.
+    fn covers(&self, other: &Self) -> bool {
+        let mut own = self.0.iter();
+        other.0.iter().all(|(name, of)| {
+            own.find(|it| it.0 == *name)
+                .is_some_and(|it| it.1.zip(*of).is_none_or(|it| it.0 == it.1))
+        })
+    }
+
+    fn with_types_of(mut self, other: &Self) -> Self {
+        self.0.iter_mut().for_each(|(name, of)| *of = of.or(other.type_of(name)));
+        self
+    }
+
+    /// The types that `then` has in place of these. A client of `*` knows columns by their places.
+    fn changes_since(&self, then: &Self, is_by_place: bool) -> ColumnTypes {
+        let is_by_place = is_by_place && then.0.len() == self.0.len();
+        let changed = self.0.iter().enumerate().filter_map(|(place, (name, now))| {
+            let was = if is_by_place { then.0[place].1 } else { then.type_of(name) }?;
+            (was != (*now)?).then(|| (name.clone(), was))
+        });
+        changed.collect()
     }
 }
 
 impl Sight {
-    pub fn new(app: &AppAt, caller: &Grant, moment: Option<Moment>, tables: &[Relation]) -> Self {
-        let moment = moment.unwrap_or(Moment::Snapshot(app.view.cut.snapshot));
+    pub fn new(
+        app: &AppAt,
+        caller: &Grant,
+        tables: &[Relation],
+        is_seen: impl Fn(&str) -> bool,
+    ) -> Self {
         let seen = |table: &Relation| {
-            let mut columns = crc32fast::Hasher::new();
-            for field in table.columns.fields() {
-                columns.update(format!("{:?}{}", field.name(), field.data_type()).as_bytes());
-            }
-            (table.path(), Seen { columns: columns.finalize(), moment, at: Timestamp::now() })
+            let columns = table.columns.fields().iter().map(|field| {
+                let name = field.name().to_ascii_lowercase();
+                let of = Listed::sent_as(field.data_type()).filter(|_| is_seen(&name));
+                (name, of)
+            });
+            (table.path(), Seen(columns.collect()))
         };
         let path = format!("postgres/{}/{}-results", app.name(), notes::name_of(caller, None));
         Self { path: path.into(), tables: tables.iter().map(seen).collect() }
     }
 
-    pub async fn write(&self, engine: &Engine) -> Result<()> {
-        notes::update(&**engine.reader().lake.store(), &self.path, |note| self.add_to(note)).await
-    }
-
+    /// Sets of types that agree become one, so a note grows only when a column changes.
     fn add_to(&self, note: &mut Note) {
         for (table, seen) in &self.tables {
             let all = note.0.entry(table.clone()).or_default();
-            let is_same = |it: &Seen| it.columns == seen.columns;
-            let last = all.last().filter(|it| is_same(it) && seen.at.since(it.at) < FRESH_TIME);
-            let last = *last.unwrap_or(seen);
-            all.retain(|it| !is_same(it) && seen.at.since(it.at) < COUNTED_TIME);
-            all.push(last);
-            all.drain(..all.len().saturating_sub(MOMENTS_A_TABLE));
+            match all.iter_mut().find(|it| it.covers(seen) || seen.covers(it)) {
+                Some(known) if known.covers(seen) => *known = known.clone().with_types_of(seen),
+                Some(known) => *known = seen.clone().with_types_of(known),
+                None => all.push(seen.clone()),
+            }
         }
     }
 
-    /// The moments at which the token has seen one of the tables with other columns. A connection
-    /// that has itself `listed` the catalogs goes by those, and not by anything earlier.
-    pub async fn other_moments(
+    /// All that a client of the token may expect of these tables, other than their types now. A
+    /// connection that has itself `listed` the catalogs goes by those.
+    pub async fn expectations(
         &self,
         engine: &Engine,
         listed: Option<&Self>,
-    ) -> Result<Vec<Moment>> {
+        is_by_place: bool,
+    ) -> Result<Vec<Expectation>> {
         let (note, _) = notes::read::<Note>(&**engine.reader().lake.store(), &self.path).await?;
-        Ok(self.others_in(&note.unwrap_or_default(), listed))
+        self.expectations_in(&note.unwrap_or_default(), listed, is_by_place)
     }
 
-    fn others_in(&self, note: &Note, listed: Option<&Self>) -> Vec<Moment> {
-        let mut moments = Vec::new();
+    fn expectations_in(
+        &self,
+        note: &Note,
+        listed: Option<&Self>,
+        is_by_place: bool,
+    ) -> Result<Vec<Expectation>> {
+        let mut all = vec![Expectation::new()];
         for (table, now) in &self.tables {
-            let own =
-                listed.and_then(|it| it.tables.iter().find(|it| it.0 == *table)).map(|it| it.1);
-            for (later, seen) in note.0.get(table).into_iter().flatten().rev().enumerate() {
-                let is_replaced =
-                    own.is_some_and(|it| it.columns != seen.columns && it.at >= seen.at);
-                let counts = later == 0 || (now.at.since(seen.at) < COUNTED_TIME && !is_replaced);
-                if counts && seen.columns != now.columns && !moments.contains(&seen.moment) {
-                    moments.push(seen.moment);
+            let own = listed.and_then(|it| it.tables.iter().find(|it| it.0 == *table));
+            let mut others = Vec::new();
+            for then in note.0.get(table).into_iter().flatten() {
+                let then = own.map_or(then.clone(), |own| own.1.clone().with_types_of(then));
+                let changes = now.changes_since(&then, is_by_place);
+                if !changes.is_empty() && !others.contains(&changes) {
+                    others.push(changes);
+                }
+            }
+            if all.len() * (others.len() + 1) > MOST_PLANS {
+                return Err(refusal(&format!("many columns of {table} have changed their types")));
+            }
+            for mut one in all.clone() {
+                for types in &others {
+                    one.insert(table.clone(), types.clone());
+                    all.push(one.clone());
                 }
             }
         }
-        moments
+        Ok(all.split_off(1))
     }
 }
 
 /// Refuses a `COPY` of the columns `now`, if a client that expects those of `then` would misread it.
 pub fn check_types(then: &Columns, now: &Columns) -> Result<()> {
-    for (place, (name, of)) in now.iter().enumerate() {
-        let by_name = || then.iter().find(|it| it.0 == *name);
-        let was = if then.len() == now.len() { then.get(place) } else { by_name() };
-        if was.is_some_and(|it| it.1 != *of) {
-            return Err(Code::BadRequest.error(format!(
-                "the column {name} has changed its type since this token was told of it, and a \
-                 binary COPY names no types: cast the column, or first read the catalogs or run the \
-                 query with LIMIT 0 on this connection"
-            )));
-        }
+    match now.iter().zip(then).find(|(now, then)| now.1 != then.1) {
+        Some(((name, _), _)) => Err(refusal(&format!("the column {name} has changed its type"))),
+        None => Ok(()),
     }
-    Ok(())
 }
 
-#[cfg(test)]
-#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
-mod open_bug;
+fn refusal(what: &str) -> Error {
+    Code::BadRequest.error(format!(
+        "{what} since this token was told of it, and a binary COPY names no types: cast the \
+         column, use a new token, or first read the catalogs or run the query with LIMIT 0 on this \
+         connection"
+    ))
+}
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewater_model::SnapshotId;
+    use Listed::{Bigint, Double, Text};
+
+    fn sight(columns: &[(&str, Option<Listed>)]) -> Sight {
+        let seen = Seen(columns.iter().map(|(name, of)| (name.to_string(), *of)).collect());
+        Sight { path: Path::default(), tables: vec![("jobs".into(), seen)] }
+    }
+
+    fn expecting(column: &str, of: Listed) -> Vec<Expectation> {
+        vec![[("jobs".into(), [(column.into(), of)].into())].into()]
+    }
 
     #[test]
     fn old_types_count_long_after_another_client_has_seen_the_new() {
-        let sight = |columns: u32, minute: i64| {
-            let moment = Moment::Snapshot(SnapshotId(columns.into()));
-            let seen = Seen { columns, moment, at: Timestamp(minute * 60_000_000) };
-            Sight { path: Path::default(), tables: vec![("public.jobs".into(), seen)] }
-        };
         let mut note = Note::default();
-        sight(1, 0).add_to(&mut note);
-        sight(2, 1).add_to(&mut note);
-        let old = [Moment::Snapshot(SnapshotId(1))];
-        assert_eq!(sight(2, 9).others_in(&note, None), old);
-        open_bug::fails_with("the old types are forgotten", || {
-            assert_eq!(sight(2, 11).others_in(&note, None), old, "the old types are forgotten");
-        });
+        sight(&[("price", Some(Bigint))]).add_to(&mut note);
+        let with = |extra: &str| sight(&[("price", Some(Double)), (extra, Some(Text))]);
+        (0..100).for_each(|release| with(&format!("extra{release}")).add_to(&mut note));
+        let now = with("last");
+        assert_eq!(now.expectations_in(&note, None, false), Ok(expecting("price", Bigint)));
+        assert_eq!(now.expectations_in(&note, Some(&now), false), Ok(Vec::new()));
+    }
+
+    #[test]
+    fn only_what_a_client_can_have_seen_counts() {
+        let mut note = Note::default();
+        sight(&[("id", Some(Bigint)), ("price", None)]).add_to(&mut note);
+        sight(&[("id", None), ("price", None), ("note", Some(Text))]).add_to(&mut note);
+        assert_eq!(note.0["jobs"].len(), 1);
+        let now = sight(&[("id", Some(Bigint)), ("price", Some(Double)), ("size", Some(Bigint))]);
+        assert_eq!(now.expectations_in(&note, None, false), Ok(Vec::new()));
+        assert_eq!(now.expectations_in(&note, None, true), Ok(expecting("size", Text)));
     }
 }

@@ -73,7 +73,7 @@ impl AppAt {
     }
 
     fn provider(&self, table: &Table, kind: Kind, mut columns: Vec<Column>) -> LakeTable {
-        columns.iter_mut().for_each(|column| self.typing.apply(table, column));
+        columns.iter_mut().for_each(|column| self.typing.apply(table, kind, column));
         LakeTable::new(self.reader.clone(), self.view, self.app.clone(), table, kind, columns)
     }
 

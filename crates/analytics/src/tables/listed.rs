@@ -1,6 +1,6 @@
 //! Reads columns in the types that a Postgres client was told, whatever they hold now.
 
-use super::{Column, Source};
+use super::{Column, Kind, Source};
 use crate::cells::{Cells, text_of};
 use datafusion::arrow::array::*;
 use datafusion::arrow::datatypes::DataType;
@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::schema::Table;
-use tidewater_model::{StorageClass, ValueRef};
+use tidewater_model::{StorageClass, TableId, ValueRef};
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Listed {
     Boolean,
     Bigint,
@@ -31,6 +31,8 @@ pub enum Typing {
     Held,
     /// For a query of one table: these, and for any other column its values.
     Listed(Arc<ColumnTypes>),
+    /// These for some tables, and for any other column its values.
+    ByTable(Arc<[(Kind, TableId, ColumnTypes)]>),
     /// Their values, but some columns of integers are of doubles.
     Roomy(Room),
 }
@@ -45,13 +47,15 @@ pub enum Room {
 }
 
 impl Typing {
-    pub fn apply(&self, table: &Table, column: &mut Column) {
+    pub fn apply(&self, table: &Table, kind: Kind, column: &mut Column) {
         let shreds = column.source.shreds();
         let own = table.columns.iter().find(|own| shreds.iter().any(|it| it.column == own.id));
         let Some(listed) = own.map(|own| Listed::of(&own.declared_type)) else { return };
         let has = column.field().data_type().clone();
         let to = match self {
             Self::Listed(types) => types.get(&column.name.to_ascii_lowercase()).copied(),
+            Self::ByTable(all) => (all.iter().find(|it| (it.0, it.1) == (kind, table.id)))
+                .and_then(|it| it.2.get(&column.name.to_ascii_lowercase()).copied()),
             Self::Roomy(_) if has != DataType::Int64 => None,
             Self::Roomy(Room::Declared) => (listed == Listed::Double).then_some(listed),
             Self::Roomy(Room::Possible) => (!listed.is_whole()).then_some(Listed::Double),
