@@ -67,4 +67,3 @@ about 21,000 on retyped columns. Nor was there in 119,800 before the last three 
 - A nested loop that is short of memory can fail with DataFusion's own message: 1 of those 119,800.
 - The belief in keys is hidden from the SQL planner by an extra constant key, which `GROUP BY ALL` can't be given.
 - The grammar has no dates, division, grouping sets or `USING`, where the dialects differ.
-- A `UNION` or `CASE` of text with numbers takes one type for both, as DataFusion's SQL does.

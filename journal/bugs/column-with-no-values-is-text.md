@@ -21,6 +21,8 @@
     (`wrong_recursive_query_forgets_a_boolean_beside_an_empty_column`). It is now first planned again with only its booleans.
   - `string_agg(DISTINCT c ORDER BY c) FILTER (…)` of an empty column was refused, as only the argument was cast
     (`stop_distinct_list_with_a_filter_is_refused_for_an_empty_column`). The key now gets the same cast.
-  - **Still open:** If one `BOOLEAN` column goes on as an integer, all become integers (`wrong_recursive_query_forgets_a_boolean_beside_one_that_counts`, which is expected to fail).
+  - **Left open until 0.4.0:** If one `BOOLEAN` column goes on as an integer, all become integers (`wrong_recursive_query_forgets_a_boolean_beside_one_that_counts`).
     0.3.0 refused that query. Roles would have to be given up a column at a time, but DataFusion's error for the first plan doesn't lead back to the first term.
     Refusing two booleans in the last plan was not taken, since that would hide the cause of any other mistake in the query.
+
+**Closed in 0.4.0:** A recursive query that binds only with no roles, and begins with two or more booleans, is refused, as PostgreSQL refuses it. That is decided after it has bound, so it hides no other error.

@@ -5,7 +5,7 @@ use datafusion::arrow::array::{
     Array, ArrayRef, AsArray, ListArray, StringViewArray, StringViewBuilder,
 };
 use datafusion::arrow::compute::cast;
-use datafusion::arrow::datatypes::{DataType, Float64Type, Int64Type};
+use datafusion::arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
 use datafusion::arrow::util::display::{ArrayFormatter, FormatOptions};
 use datafusion::common::{Result, exec_err};
 use std::borrow::Cow;
@@ -32,7 +32,9 @@ impl Cells {
             Decimal128(..) | Decimal256(..) => cast(&cast(array, &Utf8View)?, &Float64)?,
             real if real.is_numeric() => cast(array, &Float64)?,
             Utf8 | LargeUtf8 | Utf8View => cast(array, &Utf8View)?,
-            Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => cast(array, &BinaryView)?,
+            // A `jsonb`.
+            LargeBinary => cast(&cast(array, &LargeUtf8)?, &Utf8View)?,
+            Binary | BinaryView | FixedSizeBinary(_) => cast(array, &BinaryView)?,
             other if mixed::is_mixed(other) => array.clone(),
             List(_) => listed(array.as_list())?,
             _ => crate::dialect::interval_text(array).map_or_else(|| displayed(array), Ok)?,
@@ -57,10 +59,48 @@ impl Cells {
     }
 }
 
-/// The exact digits of numerics that have a fixed scale.
+/// The exact digits of numerics. One with no fixed scale has at least one after the point.
 pub fn digits_of(array: &ArrayRef) -> Result<Option<Cells>> {
-    let is_exact = matches!(array.data_type(), DataType::Decimal128(..));
-    Ok(is_exact.then(|| cast(array, &DataType::Utf8View)).transpose()?.map(Cells))
+    let is_free = match array.data_type() {
+        DataType::Decimal128(..) => false,
+        DataType::Decimal256(_, scale) => *scale > 0,
+        _ => return Ok(None),
+    };
+    let digits = cast(array, &DataType::Utf8View)?;
+    if !is_free {
+        return Ok(Some(Cells(digits)));
+    }
+    let short = digits.as_string_view().iter().map(|digits| {
+        let (digits, short) = (digits?, digits?.trim_end_matches('0'));
+        Some(&digits[..short.len() + usize::from(short.ends_with('.'))])
+    });
+    Ok(Some(Cells(Arc::new(StringViewArray::from_iter(short)))))
+}
+
+/// For a format that has no room for all the digits of a numeric with no fixed scale. It may lose
+/// some after the point, but none before.
+pub fn free_numerics_as_doubles(array: &ArrayRef) -> Result<ArrayRef> {
+    if let Some(lists) = array.as_list_opt::<i32>() {
+        let items = free_numerics_as_doubles(lists.values())?;
+        let item = Field::new_list_field(items.data_type().clone(), true).into();
+        let (offsets, nulls) = (lists.offsets().clone(), lists.nulls().cloned());
+        return Ok(Arc::new(ListArray::try_new(item, offsets, items, nulls)?));
+    }
+    let Cells(doubles) = Cells::of(array)?;
+    let is_long = |x: f64| x.abs() >= (1u64 << f64::MANTISSA_DIGITS) as f64;
+    if doubles.as_primitive::<Float64Type>().iter().flatten().any(is_long) {
+        return exec_err!(
+            "this reply would round a numeric to a double: cast it to numeric(38, 2), or to double"
+        );
+    }
+    Ok(doubles)
+}
+
+pub fn has_free_numerics(of: &DataType) -> bool {
+    match of {
+        DataType::List(item) => has_free_numerics(item.data_type()),
+        _ => matches!(of, DataType::Decimal256(..)),
+    }
 }
 
 /// As PostgreSQL writes arrays: `{1,NULL}`, or `{"Lee, Ann","","NULL"}`.

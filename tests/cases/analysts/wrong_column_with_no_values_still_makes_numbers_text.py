@@ -22,13 +22,13 @@ QUERIES = [
        SELECT j.id, j.quote, j.price FROM jobs j JOIN w ON j.id = w.id + 1)
        SELECT max(coalesce(quote, price)) FROM w""",
 ]
-# Here it has met real text, which stays text.
+# Here it has met real text, which stays text, and so comes after any number.
 TEXTS = [
     "SELECT max(coalesce(coalesce(max_quote, '07'), 0)) FROM (SELECT max(quote) max_quote FROM jobs) m",
     "SELECT coalesce(lag(quote, 1, '07') OVER (ORDER BY id), 0) FROM jobs ORDER BY id LIMIT 1",
-    "SELECT min(coalesce(x, 9)) FROM (SELECT max(quote) x FROM jobs UNION SELECT '07') q",
+    "SELECT max(coalesce(x, 9)) FROM (SELECT max(quote) x FROM jobs UNION SELECT '07') q",
     """WITH RECURSIVE w AS (SELECT id, quote FROM jobs WHERE id = 1 UNION ALL
-       SELECT id + 1, '07' FROM w WHERE id = 1) SELECT min(coalesce(quote, 9)) FROM w""",
+       SELECT id + 1, '07' FROM w WHERE id = 1) SELECT max(coalesce(quote, 9)) FROM w""",
 ]
 
 with cluster("--lakes", 1) as c:

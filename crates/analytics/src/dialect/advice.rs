@@ -82,7 +82,7 @@ pub fn no_overload(name: &str, arguments: &[Value]) -> DataFusionError {
 pub fn on(of: Type) -> String {
     match of {
         Type::Mixed => format!(": a column that is used here {}", mixed::ADVICE),
-        Type::Json => ": take text out of it with ->>, or cast it to text".into(),
+        Type::Json | Type::Jsonb => ": take text out of it with ->>, or cast it to text".into(),
         Type::Array => ": use array_to_string or unnest".into(),
         _ => String::new(),
     }

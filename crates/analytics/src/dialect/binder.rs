@@ -208,6 +208,10 @@ impl Call<'_> {
         };
         let Some((_, overload)) = fitting.min_by_key(|it| (it.0, conversions(it.1))) else {
             let refusal = advice::no_overload(name, &arguments);
+            if arguments.iter().any(|it| self.is_blend(it)) {
+                let texts = arguments.into_iter().map(|it| self.as_text_if_blend(it));
+                return self.to(name, exprs(texts.collect::<Result<_>>()?)).map_err(|_| refusal);
+            }
             if !arguments.iter().any(Value::is_vacant) {
                 return Err(refusal);
             }

@@ -22,7 +22,7 @@ use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::*;
 use std::sync::Arc;
 
-const TARGETS: [Type; 12] = {
+const TARGETS: [Type; 13] = {
     use Type::*;
     [
         Boolean,
@@ -37,6 +37,7 @@ const TARGETS: [Type; 12] = {
         Timestamptz,
         Interval,
         Json,
+        Jsonb,
     ]
 };
 
@@ -83,6 +84,8 @@ pub fn all() -> Vec<Overload> {
         "::interval"(text: Text) -> Interval = text.parse::<Span>()?;
         "::interval"(at: Time) -> Interval = Span::of_micros(at);
         "::json"(text: Text) -> Json = json::checked(text)?;
+        "::json"(json: Jsonb) -> Json = json.to_owned();
+        "::jsonb"(text: Text) -> Jsonb = json::as_jsonb(text)?;
     };
     all.push(Overload::computed("::text", &[Type::Mixed], Type::Text, |batch| {
         Ok(Arc::new(StringViewArray::from_iter(Cells::of(&batch.columns[0])?.iter().map(text_of))))
@@ -182,6 +185,7 @@ impl Call<'_> {
         let through =
             |step: Type| self.cast(self.cast(value.clone(), &step.data_type(), mode)?, to, mode);
         let expr = match (value.expr.clone(), from, wanted) {
+            (Expr::Placeholder(_), Type::Unknown, Type::Jsonb) => return through(Type::Json),
             (Expr::Placeholder(it), Type::Unknown, _) => {
                 let field = Field::new("", to.clone(), true).into();
                 Expr::Placeholder(Placeholder::new_with_field(it.id, Some(field)))
@@ -200,12 +204,17 @@ impl Call<'_> {
                 return through(Type::Boolean);
             }
             (_, Type::Boolean, Type::Numeric | Type::Double) => return through(Type::Bigint),
-            (expr, Type::Mixed, _) if from != wanted && !json::is_extraction(&expr) => {
+            (expr, Type::Mixed, _)
+                if from != wanted
+                    && !json::is_extraction(&expr)
+                    && !(wanted == Type::Text && self.is_blend(&value)) =>
+            {
                 return plan_err!("{from} can't be cast{}", advice::on(from));
             }
             (_, Type::Mixed | Type::Json, _) if wanted != Type::Text && from != wanted => {
                 return through(Type::Text);
             }
+            (_, Type::Jsonb, _) if !wanted.is_json() => return through(Type::Json),
             (_, Type::Array | Type::Text, Type::Array) => return self.cast_array(value),
             (expr, Type::Unknown, Type::Array) => datafusion::logical_expr::cast(expr, to.clone()),
             (expr, ..) => {
@@ -246,17 +255,21 @@ pub fn is_vacancy_mark(function: &ScalarUDF) -> bool {
     function.inner().downcast_ref::<Cast>().is_some_and(|it| it.role.is_some())
 }
 
-/// A numeric with no fixed scale leaves as a double, since no format has room for all its digits.
+/// A `jsonb` leaves as the text that it is, in an array too.
 pub fn with_plain_results(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let is_free = |field: &Arc<Field>| *field.data_type() == numeric(None);
-    if !plan.schema().fields().iter().any(is_free) {
+    fn as_text(of: &DataType) -> Option<DataType> {
+        match of {
+            DataType::List(item) => Some(DataType::new_list(as_text(item.data_type())?, true)),
+            _ => (Type::of(of) == Type::Jsonb).then(|| Type::Json.data_type()),
+        }
+    }
+    if plan.schema().fields().iter().all(|field| as_text(field.data_type()).is_none()) {
         return Ok(plan);
     }
-    let plain = |(column, field): (Column, &Arc<Field>)| match is_free(field) {
-        true => Cast::function(DataType::Float64, Mode::Implicit)
-            .call(vec![column.clone().into()])
+    let plain = |(column, field): (Column, &Arc<Field>)| match as_text(field.data_type()) {
+        Some(text) => datafusion::logical_expr::cast(column.clone().into(), text)
             .alias_qualified(column.relation, column.name),
-        false => column.into(),
+        None => column.into(),
     };
     let columns =
         plan.schema().columns().into_iter().zip(plan.schema().fields()).map(plain).collect();

@@ -9,7 +9,7 @@ use super::types::{Type, numeric, scale_of};
 use crate::mixed;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::lit;
+use datafusion::logical_expr::{Expr, lit};
 
 /// Each of these can hold the ones before it.
 const NUMBERS: [Type; 4] = [Type::Boolean, Type::Bigint, Type::Numeric, Type::Double];
@@ -29,12 +29,10 @@ fn wider(a: Type, b: Type) -> Option<Type> {
         (Type::Text, other) | (other, Type::Text) => match other {
             Type::Date => Some(Type::Timestamp),
             Type::Array => None,
-            _ => Some(if NUMBERS.contains(&other) || other == Type::Json {
-                Type::Text
-            } else {
-                other
-            }),
+            Type::Json | Type::Jsonb => Some(Type::Text),
+            _ => Some(if NUMBERS.contains(&other) { Type::Mixed } else { other }),
         },
+        _ if a.is_json() && b.is_json() => Some(Type::Json),
         _ => later(&NUMBERS).or(later(&TIMES)),
     }
 }
@@ -73,7 +71,7 @@ pub fn type_for(what: &str, values: &[Value]) -> Result<Option<DataType>> {
             Type::Double.data_type()
         }
         _ if of.is_number() && words.any(|it| numerics::parse(it).is_err()) => {
-            Type::Text.data_type()
+            Type::Mixed.data_type()
         }
         Type::Numeric => {
             let has_words = values.iter().any(|it| it.text().is_some());
@@ -89,6 +87,22 @@ impl Call<'_> {
     pub fn alike(&self, values: Vec<Value>) -> Result<Vec<Value>> {
         let Some(to) = type_for(self.name, &values)? else { return Ok(values) };
         values.into_iter().map(|value| self.fitted(value, &to)).collect()
+    }
+
+    /// Whether a value is mixed only because it picks among text and numbers, as `coalesce(n, 'none')`
+    /// does. Where only text will do, it is spelled out.
+    pub fn is_blend(&self, value: &Value) -> bool {
+        let is_plain = |it: &Expr| {
+            let of = self.value(it.clone()).map_or(Type::Mixed, |it| it.of);
+            NUMBERS.contains(&of) || matches!(of, Type::Text | Type::Unknown)
+        };
+        let is_null = |it: &Expr| it.as_literal().is_some_and(|it| it.is_null());
+        value.of == Type::Mixed
+            && mixed::branches(&value.expr).into_iter().all(|it| is_null(it) || is_plain(it))
+    }
+
+    pub fn as_text_if_blend(&self, value: Value) -> Result<Value> {
+        if self.is_blend(&value) { self.passed_as(value, Type::Text) } else { Ok(value) }
     }
 
     pub fn fitted(&self, value: Value, to: &DataType) -> Result<Value> {
@@ -136,7 +150,9 @@ impl Call<'_> {
                 }
             }
         }
-        if let Some(value) = values.iter().find(|it| matches!(it.of, Type::Json | Type::Array)) {
+        if let Some(value) =
+            values.iter().find(|it| matches!(it.of, Type::Json | Type::Jsonb | Type::Array))
+        {
             return plan_err!("{} can't compare {}{}", self.name, value.of, advice::on(value.of));
         }
         let has = |of: Type| values.iter().any(|it| it.of == of);

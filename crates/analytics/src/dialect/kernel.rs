@@ -151,6 +151,26 @@ pub mod held {
     }
     pub type Timestamptz = Timestamp;
 
+    pub struct Jsonb;
+
+    impl Held for Jsonb {
+        type Array = LargeBinaryArray;
+        type In<'a> = &'a str;
+        type Out = String;
+
+        fn get(array: &Self::Array, row: usize) -> &str {
+            str::from_utf8(array.value(row)).expect("it was made from text")
+        }
+
+        fn array(values: impl Iterator<Item = Option<String>>) -> Result<ArrayRef> {
+            Ok(Arc::new(Self::Array::from_iter(values)))
+        }
+
+        fn bytes(value: &String) -> usize {
+            value.len()
+        }
+    }
+
     pub struct Interval;
 
     impl Held for Interval {

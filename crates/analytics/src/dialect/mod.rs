@@ -30,12 +30,14 @@ pub use casts::{implicit_cast, to_boolean, with_plain_results, written_cast};
 pub use functions::logic::{can_fail, never_fails};
 pub use functions::numerics::literal as number_literal;
 pub use functions::patterns::like_pattern;
-pub use recursion::{check_recursion, roles_hold, without_roles_in_recursion};
+pub use recursion::{
+    check_forgotten_booleans, check_recursion, roles_hold, without_roles_in_recursion,
+};
 pub use shared::plan_statement;
 pub(crate) use syntax::supports;
 pub use syntax::{
-    Grammar, Meter, column_or_item, first_items, is_isnull, label_at, label_shown, lower, selects,
-    unbracket, unbracket_sorted,
+    Grammar, Meter, column_or_item, derived, each_own_expr, first_items, is_isnull, label_at,
+    label_shown, lower, selects, table_alias, unbracket, unbracket_sorted,
 };
 pub use tags::{is_clash, without_tags};
 pub use time::clock_text;

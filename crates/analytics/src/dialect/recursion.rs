@@ -1,12 +1,14 @@
 //! The types and the roles of a recursive query's columns.
 
 use super::binder::{Binder, Call, Value};
+use super::sets;
 use super::types::{Role, Type};
 use crate::rewrite::columns_of;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::*;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The first term of a recursive query gives each column its type, which must hold the later ones.
@@ -44,6 +46,40 @@ pub fn roles_hold(plan: &LogicalPlan) -> bool {
         })
     };
     matches!(plan.apply_with_subqueries(check), Ok(TreeNodeRecursion::Continue))
+}
+
+/// For a plan that carries no roles. A single boolean has lost its role rightly, as it goes on as
+/// another type. Of several, some may have stayed booleans, and would be compared as integers.
+pub fn check_forgotten_booleans(plan: &LogicalPlan) -> Result<()> {
+    let mut booleans = BTreeMap::new();
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::RecursiveQuery(query) = node {
+            let fields = as_written(&query.static_term).map(|it| it.schema().fields().iter());
+            let is_boolean = |field: &&FieldRef| Role::of(field) == Some(Role::Boolean);
+            booleans.insert(
+                query.name.clone(),
+                fields.into_iter().flatten().filter(is_boolean).count(),
+            );
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    match booleans.values().sum::<usize>() {
+        0 | 1 => Ok(()),
+        _ => plan_err!(
+            "a column of a recursive query begins as a boolean, and goes on as another type: \
+             begin it with a number, as in done + 0"
+        ),
+    }
+}
+
+/// The plan that [`first_term`] was given.
+fn as_written(term: &LogicalPlan) -> Option<&LogicalPlan> {
+    match term {
+        LogicalPlan::SubqueryAlias(it) if it.alias.table() == sets::ALIAS => {
+            it.input.inputs().pop()
+        }
+        other => as_written(other.inputs().pop()?),
+    }
 }
 
 /// DataFusion has cast the later term of a recursive query to those types, whatever that loses.

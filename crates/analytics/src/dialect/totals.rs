@@ -169,9 +169,6 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
                 .with(if name == "bool_or" { max_udaf() } else { min_udaf() })
                 .of(passed(call, values, types)?)?
         }
-        (_, [value]) if name == "array_agg" && value.data_type == FREE_NUMERIC => {
-            total.of(passed(call, values, &[Type::Double])?)?
-        }
         (_, [_, place])
             if name == "nth_value"
                 && !matches!(place.expr.as_literal(), Some(ScalarValue::Int64(Some(1..)))) =>
@@ -196,7 +193,9 @@ pub fn bind(call: &Call, planned: Expr) -> Result<Expr> {
         (Treatment::Extreme, [value]) if is_interval => {
             call.to("UNPACK", [total.of([call.to("PACK", [value.expr.clone()])?])?])?
         }
-        (Treatment::Extreme, [value]) if !matches!(value.of, Type::Json | Type::Array) => {
+        (Treatment::Extreme, [value])
+            if !matches!(value.of, Type::Json | Type::Jsonb | Type::Array) =>
+        {
             total.of(exprs(values))?
         }
         (Treatment::Shift, [_] | [_, _] | [_, _, _]) => shift(call, &total, values)?,

@@ -24,6 +24,8 @@ pub enum Type {
     Timestamptz,
     Interval,
     Json,
+    /// Its text is tidied, and held as bytes only so that Arrow's type tells it from `json`.
+    Jsonb,
     Array,
     Mixed,
     /// NULL, a quoted literal or a parameter, which takes its type from where it stands.
@@ -41,6 +43,7 @@ impl Type {
             Decimal128(..) | Decimal256(..) => Self::Numeric,
             Utf8 | Utf8View => Self::Text,
             LargeUtf8 => Self::Json,
+            LargeBinary => Self::Jsonb,
             Binary | BinaryView => Self::Blob,
             Date32 => Self::Date,
             Time32(_) | Time64(_) => Self::Time,
@@ -70,6 +73,7 @@ impl Type {
             Self::Timestamptz => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Self::Json => DataType::LargeUtf8,
+            Self::Jsonb => DataType::LargeBinary,
             Self::Array => DataType::new_list(DataType::Utf8View, true),
             Self::Mixed => mixed::data_type(),
             Self::Unknown | Self::Any => DataType::Null,
@@ -85,17 +89,22 @@ impl Type {
             _ if self == wanted || wanted == Any => 0,
             (Unknown, Text) => 1,
             (Unknown, Double | Timestamptz) => 2,
+            (Unknown, Jsonb) => 4,
             (Unknown, _) => 3,
             (Bigint, Numeric) | (Numeric, Double) | (Date | Timestamp, Timestamptz) => 1,
             (Bigint, Double) | (Date, Timestamp) => 2,
-            (Time, Interval) => 4,
+            (Time, Interval) | (Jsonb, Json) => 4,
             (Boolean, Bigint) | (Bigint, Boolean) | (Text, Json) => 6,
-            (Boolean, Numeric | Double) => 8,
+            (Boolean, Numeric | Double) | (Text | Json, Jsonb) => 8,
             (Text, Timestamp) => 10,
             (Text, Timestamptz) => 11,
             (Bigint, Text) => 20,
             _ => return None,
         })
+    }
+
+    pub fn is_json(self) -> bool {
+        matches!(self, Self::Json | Self::Jsonb)
     }
 
     pub fn is_number(self) -> bool {
@@ -113,7 +122,7 @@ impl fmt::Display for Type {
 }
 
 pub fn is_json(data_type: &DataType) -> bool {
-    Type::of(data_type) == Type::Json
+    Type::of(data_type).is_json()
 }
 
 /// The digits after the point of an integer or a numeric, if they are fixed.

@@ -1,6 +1,6 @@
 //! Writes a query's result as JSON, CSV or Parquet, a batch at a time.
 
-use crate::cells::{Cells, digits_of, text_of};
+use crate::cells::{Cells, digits_of, free_numerics_as_doubles, has_free_numerics, text_of};
 use crate::errors::for_user;
 use crate::mixed;
 use base64::Engine as _;
@@ -131,6 +131,7 @@ fn with_distinct_names(schema: &Schema) -> SchemaRef {
 }
 
 /// Parquet's own interval has no sign and no microseconds, so an interval is text, as in CSV.
+/// Few readers take a decimal of over 38 digits.
 fn for_parquet(batch: &RecordBatch) -> Result<RecordBatch, DataFusionError> {
     fn has_intervals(of: &DataType) -> bool {
         match of {
@@ -143,6 +144,9 @@ fn for_parquet(batch: &RecordBatch) -> Result<RecordBatch, DataFusionError> {
         if has_intervals(field.data_type()) {
             *column = Arc::new(StringArray::from_iter(Cells::of(column)?.iter().map(text_of)));
             *field = Field::new(field.name(), DataType::Utf8, true).into();
+        } else if has_free_numerics(field.data_type()) {
+            *column = free_numerics_as_doubles(column)?;
+            *field = Field::new(field.name(), column.data_type().clone(), true).into();
         }
     }
     let rows = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));

@@ -16,7 +16,7 @@ const CATALOG_FUNCTIONS: &str = "version set_config to_regtype to_regclass curre
     has_table_privilege has_schema_privilege has_database_privilege has_any_column_privilege";
 const CATALOG_TYPES: &str = "oid regclass regtype regproc regnamespace";
 const FUNCTIONS: &str = "coalesce nullif lower upper length replace split_part starts_with concat \
-    string_to_array array_to_string array_contains array_has array_upper array_lower unnest \
+    string_to_array array_to_string array_contains array_has array_upper array_lower array_length unnest \
     generate_series count min max sum bool_and bool_or string_agg array_agg row_number \
     with_backslashes at_least_zero";
 const TYPES: &str = "text varchar name bool boolean smallint int integer bigint int2 int4 int8";

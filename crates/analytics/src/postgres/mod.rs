@@ -29,6 +29,7 @@ mod results;
 mod rows;
 mod settings;
 mod simple;
+mod sources;
 mod startup;
 mod statements;
 mod told;

@@ -4,17 +4,12 @@
 //! none of the app's tables. Any other is in the dialect, and is checked as over HTTP.
 
 use super::{allowed, tools};
-use crate::sql::{
-    AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Statement, is_within_limits, parse_as_postgres,
-};
+use crate::sql::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Statement, parse_as_postgres};
 use crate::walk;
 use datafusion::sql::sqlparser::ast::{self, Expr};
-use datafusion_pg_catalog::sql::PostgresCompatibilityParser;
 use std::ops::ControlFlow;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use tidewater_model::{Code, Result};
-
-static LIBRARY: LazyLock<PostgresCompatibilityParser> = LazyLock::new(Default::default);
 
 const CATALOG_SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
 
@@ -35,7 +30,7 @@ impl ClientStatement {
         let loose = match &exact {
             Ok(all) if !all.iter().any(|it| it.words.iter().any(is_catalogs)) => None,
             Err(error) if error.code != Code::BadRequest => None,
-            _ => parse_loosely(sql),
+            _ => parse_as_postgres(sql).filter(|all| !all.is_empty()),
         };
         match (exact, loose) {
             (Ok(exact), loose) => {
@@ -111,23 +106,6 @@ impl ClientStatement {
             })
         })
     }
-}
-
-/// The library swaps a few of tools' own queries for ones that can be planned. Of any other, its
-/// reading isn't used, as that has NULL for each correlated subquery.
-fn parse_loosely(sql: &str) -> Option<Vec<ast::Statement>> {
-    let written = parse_as_postgres(sql)?;
-    // The library would take this operator for an alias, and swaps no query that has the word.
-    if sql.to_ascii_lowercase().contains("isnull") {
-        return Some(written).filter(|all| !all.is_empty());
-    }
-    let mut all = LIBRARY.parse(sql).ok().filter(|all| is_within_limits(all))?;
-    for (read, written) in all.iter_mut().zip(written) {
-        if *read == LIBRARY.rewrite(written.clone()) {
-            *read = written;
-        }
-    }
-    Some(all)
 }
 
 fn is_apps(app: &AppAt, name: &str) -> bool {

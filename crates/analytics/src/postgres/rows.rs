@@ -1,7 +1,7 @@
 //! Results in Postgres's types. A mixed column is text.
 
 use super::{error, failure, numerics};
-use crate::cells::{Cells, text_of};
+use crate::cells::{Cells, free_numerics_as_doubles, text_of};
 use crate::dialect::{Role, clock_text, to_boolean};
 use crate::errors::for_user;
 use crate::mixed::is_mixed;
@@ -85,9 +85,9 @@ pub fn encode(
     }))
 }
 
-/// Numerics with no fixed scale leave as doubles, in an array too.
-fn has_free_numerics(list: &DataType) -> bool {
-    matches!(list, DataType::List(item) if matches!(item.data_type(), DataType::Decimal256(..)))
+/// The library's numerics, which arrays are sent with, are too short for these.
+fn lists_free_numerics(of: &DataType) -> bool {
+    matches!(of, DataType::List(item) if matches!(item.data_type(), DataType::Decimal256(..)))
 }
 
 fn sent_type(data_type: &DataType) -> DataType {
@@ -95,7 +95,7 @@ fn sent_type(data_type: &DataType) -> DataType {
         // Ranks and counts, which Postgres gives as bigint.
         DataType::UInt64 => DataType::Int64,
         DataType::Null => DataType::Utf8,
-        list if has_free_numerics(list) => DataType::new_list(DataType::Float64, true),
+        list if lists_free_numerics(list) => DataType::new_list(DataType::Float64, true),
         other if is_mixed(other) => DataType::Utf8,
         other => other.clone(),
     }
@@ -105,7 +105,11 @@ pub fn sent_schema(schema: &Schema) -> Schema {
     let retyped = |field: &Arc<Field>| {
         Field::clone(field).with_data_type(match Role::of(field) {
             Some(Role::Boolean) => DataType::Boolean,
-            _ if numerics::is_marked(field) => DataType::Decimal128(38, 0),
+            _ if numerics::is_marked(field)
+                || matches!(field.data_type(), DataType::Decimal256(..)) =>
+            {
+                DataType::Decimal128(38, 0)
+            }
             _ => sent_type(field.data_type()),
         })
     };
@@ -118,9 +122,8 @@ fn sent_array(array: &ArrayRef) -> Result<ArrayRef> {
     }
     let strict = CastOptions { safe: false, ..CastOptions::default() };
     let (mut array, sent) = (array.clone(), sent_type(array.data_type()));
-    if has_free_numerics(array.data_type()) {
-        // Arrow's own cast may miss the nearest double.
-        array = cast_with_options(&array, &DataType::new_list(DataType::Utf8, true), &strict)?;
+    if lists_free_numerics(array.data_type()) {
+        array = free_numerics_as_doubles(&array)?;
     }
     let items = array.as_list_opt::<i32>().and_then(|it| it.values().as_primitive_opt());
     let is_long = |it: &Decimal128Array| it.iter().flatten().any(|n| n.unsigned_abs() >> 96 > 0);

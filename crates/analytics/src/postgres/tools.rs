@@ -2,7 +2,7 @@
 //! ask about things that the lake's tables don't have: keys, indexes, defaults and comments.
 
 use super::amended::ADDED;
-use super::arrays;
+use super::{arrays, sources};
 use crate::dialect::{label_at, selects};
 use crate::sql;
 use crate::sql::name_of;
@@ -14,8 +14,13 @@ use datafusion_pg_catalog::sql::rules::*;
 use std::ops::ControlFlow;
 
 /// Words that only a question about keys or indexes has.
-const ABOUT_KEYS: [&str; 4] =
-    ["_pg_expandarray", "pkcolumn_name", "unnest(pg_catalog.pg_index.", "unnest(con.conkey)"];
+const ABOUT_KEYS: [&str; 5] = [
+    "_pg_expandarray",
+    "pkcolumn_name",
+    "unnest(pg_catalog.pg_index.",
+    "unnest(con.conkey)",
+    "generate_subscripts(conkey",
+];
 const DETAIL_FUNCTIONS: [&str; 4] =
     ["obj_description", "col_description", "shobj_description", "pg_size_pretty"];
 /// No column of the lake's has a row in these.
@@ -33,6 +38,8 @@ const ARRAY_TYPES: &str = "SELECT oid, 'pg_catalog' AS ns, typname AS name, typt
 
 pub fn plannable(statement: Statement) -> Statement {
     let mut ast = in_other_words(&statement).unwrap_or(statement);
+    sources::skip_empty_tables(&mut ast);
+    sources::select_from_functions(&mut ast);
     name_columns(&mut ast);
     let _: ControlFlow<()> = walk::visit_expressions_mut(&mut ast, |expr| {
         no_details(expr);
@@ -40,6 +47,7 @@ pub fn plannable(statement: Statement) -> Statement {
         name_type(expr);
         plain_cast(expr);
         compare_function(expr);
+        name_user(expr);
         spell_out_call(expr);
         join_as_text(expr);
         arrays::clamp_subscripts(expr);
@@ -208,6 +216,15 @@ fn compare_function(expr: &mut Expr) {
         if is_column && name_of(side).is_some_and(|it| FUNCTION_COLUMNS.contains(&&*it)) {
             **side = call("pg_function_oid", [(**side).clone()]);
         }
+    }
+}
+
+/// The library knows `user` only by its longer name.
+fn name_user(expr: &mut Expr) {
+    if let Expr::Function(Function { name, args: FunctionArguments::None, .. }) = expr
+        && last_name(name) == "user"
+    {
+        *name = Ident::new("current_user").into();
     }
 }
 

@@ -1,4 +1,4 @@
-//! `bit_and` and `bit_or` over a frame that moves, at a cost that doesn't grow with the frame.
+//! `bit_and`, `bit_or` and `bit_xor` over a frame that moves, at a cost that doesn't grow with the frame.
 
 use datafusion::arrow::array::{ArrayRef, AsArray};
 use datafusion::arrow::datatypes::Int64Type;
@@ -7,7 +7,8 @@ use datafusion::logical_expr::Accumulator;
 
 #[derive(Debug)]
 pub struct MovingBits {
-    needs_all: bool,
+    /// Whether the result has a bit, by how many values have it, and how many there are.
+    has_bit: fn(i64, i64) -> bool,
     values: i64,
     /// For each bit, how many of the values have it.
     counts: [i64; 64],
@@ -15,12 +16,13 @@ pub struct MovingBits {
 
 impl MovingBits {
     pub fn of(function: &str) -> Option<Self> {
-        let needs_all = function == "bit_and";
-        (needs_all || function == "bit_or").then_some(Self {
-            needs_all,
-            values: 0,
-            counts: [0; 64],
-        })
+        let has_bit = match function {
+            "bit_and" => |count, all| count == all,
+            "bit_or" => |count, _| count > 0,
+            "bit_xor" => |count, _| count % 2 == 1,
+            _ => return None,
+        };
+        Some(Self { has_bit, values: 0, counts: [0; 64] })
     }
 
     fn add(&mut self, values: &ArrayRef, step: i64) -> Result<()> {
@@ -51,9 +53,8 @@ impl Accumulator for MovingBits {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let needed = if self.needs_all { self.values } else { 1 };
-        let bits =
-            self.counts.iter().rev().fold(0, |bits, it| bits << 1 | i64::from(*it >= needed));
+        let bit = |count: &i64| i64::from((self.has_bit)(*count, self.values));
+        let bits = self.counts.iter().rev().fold(0, |bits, count| bits << 1 | bit(count));
         Ok(ScalarValue::Int64((self.values > 0).then_some(bits)))
     }
 

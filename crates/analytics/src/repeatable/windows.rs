@@ -29,8 +29,8 @@ pub fn exact(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
     {
         let params = &mut call.params;
         *function = order_free(function.clone(), &mut params.args, params.distinct, schema)?;
-        // DataFusion's own can't take a row out of a frame.
-        if matches!(function.name(), "bit_and" | "bit_or")
+        // DataFusion's own can't take a row out of a frame, or give 0 once it is empty.
+        if matches!(function.name(), "bit_and" | "bit_or" | "bit_xor")
             && !params.window_frame.start_bound.is_unbounded()
         {
             *function = sorted(function.clone()).into();

@@ -7,24 +7,29 @@ use datafusion::sql::sqlparser::ast::{Expr, Statement};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Tokenizer;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use std::any::TypeId;
 
-/// `None` if the text is past a limit or would be misread, and so mustn't be given to another parser.
-/// It has no statements if it can't be parsed.
+/// `None` if the text can't be parsed, is past a limit or would be misread.
 pub fn parse_as_postgres(sql: &str) -> Option<Vec<Statement>> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
+    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().ok()?;
     check_nesting(&tokens).and_then(|()| check_quotes(&tokens)).ok()?;
+    spell_out_abort(&mut tokens);
     let grammar = Metered(Meter::for_tokens(tokens.len()));
-    match Parser::new(&grammar).with_tokens_with_locations(tokens).parse_statements() {
-        _ if grammar.0.is_spent() => None,
-        Ok(all) => is_within_limits(&all).then_some(all),
-        Err(_) => Some(Vec::new()),
-    }
+    let all = Parser::new(&grammar).with_tokens_with_locations(tokens).parse_statements().ok()?;
+    (!grammar.0.is_spent() && measure(&all).is_ok()).then_some(all)
 }
 
-pub fn is_within_limits(statements: &[Statement]) -> bool {
-    measure(statements).is_ok()
+/// The parser doesn't know this other word for `ROLLBACK`.
+fn spell_out_abort(tokens: &mut [TokenWithSpan]) {
+    for statement in tokens.split_mut(|it| it.token == Token::SemiColon) {
+        let first = statement.iter_mut().find(|it| !matches!(it.token, Token::Whitespace(_)));
+        if let Some(first) = first
+            && matches!(&first.token, Token::Word(word) if word.keyword == Keyword::ABORT)
+        {
+            first.token = Token::make_keyword("ROLLBACK");
+        }
+    }
 }
 
 #[derive(Debug)]

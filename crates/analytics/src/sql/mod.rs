@@ -16,7 +16,7 @@ mod using;
 
 pub use catalog::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA};
 pub use column_names::name_of;
-pub use loose::{is_within_limits, parse_as_postgres};
+pub use loose::parse_as_postgres;
 pub use plan::{Planned, Planner};
 pub use session::{session, with_functions};
 pub use statement::{Statement, Words};

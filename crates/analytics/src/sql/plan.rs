@@ -206,7 +206,11 @@ impl Planner {
                 }
             }
         }
-        self.bind(statement, parameters, &[], tags_parts).await
+        let plan = self.bind(statement, parameters, &[], tags_parts).await?;
+        if self.statement.words.contains("recursive") {
+            dialect::check_forgotten_booleans(&plan).map_err(for_user)?;
+        }
+        Ok(plan)
     }
 
     async fn bind(

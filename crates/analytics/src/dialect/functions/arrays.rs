@@ -4,10 +4,12 @@ use super::{built, unchanged};
 use crate::dialect::advice;
 use crate::dialect::binder::{Call, Value, exprs, parts};
 use crate::dialect::casts::Mode;
+use crate::dialect::common::type_for;
 use crate::dialect::kernel::computed;
 use crate::dialect::overloads::Overload;
 use crate::dialect::types::Type;
 use crate::mixed::Spelling;
+use crate::mixed::is_mixed;
 use datafusion::arrow::datatypes::{DataType, Field, TimeUnit};
 use datafusion::common::{Result, ScalarValue, exec_err, plan_err};
 use datafusion::functions_nested::expr_fn as own;
@@ -69,9 +71,17 @@ pub fn all() -> Vec<Overload> {
         "SERIES BOUND"(Timestamptz) = |_, values| Ok(cast(exprs(values).remove(0), DataType::Timestamp(TimeUnit::Nanosecond, Some("UTC".into()))));
     };
     let literal = Overload::built("ARRAY", &[Type::Any], |call, values| {
+        let values = values.into_iter().map(|it| call.as_text_if_blend(it));
+        let values = values.collect::<Result<Vec<_>>>()?;
         match values.iter().find(|it| matches!(it.of, Type::Array | Type::Mixed)) {
             Some(item) => plan_err!("an array can't hold {}{}", item.of, advice::on(item.of)),
-            None => Ok(own::make_array(exprs(call.alike(values)?))),
+            None => {
+                let to = type_for(call.name, &values)?;
+                // No array is mixed, so numbers beside text are spelled out.
+                let to = to.map(|it| if is_mixed(&it) { Type::Text.data_type() } else { it });
+                let item = |it| to.iter().try_fold(it, |it, to| call.fitted(it, to));
+                Ok(own::make_array(exprs(values.into_iter().map(item).collect::<Result<_>>()?)))
+            }
         }
     });
     // A literal for a step is an interval, as a number would have no quotes.

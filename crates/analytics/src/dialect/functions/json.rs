@@ -21,16 +21,19 @@ pub fn all() -> Vec<Overload> {
     let computed = computed! {
         "->"(json: Json, key: Text) -> Json = member(json, key).map(String::from);
         "->"(json: Json, place: Bigint) -> Json = element(json, place).map(String::from);
-        "#>"(json: Json, path: Array) -> Json = {
-            let step = |json, key: Option<&str>| member(json, key?).or_else(|| element(json, key?.parse().ok()?));
-            path.into_iter().try_fold(json, step).map(String::from)
-        };
+        "#>"(json: Json, path: Array) -> Json = at_path(json, path).map(String::from);
+        "->"(json: Jsonb, key: Text) -> Jsonb = member(json, key).map(String::from);
+        // Its scalar is an array of one.
+        "->"(json: Jsonb, place: Bigint) -> Jsonb = match json.starts_with(['[', '{']) {
+            true => element(json, place),
+            false => matches!(place, 0 | -1).then_some(json),
+        }.map(String::from);
+        "#>"(json: Jsonb, path: Array) -> Jsonb = at_path(json, path).map(String::from);
         "UNQUOTE"(json: Json) -> Text = match json.trim_ascii() {
             "null" => None,
             other if other.starts_with('"') => Some(serde_json::from_str(other).map_err(|_| advice::unreadable(other, "text"))?),
             other => Some(other.to_owned()),
         };
-        "JSONB"(json: Json) -> Json = tidied(json.trim_ascii(), MAX_DEPTH)?;
         "?"(json: Json, key: Text) -> Boolean = {
             let is_key = |it: &str| serde_json::from_str::<String>(it).is_ok_and(|it| it == key);
             member(json, key).is_some() || is_key(json) || elements(json).into_iter().flatten().any(is_key)
@@ -50,16 +53,15 @@ pub fn all() -> Vec<Overload> {
     let built = built! {
         "->>"(Json, Text) = unquoted;
         "->>"(Json, Bigint) = unquoted;
+        "->>"(Jsonb, Text) = unquoted;
+        "->>"(Jsonb, Bigint) = unquoted;
         "#>>"(Json, Array) = unquoted;
         "->" | "->>"(Text, Text) = by_key_or_path;
         "jsonb_typeof" | "jsonb_array_length"(Json) = |call, values| call.to(&call.name.replace("jsonb", "json"), exprs(values));
     };
     let repeating = built! {
-        "json_extract_path" | "jsonb_extract_path" | "json_extract_path_text" | "jsonb_extract_path_text"(Json, Text) = |call, values| {
-            let mut path = exprs(values);
-            let json = path.remove(0);
-            call.to(if call.name.ends_with("text") { "#>>" } else { "#>" }, [json, call.to("ARRAY", path)?])
-        };
+        "json_extract_path" | "json_extract_path_text" | "jsonb_extract_path_text"(Json, Text) = along_path;
+        "jsonb_extract_path"(Jsonb, Text) = along_path;
     };
     let by_path = [
         Overload::computed("json_extract", &[Type::Text; 2], Type::Mixed, |batch| {
@@ -75,6 +77,12 @@ pub fn all() -> Vec<Overload> {
         .chain(repeating.into_iter().map(Overload::repeating))
         .chain(by_path)
         .collect()
+}
+
+fn along_path(call: &Call, values: Vec<Value>) -> Result<Expr> {
+    let mut path = exprs(values);
+    let json = path.remove(0);
+    call.to(if call.name.ends_with("text") { "#>>" } else { "#>" }, [json, call.to("ARRAY", path)?])
 }
 
 fn unquoted(call: &Call, values: Vec<Value>) -> Result<Expr> {
@@ -121,6 +129,16 @@ pub fn is_extraction(expr: &Expr) -> bool {
 pub fn checked(text: &str) -> Result<String> {
     serde_json::from_str::<&RawValue>(text).map_err(|_| advice::unreadable(text, "JSON"))?;
     Ok(text.into())
+}
+
+pub fn as_jsonb(text: &str) -> Result<String> {
+    tidied(checked(text)?.trim_ascii(), MAX_DEPTH)
+}
+
+fn at_path<'a>(json: &'a str, path: Vec<Option<&str>>) -> Option<&'a str> {
+    let step =
+        |json, key: Option<&str>| member(json, key?).or_else(|| element(json, key?.parse().ok()?));
+    path.into_iter().try_fold(json, step)
 }
 
 fn members(json: &str) -> Option<BTreeMap<String, &RawValue>> {

@@ -69,7 +69,7 @@ pub fn all() -> Vec<Overload> {
             let mut list = exprs(call.comparable(values)?);
             Ok(list.remove(0).in_list(list, false))
         };
-        "ROW"(Any) = |_, values| match values.iter().find(|it| matches!(it.of, Type::Mixed | Type::Interval | Type::Json)) {
+        "ROW"(Any) = |_, values| match values.iter().find(|it| matches!(it.of, Type::Mixed | Type::Interval | Type::Json | Type::Jsonb)) {
             Some(value) => plan_err!("a row in count can't hold {}: count the rows of a SELECT DISTINCT", value.of),
             None => Ok(own::r#struct().call(exprs(values))),
         };
@@ -294,7 +294,7 @@ fn extreme(call: &Call, values: Vec<Value>) -> Result<Expr> {
             let packed = exprs(values).into_iter().map(|it| call.to("PACK", [it]));
             call.to("UNPACK", [function.call(packed.collect::<Result<_>>()?)])
         }
-        Type::Json | Type::Array => Ok(exprs(call.comparable(values)?).remove(0)),
+        Type::Json | Type::Jsonb | Type::Array => Ok(exprs(call.comparable(values)?).remove(0)),
         _ => Ok(function.call(exprs(values))),
     }
 }

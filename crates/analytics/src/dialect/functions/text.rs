@@ -140,13 +140,13 @@ fn digest(call: &Call, values: Vec<Value>) -> Result<Expr> {
 
 fn as_text(call: &Call, value: Value) -> Result<Expr> {
     match value.of {
-        Type::Mixed => Err(advice::no_overload(call.name, &[value])),
+        Type::Mixed if !call.is_blend(&value) => Err(advice::no_overload(call.name, &[value])),
         _ => Ok(call.cast(value, &Type::Text.data_type(), Mode::Implicit)?.expr),
     }
 }
 
 fn joined(call: &Call, values: Vec<Value>) -> Result<Expr> {
-    if values.iter().any(|it| matches!(it.of, Type::Json | Type::Array)) {
+    if values.iter().any(|it| matches!(it.of, Type::Json | Type::Jsonb | Type::Array)) {
         return Err(advice::no_overload("||", &values));
     }
     call.to("||", values.into_iter().map(|it| as_text(call, it)).collect::<Result<Vec<_>>>()?)

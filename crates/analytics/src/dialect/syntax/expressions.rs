@@ -336,7 +336,7 @@ impl Lowering<'_> {
                 return Ok(call("PRECISION", [value, number(digits)]));
             }
             JSON => Type::Json,
-            JSONB => return Ok(call("JSONB", [to_type(value, Type::Json, &[])])),
+            JSONB => Type::Jsonb,
             Char(_) | Character(_) => return Err(refusal("the type char")),
             other => {
                 return Err(refusal(&format!("the type {}", other.to_string().to_lowercase())));

@@ -223,7 +223,7 @@ fn group_keys(item: &mut Expr) -> Vec<&mut Expr> {
 /// Applies PostgreSQL's rules for a name that is an alias. Alone in `ORDER BY` or `DISTINCT ON` it
 /// means the alias. Anywhere else it means a table's column, if there is one.
 pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
-    let SetExpr::Select(select) = &mut *query.body else { return };
+    let SetExpr::Select(select) = &mut *query.body else { return hide_in_arms(&mut query.body) };
     let mut keys: Vec<&mut Expr> = match &mut query.order_by {
         Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => {
             keys.iter_mut().map(|it| &mut it.expr).collect()
@@ -303,6 +303,16 @@ pub fn hide_aliases(query: &mut Query, is_outermost: bool) {
         let alias = TableAlias { columns: pairs.map(column).collect(), ..table_alias(NAMED) };
         let inner = std::mem::replace(query, query_of(no_rows()));
         *query.body = all_of(derived(SetExpr::Query(inner.into()), Some(alias)));
+    }
+}
+
+/// Each select of a set operation is as a query inside another.
+fn hide_in_arms(body: &mut SetExpr) {
+    let SetExpr::SetOperation { left, right, .. } = body else { return };
+    for arm in [left, right] {
+        let mut own = query_of(std::mem::replace(arm, no_rows()));
+        hide_aliases(&mut own, false);
+        *arm = own.body;
     }
 }
 

@@ -107,7 +107,7 @@ async fn the_exceptions_to_postgresql_are_those_of_the_manual() {
         ("SELECT id FROM jobs WHERE done", json!([[1], [3]])),
         ("SELECT id FROM jobs WHERE done AND done = true AND done IS TRUE", json!([[1]])),
         ("SELECT (5 / 2.0)::text, coalesce(1, 0.25)::text", json!([["2.5", "1.00"]])),
-        ("SELECT 1 UNION SELECT 'a' ORDER BY 1", json!([["1"], ["a"]])),
+        ("SELECT 1 UNION SELECT 'a' ORDER BY 1", json!([[1], ["a"]])),
         ("SELECT id FROM jobs WHERE opened <> '' AND opened::date < '2026-02-01'", json!([[1]])),
         ("SELECT interval '1 day' - interval '90 minutes'", json!([["1 day -01:30:00"]])),
         ("SELECT value FROM generate_series(1, 2)", json!([[1], [2]])),

@@ -66,6 +66,8 @@ cases! {
     wrong_feed_with_a_computed_bound_is_not_checked,
     wrong_feed_with_any_other_bound_is_not_checked,
     wrong_feed_with_its_bound_in_a_subquery_keeps_rows_of_a_replaced_table,
+    wrong_grafana_lists_no_tables,
+    wrong_grafanas_pickers_are_empty,
     wrong_iceberg_files_lack_columns,
     wrong_iceberg_join_with_a_new_table_sees_half_a_transaction,
     wrong_iceberg_lacks_a_database_that_waits_for_its_name,
