@@ -158,7 +158,8 @@ fn a_store_that_is_put_back_or_emptied_stops_the_lake_and_no_snapshot_changes() 
     };
     let kept = snapshot();
     cluster.back_up(&["store"]).unwrap();
-    client.publish("field", 2, "ALTER TABLE jobs ADD cost DEFAULT 5").unwrap();
+    // With a default, the sweep would give the idle databases a record to lose.
+    client.publish("field", 2, "ALTER TABLE jobs ADD cost").unwrap();
     run(&client, "acme", "UPDATE jobs SET title = 'new' WHERE id = 2");
     client.create("born", "us-east", Some("field")).unwrap();
     let (moment, lost) = (now(), snapshot());
