@@ -68,8 +68,9 @@ pub const LOGGED_SCHEMA: Format = Format::new(b"TWSC", 1).after_bare(model::sche
 pub const DUCKDB_TYPES: Format = Format::new(b"TWPG", 2).after(lake::duckdb_types);
 /// `postgres/APP/N`: `Catalogued` in `analytics/src/postgres/noted.rs`.
 pub const CATALOGUED_TYPES: Format = Format::new(b"TWPC", 2).after(lake::catalogued_types);
-/// `postgres/APP/N-results`: `Note` in `analytics/src/postgres/results.rs`.
-pub const SEEN_TYPES: Format = Format::new(b"TWPR", 2).after(lake::seen_types);
+/// `postgres/APP/N-results`: `Note` in `analytics/src/postgres/results.rs`. An earlier one has no
+/// types, and counts as none.
+pub const SEEN_TYPES: Format = Format::new(b"TWPR", 3);
 
 // Iceberg publications. They are deleted after an hour, so no earlier format is read.
 

@@ -206,6 +206,11 @@ mod tests {
     }
 
     #[test]
+    fn golden_bytes_keep_their_meaning() {
+        tidewater_golden::stored::<Note>("seen-types", Note::FORMAT);
+    }
+
+    #[test]
     fn old_types_count_long_after_another_client_has_seen_the_new() {
         let mut note = Note::default();
         sight(&[("price", Some(Bigint))]).add_to(&mut note);

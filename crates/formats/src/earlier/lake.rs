@@ -62,8 +62,6 @@ frozen! {
     }
 
     enum Listed { Boolean, Bigint, Double, Text, Bytea }
-    struct Seen { columns: u32, moment: Moment, at: Time }
-    enum Moment { Snapshot(u64), Time(Time), Record { lsn: u64, db: Option<u64> } }
 }
 
 /// It is `length + 2³² × (CRC-32 + 1)`. Up to 0.2.0 it is the length alone.
@@ -98,5 +96,4 @@ objects! {
     part: StoredPart;
     duckdb_types: BTreeMap<String, Vec<BTreeMap<String, Listed>>>;
     catalogued_types: BTreeMap<String, BTreeMap<String, Listed>>;
-    seen_types: BTreeMap<String, Vec<Seen>>;
 }
