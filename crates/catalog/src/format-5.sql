@@ -23,4 +23,4 @@ INSERT INTO unverified SELECT 2, max(id) FROM databases HAVING max(id) > 1;
 -- When this version took over databases from an earlier one.
 CREATE TABLE updates (at INTEGER PRIMARY KEY) STRICT;
 
-INSERT INTO updates SELECT (unixepoch() + 1) * 1000000 FROM unverified;
+INSERT INTO updates SELECT CAST(unixepoch('subsec') * 1000000 AS INTEGER) FROM unverified;

@@ -336,5 +336,6 @@ pub fn collect(
     let writer = if planted("forget-the-writer") { version } else { writer };
     let is_empty = changes.0.is_empty() && delta.patches().next().is_none();
     let changes = changes.with_used_keys(host.capture.borrow_mut().used_key.take().as_slice());
+    let own_schema = own_schema.filter(|_| !planted("log-no-own-schema"));
     Ok((!is_empty).then_some(Commit { delta, changes, own_schema, version, writer }))
 }

@@ -66,6 +66,8 @@ pub enum Compare {
     Mend(Mends),
     /// Replies `Done`.
     End,
+    /// Replies `Done`. A comparison that is silent for a minute ends.
+    GoOn,
 }
 
 /// What would have made the lake agree with the home when a comparison began.

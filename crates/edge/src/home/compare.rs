@@ -22,6 +22,10 @@ impl Home<'_> {
                 self.leader.comparisons.end(id);
                 self.env.reply(call.id, Ok(GroupReply::Done));
             }
+            Compare::GoOn => {
+                self.leader.comparisons.get(id, self.env.now.steady);
+                self.env.reply(call.id, Ok(GroupReply::Done));
+            }
             _ if !self.is_trusted() || self.leader.rifts.rift(self.replica).is_some() => {
                 let message = "its group is not known to share the lake's history: see \
                                `tidewater status`";

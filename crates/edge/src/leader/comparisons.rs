@@ -16,7 +16,7 @@ use tidewater_model::{DbId, Position, Version};
 
 const AT_ONCE: usize = 32;
 /// One whose lake node has been silent for this long is dropped.
-const PATIENCE: Duration = Duration::from_secs(600);
+const PATIENCE: Duration = Duration::from_secs(60);
 /// A comparison that would have to keep more changes than this can mend nothing more.
 const MOST_KEPT_BYTES: usize = 32 << 20;
 

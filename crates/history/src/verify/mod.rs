@@ -13,8 +13,9 @@ use axum::Json;
 use axum::extract::State;
 use findings::{Findings, Report};
 use serde::Deserialize;
+use std::convert::Infallible;
 use std::time::Duration;
-use tidewater_control::{Body, Segments};
+use tidewater_control::{Body, Control, Segments};
 use tidewater_lake::Database;
 use tidewater_model::home::{DatabaseInfo, GroupReply};
 use tidewater_model::mend::{Compare, ComparisonId, Mend, Mended, Mends};
@@ -27,6 +28,7 @@ const TRIES: (usize, Duration) = (4, Duration::from_millis(250));
 const TRIES_THAT_MEND: usize = 256;
 /// How many times the lake is waited for, a few seconds each, to have the record that is compared.
 const WAITS_FOR_THE_LAKE: usize = 6;
+const GO_ON_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -51,6 +53,14 @@ struct Loan {
 }
 
 impl Loan {
+    /// A large database takes longer to read than the home waits.
+    async fn keep(self, control: &Control) -> Infallible {
+        loop {
+            tokio::time::sleep(GO_ON_EVERY).await;
+            _ = control.mend(self.group, Mend::Compare(self.id, Compare::GoOn)).await;
+        }
+    }
+
     fn call(self, shared: &Shared, step: Compare) -> Result<GroupReply> {
         wait(shared.control.mend(self.group, Mend::Compare(self.id, step)))
     }
@@ -78,7 +88,10 @@ impl History {
                 Ok((report, outcome))
             };
             let outcome;
-            (report, outcome) = self.on_tool_thread(work).await?;
+            (report, outcome) = tokio::select! {
+                done = self.on_tool_thread(work) => done?,
+                never = loan.keep(&self.0.control) => match never {},
+            };
             spent += if report.mended_to == before { TRIES_THAT_MEND / TRIES.0 } else { 1 };
             match outcome {
                 Ok(()) => return Ok(report),

@@ -1,4 +1,4 @@
-//! `tidewater db verify`. A planted bug, which logs what a savepoint rolled back, makes the lake differ.
+//! `tidewater db verify`. Planted bugs make the lake differ.
 
 use crate::support::*;
 use serde_json::{Value, json};
@@ -7,10 +7,11 @@ use tidewater_dev::{Client, Cluster};
 
 const SCHEMA: &str = "CREATE TABLE jobs (id INTEGER PRIMARY KEY AUTOINCREMENT, note TEXT);
                       CREATE TABLE tags (name TEXT PRIMARY KEY, uses INT) WITHOUT ROWID";
+const LOGS_ROLLED_BACK_ROWS: &str = "capture-keeps-rolled-back-rows";
 const JOBS: &str = "SELECT id, note FROM jobs ORDER BY id";
 
-fn with_the_bug() -> (Cluster, Client) {
-    let plant = [("TIDEWATER_PLANT", "capture-keeps-rolled-back-rows")];
+fn with_a_bug(name: &str) -> (Cluster, Client) {
+    let plant = [("TIDEWATER_PLANT", name)];
     let mut cluster =
         Cluster::prepare(PROGRAM, &["--regions", "2", "--latency", "0"], &plant).unwrap();
     cluster.start_again().unwrap();
@@ -37,7 +38,7 @@ fn counts(report: &Value) -> Value {
 
 #[test]
 fn verify_finds_the_rows_that_differ_and_mends_them_from_then_on() {
-    let (cluster, client) = with_the_bug();
+    let (cluster, client) = with_a_bug(LOGS_ROLLED_BACK_ROWS);
     client.create("sound", REGIONS[0], None).unwrap();
     let own = "CREATE VIRTUAL TABLE doc USING fts5(body); INSERT INTO doc VALUES ('red kite');
                CREATE TABLE t (a, b); INSERT INTO t VALUES (1, 2); ALTER TABLE t DROP COLUMN b;
@@ -71,7 +72,7 @@ fn verify_finds_the_rows_that_differ_and_mends_them_from_then_on() {
 /// Its pages take several calls, and so do its mends.
 #[test]
 fn a_large_database_is_mended_while_it_is_written_and_no_write_is_undone() {
-    let (_cluster, client) = with_the_bug();
+    let (_cluster, client) = with_a_bug(LOGS_ROLLED_BACK_ROWS);
     let fill = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6000)
                 INSERT INTO jobs SELECT i, hex(randomblob(500)) FROM n";
     client.sql("acme", fill).unwrap();
@@ -92,5 +93,16 @@ fn a_large_database_is_mended_while_it_is_written_and_no_write_is_undone() {
     let notes =
         "SELECT length(note), count(*) FROM jobs WHERE note <> 'wrong' GROUP BY 1 ORDER BY 1";
     assert_eq!(query_now(&client, "field", notes), client.sql("acme", notes).unwrap());
+    assert_eq!(verify(&client, false)["agrees"], true);
+}
+
+#[test]
+fn a_change_of_schema_that_the_lake_missed_is_mended() {
+    let (_cluster, client) = with_a_bug("log-no-own-schema");
+    client.script("acme", "CREATE TABLE own (a, b); INSERT INTO own VALUES (1, 'x')").unwrap();
+    let found = verify(&client, false);
+    assert_eq!((&found["own_schema_differs"], &found["agrees"]), (&json!(true), &json!(false)));
+    assert_eq!(verify(&client, true)["mended_to"], "r3");
+    assert_eq!(rows_at(&client, "acme", &now(), "SELECT * FROM own"), json!([[1, "x"]]));
     assert_eq!(verify(&client, false)["agrees"], true);
 }
