@@ -1,16 +1,18 @@
 //! What the catalog noted when this version of Tidewater took over from an earlier one.
 
 use crate::Control;
-use tidewater_catalog::{CATALOG_CLOCK, Sql};
+use crate::databases::Entry;
+use tidewater_catalog::{CATALOG_CLOCK, Sql, json};
 use tidewater_model::{DbId, Result, Timestamp};
 
 impl Control {
     /// The id and name of the next live database that has yet to be compared with the lake.
     pub async fn next_unverified(&self, after: DbId) -> Result<Option<(DbId, String)>> {
         let sql = Sql::new(
-            "SELECT d.id, d.name FROM unverified CROSS JOIN databases d
-             ON d.id BETWEEN max(first, ?1 + 1) AND last
-             WHERE last > ?1 AND d.state = 'live' AND NOT d.hidden ORDER BY first, d.id LIMIT 1",
+            "SELECT id, name FROM databases WHERE id = (
+                SELECT (SELECT id FROM databases WHERE id BETWEEN max(first, ?1 + 1) AND last
+                    AND +state = 'live' AND NOT hidden ORDER BY id LIMIT 1) AS next
+                FROM unverified WHERE last > ?1 AND next NOTNULL ORDER BY first LIMIT 1)",
         );
         Ok(self.catalog().read(sql.bind(after), |row| (row.get(), row.get())).await?.pop())
     }
@@ -22,9 +24,26 @@ impl Control {
              WHERE first <= ?1 AND ?1 < last",
             "UPDATE unverified SET last = ?1 - 1 WHERE ?1 BETWEEN first AND last",
             "DELETE FROM unverified WHERE last = ?1 - 1 AND NOT EXISTS (SELECT 1 FROM databases
-             WHERE id BETWEEN first AND last AND state != 'deleted')",
+             WHERE id BETWEEN first AND last AND +state != 'deleted')",
         ];
         self.catalog().write(statements.map(|sql| Sql::new(sql).bind(db))).await.map(drop)
+    }
+
+    /// Gives up those of these databases that an earlier version was still loading. Returns all of
+    /// them that are copies which will never be whole.
+    pub async fn give_up_earlier_copies(&self, databases: &[DbId]) -> Result<Vec<DbId>> {
+        let loading = Entry::select(
+            "d.id IN (SELECT value FROM json_each(?)) AND d.state = 'loading'
+             AND EXISTS (SELECT 1 FROM unverified WHERE d.id BETWEEN first AND last)",
+        );
+        for copy in self.catalog().read(loading.bind(json(&databases)), Entry::read).await? {
+            self.abandon_copy(&copy).await?;
+        }
+        let given_up = Sql::new(
+            "SELECT id FROM databases WHERE id IN (SELECT value FROM json_each(?))
+             AND hidden AND state IN ('deleting', 'deleted')",
+        );
+        self.catalog().read(given_up.bind(json(&databases)), |row| row.get()).await
     }
 
     /// Records from before this time may be of a version that sent the lake no idempotency keys.

@@ -77,6 +77,8 @@ pub enum GroupNews {
     Reseeding,
     /// From the lake itself: that ended at this time.
     Reseeded(Timestamp),
+    /// From the lake itself: this database is a copy that was given up, and its delete is to come.
+    GivenUp(DbId),
 }
 
 /// Sent once the shipment's versions, news and accepted records are in a snapshot.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tidewater_model::lineage::{ClusterId, Heard, Rift, Sender, Standing};
 use tidewater_model::planted::planted;
-use tidewater_model::{Code, GroupId, Result, SnapshotId, Timestamp};
+use tidewater_model::{Code, DbId, GroupId, Result, SnapshotId, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -25,6 +25,9 @@ pub struct Lineage {
     pub lost: Vec<(GroupId, Range<Timestamp>)>,
     /// The first skipped id of the first jump whose short page of stamps has a name of its own.
     pub short_pages_from: Option<SnapshotId>,
+    /// Unfinished copies that 0.2.0 logged as databases. Each has no live rows from that snapshot on.
+    #[serde(default)]
+    pub given_up: BTreeMap<DbId, SnapshotId>,
 }
 
 impl Lineage {
@@ -137,6 +140,11 @@ impl Head {
     pub fn losses_of(&self, group: GroupId) -> impl Iterator<Item = &Range<Timestamp>> {
         let lost = self.lineage.iter().flat_map(|lineage| &lineage.lost);
         lost.filter(move |(of, _)| *of == group).map(|(_, times)| times)
+    }
+
+    pub fn given_up_by(&self, snapshot: SnapshotId) -> impl Iterator<Item = DbId> {
+        let all = self.lineage.iter().flat_map(|lineage| &lineage.given_up);
+        all.filter(move |(_, since)| **since <= snapshot).map(|(db, _)| *db)
     }
 
     /// The groups that are fenced, and not yet retired.

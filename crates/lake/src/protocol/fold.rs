@@ -251,6 +251,9 @@ impl Draft {
                 // Whatever the clocks say, what the group ships from now on comes after its loss.
                 self.stamp.time = self.stamp.time.max(end);
             }
+            (GroupNews::GivenUp(db), ..) => {
+                Arc::make_mut(lineage).given_up.entry(db).or_insert(self.head.snapshot);
+            }
             _ => {}
         }
     }

@@ -154,7 +154,7 @@ impl Lake {
     /// The ids and names of the app's databases in a scan's range that exist at its cut, in order.
     pub async fn databases_in(&self, scan: &Scan) -> Result<Vec<(DbId, String)>> {
         let target = &Target { lane: Lane::Created, rows: Rows::Live, ..scan.want().target };
-        let deleted = |head: Arc<Head>| async move { deleted(&self.objects, &head, target).await };
+        let deleted = |head: Arc<Head>| async move { ended(&self.objects, &head, target).await };
         let deleted = self.objects.planned(scan.cut.snapshot, deleted).await?;
         let want = Want::new(target.clone(), &[Envelope::DbName, Envelope::App], Values::NONE);
         let (mut batches, mut found) = (read(self.objects.clone(), want), Vec::new());
@@ -236,9 +236,16 @@ async fn plan(
         return Ok((target.plan(objects, head).await?, None));
     }
     let (sources, deleted) =
-        futures::try_join!(target.plan(objects, head), deleted(objects, head, target))?;
+        futures::try_join!(target.plan(objects, head), ended(objects, head, target))?;
     let ended = move |db, _| deleted.contains(&db);
     Ok((sources, Some(Arc::new(ended))))
+}
+
+/// Those that have no live rows at a target's cut.
+async fn ended(objects: &Arc<Objects>, head: &Head, of: &Target) -> Outcome<FxHashSet<DbId>> {
+    let mut ended = deleted(objects, head, of).await?;
+    ended.extend(head.given_up_by(of.cut.snapshot));
+    Ok(ended)
 }
 
 /// The databases in a target's range that were deleted by its cut.

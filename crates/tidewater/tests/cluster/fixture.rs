@@ -322,8 +322,7 @@ fn an_upgrade_from_0_2_0_on_an_old_store_resumes_with_the_newest() {
 }
 
 /// In this fixture every node was killed while `acme` was being forked as `copy`.
-///
-/// An open bug: 0.2.0 logged a copy as any other database, so the lake can't tell that it isn't whole.
+/// 0.2.0 logged a copy as any other database.
 #[test]
 fn analysts_never_see_a_fork_that_0_2_0_left_half_loaded() {
     let options = [&["--regions", "1"], &OPTIONS[2..]].concat();
@@ -336,9 +335,7 @@ fn analysts_never_see_a_fork_that_0_2_0_left_half_loaded() {
         (query_now(&client, "field", names) == json!([["acme"]])).then_some(())
     });
     let then = client.patiently(|it| it.query("field", names, upgraded_at.clone())).unwrap();
-    crate::open_bug::fails_with("analysts see half a fork", || {
-        assert_eq!(then["rows"], json!([["acme"]]), "analysts see half a fork");
-    });
+    assert_eq!(then["rows"], json!([["acme"]]), "analysts see half a fork");
 }
 
 /// In this fixture the lake has row 1 of `acme`, and only eu-west, which was written off, has row 2.
