@@ -1,6 +1,6 @@
 //! Clusters that released versions wrote, which every later version must open whole.
 //!
-//! A release adds its own with `cargo test --test cluster write_fixture -- --ignored`. A fixture is
+//! Each version adds its own with `cargo test --test cluster write_fixture -- --ignored`. A fixture is
 //! never written again: if one stops opening, the new version needs a migration.
 
 use crate::support::*;
@@ -98,6 +98,33 @@ fn every_released_version_s_data_opens_whole() {
         cluster.start_again().unwrap();
         check(&cluster);
         printed(&cluster, &["db", "verify", "--all"]);
+    }
+}
+
+/// In this fixture 68 of 70 versions are retired, and so packed, and `asleep` was last used at the first.
+/// With the lake cut off, `awake` took a write that was spooled, one that was logged in chunks, and one
+/// with a key. Then every node was killed.
+#[test]
+fn what_a_killed_0_3_1_left_in_its_log_spool_and_ledger_opens_whole() {
+    let keys = ["--lakes", "1", "--set", "edge.idempotency_key_seconds=4000000000"];
+    let options = [&["--regions", "1"], &OPTIONS[2..], &keys].concat();
+    let mut cluster = Cluster::prepare(PROGRAM, &options, &[]).unwrap();
+    tar(cluster.dir(), "-xzf", &folder().join("killed/0.3.1.tar.gz"), &[]);
+    let (jobs, own) = ("SELECT id, length(note), cost FROM jobs", "SELECT k FROM own");
+    for _ in 0..2 {
+        cluster.start_again().unwrap();
+        let client = cluster.client();
+        let sql = |db, sql| client.patiently(|it| it.sql(db, sql)).unwrap();
+        assert_eq!(sql("asleep", "SELECT cost, n FROM jobs, latest"), json!([[7, 70]]));
+        assert_eq!(sql("awake", jobs), json!([[1, 5, 7], [2, 700_000, 8]]));
+        let again = "INSERT INTO own VALUES ('once') RETURNING rowid";
+        let keyed = client.with_header("Idempotency-Key", "k");
+        assert_eq!(keyed.patiently(|it| it.sql("awake", again)).unwrap(), json!([[2]]));
+        assert_eq!(sql("awake", own), json!([["spooled"], ["once"]]));
+        for read in [jobs, own] {
+            assert_eq!(rows_at(&client, "awake", &now(), read), sql("awake", read));
+        }
+        cluster.stop();
     }
 }
 
