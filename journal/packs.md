@@ -70,6 +70,7 @@ each. 0.2.0's figures were 0.51 s and 296 bytes.
 - **Images keep 0.2.0's slots,** with a checksum for each page. One checksum for a block would lose it when each
   member has a different page of it damaged. It also means that an old file *is* a run of images. So the
   migration is the cleaner, a start waits for none of it, and a kill in the middle is a kill in a checkpoint.
+  That kept branches in serving code, so such files are [now converted at the start](encodings.md#old-data).
 - **An edit is skipped if its page is sound and as new.** That one rule covers a lent page that is ahead, an old
   file that is ahead of its checkpoint, and a view that loads while a checkpoint writes. It replaced the rule
   that a replica must *settle* before it checkpoints, scrubs or lends.

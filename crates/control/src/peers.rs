@@ -165,3 +165,8 @@ impl Control {
         self.call_peer(driver, PeerCall::Troubles, ANSWER_TIME).await.unwrap_or_default().troubles
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::message::<PeerCall>("control-call");
+}

@@ -35,6 +35,7 @@ fn messages() {
     message::<NodeCall>("node-call");
     message::<tidewater_model::Result<NodeStatus>>("node-status");
     message::<crate::PeerMessage>("edge");
+    message::<tidewater_model::sql::PastRequest>("past");
     message::<Shipment>("shipment");
     message::<Receipt>("receipt");
 }

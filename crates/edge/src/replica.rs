@@ -459,3 +459,22 @@ impl Replica {
         GroupKey { id: self.id, generation: self.generation }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_item_or_a_format_of_a_newer_version_is_an_error() {
+        let unknown_item = entry::join(Timestamp(1), &[120]);
+        let unknown_format = Bytes::from([&[120], &unknown_item[1..]].concat());
+        for (data, advice) in
+            [(unknown_item, "newer version"), (unknown_format, "update this node")]
+        {
+            let (buffer, packs) = (Buffer::new(Vec::new()), Packs::empty("here".into(), 1));
+            let mut replica = Replica::new(GroupId(2), 1, 0, State::default(), buffer, packs);
+            let error = replica.apply(LogId { index: 1, ..LogId::default() }, &data).unwrap_err();
+            assert!(error.to_string().contains(advice), "{error}");
+        }
+    }
+}

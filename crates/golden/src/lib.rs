@@ -7,7 +7,8 @@
 //! name changed in the JSON.
 //!
 //! `TIDEWATER_ADD_SAMPLES=1 cargo test --workspace --lib golden` adds lines for whatever has none. Run it
-//! for a format's new version, and before a version of Tidewater comes out. Lines are never removed.
+//! for a format's new version, and before a version of Tidewater comes out. A line goes only when its
+//! version is no longer read.
 
 mod meaning;
 mod sampler;

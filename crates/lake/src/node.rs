@@ -330,4 +330,5 @@ impl Lake {
 fn golden_bytes_keep_their_meaning() {
     tidewater_golden::message::<Call>("lake-call");
     tidewater_golden::message::<crate::protocol::Bulletin>("lake-bulletin");
+    tidewater_golden::message::<crate::canvass::Word>("lake-word");
 }

@@ -117,3 +117,8 @@ impl PhysicalExtensionCodec for ScanCodec {
         }
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::message::<Task>("query-task");
+}

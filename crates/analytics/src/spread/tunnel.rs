@@ -116,3 +116,8 @@ impl Tunnels {
         }
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::message::<TunnelMessage>("query-tunnel");
+}

@@ -4,7 +4,7 @@
 //! have chains. Slots are copied as they are. A crash of 0.2.0 may have left pages torn or ahead of its
 //! checkpoint: the log since mends the first and skips the second.
 
-use crate::files::{Failure, remove_others};
+use crate::files::Failure;
 use crate::packs::{BLOCK_PAGES, Head, Index, NO_PACK, Packs, Place, SLOT_BYTES};
 use crate::pages::{FileId, Stored};
 use std::{io, sync::Arc};
@@ -48,31 +48,37 @@ fn blocks_from(packs: &Packs, file: FileId) -> impl Iterator<Item = (FileId, u32
     std::iter::successors(packs.block_from(file, 0), next)
 }
 
-fn blocks_of(packs: &Packs, file: FileId) -> impl Iterator<Item = Head> {
-    blocks_from(packs, file).take_while(move |it| it.0 == file).map(|(_, _, head)| head)
+/// One file's blocks that are still loose.
+fn blocks_of(packs: &Packs, file: FileId) -> Vec<(u32, Head)> {
+    let all = blocks_from(packs, file).take_while(|it| it.0 == file);
+    all.filter(|it| is_loose(&it.2)).map(|(_, block, head)| (block, head)).collect()
 }
 
-/// Copies whole files into packs up to `bytes` but at least one.
+fn offset(block: u32) -> u64 {
+    HEADER_BYTES as u64 + u64::from(block * BLOCK_PAGES) * SLOT_BYTES as u64
+}
+
+/// Copies about this many bytes into packs, and at least one block. It takes a file from its end, so
+/// that the file can shrink, and the disk needs no room for a second copy of it.
 pub fn pack_some(
     disk: &dyn Disk,
     packs: &Arc<Packs>,
     pack_bytes: u64,
     bytes: u64,
 ) -> Result<(), Failure> {
-    let (mut writer, mut copied) = (packs.writer(disk, pack_bytes), 0);
-    let mut open: Option<(FileId, Option<Box<dyn File>>)> = None;
-    for (file, block, head) in blocks_from(packs, FileId::default()).filter(|it| is_loose(&it.2)) {
-        if open.as_ref().is_none_or(|(last, _)| *last != file) {
-            let size: u64 = blocks_of(packs, file).map(|head| head.image_bytes()).sum();
-            if copied > 0 && copied + size > bytes {
-                break;
-            }
-            open = Some((file, damage::unless_lost(disk.open(&path(&packs.folder, file)))?));
+    let (mut writer, mut copied, mut file) = (packs.writer(disk, pack_bytes), 0, FileId::default());
+    while copied <= bytes
+        && let Some((next, ..)) = blocks_from(packs, file).find(|it| is_loose(&it.2))
+    {
+        file = next;
+        let opened = damage::unless_lost(disk.open(&path(&packs.folder, file)))?;
+        let blocks = blocks_of(packs, file);
+        let fitting = 1 + (bytes - copied) as usize / (BLOCK_PAGES as usize * SLOT_BYTES);
+        for &(block, head) in &blocks[blocks.len().saturating_sub(fitting)..] {
+            writer.replace_image(file, block, head, &image(opened.as_deref(), block, &head)?);
+            writer.commit()?;
+            copied += head.image_bytes();
         }
-        let slots = image(open.as_ref().and_then(|it| it.1.as_deref()), block, &head)?;
-        writer.replace_image(file, block, head, &slots);
-        writer.commit()?;
-        copied += slots.len() as u64;
     }
     Ok(())
 }
@@ -83,8 +89,7 @@ fn image(file: Option<&dyn File>, block: u32, head: &Head) -> io::Result<Vec<u8>
     if let Some(file) = file
         && !is_outdated(file, head.image)?
     {
-        let offset = HEADER_BYTES as u64 + u64::from(block * BLOCK_PAGES) * SLOT_BYTES as u64;
-        damage::read_around(file, &mut slots, offset)?;
+        damage::read_around(file, &mut slots, offset(block))?;
     }
     Ok(slots)
 }
@@ -99,12 +104,25 @@ fn is_outdated(file: &dyn File, image: Place) -> io::Result<bool> {
     Ok(revision.is_some_and(|revision| revision < image.offset.into()))
 }
 
-/// The stored checkpoint must have the index as it is.
+/// Deletes or shortens the files to what is still loose. The stored checkpoint must have the index as it is.
 pub fn remove_unused(disk: &dyn Disk, packs: &Packs) -> io::Result<()> {
     let parse = |name: &str| {
         let (db, born) = name.split_once('-')?;
         Some(FileId { db: DbId(db.parse().ok()?), born: born.parse().ok()? })
     };
-    let is_needed = |file| blocks_of(packs, file).any(|head| is_loose(&head));
-    remove_others(disk, &format!("{}/pages", packs.folder), |it| parse(it).is_some_and(is_needed))
+    let folder = format!("{}/pages", packs.folder);
+    for name in disk.list(&folder)? {
+        let path = format!("{folder}/{name}");
+        let Some((block, head)) = parse(&name).and_then(|file| blocks_of(packs, file).pop()) else {
+            disk.remove(&path)?;
+            continue;
+        };
+        let end = offset(block) + head.image_bytes();
+        if let Some(file) = damage::unless_lost(disk.open(&path))?
+            && file.size()? > end
+        {
+            file.set_size(end)?;
+        }
+    }
+    Ok(())
 }

@@ -1,6 +1,6 @@
 //! Converts a group's folder that 0.3.1 or earlier left, once, before the node serves.
 //!
-//! Each step ends with a checkpoint, and deletes only what that no longer needs. So after a kill the
+//! Each step ends with a checkpoint, and the next deletes only what that no longer needs. So after a kill the
 //! next start goes on from the last one. The first already makes earlier versions refuse the folder.
 //!
 //! Spool files and the shared log are left as they are. They are soon gone, and until then
@@ -24,7 +24,7 @@ use tidewater_model::GroupId;
 use tidewater_replication::disk::damage;
 use tidewater_replication::{Base, Disk};
 
-/// A step fills this many packs at most, or half of the disk's free space, or else takes one database.
+/// A step fills about this many packs, or half of the disk's free space.
 const STEP_PACKS: u64 = 16;
 
 /// It leaves a checkpoint that it can't read for [`checkpoint::load_all`] to deal with.
@@ -80,12 +80,11 @@ fn step(disk: &dyn Disk, mut replica: Replica, base: Base, config: &Config) -> R
     let packs = replica.pages.packs.clone();
     // The last process may have stopped between replacing the checkpoint and syncing its name.
     disk.sync_folder(&format!("groups/{}", replica.id))?;
-    // A step that was cut short may have left the disk full.
+    // This frees what the last step copied, or what it wrote in vain.
     packs.remove_unused(disk)?;
     loose::remove_unused(disk, &packs)?;
     let bytes = (STEP_PACKS * config.pack_bytes()).min(disk.free_bytes()? / 2);
     loose::pack_some(disk, &packs, config.pack_bytes(), bytes)?;
     let ledger = replica.saving.ledger().map_or(config.raft.seed, |last| last.id.wrapping_add(1));
-    replica.store_whole(disk, base, ledger)?;
-    Ok(loose::remove_unused(disk, &packs)?)
+    replica.store_whole(disk, base, ledger)
 }

@@ -9,8 +9,8 @@ use tidewater_model::{DbId, NodeId, Position, Timestamp, Version};
 use tidewater_replication::SimDisk;
 
 const GROUP: GroupId = GroupId(2);
-const DATABASES: u64 = 5;
-const PAGES: u32 = 70;
+const DATABASES: u64 = 2;
+const PAGES: u32 = 300;
 
 fn database(db: DbId) -> Database {
     let identity = Identity {
@@ -31,7 +31,7 @@ fn slots_of(db: DbId) -> Vec<u8> {
     (0..PAGES as usize * SLOT_BYTES).map(|at| (at as u64 % 251 + db.0) as u8).collect()
 }
 
-/// A group whose databases are all in loose files, on a disk that has no room for a second copy.
+/// A group whose databases are all in loose files, on a disk that has no room for a second copy of one.
 fn unconverted() -> SimDisk {
     let (disk, folder) = (SimDisk::default(), replica::folder(GROUP, 1));
     let databases = (1..=DATABASES).map(|db| (DbId(db), database(DbId(db)))).collect();
@@ -43,21 +43,24 @@ fn unconverted() -> SimDisk {
     let packs = Packs::new(folder.into(), loose::index(state.files()), Vec::new(), 1);
     let mut replica = Replica::new(GROUP, 1, 0, state, Buffer::new(Vec::new()), packs);
     assert!(replica.store_whole(&disk, Base::default(), 1).is_ok());
-    disk.set_capacity(Some(disk.used_bytes() * 3 / 2));
+    disk.set_capacity(Some(disk.used_bytes() * 4 / 3));
     disk
 }
 
-fn loose_files(disk: &SimDisk) -> usize {
-    disk.list(&format!("{}/pages", replica::folder(GROUP, 1))).unwrap().len()
+fn loose_bytes(disk: &SimDisk) -> u64 {
+    let folder = format!("{}/pages", replica::folder(GROUP, 1));
+    let size = |name: &String| disk.open(&format!("{folder}/{name}")).unwrap().size().unwrap();
+    disk.list(&folder).unwrap().iter().map(size).sum()
 }
 
 fn assert_converted(disk: &SimDisk) {
     let (replica, _) = checkpoint::load(disk, GROUP, 0).unwrap().unwrap();
-    assert_eq!((loose_files(disk), replica.state.databases.len() as u64), (0, DATABASES));
+    assert_eq!((loose_bytes(disk), replica.state.databases.len() as u64), (0, DATABASES));
     let mut source = Source::new(Reach::Disk(disk), replica.pages.packs.clone());
     for (db, stored) in replica.state.files() {
+        let blocks = (0..PAGES).step_by(64).map(|start| start..PAGES.min(start + 64));
         let read = |numbers| source.slots(stored.file(db), numbers).unwrap().into_bytes();
-        assert!([0..64, 64..PAGES].map(read).concat() == slots_of(db), "database {db}");
+        assert!(blocks.map(read).collect::<Vec<_>>().concat() == slots_of(db), "database {db}");
     }
 }
 
@@ -69,13 +72,13 @@ fn a_conversion_of_several_steps_goes_on_after_a_stop_at_any_point() {
         for is_kill in [false, true] {
             let (disk, mut random) = (unconverted(), StdRng::seed_from_u64(operations.into()));
             disk.fail_after(operations);
-            was_done &= convert_all(&disk, &config(1)).is_ok() && loose_files(&disk) == 0;
+            was_done &= convert_all(&disk, &config(1)).is_ok();
             if is_kill {
                 disk.mend()
             } else {
                 _ = disk.crash(&mut random)
             }
-            left.insert(loose_files(&disk));
+            left.insert(loose_bytes(&disk));
             convert_all(&disk, &config(2)).unwrap();
             assert_converted(&disk);
             disk.crash(&mut random);

@@ -82,7 +82,7 @@ fn unconverted_store(disk: &dyn Disk, stored: Stored, bytes: &[u8]) -> PageStore
 }
 
 fn convert(disk: &dyn Disk, store: &PageStore) {
-    assert!(loose::pack_some(disk, &store.packs, 32 << 10, 0).is_ok());
+    assert!(loose::pack_some(disk, &store.packs, 32 << 10, 1 << 30).is_ok());
     loose::remove_unused(disk, &store.packs).unwrap();
 }
 

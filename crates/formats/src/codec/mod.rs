@@ -5,6 +5,7 @@
 //!
 //! - **A new field goes last,** with `#[serde(default)]`. That default is what older data reads as,
 //!   and an older reader skips the field.
+//! - `skip_serializing_if` leaves a field out and keeps the others' numbers.
 //! - **A new variant goes last.** An older reader reports an error for it.
 //! - Nothing is reordered, removed or retyped, except that an integer may widen. Names are free.
 //! - Tuples and tuple variants can't grow.

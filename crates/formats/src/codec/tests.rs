@@ -38,6 +38,19 @@ fn an_older_reader_skips_a_new_field_and_a_newer_one_does_without() {
 }
 
 #[test]
+fn a_field_that_is_left_out_keeps_its_number() {
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Sparse {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        first: Option<u8>,
+        second: u8,
+    }
+    let sparse = Sparse { first: None, second: 7 };
+    assert_eq!(encode(&sparse), b"\x81\x01\x07");
+    assert_eq!(decode::<Sparse>(&encode(&sparse)).unwrap(), sparse);
+}
+
+#[test]
 fn a_series_reports_an_unknown_variant_and_a_value_that_is_cut_short() {
     let bytes = [encode(&Newer::Halt), encode(&newer(BTreeMap::new()))].concat();
     let read = |bytes| series::<Older>(bytes).collect::<Result<Vec<_>, _>>();

@@ -236,3 +236,8 @@ impl Audit {
         Ok(())
     }
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::message::<Call>("audit");
+}

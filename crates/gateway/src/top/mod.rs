@@ -175,3 +175,8 @@ fn row(key: &str, name: &str, sums: &Sums) -> Value {
     row[key] = name.into();
     row
 }
+
+#[test]
+fn golden_bytes_keep_their_meaning() {
+    tidewater_golden::message::<Tables>("top");
+}

@@ -1,7 +1,8 @@
 //! Clusters that released versions wrote, which every later version must open whole.
 //!
 //! Each version adds its own with `cargo test --test cluster write_fixture -- --ignored`. A fixture is
-//! never written again: if one stops opening, the new version needs a migration.
+//! never written again: if one stops opening, the new version needs a migration. Each version also
+//! adds golden bytes, as `crates/golden/src/lib.rs` says.
 
 use crate::support::*;
 use serde_json::{Value, json};
