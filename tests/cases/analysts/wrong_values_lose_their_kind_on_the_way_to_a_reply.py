@@ -21,6 +21,7 @@ ANSWERS: dict[str, object] = {
         ["NONEnone", "none"],
     ],
     f"SELECT id FROM jobs WHERE {BLEND} LIKE '1%' OR {BLEND} = 'none' ORDER BY 1": [[2], [3]],
+    f"SELECT try_cast({BLEND} AS int) + 1 FROM jobs ORDER BY id": [[10], [11], [None]],
     f"SELECT string_agg({BLEND}, ',' ORDER BY id) FROM jobs": [["9,10,none"]],
     "SELECT array_to_string(ARRAY[hours, note], '') FROM jobs WHERE id = 1": [["9x"]],
     "SELECT bit_xor(hours) OVER (ORDER BY id ROWS BETWEEN 1 FOLLOWING AND 2 FOLLOWING) FROM jobs "

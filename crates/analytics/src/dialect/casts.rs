@@ -205,9 +205,7 @@ impl Call<'_> {
             }
             (_, Type::Boolean, Type::Numeric | Type::Double) => return through(Type::Bigint),
             (expr, Type::Mixed, _)
-                if from != wanted
-                    && !json::is_extraction(&expr)
-                    && !(wanted == Type::Text && self.is_blend(&value)) =>
+                if from != wanted && !json::is_extraction(&expr) && !self.is_blend(&value) =>
             {
                 return plan_err!("{from} can't be cast{}", advice::on(from));
             }
