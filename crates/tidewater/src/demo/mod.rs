@@ -20,6 +20,10 @@ const CUSTOMERS: [&str; 12] = [
     "kestrel", "larch",
 ];
 const A_WHILE: Duration = Duration::from_millis(1500);
+/// Each write gives its job a new price. The upgrade shows older jobs once more, with their priority.
+const WRITES_AND_REPEATS: &str = "SELECT count(*), sum(changes - records) FROM (
+    SELECT count(*) AS changes, count(DISTINCT _lsn) AS records FROM history.jobs
+    GROUP BY _db, id, price) AS writes";
 const BY_STATUS: &str = "SELECT status, count(*) AS jobs, sum(price) AS total FROM jobs GROUP BY status ORDER BY status";
 
 struct Demo {
@@ -155,10 +159,9 @@ impl Demo {
         });
         expect("the query", &answer["rows"], &by_status.collect())?;
 
-        let changes =
-            self.call(|e| e.query(APP, "SELECT count(*) FROM history.jobs", at.clone()))?;
-        expect("history", &changes["rows"], &json!([[self.writes()]]))?;
-        println!("    history holds {} changes: each write exactly once", self.writes());
+        let changes = self.call(|e| e.query(APP, WRITES_AND_REPEATS, at.clone()))?;
+        expect("history", &changes["rows"], &json!([[self.writes(), 0]]))?;
+        println!("    history holds each of the {} writes exactly once", self.writes());
         Ok(())
     }
 
