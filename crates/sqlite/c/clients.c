@@ -45,6 +45,81 @@ static int twIsKeyHere(Parse *pParse, const Index *pIdx, int isUpdate, int onErr
       isUpsert || onError==OE_Update, onError==OE_Ignore || onError==OE_Replace);
 }
 
+/* `pName` is null for a constraint. An index's name is followed by the rest of its statement. */
+static void twTakeNewerKey(Parse *pParse, Index *pIdx, const Token *pName){
+  if( !IsUniqueIndex(pIdx) || !pParse->db->init.busy ) return;
+  if( pName ){
+    pIdx->twNewerKey = tidewater_is_newer_key(pName->z, sqlite3Strlen30(pName->z));
+  }else{
+    Token *pMark = &pParse->u1.cr.constraintName;
+    pIdx->twNewerKey = pMark->n && tidewater_is_newer_key(pMark->z, pMark->n);
+    if( pIdx->twNewerKey ) pMark->n = 0;
+  }
+}
+
+/* Fails the statement if several rows have the key at `regKey`, as nothing says which one it means. */
+static void twRefuseDuplicates(Parse *pParse, Index *pIdx, int iCur, int regKey){
+  Vdbe *v = pParse->pVdbe;
+  int lblSingle = sqlite3VdbeMakeLabel(pParse);
+  sqlite3VdbeAddOp4Int(v, OP_NoConflict, iCur, lblSingle, regKey, pIdx->nKeyCol);
+  sqlite3VdbeAddOp4Int(v, OP_SeekGE, iCur, lblSingle, regKey, pIdx->nKeyCol);
+  sqlite3VdbeAddOp2(v, OP_Next, iCur, sqlite3VdbeCurrentAddr(v)+2);
+  sqlite3VdbeGoto(v, lblSingle);
+  sqlite3VdbeAddOp4Int(v, OP_IdxGT, iCur, lblSingle, regKey, pIdx->nKeyCol);
+  sqlite3MultiWrite(pParse);
+  sqlite3UniqueConstraint(pParse, OE_Abort, pIdx);
+  sqlite3VdbeResolveLabel(v, lblSingle);
+}
+
+/* A REPLACE looks for duplicates before any of its keys has deleted one. */
+static void twCheckFormerKeys(Parse *pParse, Table *pTab, int iIdxCur, int regRow, int onError){
+  Index *pIdx;
+  int i;
+  if( onError!=OE_Replace ) return;
+  for(i=0, pIdx=pTab->pIndex; pIdx; pIdx=pIdx->pNext, i++){
+    int lblNone;
+    if( !twIsKeyHere(pParse, pIdx, 0, onError, 0) ) continue;
+    lblNone = sqlite3VdbeMakeLabel(pParse);
+    sqlite3TableAffinity(pParse->pVdbe, pTab, regRow+1);
+    twRefuseDuplicates(pParse, pIdx, iIdxCur+i, twCodeKey(pParse, pIdx, regRow, lblNone));
+    sqlite3VdbeResolveLabel(pParse->pVdbe, lblNone);
+  }
+}
+
+/* Comes before a key is tested, and returns what to do about a conflict. A statement changes no row
+** that its own version's keys don't single out. An insert jumps to `lblPassed` for a newer key, since
+** its own keys may yet take the row that is in the way. */
+static int twStartKeyCheck(
+  Parse *pParse, Index *pIdx, int iCur, int regKey, int onError, int isUpdate,
+  const Upsert *pClause, int lblPassed
+){
+  if( (onError!=OE_Replace && onError!=OE_Update) || twGoesByNewest(pParse) ) return onError;
+  if( pIdx->twFormerKey ) twRefuseDuplicates(pParse, pIdx, iCur, regKey);
+  if( !pIdx->twNewerKey || (pClause && pClause->pUpsertTarget) ) return onError;
+  sqlite3MultiWrite(pParse);
+  if( !isUpdate ) sqlite3VdbeGoto(pParse->pVdbe, lblPassed);
+  return OE_Abort;
+}
+
+/* Tests the keys that an insert may have jumped over. */
+static void twCheckNewerKeys(
+  Parse *pParse, Table *pTab, int iIdxCur, const int *aRegIdx, int onError, const Upsert *pUpsert
+){
+  Vdbe *v = pParse->pVdbe;
+  Index *pIdx;
+  int i;
+  for(i=0, pIdx=pTab->pIndex; pIdx; pIdx=pIdx->pNext, i++){
+    int lblPassed;
+    if( !pIdx->twNewerKey || twGoesByNewest(pParse) ) continue;
+    if( !pUpsert && !twReplaces(onError, pIdx->onError) ) continue;
+    lblPassed = sqlite3VdbeMakeLabel(pParse);
+    if( pIdx->pPartIdxWhere ) sqlite3VdbeAddOp2(v, OP_IsNull, aRegIdx[i], lblPassed);
+    sqlite3VdbeAddOp4Int(v, OP_NoConflict, iIdxCur+i, lblPassed, aRegIdx[i]+1, pIdx->nKeyCol);
+    sqlite3UniqueConstraint(pParse, OE_Abort, pIdx);
+    sqlite3VdbeResolveLabel(v, lblPassed);
+  }
+}
+
 static int twIsHiddenKey(const FKey *pFKey){
   return tidewater_is_hidden(pFKey->pFrom->aCol[pFKey->aCol[0].iFrom].zCnName);
 }

@@ -38,13 +38,10 @@ static void twReplaceNulls(Parse *pParse, Table *pTab, int regRow, int onError){
   }
 }
 
-/* Moves the table's cursor to the row that has the new row's key in an index, or jumps. */
-static void twSeekByIndex(
-  Parse *pParse, Index *pIdx, int iDataCur, int iIdxCur, int regRow, int lblNone
-){
+/* Works out the new row's key in an index, and returns its first register. Jumps if it has none. */
+static int twCodeKey(Parse *pParse, Index *pIdx, int regRow, int lblNone){
   Vdbe *v = pParse->pVdbe;
   Table *pTab = pIdx->pTable;
-  Index *pPk = HasRowid(pTab) ? 0 : sqlite3PrimaryKeyIndex(pTab);
   int i, regKey = pParse->nMem+1;
   pParse->nMem += pIdx->nColumn;
   pParse->iSelfTab = -(regRow+1);
@@ -62,6 +59,17 @@ static void twSeekByIndex(
     }
   }
   pParse->iSelfTab = 0;
+  return regKey;
+}
+
+/* Moves the table's cursor to the row that has the new row's key in an index, or jumps. */
+static void twSeekByIndex(
+  Parse *pParse, Index *pIdx, int iDataCur, int iIdxCur, int regRow, int lblNone
+){
+  Vdbe *v = pParse->pVdbe;
+  Table *pTab = pIdx->pTable;
+  Index *pPk = HasRowid(pTab) ? 0 : sqlite3PrimaryKeyIndex(pTab);
+  int i, regKey = twCodeKey(pParse, pIdx, regRow, lblNone);
   sqlite3VdbeAddOp4Int(v, OP_NoConflict, iIdxCur, lblNone, regKey, pIdx->nKeyCol);
   if( pPk==0 ){
     sqlite3VdbeAddOp2(v, OP_IdxRowid, iIdxCur, regKey);

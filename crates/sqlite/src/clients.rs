@@ -1,7 +1,7 @@
 //! The marks by which a schema gives an older client the collations and unique keys that its version
 //! declared, and what `c/clients.c` is to make of them.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_uint};
 
 /// Begins the names of what a client's version doesn't have.
 pub const HIDDEN: &str = "__hidden__";
@@ -13,6 +13,10 @@ pub const FORMER_KEY: &str = "__hidden__former_";
 
 /// Begins the name of an index by which a parent finds the children in a dropped column.
 pub const CHILDREN: &str = "__hidden__children_";
+
+/// Ends the name of a constraint, or the statement of an index, that is a unique key which the
+/// client's version lacks. A conflict in it fails a `REPLACE`, or an upsert that names no target.
+pub const NEWER_KEY: &str = "/*__hidden__newer*/";
 
 const COLLATIONS: [&CStr; 3] = [c"BINARY", c"NOCASE", c"RTRIM"];
 
@@ -40,6 +44,13 @@ unsafe extern "C" fn tidewater_is_hidden(name: *const c_char) -> c_int {
 unsafe extern "C" fn tidewater_is_former_key(name: *const c_char) -> c_int {
     // SAFETY: SQLite's names are C strings.
     unsafe { after(FORMER_KEY, name) }.is_some().into()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tidewater_is_newer_key(text: *const u8, length: c_uint) -> c_int {
+    // SAFETY: these are a part of the statement that SQLite is parsing.
+    let text = unsafe { std::slice::from_raw_parts(text, length as usize) };
+    text.strip_suffix(b"]").unwrap_or(text).ends_with(NEWER_KEY.as_bytes()).into()
 }
 
 /// Whether `PRAGMA index_list` leaves an index out, as no version declared it.

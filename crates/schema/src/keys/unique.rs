@@ -33,10 +33,7 @@ impl UniqueKey {
         let clauses = table.clauses().filter(move |(_, clause)| kinds.contains(&clause.kind));
         let constraints = clauses.filter_map(|(beside, clause)| {
             let tokens = Tokens::new(&clause.template);
-            let key = match beside {
-                Some(column) => Self::over(table, &[column])?,
-                None => Self::read(table, &tokens),
-            };
+            let key = Self::of_constraint(table, beside, &tokens)?;
             let says =
                 |word: &&str| tokens.all().any(|mut at| tokens.eat(&mut at, &["CONFLICT", word]));
             Some((key, ["IGNORE", "REPLACE"].into_iter().find(says)))
@@ -52,6 +49,18 @@ impl UniqueKey {
             terms: columns.iter().map(term).collect::<Option<_>>()?,
             filter: String::new(),
         })
+    }
+
+    /// `beside` is the column that the clause stands beside.
+    pub fn of_constraint(
+        table: &StoredTable,
+        beside: Option<ColumnId>,
+        clause: &Tokens,
+    ) -> Option<Self> {
+        match beside {
+            Some(column) => Self::over(table, &[column]),
+            None => Some(Self::read(table, clause)),
+        }
     }
 
     pub fn of_index(table: &StoredTable, index: &StoredIndex) -> Self {

@@ -10,6 +10,7 @@ use crate::text::Entry;
 use tidewater_model::ColumnId;
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{Object, ObjectKind, Schema};
+use tidewater_sqlite::clients::NEWER_KEY;
 
 /// How the tables of `client` differ from the stored ones. A `REPLACE` keeps the columns that its
 /// `author` doesn't know: the client, or for a trigger the newest version.
@@ -115,6 +116,7 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
     for index in &storage.indexes {
         let sql = index.sql(&names);
         let same = declared.next().filter(|_| is_newest || sql == index.sql(&newest_names));
+        let same = same.filter(|_| !index.template.ends_with(NEWER_KEY));
         let sql = same.cloned().unwrap_or(sql);
         entries.push(entry("index", &index.name, &names.table(index.table), sql, None));
     }

@@ -4,6 +4,7 @@
 //! No b-tree depends on any of this, so only that client's lens has it.
 
 use super::entries::{TriggerRenderer, trigger_entry};
+use super::newer_keys::mark_newer_keys;
 use crate::App;
 use crate::keys::{ForeignKey, OnDelete, UniqueKey};
 use crate::names::HIDDEN;
@@ -31,9 +32,6 @@ impl FormerRules {
         if client.version == newest.version {
             return Ok(rules);
         }
-        if storage.indexes.iter().any(|it| it.last_known_in() >= Some(client.version)) {
-            rules.give_conflict_targets(&Plan::of(client)?.storage);
-        }
         for [last, next] in drops(app, [newest, client]) {
             let had = Plan::of(last)?.storage;
             for key in ForeignKey::all(&had).filter(|it| it.is_dropped_in(&next.schema)) {
@@ -50,6 +48,10 @@ impl FormerRules {
                 }
             }
         }
+        // This comes after the foreign keys, since a former key can't be a parent's.
+        let had = Plan::of(client)?.storage;
+        rules.give_conflict_targets(&had);
+        mark_newer_keys(&mut rules.storage, &had, &client.schema);
         // Until here, each column's collation is the one that its keys have.
         rules.give_collations(&client.schema);
         Ok(rules)

@@ -8,6 +8,7 @@ mod captured;
 mod entries;
 mod former_rules;
 mod listing;
+mod newer_keys;
 mod own_ddl;
 mod search;
 mod strays;
