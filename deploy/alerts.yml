@@ -65,6 +65,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} was slower than its peers, and gave up its groups. Check its CPU and network."
 
+      - alert: TidewaterHungDisk
+        expr: increase(tidewater_raft_steps_total{step="hung_disk"}[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} hung, and it gave up its groups. Check that disk."
+
       - alert: TidewaterDamageFound
         expr: increase(tidewater_damage_found_total[1h]) > 0
         labels: { severity: ticket }

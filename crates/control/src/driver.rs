@@ -184,7 +184,8 @@ impl Driver {
         let config = self.control.net().config();
         // A node that its groups can reach is up, even if the driver can't.
         let vouched = survey.groups.values().flat_map(|led| &led.status.healthy);
-        let up: BTreeSet<_> = survey.nodes.keys().chain(vouched).copied().collect();
+        let mut up: BTreeSet<_> = survey.nodes.keys().chain(vouched).copied().collect();
+        up.retain(|node| survey.nodes.get(node).is_none_or(|it| !it.has_hung_disk));
         let down = layout.active_edges().filter(|node| layout.is_needed(node.id));
         let down = down.map(|node| node.id).filter(|node| !up.contains(node));
         let gone = self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));

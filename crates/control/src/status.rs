@@ -448,6 +448,10 @@ impl Findings<'_> {
                 "restore its link to the lake, or the store, before writes are refused",
             );
         }
+        if status.has_hung_disk {
+            let what = format!("the disk of {name} hangs");
+            self.problem(what, format!("check it, and see that {} has a spare", node.region));
+        }
         if status.disk_free_bytes < LOW_DISK.0 {
             let what = format!("{name} has {} of disk left", ByteSize(status.disk_free_bytes));
             self.problem(what, format!("free some room, or add a node to {}", node.region));

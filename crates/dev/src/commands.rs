@@ -125,6 +125,18 @@ pub(crate) fn cut(dir: &Path, a: &str, others: &[&str]) -> Result<()> {
     save_cuts(&config, &cuts).map(|()| std::thread::sleep(Cuts::NOTICED_WITHIN))
 }
 
+pub(crate) fn set_disk_hung(dir: &Path, edge: &str, is_hung: bool) -> Result<()> {
+    let config = running_config(dir)?;
+    let dev = config.dev.as_ref().context("this is not a dev cluster")?;
+    for mark in side(&config, edge)?.into_iter().map(|node| dev.hung_disk_mark(node)) {
+        match is_hung {
+            true => std::fs::write(mark, "")?,
+            false => std::fs::remove_file(mark)?,
+        }
+    }
+    Ok(())
+}
+
 pub(crate) fn heal(dir: &Path) -> Result<()> {
     save_cuts(&running_config(dir)?, &Cuts::default())
         .map(|()| std::thread::sleep(Cuts::NOTICED_WITHIN))

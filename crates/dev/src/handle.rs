@@ -136,6 +136,10 @@ impl Cluster {
         commands::cut(self.dir(), side, others)
     }
 
+    pub fn set_disk_hung(&self, edge: &str, is_hung: bool) -> Result<()> {
+        commands::set_disk_hung(self.dir(), edge, is_hung)
+    }
+
     pub fn heal(&self) -> Result<()> {
         commands::heal(self.dir())
     }

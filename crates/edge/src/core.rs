@@ -24,7 +24,7 @@ use tidewater_model::lineage::Rift;
 use tidewater_model::memory::MEMORY;
 use tidewater_model::shipping::Receipt;
 use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
-use tidewater_replication::{Disk, Event, LogWriter, Now, Raft};
+use tidewater_replication::{Disk, Event, LogWriter, Now, Raft, Unfit};
 
 /// How often timeouts are checked and background work is started.
 const UPKEEP_EVERY: Duration = Duration::from_millis(100);
@@ -467,6 +467,7 @@ impl Core {
             buffer_bytes: self.env.room.buffered,
             buffer_cap_bytes: self.env.config.buffer_bytes,
             disk_free_bytes: self.env.room.disk_free,
+            has_hung_disk: self.env.raft.unfit() == Some(Unfit::HungDisk),
             heard: heard.max().unwrap_or_default(),
             lease: self.lease_left().zip(self.env.config.lease),
             ..NodeStatus::default()

@@ -13,6 +13,7 @@ impl Core {
             Unfit::CatchingUp => "this edge is catching up with its groups: wait, or use another",
             Unfit::CutOff => "none of this edge's groups has a leader: see `tidewater status`",
             Unfit::Slow => "this edge is slower than its peers: check its CPU and its network",
+            Unfit::HungDisk => "this edge's disk hangs: check it, or replace the machine",
         }))
     }
 

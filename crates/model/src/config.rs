@@ -65,6 +65,13 @@ pub struct DevConfig {
     pub cuts: PathBuf,
 }
 
+impl DevConfig {
+    /// While this file exists, the edge's disk hangs.
+    pub fn hung_disk_mark(&self, edge: NodeId) -> PathBuf {
+        self.cuts.with_file_name(format!("hung-disk-{edge}"))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct EdgeConfig {

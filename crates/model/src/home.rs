@@ -332,6 +332,9 @@ pub struct NodeStatus {
     /// The lease that a [`NodeCall::Vouch`] has granted it.
     #[serde(default)]
     pub granted_lease: Option<std::time::Duration>,
+    /// It answers, but is of no more use to its groups than a node that is down.
+    #[serde(default)]
+    pub has_hung_disk: bool,
 }
 
 /// The sets of voters in each of which a member's log says that a leader needs a majority.

@@ -35,6 +35,7 @@ impl Disk for Nowhere {
     fn sync_folder(&self, _: &str) -> io::Result<()> { Ok(()) }
     fn free_bytes(&self) -> io::Result<u64> { Ok(u64::MAX) }
     fn read_errors(&self) -> u64 { 0 }
+    fn oldest_call(&self) -> Option<u64> { None }
 }
 
 #[rustfmt::skip]

@@ -3,16 +3,23 @@
 //! A late round trip doesn't say which end is at fault. So each node counts how often even its best
 //! link was late, and tells its peers. The one at fault has no good link, while the others have each
 //! other. When all are equally slow, none stands out.
+//!
+//! Disks are compared too. One that is stuck counts as hung only in a group whose other members
+//! are a majority, have far quicker disks, and can take its clients. So the member with the
+//! quickest disk always stays, and so does a leader that no other could be elected to follow.
 
-use crate::peers::Peers;
+use crate::disk_wait::DiskWait;
+use crate::peers::{Condition, Peers};
 use crate::steps::count;
-use crate::timing;
+use crate::{Members, timing};
 use std::time::Duration;
 
 /// Of the last [`timing::LATENESS_WINDOWS`], a slow node's best link was late in this many or more.
 const SLOW_WINDOWS: u8 = 7;
 /// And that of most of its peers in no more than this.
 const PUNCTUAL_WINDOWS: u8 = 2;
+/// A hung disk's longest wait is over this many times that of its peers' disks.
+const HUNG_FACTOR: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unfit {
@@ -22,6 +29,8 @@ pub enum Unfit {
     CutOff,
     /// It answers much later than its peers do, and not because of its own work.
     Slow,
+    /// A call to its disk has not returned for seconds, while its peers' disks work.
+    HungDisk,
 }
 
 /// How a node stands in one group.
@@ -43,10 +52,16 @@ pub(crate) struct Fitness {
     slow_until: Duration,
     /// How long it must keep up before it is trusted again. A relapse doubles it.
     probation: Duration,
+    pub disk: DiskWait,
+    pub has_hung_disk: bool,
 }
 
 impl Fitness {
     pub fn verdict(&self, now: Duration) -> Option<Unfit> {
+        self.has_hung_disk.then_some(Unfit::HungDisk).or(self.verdict_but_for_disk(now))
+    }
+
+    fn verdict_but_for_disk(&self, now: Duration) -> Option<Unfit> {
         if !self.is_warm {
             Some(Unfit::CatchingUp)
         } else if now > self.led_at + timing::CUT_OFF {
@@ -62,6 +77,34 @@ impl Fitness {
 
     pub fn is_slow(&self, now: Duration) -> bool {
         now < self.slow_until
+    }
+
+    pub fn condition(&self, is_stopping: bool, now: Duration) -> Condition {
+        Condition {
+            disk_wait_ms: self.disk.longest().as_millis().try_into().unwrap_or(u32::MAX),
+            is_fit: !is_stopping && self.verdict_but_for_disk(now).is_none(),
+        }
+    }
+
+    /// Whether this node's disk is stuck, and a group with these members would do better without it.
+    pub fn is_hung_among(&self, members: &Members, peers: &Peers) -> bool {
+        let limit = self.disk.longest() / HUNG_FACTOR;
+        let is_quick = |it: &Condition| Duration::from_millis(it.disk_wait_ms.into()) < limit;
+        let quick = |node| peers.condition(node).filter(is_quick);
+        self.disk.is_stuck()
+            && members.is_majority(|voter| quick(voter).is_some())
+            && members.voters.iter().any(|voter| quick(*voter).is_some_and(|it| it.is_fit))
+    }
+
+    pub fn review_disk(&mut self, is_hung: bool) {
+        match (std::mem::replace(&mut self.has_hung_disk, is_hung), is_hung) {
+            (false, true) => {
+                count("hung_disk");
+                tracing::error!("this node's disk hangs, so it hands over its groups");
+            }
+            (true, false) => tracing::info!("this node no longer stands aside for its disk"),
+            _ => {}
+        }
     }
 
     pub fn review_groups(&mut self, groups: &[Standing], now: Duration) {

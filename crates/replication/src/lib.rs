@@ -17,6 +17,7 @@
 mod codec;
 mod context;
 pub mod disk;
+mod disk_wait;
 mod fitness;
 mod group;
 mod incarnation;

@@ -22,6 +22,17 @@ pub(crate) struct ClockNote {
     echo: Option<(u64, u64)>,
     /// In how many recent windows even the sender's best link was late.
     lateness: u8,
+    #[serde(default)]
+    condition: Condition,
+}
+
+/// What a node tells its peers, so that one whose disk is stuck knows whether they would do better.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Condition {
+    /// The longest that a call to its disk has lately waited.
+    pub disk_wait_ms: u32,
+    /// Its disk aside, it would take clients.
+    pub is_fit: bool,
 }
 
 #[derive(Default)]
@@ -41,6 +52,7 @@ struct Peer {
     silent_windows: u32,
     /// What it last said of itself.
     lateness: u8,
+    condition: Condition,
 }
 
 pub(crate) struct Peers {
@@ -50,6 +62,7 @@ pub(crate) struct Peers {
     addressed: Vec<NodeId>,
     /// What they are told of this node.
     pub own_lateness: u8,
+    pub own_condition: Condition,
     /// The last whose answer confirmed a round of any group.
     pub quickest: Option<NodeId>,
 }
@@ -61,6 +74,7 @@ impl Peers {
             peers: BTreeMap::new(),
             addressed: Vec::new(),
             own_lateness: 0,
+            own_condition: Condition::default(),
             quickest: None,
         }
     }
@@ -120,7 +134,8 @@ impl Peers {
             let peer = self.peers.entry(to).or_default();
             let echo = peer.heard.map(|(theirs, at)| (theirs, stamp.wrapping_sub(at)));
             let mut batch = std::mem::take(&mut peer.batch);
-            let note = ClockNote { stamp, wall: now.wall, echo, lateness: self.own_lateness };
+            let (lateness, condition) = (self.own_lateness, self.own_condition);
+            let note = ClockNote { stamp, wall: now.wall, echo, lateness, condition };
             put(&mut batch, &None::<Message>);
             put(&mut batch, &note);
             peer.sent_at = now.steady;
@@ -133,7 +148,7 @@ impl Peers {
         let stamp = self.stamp(now);
         let peer = self.peers.entry(from).or_default();
         peer.heard = Some((note.stamp, stamp));
-        (peer.lateness, peer.silent_windows) = (note.lateness, 0);
+        (peer.lateness, peer.condition, peer.silent_windows) = (note.lateness, note.condition, 0);
         let Some((ours, held)) = note.echo else { return };
         let sample = Duration::from_micros(stamp.wrapping_sub(ours).saturating_sub(held));
         if sample > timing::LONGEST_ROUND_TRIP {
@@ -185,6 +200,12 @@ impl Peers {
                 .values_mut()
                 .for_each(|it| (it.agrees, it.has_agreed) = (Some(false), false));
         }
+    }
+
+    /// `None` unless the peer has been heard in the last second.
+    pub fn condition(&self, node: NodeId) -> Option<Condition> {
+        let peer = self.peers.get(&node).filter(|it| it.best_round_trip.is_some())?;
+        (peer.silent_windows < timing::SILENT_WINDOWS).then_some(peer.condition)
     }
 
     pub fn round_trip(&self, node: NodeId) -> Duration {

@@ -60,6 +60,10 @@ pub const LONGEST_PROBATION: Duration = ms(60_000);
 /// A node that turns slow again within this has relapsed.
 pub const RELAPSE: Duration = ms(600_000);
 
+/// A disk is stuck if one call to it has waited this long, in this window or the last.
+pub const STUCK_DISK: Duration = ms(3000);
+pub const DISK_WINDOW: Duration = ms(5000);
+
 pub const FULL_DISK_RETRY: Duration = ms(200);
 
 pub const ASK_FLOOR: Duration = ms(100);

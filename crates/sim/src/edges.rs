@@ -9,7 +9,7 @@ use std::{io, sync::Arc, time::Duration};
 use tidewater_edge::{CallId, Core, Job, JobKind, Output, Reply};
 use tidewater_model::home::GroupCall;
 use tidewater_model::{GroupId, NodeId, Term};
-use tidewater_replication::{Now, SimDisk};
+use tidewater_replication::{Disk, Now, SimDisk};
 
 #[derive(Default)]
 pub struct Edge {
@@ -29,6 +29,8 @@ pub struct Running {
     wake_at: Option<Duration>,
     /// When the log's thread and the files' thread are next free.
     free_at: [Duration; 2],
+    /// In order, the jobs that wait for a disk that hangs.
+    hung: Vec<Job>,
 }
 
 impl World {
@@ -51,8 +53,9 @@ impl World {
         let _span = tracing::info_span!("edge", %node).entered();
         match Core::open(config, Arc::new(self.edge(node).disk.clone()), self.edge_time(node)) {
             Ok(core) => {
-                let (callers, free_at) = (BTreeMap::new(), [self.now; 2]);
-                self.edge(node).running = Some(Running { core, callers, wake_at: None, free_at });
+                let (callers, free_at, hung) = (BTreeMap::new(), [self.now; 2], Vec::new());
+                self.edge(node).running =
+                    Some(Running { core, callers, wake_at: None, free_at, hung });
                 self.wake_edge(node, self.now);
                 self.keep_renewing_lease(self.process(node));
                 self.keep_measuring_time(self.process(node), Default::default());
@@ -155,7 +158,17 @@ impl World {
         }
     }
 
+    pub fn hang_disk(&mut self, node: NodeId, is_hung: bool) {
+        self.edge(node).disk.set_hung(is_hung);
+        let waiting = self.running(node).map(|it| std::mem::take(&mut it.hung));
+        waiting.into_iter().flatten().for_each(|job| self.start_job(node, job));
+    }
+
     fn start_job(&mut self, node: NodeId, job: Job) {
+        let hangs = self.edge(node).disk.oldest_call().is_some() && job.kind() != JobKind::Caller;
+        if let Some(running) = self.running(node).filter(|_| hangs) {
+            return running.hung.push(job);
+        }
         let (usual, thread) = match job.kind() {
             JobKind::Log => (ms(1), Some(0)),
             JobKind::Files => (ms(1 << self.rng.random_range(0..8)), Some(1)),

@@ -54,6 +54,7 @@ faults! {
     HeldShipments,
     EchoedMoves,
     InterruptedCopies,
+    HungDisk,
 }
 
 use Fault::*;
@@ -157,6 +158,11 @@ impl World {
             SlowStore => self.store.delay = lasts.min(LONG) / 2,
             HeldShipments => self.store.holds_shipments_of = Some(node),
             SlowDisk => self.edge(node).disk_delay = lasts.min(LONG) / 8,
+            // It lasts long enough to be noticed.
+            HungDisk => {
+                self.hang_disk(node, true);
+                self.after(lasts + ms(4000), move |world| world.hang_disk(node, false));
+            }
             FullDisk => {
                 let (disk, room) = (&self.edges[&node].disk, self.rng.random_range(0..300_000));
                 disk.set_capacity(Some(disk.used_bytes() + room));
@@ -246,6 +252,7 @@ impl World {
                 self.cut_power(node);
             }
             self.edge(node).disk.mend();
+            self.hang_disk(node, false);
             [SlowDisk, FullDisk].into_iter().for_each(|fault| self.end_fault(fault, node));
         }
         for node in self.machines.keys().copied().collect::<Vec<_>>() {

@@ -21,6 +21,7 @@ fn the_promises_hold_under_faults() {
         "counter: copies_resumed",
         "counter: large_upgrades put off",
         "counter: raft_steps behind_the_floor",
+        "counter: raft_steps hung_disk",
         "counter: raft_steps parted",
         "counter: raft_steps truncate",
         "counter: requests_run_again",

@@ -31,6 +31,8 @@ const STRICT_ATTEMPTS: u32 = 3;
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// Either end gives up after this long without progress.
 const LONGEST_SILENCE: Duration = Duration::from_secs(15);
+/// No log is held for a member whose disk keeps a call waiting for this long.
+const STUCK_DISK: Duration = Duration::from_secs(3);
 /// What the checkpoint is called while it travels with the files.
 const CHECKPOINT: &str = "copied-checkpoint";
 
@@ -128,7 +130,8 @@ impl Copies {
 impl Group {
     pub fn start_copy(&mut self, env: &mut Env, member: NodeId) {
         let Copies { waiting, sending, completed, .. } = &mut self.copies;
-        if !sending.contains_key(&member) && !waiting.contains_key(&member) {
+        let can_take_it = env.raft.disk_wait_of(member) < LONGEST_SILENCE;
+        if can_take_it && !sending.contains_key(&member) && !waiting.contains_key(&member) {
             waiting.insert(member, env.now.steady);
             if completed.take().is_none_or(|at| env.since(at) > LONGEST_SILENCE) {
                 self.scrub.make_urgent();
@@ -247,7 +250,8 @@ impl Group {
                 env.send(*member, PeerMessage::new(id, Body::Copy(chunk.clone())));
                 sending.sent = env.now.steady;
             }
-            sending.holds_log &= env.raft.uncheckpointed_bytes() < env.config.held_log_bytes;
+            sending.holds_log &= env.raft.uncheckpointed_bytes() < env.config.held_log_bytes
+                && env.raft.disk_wait_of(*member) < STUCK_DISK;
             env.since(sending.progressed) < LONGEST_SILENCE
         });
         if let Some(index) = copies.withheld.take() {

@@ -17,6 +17,7 @@ use crate::{CallId, Config, Core, Finished, Output, Reply, ShipmentId};
 use jobs::Jobs;
 use parking_lot::{Mutex, MutexGuard};
 use server::Server;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::{io, time::Duration};
 use syncs::Syncs;
@@ -35,6 +36,7 @@ const STALL: Duration = Duration::from_millis(15);
 /// A serving thread that uses this share of a core is late through its own work.
 const FULL_LOAD: f32 = 0.85;
 
+const LOOK_FOR_MARK_EVERY: Duration = Duration::from_millis(250);
 const CATALOG_WAIT: Duration = Duration::from_secs(4);
 
 /// A running edge.
@@ -119,7 +121,11 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
             .for_disk(stats.f_blocks * stats.f_frsize)
     };
     let started = Instant::now();
-    let mut core = Core::open(config, Arc::new(disk), Now { wall: net.now(), ..now(started) })?;
+    let disk = Arc::new(disk);
+    let mut core = Core::open(config, disk.clone(), Now { wall: net.now(), ..now(started) })?;
+    if let Some(dev) = &cluster.dev {
+        tokio::spawn(hang_on_demand(disk, dev.hung_disk_mark(node.id)));
+    }
     core.set_cluster_time(net.cluster_time(started));
     core.set_secret_seed(rand::random());
     origin::recall(&node.dir, &mut core)?;
@@ -152,6 +158,13 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
         });
     }
     Ok(Edge { local, had_homes: groups.iter().any(|id| *id != GroupId::CATALOG), node })
+}
+
+async fn hang_on_demand(disk: Arc<RealDisk>, mark: PathBuf) {
+    loop {
+        disk.set_hung(tokio::fs::try_exists(&mark).await.unwrap_or(false));
+        tokio::time::sleep(LOOK_FOR_MARK_EVERY).await;
+    }
 }
 
 async fn report_stopped_peers(net: Net, inbox: Inbox) {

@@ -9,7 +9,7 @@ use tidewater_model::record::{PartKey, Record};
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
 use tidewater_model::sql::{self, SqlError, SqlReply, SqlRequest, Statement};
 use tidewater_model::*;
-use tidewater_replication::{Now, SimDisk};
+use tidewater_replication::{Disk, Now, SimDisk};
 
 pub const A: GroupId = GroupId(2);
 pub const B: GroupId = GroupId(3);
@@ -358,6 +358,9 @@ impl Fleet {
                         || self.stall_transactions && job.kind() == JobKind::Any
                         || self.stall_files.contains(&from) && job.kind() == JobKind::Files) =>
             {
+                self.stalled.push((from, job))
+            }
+            Output::Job(job) if self.disks[&from].oldest_call().is_some() => {
                 self.stalled.push((from, job))
             }
             Output::Job(job) => self.core(from).finish(job.run()),

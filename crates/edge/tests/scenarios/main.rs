@@ -9,6 +9,7 @@ mod earlier;
 mod examinations;
 mod fleet;
 mod founding;
+mod hung_disks;
 mod large_upgrades;
 mod large_writes;
 mod memory;

@@ -41,6 +41,8 @@ pub enum Fault {
     Empty,
     OldCopy,
     Damage,
+    /// An edge's disk stops answering, for long enough that it may stand aside.
+    HangDisk,
     /// The store is cut off until the buffers fill.
     Outage,
     /// Nothing is wrong for 35 seconds.
@@ -72,12 +74,13 @@ pub struct Nemesis<'a> {
     rng: StdRng,
     down: BTreeSet<String>,
     paused: BTreeSet<String>,
+    hung: BTreeSet<String>,
 }
 
 impl<'a> Nemesis<'a> {
     pub fn new(cluster: &'a Cluster, minio: Option<&'a mut Minio>, workload: &'a Workload) -> Self {
-        let (down, paused) = Default::default();
-        Self { cluster, minio, workload, rng: workload.rng(50), down, paused }
+        let (down, paused, hung) = Default::default();
+        Self { cluster, minio, workload, rng: workload.rng(50), down, paused, hung }
     }
 
     /// Causes rounds of faults until the deadline, or until the cluster fails to recover.
@@ -162,6 +165,12 @@ impl<'a> Nemesis<'a> {
                 self.note("DamagedFiles", &format!("{target}: {damage}"));
                 Ok(())
             }
+            Fault::HangDisk => {
+                self.hung.insert(target.into());
+                self.cluster.set_disk_hung(target, true)?;
+                std::thread::sleep(Duration::from_secs(4));
+                Ok(())
+            }
             Fault::Outage => self.fill_the_buffers(),
             Fault::Calm => unreachable!("a calm has no target"),
         }
@@ -180,7 +189,8 @@ impl<'a> Nemesis<'a> {
     }
 
     fn terminate(&mut self, node: &str) -> Result<()> {
-        if self.paused.contains(node) || !self.down.insert(node.into()) {
+        if self.paused.contains(node) || self.hung.contains(node) || !self.down.insert(node.into())
+        {
             return Ok(());
         }
         self.cluster.signal(node, Signal::TERM)?;
@@ -233,7 +243,8 @@ impl<'a> Nemesis<'a> {
         let nodes = self.down.union(&self.paused).cloned().map(Some);
         let mut steps: Vec<_> = nodes.chain([None]).collect();
         steps.shuffle(&mut self.rng);
-        let mut outcome = Ok(());
+        let mut hung = std::mem::take(&mut self.hung).into_iter();
+        let mut outcome = hung.try_for_each(|node| self.cluster.set_disk_hung(&node, false));
         for step in steps {
             outcome = outcome.and(match (step, &mut self.minio) {
                 (None, _) => self.cluster.heal(),

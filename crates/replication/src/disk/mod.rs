@@ -6,6 +6,7 @@
 //! readable from the kernel's memory, and a later sync succeeds without writing it: only writing it
 //! again makes it durable.
 
+mod calls;
 pub mod damage;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
 mod real;
@@ -40,6 +41,8 @@ pub trait Disk: Send + Sync + 'static {
     fn free_bytes(&self) -> io::Result<u64>;
     /// How many opens and reads have met [damage](damage::is_damage) so far.
     fn read_errors(&self) -> u64;
+    /// A number for the oldest call that has not returned, which no other call has. It never waits.
+    fn oldest_call(&self) -> Option<u64>;
 
     /// A whole file, or `None` if there is none.
     fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {

@@ -1,5 +1,6 @@
 //! The operating system's files.
 
+use super::calls::Calls;
 use super::real_file::{ReadErrors, RealFile, warn_of_waiting};
 use super::{Disk, File, folder_of};
 use rustix::fs::{Mode, OFlags, ResolveFlags};
@@ -12,6 +13,7 @@ pub struct RealDisk {
     root: PathBuf,
     root_handle: fs::File,
     read_errors: ReadErrors,
+    calls: Calls,
 }
 
 impl RealDisk {
@@ -19,13 +21,20 @@ impl RealDisk {
     pub fn new(root: impl Into<PathBuf>) -> io::Result<Self> {
         let root = std::path::absolute(root.into())?;
         make_folder(&root)?;
-        Ok(Self { root_handle: fs::File::open(&root)?, root, read_errors: ReadErrors::default() })
+        let (read_errors, calls) = Default::default();
+        Ok(Self { root_handle: fs::File::open(&root)?, root, read_errors, calls })
+    }
+
+    /// While set, no call that may wait for the disk returns. It is a fault for tests.
+    pub fn set_hung(&self, is_hung: bool) {
+        self.calls.set_hung(is_hung);
     }
 
     /// A read that updated the file's access time could wait for the file system's journal.
     fn open_with(&self, path: &str, flags: OFlags, may_wait: bool) -> io::Result<Box<dyn File>> {
         let (root, flags) = (&self.root_handle, flags | OFlags::CLOEXEC);
-        let open = |flags| rustix::fs::openat(root, path, flags, Mode::from_raw_mode(0o666));
+        let mode = Mode::from_raw_mode(0o666);
+        let open = |flags| self.calls.watch(|| rustix::fs::openat(root, path, flags, mode));
         let quiet = flags | OFlags::NOATIME;
         let opened = match may_wait {
             true => open(quiet),
@@ -45,6 +54,7 @@ impl RealDisk {
             file: file.into(),
             may_wait,
             read_errors: self.read_errors.clone(),
+            calls: self.calls.clone(),
         }))
     }
 
@@ -97,19 +107,22 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        unless_missing(fs::remove_file(self.root.join(path)))
+        unless_missing(self.calls.watch(|| fs::remove_file(self.root.join(path))))
     }
 
+    /// It is not watched, as it takes long for a large folder on a sound disk.
     fn remove_folder(&self, folder: &str) -> io::Result<()> {
         unless_missing(fs::remove_dir_all(self.root.join(folder)))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.in_folder(to, || fs::rename(self.root.join(from), self.root.join(to)))
+        let rename = || fs::rename(self.root.join(from), self.root.join(to));
+        self.calls.watch(|| self.in_folder(to, rename))
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {
-        self.in_folder(to, || fs::hard_link(self.root.join(from), self.root.join(to)))
+        let link = || fs::hard_link(self.root.join(from), self.root.join(to));
+        self.calls.watch(|| self.in_folder(to, link))
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
@@ -125,7 +138,7 @@ impl Disk for RealDisk {
     }
 
     fn sync_folder(&self, folder: &str) -> io::Result<()> {
-        unless_missing(fs::File::open(self.root.join(folder)).and_then(|handle| handle.sync_all()))
+        unless_missing(self.calls.watch(|| fs::File::open(self.root.join(folder))?.sync_all()))
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
@@ -135,5 +148,9 @@ impl Disk for RealDisk {
 
     fn read_errors(&self) -> u64 {
         self.read_errors.count()
+    }
+
+    fn oldest_call(&self) -> Option<u64> {
+        self.calls.oldest()
     }
 }

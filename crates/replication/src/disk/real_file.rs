@@ -1,5 +1,6 @@
 //! One of the operating system's files.
 
+use super::calls::Calls;
 use super::{File, damage};
 use rustix::fs::Advice;
 use rustix::io::{Errno, ReadWriteFlags};
@@ -29,6 +30,7 @@ pub struct RealFile {
     /// Whether a read may wait for the disk.
     pub may_wait: bool,
     pub read_errors: ReadErrors,
+    pub calls: Calls,
 }
 
 impl RealFile {
@@ -42,7 +44,7 @@ impl RealFile {
                 other => return Ok(other?),
             }
         }
-        self.file.read_at(buffer, offset)
+        self.calls.watch(|| self.file.read_at(buffer, offset))
     }
 }
 
@@ -76,7 +78,7 @@ impl File for RealFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        self.calls.watch(|| self.file.write_all_at(bytes, offset))
     }
 
     fn size(&self) -> io::Result<u64> {
@@ -84,12 +86,12 @@ impl File for RealFile {
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        self.calls.watch(|| self.file.set_len(size))
     }
 
     fn sync(&self) -> io::Result<()> {
         // So that the next process reads what the disk has, and not what it was meant to have.
         let forget = |_: &_| _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
-        self.file.sync_data().inspect_err(forget)
+        self.calls.watch(|| self.file.sync_data()).inspect_err(forget)
     }
 }

@@ -36,6 +36,7 @@ struct State {
     has_erred: bool,
     fails_reads: bool,
     read_errors: u64,
+    hung_call: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -195,6 +196,11 @@ fn prefix_of(folder: &str) -> String {
 }
 
 impl SimDisk {
+    /// While set, a call seems not to have returned. It is for the test to hold back the node's jobs.
+    pub fn set_hung(&self, is_hung: bool) {
+        self.0.lock().hung_call = is_hung.then_some(0);
+    }
+
     /// Cuts the power: each unsynced change is kept, dropped or torn. Returns how many were not
     /// kept whole. Files that were open must not be used again.
     pub fn crash(&self, rng: &mut impl Rng) -> usize {
@@ -237,7 +243,7 @@ impl SimDisk {
     /// A separate disk with the same contents, synced and not.
     #[must_use]
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+        Self(Arc::new(Mutex::new(State { hung_call: None, ..self.0.lock().clone() })))
     }
 
     /// Lets this many more changes or syncs succeed. All fail from then until the next
@@ -407,6 +413,10 @@ impl Disk for SimDisk {
 
     fn read_errors(&self) -> u64 {
         self.0.lock().read_errors
+    }
+
+    fn oldest_call(&self) -> Option<u64> {
+        self.0.lock().hung_call
     }
 }
 

@@ -126,7 +126,8 @@ impl RaftGroup {
 
     /// Returns whether a leader that is about to go should first let the owner finish its work.
     fn wind_down(&mut self, has_successor: bool, cx: &Context) -> bool {
-        let may_wait = (has_successor || cx.abdicated) && self.has_unfinished && self.is_sound(cx);
+        let may_finish = self.has_unfinished && self.is_sound(cx) && !self.is_hung(cx);
+        let may_wait = (has_successor || cx.abdicated) && may_finish;
         let Role::Leader(leader) = &mut self.role else { return false };
         let patience = match (cx.abdicated, cx.is_slow()) {
             (true, _) => timing::LAST_WIND_DOWN,

@@ -276,7 +276,11 @@ impl RaftGroup {
     }
 
     fn is_willing_to_lead(&self, cx: &Context) -> bool {
-        self.fit_to_lead(cx) && !cx.avoids_leading() && !self.is_avoided
+        self.fit_to_lead(cx) && !cx.avoids_leading() && !self.is_avoided && !self.is_hung(cx)
+    }
+
+    pub fn is_hung(&self, cx: &Context) -> bool {
+        cx.fitness.is_hung_among(self.log.members(), &cx.peers)
     }
 
     fn is_sound(&self, cx: &Context) -> bool {

@@ -19,6 +19,8 @@ use tidewater_model::{GroupId, NodeId, Term, Timestamp};
 
 pub struct Raft {
     cx: Context,
+    /// Only ever asked which call it has yet to answer.
+    disk: Arc<dyn Disk>,
     groups: BTreeMap<GroupId, Slot>,
     /// The groups that this node was removed from, each with the membership that left it out.
     left: BTreeMap<GroupId, Base>,
@@ -52,7 +54,7 @@ impl Raft {
         bases: BTreeMap<GroupId, Base>,
         now: Now,
     ) -> io::Result<(Self, LogWriter)> {
-        let (recovered, journal, writer) = recover(disk, &bases)?;
+        let (recovered, journal, writer) = recover(disk.clone(), &bases)?;
         let writer = writer.with_ballast(config.ballast_bytes);
         let mut rng = SmallRng::seed_from_u64(config.seed);
         let cx = Context {
@@ -69,6 +71,7 @@ impl Raft {
         };
         let mut raft = Self {
             cx,
+            disk,
             groups: BTreeMap::new(),
             left: recovered.left,
             journal,
@@ -194,6 +197,25 @@ impl Raft {
         let standings: Vec<_> = homes.map(|(_, slot)| slot.group.standing(&self.cx)).collect();
         self.cx.fitness.review_groups(&standings, self.cx.now);
         self.cx.fitness.review_links(&mut self.cx.peers, self.cx.now);
+        self.review_disk();
+    }
+
+    fn review_disk(&mut self) {
+        self.cx.fitness.disk.look(self.disk.oldest_call(), self.cx.now);
+        let groups = self.groups.values().map(|slot| &slot.group);
+        let mut homes = groups.filter(|it| it.id != GroupId::CATALOG).peekable();
+        // A spare has nobody to be compared with, and nothing rests on it.
+        let is_hung = match homes.peek() {
+            Some(_) => homes.any(|it| it.is_hung(&self.cx)),
+            None => self.cx.fitness.disk.is_stuck(),
+        };
+        self.cx.fitness.review_disk(is_hung);
+        self.cx.peers.own_condition = self.cx.fitness.condition(self.cx.abdicated, self.cx.now);
+    }
+
+    /// The longest that a call to a peer's disk has lately waited, if the peer is heard.
+    pub fn disk_wait_of(&self, peer: NodeId) -> Duration {
+        Duration::from_millis(self.cx.peers.condition(peer).map_or(0, |it| it.disk_wait_ms.into()))
     }
 
     /// Why clients would do better at another node, if they would.
