@@ -21,5 +21,5 @@ holding the writers again.
 **Tests.** The case, and in the edge's scenarios `p9_a_version_before_the_one_that_is_put_off_is_served` and
 `p9_a_version_that_is_itself_too_large_is_refused_and_holds_no_writer`.
 
-**Still open,** from the tester of fixes: the step to the version in between is tried only in memory, so one that adds a large index is not reached
-(`promise_large_release_stops_reads_of_a_version_that_adds_an_index`, which is expected to fail). No fix was tried.
+**Later,** from the tester of fixes: the step to the version in between is tried only in memory, so one that adds a large index is not reached
+(`promise_large_release_stops_reads_of_a_version_that_adds_an_index`). Its reads are now answered from a [preview](../previews.md).

@@ -22,6 +22,9 @@ pub struct Context<'a> {
     /// Where a commit will go in the database's log. It is kept with an idempotency key.
     pub next: Position,
     pub writes: Writes,
+    /// The pages show an upgrade that has not committed. A statement that would read what this
+    /// writes ends its request.
+    pub unsettled: Option<&'a Arc<PutOff>>,
     pub budget: Budget,
     /// With one, the call's memory counts against the node's, and it ends if the client leaves.
     pub client: Option<&'a Arc<Client>>,
@@ -42,6 +45,7 @@ impl<'a> Context<'a> {
             seed: 0,
             next: Position::default(),
             writes,
+            unsettled: None,
             budget,
             client: None,
             steps: None,
@@ -65,7 +69,7 @@ pub enum Writes {
 #[derive(Debug)]
 pub struct PutOff {
     pub access: tidewater_schema::Access,
-    /// The lens of the version that the database has.
+    /// The lens of the version that the pages have.
     pub stored: Arc<tidewater_schema::Lens>,
     pub refusal: Error,
 }

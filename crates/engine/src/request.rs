@@ -136,6 +136,7 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
     let sees_remnants = request.token_earliest.is_none();
     Rules {
         writes,
+        unsettled: context.unsettled.cloned(),
         sees_remnants,
         on_snapshot: false,
         upgrade: None,

@@ -16,6 +16,7 @@ mod log;
 mod manage;
 mod mend;
 mod orphans;
+mod previews;
 mod ran;
 mod rewrites;
 mod shipping;
@@ -36,8 +37,8 @@ use crate::core::Core;
 use crate::entry::Item;
 use crate::env::{CallId, Env, JobKind};
 use crate::leader::{
-    Call, Comparisons, Deadlines, Deferred, Held, Loads, Locks, Log, Parked, ProposedApps, Quota,
-    Ready, Rewrites, Rifts, Screened, Shipper, Staging, Sweep, Turns,
+    Call, Comparisons, Deadlines, Deferred, Held, Loads, Locks, Log, Parked, Previews,
+    ProposedApps, Quota, Ready, Rewrites, Rifts, Screened, Shipper, Staging, Sweep, Turns,
 };
 use crate::moves::Moves;
 use crate::pages::{Cache, Fault, View};
@@ -67,6 +68,7 @@ pub struct Leader {
     rifts: Rifts,
     pub sweep: Sweep,
     rewrites: Rewrites,
+    previews: Previews,
     deadlines: Deadlines,
     loads: Loads,
     comparisons: Comparisons,
@@ -93,6 +95,7 @@ impl Leader {
             rifts: Rifts::default(),
             sweep: Sweep::default(),
             rewrites: Rewrites::default(),
+            previews: Previews::default(),
             deadlines: Deadlines::default(),
             loads: Loads::new(env.now.steady),
             comparisons: Comparisons::default(),
@@ -143,7 +146,7 @@ impl Leader {
         let refusal = env.not_leader(group);
         calls.into_iter().for_each(|call| env.reply(call, Err(refusal.clone())));
         self.rewrites.waiting_calls().for_each(|call| orphans::unknown(env, call));
-        env.discard((self.cache, self.rewrites, self.turns));
+        env.discard((self.cache, self.rewrites, self.previews, self.turns));
     }
 }
 
@@ -260,6 +263,10 @@ impl Home<'_> {
         self.retry_parked();
         self.leader.deadlines.upkeep(self.env.now.steady);
         self.leader.comparisons.upkeep(self.env.now.steady);
+        match self.stopped() {
+            Some(_) => self.leader.previews.forget_all(self.env),
+            None => self.leader.previews.forget_unused(self.env),
+        }
         self.leader.locks.check_timeouts(self.env);
         if self.leader.locks.is_window_over(self.env.now.steady) {
             if self.is_trusted() {

@@ -18,7 +18,7 @@ use tidewater_model::{Code, Position};
 use tidewater_replication::Disk;
 
 /// How many requests a node runs on other threads at once.
-const SLOW_REQUESTS: usize = 256;
+pub(super) const SLOW_REQUESTS: usize = 256;
 /// No result of this size fits the small budget.
 const LARGE_BYTES: usize = 512 << 10;
 
@@ -42,9 +42,7 @@ impl Home<'_> {
             Some((_, began)) => self.env.since(*began),
             None => self.env.since(*call.began_slowly.get_or_insert(self.env.now.steady)),
         };
-        let name = self.find(db).map_or("", |database| &database.identity.name);
-        let client = Arc::new(Client::new(name, age));
-        self.env.callers.follow(id, client.clone());
+        let client = self.follow_client(&call, age);
         let work = move |disk: &dyn Disk| {
             let pins = call.pins_pages && writes == Writes::Locked;
             let mut pages = if pins { view.pinned_reader(disk) } else { view.reader(disk) };
@@ -61,6 +59,14 @@ impl Home<'_> {
             (call, Ran::new(disk, outcome, fault, view, place))
         };
         self.spawn_in(kind, Some(id), work, |home, (call, ran)| then(home, call, ran));
+    }
+
+    /// Gives what ends a request on another thread once its caller has left, or it is too old.
+    pub(super) fn follow_client(&mut self, call: &Call, age: Duration) -> Arc<Client> {
+        let name = self.find(call.db()).map_or("", |database| &database.identity.name);
+        let client = Arc::new(Client::new(name, age));
+        self.env.callers.follow(call.id, client.clone());
+        client
     }
 
     /// Whether a try on the core's thread would most likely be thrown away. A wrong guess costs one

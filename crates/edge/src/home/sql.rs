@@ -82,7 +82,7 @@ impl Home<'_> {
         }
     }
 
-    pub(super) fn run_sql(&mut self, call: Call) {
+    pub(super) fn run_sql(&mut self, mut call: Call) {
         let (db, request) = call.sql();
         if !self.leader.quota.has_room(db, self.env.now.steady) {
             return self.defer(call);
@@ -109,6 +109,10 @@ impl Home<'_> {
         if let Some(app) = identity.app {
             self.leader.apps.note_use(app, request.version, self.leader.log.trusted_time(self.env));
         }
+        if self.still_needs_preview(&mut call) {
+            return self.await_preview(call);
+        }
+        let (db, request) = call.sql();
         if call.speculation.is_none() {
             self.leader.locks.count_request(&self.replica.state, db);
         }
@@ -117,8 +121,10 @@ impl Home<'_> {
                 return self.step(db, to, call);
             }
             self.leader.rewrites.ask_for(db, self.env.now.steady);
-            let ticket = self.latest(db).ticket;
-            return self.answer(&call, ticket, Err(Refusal::Failed(error)));
+            return match self.is_upgrade_blocked(db) {
+                true => self.preview_or_refuse(call, error),
+                false => self.fail(&call, error),
+            };
         }
         match request.session.transaction {
             Some(id) => self.resume(call, id),

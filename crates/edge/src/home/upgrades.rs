@@ -76,6 +76,7 @@ impl Home<'_> {
             && !self.lock(db).is_held()
             && latest.upgrade_tried.is_none_or(|it| is_stale((it, self.begin_work(db).newest)))
             && self.env.room.has_reserve(0)
+            && self.claim_for_upgrade(0).is_ok()
     }
 
     /// The LSN of the rows that this leader's last try saw, if no other is under way.
@@ -105,7 +106,9 @@ impl Home<'_> {
                 self.park(call, "the database's pages are at an older version than its log");
             }
             // A read may need it, and reads go on. So it may even pass the buffer's cap.
-            Some(call) if let Err(error) = self.claim_for_upgrade(0) => self.refuse(call.id, error),
+            Some(call) if let Err(error) = self.claim_for_upgrade(0) => {
+                self.preview_or_refuse(call, error)
+            }
             Some(call) => self.upgrade_inline(db, to, call),
             None => self.upgrade_slowly(db, to, None, None),
         }
@@ -215,7 +218,7 @@ impl Home<'_> {
             return self.enqueue(db, call);
         }
         if let Err(error) = self.claim_for_upgrade(0) {
-            return self.refuse(call.id, error);
+            return self.preview_or_refuse(call, error);
         }
         // It may be an earlier leader that put it off, and after the step no try would seem due.
         if !self.leader.rewrites.has(db) {
@@ -252,16 +255,18 @@ impl Home<'_> {
             home.leader.sweep.note_ended(id);
             match turn {
                 Ok(share) => then(home, upgrade, share),
-                Err(error) => home.upgrade_later(&upgrade, error),
+                Err(error) => home.upgrade_later(upgrade, error),
             }
         });
     }
 
-    fn upgrade_later(&mut self, upgrade: &SlowUpgrade, error: Error) {
+    fn upgrade_later(&mut self, upgrade: SlowUpgrade, error: Error) {
         self.lock(upgrade.db).release();
         self.leader.sweep.try_again_later();
-        if let Some(id) = upgrade.call_id() {
-            self.refuse(id, error);
+        match upgrade.call {
+            Some(call) if self.find(upgrade.db).is_ok() => self.preview_or_refuse(call, error),
+            Some(call) => self.refuse(call.id, error),
+            None => {}
         }
     }
 
@@ -311,13 +316,13 @@ impl Home<'_> {
                 Ok(Some((Some(prepared), verdict))) => {
                     home.upgrade_in_turn(upgrade, prepared.want(), move |home, upgrade, _| {
                         if let Err(error) = home.claim_for_upgrade(prepared.entry_bytes()) {
-                            return home.upgrade_later(&upgrade, error);
+                            return home.upgrade_later(upgrade, error);
                         }
                         home.commit_prepared(prepared, began, id, move |home, logged| {
                             drop(share);
                             match logged {
                                 Ok(_) => home.end_slow_upgrade(db, verdict, upgrade.call),
-                                Err(error) => home.upgrade_later(&upgrade, error),
+                                Err(error) => home.upgrade_later(upgrade, error),
                             }
                         });
                     });

@@ -1,6 +1,7 @@
 //! A call to a group, with what its leader has learned about it so far.
 
 use super::log::Ticket;
+use super::previews::WantedPreview;
 use crate::env::CallId;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
@@ -32,6 +33,8 @@ pub struct Call {
     pub began_slowly: Option<Duration>,
     /// How it ended when it ran beside the core.
     pub speculation: Option<Box<Speculation>>,
+    /// Set once it has turned out to be a read that needs an upgrade which can't commit.
+    pub preview: Option<Box<WantedPreview>>,
     pub what: GroupCall,
 }
 
@@ -45,6 +48,7 @@ impl Call {
             pins_pages: false,
             began_slowly: None,
             speculation: None,
+            preview: None,
             what,
         }
     }

@@ -10,6 +10,7 @@
 mod backlog;
 mod cache;
 mod change;
+mod overlay;
 mod store;
 mod table;
 mod view;
@@ -18,6 +19,7 @@ pub use crate::packs::{Reach, checksum};
 pub use backlog::Backlog;
 pub use cache::Cache;
 pub use change::{PageChange, WholePages};
+pub use overlay::Overlay;
 pub use store::{Backlogs, PageStore};
 pub use view::{Fault, Reader, View};
 

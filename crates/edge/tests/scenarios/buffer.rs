@@ -203,9 +203,7 @@ fn reads_that_need_a_small_upgrade_go_on_when_two_disks_are_full() {
         fleet.disks[node].set_capacity(Some(fleet.disks[node].used_bytes()));
     }
     fleet.wait(5.0);
-    crate::open_bug::fails_with("too full for that", || {
-        assert_eq!(fleet.sql(A, db, "SELECT count(*) FROM t"), [[0.into()]]);
-    });
+    assert_eq!(fleet.sql(A, db, "SELECT count(*) FROM t"), [[0.into()]]);
 }
 
 #[test]
@@ -379,8 +377,9 @@ fn a_release_leaves_room_to_delete_a_database() {
     }
     fleet.wait(3.0);
     publish(&mut fleet, &mut versions, "UPDATE t SET n = randomblob(3000)", false);
-    let read = fleet.run(A, db, request("SELECT count(*) FROM t"));
+    let read = fleet.run(A, db, request("SELECT count(n) FROM t"));
     assert_eq!(code(&read), Some(Code::BufferFull));
+    assert_eq!(fleet.sql(A, db, "SELECT count(*) FROM t"), [[400.into()]]);
     fleet.wait(10.0);
     fleet.call(A, GroupCall::Delete(db)).unwrap();
     assert!(fleet.contents(A, DB).is_empty());

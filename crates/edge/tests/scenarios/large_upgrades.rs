@@ -33,18 +33,18 @@ pub fn fill(fleet: &mut Fleet, db: DbId) {
     fleet.check_lake(A, db);
 }
 
-fn describe(fleet: &mut Fleet, group: GroupId, db: DbId) -> DatabaseInfo {
+pub fn describe(fleet: &mut Fleet, group: GroupId, db: DbId) -> DatabaseInfo {
     match fleet.call(group, GroupCall::Describe(db)) {
         Ok(GroupReply::Databases(mut found)) => found.remove(0),
         other => panic!("{other:?}"),
     }
 }
 
-fn as_version(fleet: &mut Fleet, version: u32, sql: &str) -> Reply {
+pub fn as_version(fleet: &mut Fleet, version: u32, sql: &str) -> Reply {
     fleet.run(A, LARGE, SqlRequest { version: Some(Version(version)), ..request(sql) })
 }
 
-fn value(reply: Reply) -> Value {
+pub fn value(reply: Reply) -> Value {
     rows(&sql_reply(reply)).unwrap().remove(0).remove(0)
 }
 
@@ -325,7 +325,7 @@ fn p4_a_crash_while_a_backfill_is_buffered_leaves_all_of_it_or_none() {
     }
 }
 
-fn larger_than_the_buffer() -> (Fleet, Vec<Arc<AppVersion>>) {
+pub fn larger_than_the_buffer() -> (Fleet, Vec<Arc<AppVersion>>) {
     let mut fleet =
         Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 1 << 20));
     let mut versions = with_app(&mut fleet, LARGE);
@@ -403,9 +403,10 @@ fn p9_a_version_that_is_itself_too_large_is_refused_and_holds_no_writer() {
     }
     // No further try at it would end.
     (fleet.stall_jobs, fleet.stall_transactions) = (true, true);
-    assert_eq!(code(&as_version(&mut fleet, 3, SUM)), Some(Code::Unavailable));
+    let read = fleet.send_sql(A, LARGE, SqlRequest { version: Some(Version(3)), ..request(SUM) });
     check_old_writers_are_not_held(&mut fleet);
     fleet.stall_jobs = false;
+    assert_eq!(code(&fleet.reply(read)), Some(Code::Unavailable));
     check_reaches_version_4(&mut fleet, ROWS);
 }
 

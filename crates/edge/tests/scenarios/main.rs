@@ -18,6 +18,7 @@ mod moves;
 mod open_bug;
 mod packs;
 mod planted;
+mod previews;
 mod reseeds;
 mod serving;
 mod storage;

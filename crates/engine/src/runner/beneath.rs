@@ -1,4 +1,4 @@
-//! Lets a write go ahead of an upgrade that is put off, if their order makes no difference.
+//! Lets a statement go ahead of an upgrade that is put off, if their order makes no difference.
 
 use super::{Failure, Runner};
 use crate::Writes;
@@ -9,9 +9,17 @@ use tidewater_schema::{Access, Tables};
 
 impl Runner<'_, '_> {
     pub(super) fn check_order(&self, statement: &Statement, sql: &str) -> Result<(), Failure> {
-        let Writes::Beneath(upgrade) = &self.rules.writes else { return Ok(()) };
+        let upgrade = match (&self.rules.unsettled, &self.rules.writes) {
+            // Nothing says what the upgrade has changed through the database's own triggers and keys.
+            (Some(upgrade), _) if self.host.draft.borrow().header.has_own_schema => {
+                return Err(Stop::Refused(upgrade.refusal.clone()).into());
+            }
+            (Some(upgrade), _) => upgrade,
+            (None, Writes::Beneath(upgrade)) if statement.writes => upgrade,
+            _ => return Ok(()),
+        };
         let lens = self.host.capture.borrow().lens.clone();
-        let Some(lens) = lens.filter(|_| statement.writes && statement.kind == Kind::Rows) else {
+        let Some(lens) = lens.filter(|_| statement.kind == Kind::Rows) else {
             return Ok(());
         };
         let sql =

@@ -18,10 +18,11 @@ use crate::pragmas::{self, Handling};
 use crate::sqlite::Row;
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
-use crate::{Writes, arguments, codes, large, remnants};
+use crate::{PutOff, Writes, arguments, codes, large, remnants};
 use alter_column::AlterColumn;
 pub use doubts::IndexUse;
 use rusqlite::ffi;
+use std::sync::Arc;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
 use tidewater_model::{Code, Error, Value, ValueRef, Version, limits};
 
@@ -57,7 +58,8 @@ impl From<rusqlite::Error> for Failure {
 /// What this request may write.
 pub struct Rules {
     pub writes: Writes,
-
+    /// As [`Context::unsettled`](crate::Context::unsettled).
+    pub unsettled: Option<Arc<PutOff>>,
     /// The pages are a snapshot for the open transaction alone, so nothing may run after it.
     pub on_snapshot: bool,
     /// The database must reach this version before it is written to.

@@ -6,6 +6,7 @@
 
 use crate::lens::Captured;
 use crate::sql::mentions;
+use crate::upgrade::may_read_clock;
 use rusqlite::Connection;
 use rusqlite::hooks::{AuthAction, AuthContext};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,9 @@ pub struct Access {
     pub removes: BTreeSet<TableId>,
     /// Whether it draws random numbers.
     pub draws: bool,
+    /// Whether it calls a function that can read the clock.
+    #[serde(default)]
+    pub may_read_clock: bool,
 }
 
 /// One thing that the authorizer was asked.
@@ -148,10 +152,10 @@ impl Access {
             let read = tables.all.iter().filter(|it| opened.contains(&it.id));
             read.for_each(|table| access.read_whole(table));
         }
-        access.draws = program.iter().any(|it| {
-            let name = it.text.as_deref().and_then(|it| Some(it.split_once('(')?.0));
-            it.opcode == "Function" && matches!(name, Some("random" | "randomblob"))
-        });
+        let calls = program.iter().filter(|it| it.opcode == "Function");
+        let mut functions = calls.filter_map(|it| Some(it.text.as_deref()?.split_once('(')?.0));
+        access.draws = functions.clone().any(|name| matches!(name, "random" | "randomblob"));
+        access.may_read_clock = functions.any(may_read_clock);
         Ok(access)
     }
 
@@ -267,6 +271,7 @@ impl Access {
         self.deletes.extend(&other.deletes);
         self.removes.extend(&other.removes);
         self.draws |= other.draws;
+        self.may_read_clock |= other.may_read_clock;
     }
 
     /// Has one table stand for another, with these pairs of an old and a new column.

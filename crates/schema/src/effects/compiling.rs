@@ -50,9 +50,10 @@ pub fn statements(stages: &[Stage]) -> Vec<Effect> {
 }
 
 fn filling_temporary(Effect { all, .. }: Effect) -> Effect {
-    let Access { sources, reads, draws, .. } = all;
+    let Access { sources, reads, draws, may_read_clock, .. } = all;
     let (tables, inserts) = (sources.clone(), [TEMPORARY].into());
-    let all = Access { tables, sources, reads, inserts, draws, ..Access::default() };
+    let all =
+        Access { tables, sources, reads, inserts, draws, may_read_clock, ..Access::default() };
     Effect { own: all.clone(), all, is_copy: false }
 }
 

@@ -44,6 +44,7 @@ pub use lost_words::{doubtful_indexes, is_sound_by_itself, may_have_lost_words, 
 pub use partings::Partings;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
+pub(crate) use repeatable::may_read_clock;
 use reshape::ReshapeOptions;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};

@@ -25,6 +25,10 @@ const CLOCK_READERS: &[(&str, &str, usize)] = &[
     ("current_timestamp", "datetime", 0),
 ];
 
+pub(crate) fn may_read_clock(function: &str) -> bool {
+    CLOCK_READERS.iter().any(|(name, ..)| *name == function)
+}
+
 struct State {
     now: String,
     random: ChaCha8Rng,

@@ -83,6 +83,11 @@ impl Home<'_> {
         }
     }
 
+    /// Whether an upgrade that a request has asked for waits for more than its turn.
+    pub(super) fn is_upgrade_blocked(&mut self, db: DbId) -> bool {
+        !self.may_buffer(db) || self.obstacle(db).is_some()
+    }
+
     /// Why it would be no use to hold the database's writers just now.
     fn obstacle(&mut self, db: DbId) -> Option<String> {
         let may_buffer = self.may_buffer(db);

@@ -4,7 +4,7 @@ cases! {
     promise_batch_of_creates_overfills_the_buffer,
     promise_large_upgrade_stops_reads_in_outage,
     promise_moves_in_an_outage_multiply_the_backlog,
-    promise_reads_stop_in_an_outage_while_an_upgrade_is_put_off fails with "no read was answered",
+    promise_reads_stop_in_an_outage_while_an_upgrade_is_put_off,
     promise_release_that_fires_delete_triggers_outgrows_the_budget,
     stop_bound_portals_fill_lake_memory,
     stop_cursors_of_errors_fill_edge_memory,

@@ -27,7 +27,7 @@ cases! {
     loss_release_through_a_fast_clock_deletes_live_rows,
     loss_release_turns_nested_stored_json_into_a_string,
     loss_write_gets_ahead_of_an_upgrade_that_waits_its_turn,
-    promise_large_release_stops_reads_of_a_version_that_adds_an_index fails with "expected [[10000]] as version 2",
+    promise_large_release_stops_reads_of_a_version_that_adds_an_index,
     promise_lock_is_not_in_force_while_an_upgrade_waits_its_turn,
     loss_table_taken_for_a_search_shadow_is_dropped,
     promise_every_reader_agrees_after_each_release,

@@ -1,0 +1,111 @@
+//! Reads that need an upgrade which can't commit.
+
+use crate::fleet::*;
+use crate::large_upgrades::*;
+use crate::serving::{publish, with_app};
+use tidewater_edge::Reply;
+use tidewater_model::{Code, NodeId, Value, Version};
+
+/// In an outage, version 3 has been put off, as its rows don't fit the buffer.
+fn put_off(migration: &str) -> Fleet {
+    let (mut fleet, mut versions) = larger_than_the_buffer();
+    fleet.lake.down = true;
+    fleet.fill(A, DB, 1);
+    publish(&mut fleet, &mut versions, migration, false);
+    await_reads(&mut fleet);
+    fleet
+}
+
+/// A leader must first find out that the rows don't fit.
+fn await_reads(fleet: &mut Fleet) {
+    fleet.until("reads go on", |fleet| newest(fleet, "SELECT 1").is_ok());
+    assert_eq!(describe(fleet, A, LARGE).version, Version(2));
+}
+
+fn newest(fleet: &mut Fleet, sql: &str) -> Reply {
+    fleet.run(A, LARGE, request(sql))
+}
+
+fn end_outage(fleet: &mut Fleet) {
+    fleet.lake.down = false;
+    fleet.until("it is upgraded", |fleet| describe(fleet, A, LARGE).version == Version(3));
+    fleet.check_members(A, LARGE);
+    fleet.check_lake(A, LARGE);
+    fleet.wait(60.0);
+    for node in route(A).members {
+        assert_eq!(crate::packs::bytes_in(fleet, node, "scratch"), 0);
+    }
+}
+
+#[test]
+fn p9_a_new_column_is_read_as_it_will_be_and_beside_every_older_write() {
+    let mut fleet = put_off("ALTER TABLE t ADD twice; UPDATE t SET twice = 2 * n");
+    let twice = "SELECT sum(twice) FROM t";
+    for round in 0..6 {
+        let write = format!("UPDATE t SET body = {round} WHERE id = 1");
+        rows(&sql_reply(as_version(&mut fleet, 2, &write))).unwrap();
+        if round == 3 {
+            crash(&mut fleet, false);
+            await_reads(&mut fleet);
+        }
+        assert_eq!(
+            fleet.sql(A, LARGE, "SELECT body, twice FROM t LIMIT 1"),
+            [[round, 2].map(Value::from)]
+        );
+        assert_eq!(value(as_version(&mut fleet, 3, twice)), (ROWS * (ROWS + 1)).into());
+        let contradicting = as_version(&mut fleet, 2, "UPDATE t SET n = 0");
+        assert_eq!(code(&contradicting), Some(Code::Unavailable));
+        assert_eq!(code(&newest(&mut fleet, "UPDATE t SET body = 1")), Some(Code::Unavailable));
+        fleet.wait(2.0);
+    }
+    let previewed = fleet.contents(A, LARGE);
+    end_outage(&mut fleet);
+    assert!(fleet.contents(A, LARGE) == previewed);
+}
+
+#[test]
+fn p9_no_read_sees_what_an_older_client_or_the_upgrade_itself_would_contradict() {
+    let cases = [
+        (BACKFILL, "SELECT count(*), max(id) FROM t", "SELECT count(*) FROM t WHERE n > 5"),
+        (BACKFILL, "SELECT length(body) FROM t", "SELECT * FROM t"),
+        ("UPDATE t SET n = 0; DELETE FROM t WHERE id = 1", "SELECT 1", "SELECT count(*) FROM t"),
+        ("ALTER TABLE t ADD at; UPDATE t SET at = CURRENT_TIMESTAMP", SUM, "SELECT at FROM t"),
+        ("ALTER TABLE t ADD r; UPDATE t SET r = random()", SUM, "SELECT r FROM t"),
+    ];
+    for (migration, served, refused) in cases {
+        let mut fleet = put_off(migration);
+        let previewed = fleet.sql(A, LARGE, served);
+        assert_eq!(code(&newest(&mut fleet, refused)), Some(Code::Unavailable), "{refused}");
+        assert_eq!(value(as_version(&mut fleet, 2, SUM)), 0.into());
+        end_outage(&mut fleet);
+        assert!(fleet.sql(A, LARGE, served) == previewed, "{served}");
+    }
+}
+
+#[test]
+fn p9_full_disks_stop_no_read_of_a_new_column_or_index_and_log_nothing_for_it() {
+    for full in [2, 3] {
+        let mut fleet = Fleet::with(|config| config.raft.ballast_bytes = 1 << 20);
+        let mut versions = with_app(&mut fleet, LARGE);
+        fleet.sql(A, LARGE, "INSERT INTO t VALUES (1, 10), (2, 20)");
+        let set_capacity = |fleet: &Fleet, node: NodeId, is_full: bool| {
+            fleet.disks[&node].set_capacity(is_full.then(|| fleet.disks[&node].used_bytes()));
+        };
+        let members = route(A).members;
+        members[..full].iter().for_each(|node| set_capacity(&fleet, *node, true));
+        fleet.wait(5.0);
+        let migration = "ALTER TABLE t ADD twice; UPDATE t SET twice = 2 * n; \
+                         CREATE INDEX by_twice ON t (twice)";
+        publish(&mut fleet, &mut versions, migration, false);
+        let read = "SELECT id FROM t INDEXED BY by_twice WHERE twice = 40";
+        assert_eq!(fleet.sql(A, LARGE, read), [[2.into()]]);
+        assert_eq!(code(&newest(&mut fleet, "DELETE FROM t")), Some(Code::BufferFull));
+        assert_eq!(describe(&mut fleet, A, LARGE).version, Version(1));
+
+        members.iter().for_each(|node| set_capacity(&fleet, *node, false));
+        fleet.wait(5.0);
+        fleet.sql(A, LARGE, "INSERT INTO t VALUES (3, 20, 40)");
+        assert_eq!(fleet.sql(A, LARGE, read), [[2.into()], [3.into()]]);
+        fleet.check_lake(A, LARGE);
+    }
+}
