@@ -13,8 +13,12 @@ use tidewater_faults::{Drill, Promise, Report, RunOptions};
 
 /// Makes a run in which every promise must hold. If one breaks, the record is kept.
 fn run(folder: &mut TempDir, options: &[&str]) -> PathBuf {
-    let record = folder.path().join("honest");
     let faults = "kill,pause,isolate,cut-region,kill-lake-node,kill-store,empty,old-copy,damage";
+    run_with(folder, faults, options)
+}
+
+fn run_with(folder: &mut TempDir, faults: &str, options: &[&str]) -> PathBuf {
+    let record = folder.path().join("honest");
     let shared =
         ["", "--program", PROGRAM, "--faults", faults, "--record", record.to_str().unwrap()];
     let small: Vec<_> =
@@ -272,6 +276,11 @@ const LIES_OF_TOOLS: [(Promise, Doctor); 14] = [
 fn files_tokens_and_analysts_tools_hold_under_faults_and_a_doctored_record_is_caught() {
     let mut folder = TempDir::new().unwrap();
     catch_each(&LIES_OF_TOOLS, &run(&mut folder, &[]));
+}
+
+#[test]
+fn every_promise_holds_while_disks_hang() {
+    run_with(&mut TempDir::new().unwrap(), "hang-disk", &["--plain"]);
 }
 
 fn events_of(honest: &Path) -> Vec<Event> {
