@@ -92,7 +92,8 @@ fn settle_last_frame(disk: &dyn Disk, name: SegmentName, bytes: &[u8]) -> io::Re
     if let Some(body) = std::iter::successors(next(HEADER_BYTES), |body| next(body.end)).last() {
         let (start, file) = (body.start - FRAME_HEADER_BYTES, disk.open(&name.path())?);
         if !planted("trust-the-cache") {
-            file.write_at(&bytes[start..body.end], start as u64)?;
+            // A frame that ends in zeros is still sound if those are in a damaged block.
+            damage::write_over(&*file, &bytes[start..body.end], start as u64)?;
         }
         file.sync()?;
     }

@@ -119,6 +119,22 @@ fn a_block_that_cannot_be_read_costs_no_more_than_other_damage_and_its_file_is_n
 }
 
 #[test]
+fn a_last_frame_whose_zeros_are_in_a_block_that_cannot_be_read_does_not_stop_a_start() {
+    let simulated = SimDisk::default();
+    let disk: Arc<dyn Disk> = Arc::new(simulated.clone());
+    let mut writing = open(&disk, 0).unwrap();
+    writing.append(1).unwrap();
+    let previous = writing.log.last();
+    writing.log.push(Entry { term: Term(1), payload: Payload::Data(vec![0; 5000].into()) });
+    writing.journal.add_entries(GROUP, previous, &writing.log);
+    writing.writer.run(writing.journal.take_job()).unwrap();
+    simulated.spoil_at(&format!("{FOLDER}/{}", disk.list(FOLDER).unwrap()[0]), 4096);
+    for _ in 0..2 {
+        assert_eq!(open(&disk, 0).unwrap().log.last().index, 2);
+    }
+}
+
+#[test]
 fn what_a_start_finds_after_a_failed_sync_survives_a_power_cut() {
     for (syncs, fails_again) in (0..12).flat_map(|syncs| [(syncs, false), (syncs, true)]) {
         let simulated = SimDisk::default();
