@@ -6,8 +6,8 @@
 //!
 //! Two members compare where their incarnations ended, and so find the fork, if there is one. If
 //! only one of them has committed anything after it, the other's entries there can never be, as in
-//! any Raft group. If both have, they are different histories, and the one that was vouched for
-//! last is the group's.
+//! any Raft group. If both have, they are different histories. The group's is the one that is
+//! serving, or else the one that was vouched for last.
 
 use crate::log::Log;
 use crate::{Index, LogId};
@@ -72,6 +72,10 @@ pub(crate) struct History {
     /// The group has stopped as an old copy or is written off, so what it commits now is worth less
     /// than any write.
     is_refuted: bool,
+    /// The group serves from this log now. So it was vouched for after any that lay on a disk
+    /// meanwhile, whatever the clocks said then.
+    #[serde(default)]
+    pub is_serving: bool,
 }
 
 /// What a member must do about another's log.
@@ -120,6 +124,7 @@ impl History {
             vouched_at,
             served: served_to.unwrap_or(log.last()),
             is_refuted,
+            is_serving: false,
         }
     }
 
@@ -154,9 +159,10 @@ impl History {
         !self.committed.is_within(fork) || other.is_refuted && !self.served.is_within(fork)
     }
 
-    /// It never falls while a member keeps its log, so no two give up in favour of each other.
+    /// Under right clocks, its order never changes while two members keep their logs, so they can't
+    /// give up in favour of each other.
     fn rank(&self) -> impl Ord {
-        (self.vouched_at, self.served, self.last())
+        (self.is_serving, self.vouched_at, self.served, self.last())
     }
 
     pub fn judge(&self, other: &Self) -> Verdict {

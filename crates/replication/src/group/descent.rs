@@ -12,14 +12,20 @@ use crate::steps::count;
 use crate::{LogId, Members};
 use rand::Rng;
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewater_model::planted::planted;
 use tidewater_model::{NodeId, Term, Timestamp};
+
+/// Outlasts an election. A member that has been alone for longer can't say that its group serves.
+const IN_TOUCH_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Descent {
     /// The incarnation that each peer last spoke from.
     peers: BTreeMap<NodeId, IncarnationId>,
     is_old_copy: bool,
+    led_at: Duration,
+    is_in_touch: bool,
 }
 
 /// What becomes of a message.
@@ -38,7 +44,19 @@ impl RaftGroup {
 
     pub fn history(&self) -> History {
         let is_refuted = self.descent.is_old_copy || self.is_written_off();
-        History::of(&self.log, self.committed_id(), is_refuted)
+        let mut history = History::of(&self.log, self.committed_id(), is_refuted);
+        history.is_serving = self.descent.is_in_touch
+            && !is_refuted
+            && self.word() == Word::Vouched
+            && self.log.members().incarnation.is_vouched();
+        history
+    }
+
+    pub(super) fn review_touch(&mut self, cx: &Context) {
+        if matches!(self.role, Role::Leader(_)) {
+            self.descent.led_at = cx.now;
+        }
+        self.descent.is_in_touch = cx.now < self.called_at.max(self.descent.led_at) + IN_TOUCH_FOR;
     }
 
     pub fn set_old_copy(&mut self, is_old_copy: bool) {

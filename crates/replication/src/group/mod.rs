@@ -149,6 +149,7 @@ impl RaftGroup {
     /// Fires timers. Heartbeats go on the node's `beat`, so that all groups' share one batch.
     pub fn tick(&mut self, beat: bool, cx: &mut Context) {
         self.tell_of_write_off(cx);
+        self.review_touch(cx);
         if matches!(self.role, Role::Leader(_)) {
             if beat {
                 self.beat(cx);
