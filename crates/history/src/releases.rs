@@ -51,6 +51,9 @@ pub struct TableReport {
     pub table: String,
     #[serde(skip)]
     pub id: TableId,
+    /// What it, and any table that has taken its place, is stored as after the last release.
+    #[serde(skip)]
+    last_names: Vec<String>,
     pub inserted: u64,
     pub updated: u64,
     pub deleted: u64,
@@ -227,6 +230,10 @@ impl Carried {
                 }
                 releases.push(release);
             }
+            for release in &mut releases {
+                let later = (release.version.0 + 1..=to.0).flat_map(|it| &namesakes[&Version(it)]);
+                release.tables.iter_mut().for_each(|it| it.note_last_names(later.clone(), &before));
+            }
             let ends = [&earlier[&past.version], &before].map(|it| &it.file.connection);
             releases.retain_mut(|release| {
                 release.dropped.retain(|name| !dropped::is_refilled(ends, name));
@@ -327,12 +334,8 @@ impl ReleaseReport {
     ) -> Result<()> {
         for (stored, new) in compared(after, touched).map_err(failed)? {
             let new = &new;
-            let owner = new.name.rsplit_once('_').filter(|_| new.shadow).map(|(owner, _)| owner);
-            let mut effect = TableReport {
-                table: owner.unwrap_or(&new.name).into(),
-                id: new.id,
-                ..TableReport::default()
-            };
+            let mut effect =
+                TableReport { table: owner_name(new).into(), id: new.id, ..TableReport::default() };
             let count = format!("SELECT count(*) FROM {}", quote(&new.name));
             let rows: i64 =
                 after.file.connection.query_row(&count, [], |row| row.get(0)).map_err(failed)?;
@@ -363,6 +366,11 @@ impl ReleaseReport {
         }
         Ok(())
     }
+}
+
+/// A virtual table's name stands for the tables behind it.
+fn owner_name(table: &Table) -> &str {
+    table.name.rsplit_once('_').filter(|_| table.shadow).map_or(&table.name, |(owner, _)| owner)
 }
 
 /// The touched tables that have a row for each that users see, as they are stored and as they are read.
@@ -410,6 +418,21 @@ fn as_tree(stop: &Stop, list: &Table) -> rusqlite::Result<Table> {
 }
 
 impl TableReport {
+    /// A restore knows the table by its last name, which a later release may have given it.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.last_names.iter().chain([&self.table]).map(String::as_str)
+    }
+
+    /// `later` are in order.
+    fn note_last_names<'a>(&mut self, later: impl Iterator<Item = &'a Namesake>, last: &Stop) {
+        let mut ids = BTreeSet::from([self.id]);
+        for Namesake { tables: [old, new], .. } in later {
+            ids.extend(ids.contains(old).then_some(*new));
+        }
+        let tables = last.tables.iter().filter(|it| ids.contains(&it.id));
+        self.last_names = tables.map(|it| owner_name(it).into()).collect();
+    }
+
     /// Looks for each old row among the new ones, and returns how many are there.
     fn follow(
         &mut self,

@@ -36,7 +36,7 @@ mod since;
 mod transaction;
 
 use super::{At, at_least, bare, json, may_pass};
-use crate::releases::check_between;
+use crate::releases::{ReleaseReport, TableReport, check_between};
 use crate::{History, Shared, items, side_by_side, wait};
 use axum::Json;
 use axum::extract::State;
@@ -383,14 +383,17 @@ impl Job<'_> {
         if self.scope.only_deleted {
             check_rows_can_be_paired(self.source, files, summary)?;
         }
-        let is_written =
-            |table: &str| summary.tables.iter().any(|it| it.table == table && it.changed() > 0);
-        let blocks = |release: &&crate::releases::ReleaseReport| {
-            let mut tables = release.tables.iter().filter(|it| self.scope.has(&it.table));
+        let is_written = |table: &TableReport| {
+            let mut written = summary.tables.iter().filter(|it| it.changed() > 0);
+            written.any(|it| table.names().any(|name| name == it.table))
+        };
+        let blocks = |release: &&ReleaseReport| {
+            let mut tables =
+                release.tables.iter().filter(|it| it.names().any(|name| self.scope.has(name)));
             // If nothing else differs, it can only be the release that was to be undone.
             tables.any(|it| match self.scope.only_deleted {
-                _ if release.differs && is_written(&it.table) => true,
-                true => it.drops_rows || (it.loses && is_written(&it.table)),
+                _ if release.differs && is_written(it) => true,
+                true => it.drops_rows || (it.loses && is_written(it)),
                 false => it.loses || (it.overwrites && !summary.writes),
             }) && !self.options.with_releases.contains(&release.version)
         };

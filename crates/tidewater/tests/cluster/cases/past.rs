@@ -188,6 +188,7 @@ cases! {
     wrong_repeated_restore_reports_changes_it_did_not_make,
     wrong_restore_across_release_mixes_up_generated_ids,
     wrong_restore_gives_children_to_a_parent_made_meanwhile,
+    wrong_restore_misses_a_release_if_its_table_is_renamed_later,
     wrong_restore_misses_the_sign_of_zero,
     wrong_restore_of_renamed_table_reuses_ids,
     wrong_restore_replays_a_release_that_emptied_an_rtree,
