@@ -5,6 +5,7 @@ use crate::Writes;
 use crate::connection::Statement;
 use crate::meter::Stop;
 use crate::syntax::{self, Kind};
+use tidewater_schema::sql::Tokens;
 use tidewater_schema::{Access, Tables};
 
 impl Runner<'_, '_> {
@@ -19,9 +20,11 @@ impl Runner<'_, '_> {
             _ => return Ok(()),
         };
         let lens = self.host.capture.borrow().lens.clone();
-        let Some(lens) = lens.filter(|_| statement.kind == Kind::Rows) else {
-            return Ok(());
+        let uses_rows = match statement.kind {
+            Kind::Ddl => self.parsing(sql, || fills_a_table(sql))?,
+            kind => kind == Kind::Rows,
         };
+        let Some(lens) = lens.filter(|_| uses_rows) else { return Ok(()) };
         let sql =
             self.parsing(sql, || Ok::<_, Failure>(lens.rewrite(syntax::classify(sql)?.1)?))??;
         let (handle, guard) = (&self.connection.handle, &self.host.guard);
@@ -36,4 +39,12 @@ impl Runner<'_, '_> {
             false => Err(Stop::Refused(upgrade.refusal.clone()).into()),
         }
     }
+}
+
+/// Whether it is `CREATE TABLE … AS`.
+fn fills_a_table(ddl: &str) -> bool {
+    let tokens = Tokens::new(ddl);
+    let mut words = tokens.level(tokens.all()).skip_while(|at| tokens.is(*at, ";"));
+    words.next().is_some_and(|at| tokens.is(at, "CREATE") && tokens.is(at + 1, "TABLE"))
+        && words.any(|at| tokens.is(at, "AS"))
 }

@@ -25,7 +25,7 @@ use tidewater_model::{Code, ColumnId, Result, TableId, Version};
 pub struct Effects {
     /// In order.
     statements: Vec<Effect>,
-    /// What its new constraints and triggers concern.
+    /// What the constraints, triggers and defaults that it bears on concern.
     rules: Access,
 }
 
@@ -40,7 +40,9 @@ struct Effect {
 
 impl Effects {
     pub(crate) fn work_out([before, after]: [&Storage; 2], stages: &[Stage]) -> Self {
-        Self { statements: compiling::statements(stages), rules: rules::added(before, after) }
+        let statements = compiling::statements(stages);
+        let updates = statements.iter().flat_map(|it| &it.all.updates).copied().collect();
+        Self { rules: rules::at_stake([before, after], &updates), statements }
     }
 
     /// Whether one of its statements is a `DELETE` from the table.

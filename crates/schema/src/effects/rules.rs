@@ -1,32 +1,73 @@
-//! The columns that a version's new constraints test, and the tables that its triggers watch.
+//! The columns that a version's constraints test, and the tables that its triggers and defaults concern.
 
 use super::Access;
 use crate::names::{column_mark, table_mark};
-use crate::sql::definition::ClauseKind::{Check, ForeignKey, NotNull, PrimaryKey, Unique};
-use crate::storage::{Storage, StoredTable};
-use tidewater_model::ColumnId;
+use crate::sql::definition::ClauseKind::{Check, Collate, ForeignKey, NotNull, PrimaryKey, Unique};
+use crate::storage::{Clause, Storage, StoredColumn, StoredTable};
+use std::collections::BTreeSet;
+use tidewater_model::{ColumnId, TableId};
 
-/// As reads. A write that comes first would escape them, or break them and stop the upgrade.
-pub fn added(before: &Storage, after: &Storage) -> Access {
+/// As reads. A write that comes first would escape a new rule, obey one that is gone, or break one
+/// and stop the upgrade. `updates` are the columns that the migration sets.
+pub fn at_stake([before, after]: [&Storage; 2], updates: &BTreeSet<(TableId, ColumnId)>) -> Access {
     let mut access = Access::default();
     for (old, new) in after.tables.iter().filter_map(|new| Some((before.table(new.id)?, new))) {
-        let clauses = new.clauses().filter(|(column, clause)| {
+        let changed = changed_columns([old, new], updates);
+        let tests_changed = |beside: Option<ColumnId>, template: &str| {
+            let is_tested = |id| beside == Some(id) || template.contains(&column_mark(new.id, id));
+            changed.iter().copied().any(is_tested)
+        };
+        let clauses = new.clauses().filter(|&(beside, clause)| {
             [Check, ForeignKey, NotNull, PrimaryKey, Unique].contains(&clause.kind)
-                && !old.clauses().any(|had| had == (*column, clause))
+                && (!has(old, beside, clause)
+                    || (clause.kind != NotNull && tests_changed(beside, &clause.template)))
         });
-        for (beside, clause) in clauses {
+        let lost_keys = old
+            .clauses()
+            .filter(|&(beside, clause)| clause.kind == ForeignKey && !has(new, beside, clause));
+        for (beside, clause) in clauses.chain(lost_keys) {
             note_rule(&mut access, before, old, beside, &clause.template);
         }
-        let indexes = after.indexes.iter().filter(|it| it.table == new.id && it.unique);
-        for index in indexes.filter(|it| !before.indexes.contains(it)) {
-            note_rule(&mut access, before, old, None, &index.template);
+        for index in after.indexes.iter().filter(|it| it.table == new.id && it.unique) {
+            if !before.indexes.contains(index) || tests_changed(None, &index.template) {
+                note_rule(&mut access, before, old, None, &index.template);
+            }
         }
-        let triggers = after.triggers.iter().filter(|it| it.table == new.id);
-        if triggers.into_iter().any(|it| !before.triggers.contains(it)) {
+        if lacks_a_trigger([before, after], new.id) || lacks_a_trigger([after, before], new.id) {
             read(&mut access, old, |_| true);
+        }
+        if old
+            .columns
+            .iter()
+            .any(|was| new.column(was.id).is_some_and(|it| it.default != was.default))
+        {
+            read(&mut access, old, |_| false);
         }
     }
     access
+}
+
+fn has(table: &StoredTable, beside: Option<ColumnId>, clause: &Clause) -> bool {
+    table.clauses().any(|it| it == (beside, clause))
+}
+
+fn lacks_a_trigger([one, other]: [&Storage; 2], table: TableId) -> bool {
+    other.triggers.iter().any(|it| it.table == table && !one.triggers.contains(it))
+}
+
+/// Those that get other values, or whose values compare otherwise.
+fn changed_columns(
+    [old, new]: [&StoredTable; 2],
+    updates: &BTreeSet<(TableId, ColumnId)>,
+) -> Vec<ColumnId> {
+    let comparison = |table: &StoredTable, column: &StoredColumn| {
+        (table.affinity(column, None), column.clauses.iter().find(|it| it.kind == Collate).cloned())
+    };
+    let changed = old.columns.iter().filter(|was| {
+        updates.contains(&(old.id, was.id))
+            || new.column(was.id).is_some_and(|it| comparison(new, it) != comparison(old, was))
+    });
+    new.with_generated_from(changed.map(|it| it.id).collect())
 }
 
 /// A rule on nothing but new columns concerns no write of an older version.
