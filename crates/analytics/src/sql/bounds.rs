@@ -4,7 +4,7 @@
 //! A change's *position* is its `_snapshot`, `_time` or `_lsn`. Each is followed up the optimized
 //! plan, through all that is computed from it. A condition that it reaches is taken for a lower
 //! bound, unless it is one that the scan has as a constant, an upper bound, or a comparison with
-//! another position.
+//! another position. But to exceed the `min` or `max` of a whole subquery is a lower bound too.
 
 use crate::dialect::{implicit_cast, written_cast};
 use crate::tables::{Kind, LakeTable, Unseen, has_lower_bound};
@@ -51,6 +51,8 @@ struct Origin {
     positions: BTreeSet<(Option<TableId>, Envelope)>,
     /// Whether it may fall as they rise.
     is_scrambled: bool,
+    /// Whether they differ from row to row, as they don't after an aggregate with no groups.
+    varies: bool,
 }
 
 impl Origin {
@@ -60,7 +62,9 @@ impl Origin {
 
     fn join(mut self, other: Self) -> Self {
         self.positions.extend(other.positions);
-        Self { is_scrambled: self.is_scrambled || other.is_scrambled, ..self }
+        self.is_scrambled |= other.is_scrambled;
+        self.varies |= other.varies;
+        self
     }
 
     fn scrambled(self) -> Self {
@@ -123,7 +127,14 @@ impl Finder {
                 let width = plan.schema().fields().len();
                 columns.resize(width - it.aggr_expr.len(), Origin::default());
                 columns.extend(self.origins(it.aggr_expr.iter().collect(), &scope)?);
+                if it.group_expr.is_empty() {
+                    columns.iter_mut().for_each(|column| column.varies = false);
+                }
                 return Ok(columns);
+            }
+            LogicalPlan::Unnest(it) => {
+                let inputs = scope.stacked();
+                return Ok(it.dependency_indices.iter().map(|at| inputs[*at].clone()).collect());
             }
             LogicalPlan::Filter(filter) => {
                 self.judge_filter(filter, &scope).map(|()| Vec::new())?
@@ -152,8 +163,9 @@ impl Finder {
             };
             let position = table.envelope_named(name)?;
             let of = (table.kind == Kind::History).then(|| table.id());
+            let positions = [(of, position)].into();
             matches!(position, Envelope::Snapshot | Envelope::Time | Envelope::Lsn)
-                .then(|| Origin { positions: [(of, position)].into(), is_scrambled: false })
+                .then_some(Origin { positions, is_scrambled: false, varies: true })
         };
         let fields = scan.projected_schema.fields().iter();
         fields.map(|field| of_name(field.name()).unwrap_or_default()).collect()
@@ -264,7 +276,11 @@ impl Finder {
     ) -> Result<()> {
         let (left, right) = (self.origin(left, scope)?, self.origin(right, scope)?);
         let (value, operator) = match (left.is_position(), right.is_position()) {
-            (true, true) => return Ok(()),
+            (true, true) => match (left.varies, operator, right.varies) {
+                (true, Operator::Gt, false) => (left, Some(Operator::Gt)),
+                (false, Operator::Lt, true) => (right, Some(Operator::Gt)),
+                _ => return Ok(()),
+            },
             (true, false) => (left, Some(operator)),
             (false, _) => (right, operator.swap()),
         };
