@@ -105,14 +105,20 @@ impl Objects {
     }
 
     /// A get whose reply `check`s out. The embedded store may find damage first, and says so.
-    async fn get_checked<T>(
+    ///
+    /// Bytes may be damaged on their way, so only a second bad reply shows that the object is.
+    async fn get_checked<T, Get: Future<Output = object_store::Result<T>>>(
         &self,
         (path, extent): (&Path, impl FnOnce() -> Extent),
-        get: impl Future<Output = object_store::Result<T>>,
-        check: impl FnOnce(T) -> Result<T, String>,
+        get: impl Fn() -> Get,
+        check: impl Fn(T) -> Result<T, String>,
     ) -> Outcome<T> {
-        let checked = match request("get", path, get).await {
-            Ok(reply) => check(reply),
+        let mut checked = request("get", path, get()).await.map(&check);
+        if matches!(checked, Ok(Err(_))) {
+            checked = request("get", path, get()).await.map(&check);
+        }
+        let checked = match checked {
+            Ok(checked) => checked,
             Err(Fault::Failed(error)) if error.message.contains(DAMAGED_OBJECT) => {
                 Err("the store's own checksum of it is wrong".into())
             }
@@ -126,7 +132,7 @@ impl Objects {
 
     /// A [`Stored`] object without its checksum, and its ETag.
     pub async fn whole(&self, path: &Path) -> Outcome<(Bytes, Option<Tag>)> {
-        let get = async {
+        let get = || async {
             let object = self.store.get_opts(path, get_options(path)).await?;
             let tag = object.meta.e_tag.clone();
             Ok((object.bytes().await?, tag))
@@ -139,7 +145,7 @@ impl Objects {
     pub async fn pieces(&self, path: &Path, pieces: Vec<Piece>) -> Outcome<Vec<Bytes>> {
         let ranges: Vec<_> = pieces.iter().map(|piece| piece.range.clone()).collect();
         let exactly = |range| get_exactly(&*self.store, path, range);
-        let get = coalesce_ranges(&ranges, exactly, OBJECT_STORE_COALESCE_DEFAULT);
+        let get = || coalesce_ranges(&ranges, exactly, OBJECT_STORE_COALESCE_DEFAULT);
         let check = |fetched: Vec<Bytes>| {
             pieces.iter().zip(&fetched).try_for_each(|(piece, bytes)| piece.check(bytes))?;
             Ok(fetched)

@@ -100,6 +100,7 @@ cases! {
     wrong_restore_from_bucket_reuses_snapshots,
     wrong_restored_lake_keeps_a_lost_schema_version,
     wrong_running_lake_node_keeps_a_lost_schema_version,
+    wrong_sound_object_is_called_damaged_after_one_bad_download,
     wrong_stalled_lake_node_answers_from_old_store,
     wrong_timeline_says_a_reseed_deleted_rows_of_a_dropped_table,
     wrong_unrebuilt_database_deleted_in_an_outage_is_live_until_its_end,
