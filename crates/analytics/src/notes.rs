@@ -9,8 +9,17 @@ use tidewater_model::{Code, Error, Result};
 /// How often a change is tried while other nodes' changes come first.
 pub const TRIES: usize = 32;
 
-/// Also gives the condition on which to replace it. A damaged one counts as none.
+/// Also gives the condition on which to replace it. A damaged one counts as none, and will be
+/// replaced, so it is read twice in case it was damaged only on its way.
 pub async fn read<T: Stored>(store: &dyn ObjectStore, path: &Path) -> Result<(Option<T>, PutMode)> {
+    match get(store, path).await? {
+        (None, PutMode::Update(_)) => {}
+        found => return Ok(found),
+    }
+    get(store, path).await
+}
+
+async fn get<T: Stored>(store: &dyn ObjectStore, path: &Path) -> Result<(Option<T>, PutMode)> {
     let found = match store.get(path).await {
         Err(object_store::Error::NotFound { .. }) => return Ok((None, PutMode::Create)),
         other => other.map_err(unreachable_store)?,

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use std::sync::Arc;
 use tidewater_auth::Grant;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Error, Moment, SnapshotId};
+use tidewater_model::{Code, Error, Moment, SnapshotId, Timestamp};
 
 /// An error, and the exception that Iceberg's clients know it by if its code doesn't tell.
 pub struct RestError(Option<&'static str>, Error);
@@ -126,6 +126,7 @@ pub async fn table(
     Path(OfTable { client, app, table }): Path<OfTable>,
     headers: HeaderMap,
 ) -> Reply {
+    let asked = Timestamp::now();
     let newest = catalog.app_of_table(&grant, &app).await?;
     let table = table_named(&newest, &table)?;
     let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
@@ -144,8 +145,8 @@ pub async fn table(
             // DuckDB takes no snapshot that is younger than its statement, and its threads'
             // statements would age behind a load that waits.
             let may_wait = !is_duckdb;
-            let load =
-                catalog.join_series(&grant, client.as_deref(), &newest, table, may_wait).await?;
+            let client = client.as_deref();
+            let load = catalog.join_series(&grant, client, &newest, table, may_wait, asked).await?;
             let table = super::series::table_in(&load.app, &newest, table)
                 .expect("a series is joined where the table is");
             catalog.during_load(&load, catalog.published(&load.app, table)).await??

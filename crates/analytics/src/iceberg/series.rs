@@ -93,7 +93,8 @@ pub struct Load {
 impl Catalog {
     /// The app as a load of `table` should see it. `newest` has that table. A load that mayn't
     /// wait stays in its series. So does one whose table is newer, which is refused: the statement
-    /// may have loaded others already.
+    /// may have loaded others already. The client's pause ended when it `asked`, however long the
+    /// store has taken since.
     pub async fn join_series(
         &self,
         grant: &Grant,
@@ -101,6 +102,7 @@ impl Catalog {
         newest: &AppAt,
         table: &Table,
         may_wait: bool,
+        mut asked: Timestamp,
     ) -> Result<Load> {
         let (named, name, table) = (table, &table.name, table.id);
         let path =
@@ -109,7 +111,7 @@ impl Catalog {
         for _ in 0..TRIES {
             let ((series, mode), now) =
                 (notes::read::<Series>(&**self.store(), &path).await?, Timestamp::now());
-            let mut series = series.filter(|it| !it.has_paused(now));
+            let mut series = series.filter(|it| !it.has_paused(asked));
             match &mut series {
                 // Its age counts from when it fell behind.
                 Some(series) if series.snapshot >= snapshot => series.began = now,
@@ -119,7 +121,7 @@ impl Catalog {
                     if may_wait && series.is_repeated_by(table, now) && waits < MOST_WAITS =>
                 {
                     tokio::time::sleep(PAUSE).await;
-                    waits += 1;
+                    (waits, asked) = (waits + 1, Timestamp::now());
                     continue;
                 }
                 _ => {}
@@ -160,17 +162,24 @@ impl Catalog {
             failure = beating => return failure,
         };
         if Timestamp::now().since(load.noted) > PAUSE / 8 {
-            self.prolong(load).await?;
+            // A put that stalls leaves a time that is already old.
+            let noted = self.prolong(load).await?;
+            if Timestamp::now().since(noted) > PAUSE / 3 {
+                self.prolong(load).await?;
+            }
         }
         Ok(outcome)
     }
 
-    async fn prolong(&self, load: &Load) -> Result<()> {
-        if let (Some(series), mode) = notes::read::<Series>(&**self.store(), &load.path).await? {
-            let series = series.with_load(load.table, Timestamp::now());
+    /// Gives the time that it noted.
+    async fn prolong(&self, load: &Load) -> Result<Timestamp> {
+        let (series, mode) = notes::read::<Series>(&**self.store(), &load.path).await?;
+        let now = Timestamp::now();
+        if let Some(series) = series {
+            let series = series.with_load(load.table, now);
             notes::write(&**self.store(), &load.path, &series, mode).await?;
         }
-        Ok(())
+        Ok(now)
     }
 
     /// `None` if the lake no longer has the snapshot, or the app's name meant another there.

@@ -73,6 +73,7 @@ cases! {
     wrong_grafana_lists_no_tables,
     wrong_grafanas_pickers_are_empty,
     wrong_iceberg_files_lack_columns,
+    wrong_iceberg_join_sees_two_snapshots_after_a_fault_of_the_store,
     wrong_iceberg_join_with_a_new_table_sees_half_a_transaction,
     wrong_iceberg_lacks_a_database_that_waits_for_its_name,
     wrong_iceberg_table_is_empty_at_any_earlier_time,
