@@ -9,6 +9,8 @@ CREATE TABLE leases (
 
 -- By the catalog's clock, when the last lease of a group that is written off has run out.
 ALTER TABLE groups ADD COLUMN leases_end INTEGER;
+-- The same by the own clock of the lake node that waits for it.
+ALTER TABLE groups ADD COLUMN leases_end_at_lake INTEGER;
 
 -- Each reseed that replaced the lake's copy of the catalog, by its record's time, once that copy has
 -- been merged into this one.

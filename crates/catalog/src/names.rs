@@ -77,7 +77,7 @@ impl Router {
                 "UPDATE databases SET state = 'live', hidden = 0, since = ?
                  WHERE id = ? AND state = 'loading'",
             );
-            self.catalog().write([sql.bind(Timestamp::now()).bind(db)]).await?;
+            self.catalog().write([sql.bind(self.net().now()).bind(db)]).await?;
         }
         Ok(is_served)
     }

@@ -98,7 +98,7 @@ impl Catalog<'_> {
         let earliest: Timestamp = self.read(sql, |row| row.get()).await?[0];
         // SQLite gives whole milliseconds, so this node's clock fills in the rest if it can.
         let latest = earliest.plus(asked.elapsed() + Duration::from_millis(1));
-        Ok(Timestamp::now().clamp(earliest, latest))
+        Ok(self.router.net().now().clamp(earliest, latest))
     }
 
     #[must_use]

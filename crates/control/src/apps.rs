@@ -65,7 +65,7 @@ impl Control {
                 "SELECT id, everywhere FROM apps WHERE name = ?
                  UNION ALL SELECT max(?, coalesce(max(id), 0)) + 1, 0 FROM apps ORDER BY 1",
             );
-            let app = app.bind(name).bind(crate::ids::least_app(Timestamp::now()));
+            let app = app.bind(name).bind(crate::ids::least_app(self.now()));
             let newer = Sql::new(
                 "SELECT definition FROM versions JOIN apps ON apps.id = app
                  WHERE name = ? AND version >= ? ORDER BY version LIMIT ?",

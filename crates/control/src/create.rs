@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use tidewater_catalog::batch::Batches;
 use tidewater_catalog::{CATALOG_CLOCK, Sql, Timeouts, json};
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase};
-use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp, check_name};
+use tidewater_model::{Code, DbId, Error, GroupId, Result, check_name};
 
 const BATCH: usize = 1000;
 const SMALL_BATCH: usize = 64;
@@ -135,8 +135,8 @@ impl Control {
         let take = Sql::new(TAKE_NAMES.replace("{clock}", CATALOG_CLOCK))
             .bind(json(&rows))
             .bind(hidden)
-            .bind(Timestamp::now());
-        let take = take.bind(rand::random::<u16>()).bind(least_database(Timestamp::now()));
+            .bind(self.now());
+        let take = take.bind(rand::random::<u16>()).bind(least_database(self.now()));
         let names: Vec<_> = wanted.iter().map(|wanted| &wanted.name).collect();
         let select = Entry::select("d.name IN (SELECT value FROM json_each(?))").bind(json(&names));
         // A write's reply is stored for a day with its key, so a large one is read apart.

@@ -107,13 +107,13 @@ pub(crate) struct Filter {
     limit: Option<u32>,
 }
 
-fn advancing(databases: &[DbId], from: State, to: State) -> Sql {
+fn advancing(databases: &[DbId], from: State, to: State, now: Timestamp) -> Sql {
     let sql = Sql::new(
         "UPDATE databases SET state = ?1, hidden = hidden AND ?1 != 'live',
             since = iif(?1 = 'loading', max(since, ?2), ?2)
          WHERE id IN (SELECT value FROM json_each(?3)) AND state = ?4 RETURNING 1",
     );
-    sql.bind(to).bind(Timestamp::now()).bind(json(&databases)).bind(from)
+    sql.bind(to).bind(now).bind(json(&databases)).bind(from)
 }
 
 impl Control {
@@ -236,7 +236,7 @@ impl Control {
         );
         let [_, mut marked, ever] = (self.catalog())
             .write([
-                mark.bind(Timestamp::now()).bind(name),
+                mark.bind(self.now()).bind(name),
                 Entry::select("d.name = ?").bind(name),
                 Sql::new("SELECT 1 FROM databases WHERE name = ? LIMIT 1").bind(name),
             ])
@@ -255,7 +255,7 @@ impl Control {
         self.router().call_home(&mut home, GroupCall::Delete(entry.db), Timeouts::SQL).await?;
         self.router().forget(&entry.name);
         let mark = self.mark_of(home.group()).await?;
-        let deleted = advancing(&[entry.db], State::Deleting, State::Deleted);
+        let deleted = advancing(&[entry.db], State::Deleting, State::Deleted, self.now());
         self.catalog().write([mark, deleted]).await.map(drop)
     }
 
@@ -269,12 +269,12 @@ impl Control {
         if databases.is_empty() {
             return Ok(0);
         }
-        Ok(self.catalog().write([advancing(databases, from, to)]).await?[0].len())
+        Ok(self.catalog().write([advancing(databases, from, to, self.now())]).await?[0].len())
     }
 
     /// Takes over a page of the creates, loads and deletes in a group whose callers have gone quiet.
     pub(crate) async fn finish_databases(&self, group: GroupId) -> Result<()> {
-        let abandoned = Timestamp::now().minus(ABANDONED_AFTER);
+        let abandoned = self.now().minus(ABANDONED_AFTER);
         let sql = Entry::select(
             "d.state NOT IN ('live', 'deleted') AND d.since < ? AND +d.home = ? LIMIT ?",
         );

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_catalog::Sql;
 use tidewater_model::config::Role;
-use tidewater_model::{GroupId, NodeId, Result, Timestamp};
+use tidewater_model::{GroupId, NodeId, Result};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -321,7 +321,7 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift])
 impl Control {
     /// Calls that began long enough ago that whoever took them has probably died.
     async fn unfinished_jobs(&self) -> Result<BTreeSet<Job>> {
-        let abandoned = Timestamp::now().minus(ABANDONED_AFTER);
+        let abandoned = self.now().minus(ABANDONED_AFTER);
         let [databases, moves, apps] = self
             .catalog()
             .read_all([

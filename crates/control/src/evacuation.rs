@@ -13,7 +13,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use std::time::{Duration, Instant};
 use tidewater_catalog::{Sql, json};
-use tidewater_model::{Code, Result, Timestamp};
+use tidewater_model::{Code, Result};
 
 /// How often a waiting call looks at the catalog.
 const POLL: Duration = Duration::from_millis(250);
@@ -57,7 +57,7 @@ impl Control {
                 "UPDATE groups SET state = 'closed' WHERE region = ?1 AND state = 'open'
                  AND (SELECT state FROM regions WHERE name = ?1) = 'evacuating'",
             );
-            let close = close.bind(json(&to)).bind(Timestamp::now()).bind(name);
+            let close = close.bind(json(&to)).bind(self.now()).bind(name);
             let is_same = Sql::new(format!("SELECT 1 WHERE {same}"));
             let [is_same, ..] =
                 self.catalog().write([is_same, close, close_groups.bind(name)]).await?;
@@ -243,7 +243,7 @@ impl Progress {
         let region = &layout.regions[name];
         let groups = layout.groups_in(name).filter_map(|g| survey.groups.get(&g.route.group));
         let databases: u64 = groups.clone().map(|led| led.status.databases).sum();
-        let seconds = Timestamp::now().since(region.started).as_secs_f64();
+        let seconds = survey.at.since(region.started).as_secs_f64();
         let under_way = region.state == RegionState::Evacuating && region.moved > 0;
         let rate = under_way.then(|| region.moved as f64 / seconds);
         Self {

@@ -2,7 +2,6 @@
 //! take the maximum over all nodes.
 
 use crate::layout::Layout;
-use crate::status::lag_seconds;
 use crate::survey::Survey;
 use metrics::gauge;
 
@@ -14,7 +13,7 @@ pub fn report(layout: &Layout, survey: &Survey) {
     let nodes = survey.nodes.values();
     let buffers = nodes.clone().map(|n| n.buffer_bytes as f64 / n.buffer_cap_bytes.max(1) as f64);
     let disk = nodes.map(|node| node.disk_free_bytes).min().unwrap_or_default();
-    let lag = survey.groups.values().map(lag_seconds).fold(0.0, f64::max);
+    let lag = survey.groups.values().map(|led| survey.lag_seconds(led)).fold(0.0, f64::max);
     let leaderless = layout.groups.len() - survey.groups.len();
     gauge!("tidewater_driving").set(u8::from(!layout.groups.is_empty()));
     gauge!("tidewater_edges_down").set(down.count() as f64);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewater_catalog::{CATALOG_CLOCK, Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::lease::{DEFAULT_LENGTH, Renewal};
-use tidewater_model::{GroupId, NodeId, Result};
+use tidewater_model::{GroupId, NodeId, Result, Timestamp};
 
 /// What the catalog knows of one edge's lease.
 #[derive(Clone, Copy, PartialEq)]
@@ -88,19 +88,22 @@ impl Control {
     /// Notes that the lost groups' leases end within `wait`, unless an earlier call knew of a sooner end.
     pub async fn note_end_of_leases(&self, lost: &[GroupId], wait: Duration) -> Result<()> {
         let sql = Sql::new(format!(
-            "UPDATE groups SET leases_end = {CATALOG_CLOCK} + ?2
-             WHERE id IN (SELECT value FROM json_each(?1))
-             AND coalesce(leases_end > {CATALOG_CLOCK} + ?2, true)"
+            "UPDATE groups SET leases_end = min(coalesce(leases_end, ?4), {CATALOG_CLOCK} + ?2),
+                leases_end_at_lake = min(coalesce(leases_end_at_lake, ?4), ?3 + ?2)
+             WHERE id IN (SELECT value FROM json_each(?1))"
         ));
-        self.catalog().write([sql.bind(json(&lost)).bind(wait.as_micros() as u64)]).await.map(drop)
+        let sql = sql.bind(json(&lost)).bind(wait.as_micros() as u64).bind(Timestamp::now());
+        self.catalog().write([sql.bind(Timestamp(i64::MAX))]).await.map(drop)
     }
 
-    /// How long the unfinished write-off must still wait.
+    /// How long the unfinished write-off must still wait. One region's clocks may be set and take the
+    /// catalog's with them, so the time must also have passed by this node's own.
     pub async fn wait_for_leases(&self) -> Result<Duration> {
         let sql = Sql::new(format!(
-            "SELECT max(coalesce(max(leases_end) - {CATALOG_CLOCK}, 0), 0) FROM groups
-             WHERE state != 'retired'"
+            "SELECT coalesce(max(max(leases_end - {CATALOG_CLOCK}, leases_end_at_lake - ?, 0)), 0)
+             FROM groups WHERE state != 'retired'"
         ));
+        let sql = sql.bind(Timestamp::now());
         Ok(Duration::from_micros(self.catalog().read(sql, |row| row.get()).await?[0]))
     }
 }

@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 use tidewater_catalog::{Row, Sql, Timeouts, json};
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, Refusal, Verdict};
-use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result};
 
 /// How many other moves of the same database one call waits out, and for how long each.
 const RIVALS: (usize, Duration) = (20, Duration::from_millis(500));
@@ -88,7 +88,7 @@ impl Control {
              ON CONFLICT DO UPDATE SET epoch = max(epoch, excluded.epoch), since = ?4, shared = 1
              WHERE source = ?2 RETURNING db",
         );
-        let note = note.bind(&rows).bind(source.group).bind(target.group).bind(Timestamp::now());
+        let note = note.bind(&rows).bind(source.group).bind(target.group).bind(self.now());
         let [noted] = self.catalog().write([note]).await?;
         let noted: HashSet<DbId> = noted.into_iter().map(|mut row| row.get()).collect();
         let (movers, barred): (Vec<Mover>, Vec<_>) =
@@ -126,7 +126,7 @@ impl Control {
                 "UPDATE moves SET since = ? WHERE db IN (SELECT value->>0 FROM json_each(?))
                  AND source = ? AND target = ?",
             );
-            let sql = sql.bind(Timestamp::now()).bind(rows).bind(source).bind(target);
+            let sql = sql.bind(self.now()).bind(rows).bind(source).bind(target);
             _ = self.catalog().write([sql]).await;
         }
     }
@@ -216,7 +216,7 @@ impl Control {
                 SELECT db FROM moves WHERE source = ?1 AND target = ?2 AND since < ?3 LIMIT ?4)
              RETURNING db, epoch, bytes",
         );
-        let abandoned = Timestamp::now().minus(ABANDONED_AFTER);
+        let abandoned = self.now().minus(ABANDONED_AFTER);
         let sql = sql.bind(source).bind(target).bind(abandoned).bind(PAGE);
         let (source, target) = futures::try_join!(self.route(source), self.route(target))?;
         let [rows] = self.catalog().write([sql]).await?;

@@ -504,7 +504,7 @@ impl Control {
              ON CONFLICT DO UPDATE SET state = 'deleted', since = ?5",
         );
         let sql = sql.bind(info.db).bind(&info.name).bind(info.app).bind(group);
-        self.catalog().write([sql.bind(Timestamp::now())]).await.map(drop)
+        self.catalog().write([sql.bind(self.now())]).await.map(drop)
     }
 
     /// Lists these databases, which are whole, as a group's. One whose name another has taken is left out.
@@ -528,7 +528,7 @@ impl Control {
                  WHERE state IN ('creating', 'loading', 'revealing')
                  AND id IN (SELECT value->>0 FROM json_each(?))",
             );
-            let sql = sql.bind(group).bind(Timestamp::now()).bind(json(&rows));
+            let sql = sql.bind(group).bind(self.now()).bind(json(&rows));
             self.catalog().write([sql, whole.bind(json(&rows))]).await?;
         }
         Ok(())

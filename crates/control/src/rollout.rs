@@ -84,11 +84,11 @@ impl Control {
     pub(crate) async fn rollout(&self, name: &str) -> Result<Rollout> {
         let versions = self.versions(name).await?;
         let newest = &versions[versions.len() - 1];
-        let (mut began, mut reports) = (Timestamp::now(), self.reports(newest.app).await?);
+        let (mut began, mut reports) = (self.now(), self.reports(newest.app).await?);
         let adopted = self.adopted(&reports).await;
         // Only a later report is sure to count those at their new homes.
         if !adopted.is_empty() {
-            (began, reports) = (Timestamp::now(), self.reports(newest.app).await?);
+            (began, reports) = (self.now(), self.reports(newest.app).await?);
         }
         let (databases, mut used) =
             (count(&reports, began, &adopted), BTreeMap::<_, Timestamp>::new());

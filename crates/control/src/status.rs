@@ -19,7 +19,7 @@ use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
 use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::hosts::{count_hosts, region_that_the_catalog_needs};
 use tidewater_model::lineage::Rift;
-use tidewater_model::{GroupId, NodeId, Timestamp};
+use tidewater_model::{GroupId, NodeId};
 
 /// The promised bound on lag.
 const LAG_SECONDS: f64 = 30.0;
@@ -166,10 +166,6 @@ fn brief(config: &ClusterConfig, node: &NodeConfig, up: &BTreeSet<NodeId>) -> Js
 /// Rounded up to a tenth, so that a trickle of requests doesn't read as none.
 fn shown_rate(per_second: f32) -> f64 {
     (f64::from(per_second) * 10.0).ceil() / 10.0
-}
-
-pub(crate) fn lag_seconds(led: &LeaderReport) -> f64 {
-    led.status.oldest_unconfirmed.map_or(0.0, |time| Timestamp::now().since(time).as_secs_f64())
 }
 
 impl Findings<'_> {
@@ -576,8 +572,9 @@ impl Findings<'_> {
                               reseed` again. Or delete the database";
                 found.push((what, remedy.into()));
             }
-            if lag_seconds(led) > LAG_SECONDS {
-                let what = format!("the lake is {:.0} s behind {name}", lag_seconds(led));
+            if self.survey.lag_seconds(led) > LAG_SECONDS {
+                let what =
+                    format!("the lake is {:.0} s behind {name}", self.survey.lag_seconds(led));
                 found.push((what, "check the lake nodes, the store and the links to them".into()));
             }
             if group.state == GroupState::Founding || !group.settled {
@@ -594,7 +591,8 @@ impl Findings<'_> {
             let mut region = json!(Progress::of(name, &self.layout, &self.survey));
             let load: f32 = led.clone().map(|led| led.status.requests_per_second).sum();
             region["requests_per_second"] = json!(shown_rate(load));
-            region["lag_seconds"] = json!(led.map(lag_seconds).fold(0.0, f64::max));
+            region["lag_seconds"] =
+                json!(led.map(|led| self.survey.lag_seconds(led)).fold(0.0, f64::max));
             region
         });
         let nodes = self.config.nodes.iter().map(|node| {
@@ -621,7 +619,7 @@ impl Findings<'_> {
                 "databases": led.map(|led| led.status.databases),
                 "size_bytes": led.map(|led| led.status.size_bytes),
                 "requests_per_second": led.map(|led| shown_rate(led.status.requests_per_second)),
-                "lag_seconds": led.map(lag_seconds),
+                "lag_seconds": led.map(|led| self.survey.lag_seconds(led)),
             })
         });
         json!({

@@ -6,7 +6,7 @@ use futures::future::{join, join_all};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::Timeouts;
 use tidewater_model::home::{GroupCall, GroupReply, GroupStatus, NodeCall, NodeStatus};
-use tidewater_model::{GroupId, NodeId, Result};
+use tidewater_model::{GroupId, NodeId, Result, Timestamp};
 use tidewater_net::Service;
 
 /// Those that didn't answer are left out.
@@ -14,6 +14,14 @@ use tidewater_net::Service;
 pub struct Survey {
     pub nodes: BTreeMap<NodeId, NodeStatus>,
     pub groups: BTreeMap<GroupId, LeaderReport>,
+    /// When it ended, by the cluster's time.
+    pub at: Timestamp,
+}
+
+impl Survey {
+    pub fn lag_seconds(&self, led: &LeaderReport) -> f64 {
+        led.status.oldest_unconfirmed.map_or(0.0, |time| self.at.since(time).as_secs_f64())
+    }
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +50,7 @@ impl Control {
         Survey {
             nodes: nodes.into_iter().flatten().collect(),
             groups: groups.into_iter().flatten().collect(),
+            at: self.now(),
         }
     }
 

@@ -87,7 +87,7 @@ impl Control {
             );
             Sql::new(sql).bind(json(&lost))
         };
-        let now = Timestamp::now();
+        let now = self.now();
         let statements = [
             "UPDATE losses SET written_off = (SELECT * FROM now)
              WHERE written_off IN (SELECT written_off FROM lost) AND written_off NOT IN now",
@@ -202,7 +202,7 @@ impl Control {
                 "UPDATE databases SET state = 'deleted', since = ?
              WHERE id IN (SELECT value FROM json_each(?)) AND state != 'deleted'",
             );
-            self.catalog().write([delete.bind(Timestamp::now()).bind(json(&page))]).await?;
+            self.catalog().write([delete.bind(self.now()).bind(json(&page))]).await?;
         }
         for page in elsewhere.chunks(PAGE) {
             let point = Sql::new(

@@ -36,7 +36,8 @@ impl Env {
 impl Core {
     /// Takes the answer to a question that was asked at this [`Now::steady`](tidewater_replication::Now).
     pub fn take_renewal(&mut self, asked: Duration, renewal: Renewal) {
-        self.env.leases.take(asked, renewal);
+        let length = self.env.config.lease.unwrap_or(Duration::MAX);
+        self.env.leases.take(asked, renewal.granted_for_at_most(length));
     }
 
     pub fn pass_on_leases(&self, now: Duration) -> Renewal {

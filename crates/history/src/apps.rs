@@ -8,7 +8,7 @@ use quick_cache::sync::Cache;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_engine::{App, Context, Delta, MemoryPages, PAGE_BYTES};
-use tidewater_model::{AppId, Moment, Result, Timestamp, Version};
+use tidewater_model::{AppId, Moment, Result, Version};
 
 const FETCHES_AT_ONCE: usize = 64;
 
@@ -105,7 +105,7 @@ impl Shared {
         };
         fetch().or_else(|_: tidewater_model::Error| {
             // One that was published a moment ago is in the lake once that is complete up to now.
-            wait(self.lake.view(Some(Moment::Time(Timestamp::now()))))?;
+            wait(self.lake.view(Some(Moment::Time(self.lake.now()))))?;
             fetch()
         })
     }

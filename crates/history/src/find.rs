@@ -40,8 +40,7 @@ impl Deletions {
 }
 
 /// The lake blames its groups for a time that has yet to come.
-fn explain(error: Error, moment: Option<Moment>) -> Error {
-    let now = Timestamp::now();
+fn explain(error: Error, moment: Option<Moment>, now: Timestamp) -> Error {
     match moment {
         Some(Moment::Time(time)) if error.code == Code::NotYet && time > now => Code::NotYet.error(
             format!("{time} is in the future, as it is now {now}: ask for an earlier moment"),
@@ -75,7 +74,9 @@ impl History {
             wanted.filter(|db| Some(*db) == last_gone || !deletions.is_known_by(*db, moment));
         let lookups: Vec<_> = wanted.map(|db| lake.database(db, moment)).collect();
         let (mut found, mut deleted) = (stream::iter(lookups).buffered(LOOKUPS_AT_ONCE), None);
-        while let Some(database) = found.try_next().await.map_err(|it| explain(it, moment))? {
+        while let Some(database) =
+            found.try_next().await.map_err(|it| explain(it, moment, lake.now()))?
+        {
             match database.filter(|it| it.first_lsn.is_some()) {
                 Some(gone) if gone.is_deleted() => {
                     deletions.0.insert(gone.db, (gone.last.snapshot, gone.last.time));

@@ -94,6 +94,11 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
 }
 
 impl Lake {
+    /// The cluster's time.
+    pub fn now(&self) -> tidewater_model::Timestamp {
+        self.options.now()
+    }
+
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
         &self.objects.store
     }

@@ -70,6 +70,12 @@ impl Options {
         (self.clock)()
     }
 
+    /// The time by which history expires. The cluster's time may be one region's word, and what expires
+    /// can't be brought back, so this node's own clock must have come as far.
+    pub(crate) fn certainly_past(&self) -> Timestamp {
+        self.follows.as_ref().map_or_else(|| self.now(), |_| self.now().min(Timestamp::now()))
+    }
+
     /// The retention, as long as it is now.
     pub(crate) fn retention(&self) -> Duration {
         let now = self.now();

@@ -86,7 +86,7 @@ impl Clocks {
     /// comes with its region. `None` if too few have answered.
     ///
     /// One region may hold most of the voters. If its clocks alone are a long way ahead of this node's
-    /// `own` and of another voter's, they are not followed.
+    /// `own`, they are not followed while another voter disagrees, or one elsewhere has yet to answer.
     pub fn median(
         &self,
         voters: &[(NodeId, &str)],
@@ -102,8 +102,9 @@ impl Clocks {
         let (ahead, others) =
             known.split_at(known.partition_point(|(it, _)| it.early.since(own) > LONG_WAY_AHEAD));
         let is_one_regions_word = BTreeSet::from_iter(ahead.iter().map(|it| it.1)).len() == 1;
+        let may_be_disputed = !others.is_empty() || voters.iter().any(|it| it.1 != voters[0].1);
         let is_doubted =
-            early.since(own) > LONG_WAY_AHEAD && is_one_regions_word && !others.is_empty();
+            early.since(own) > LONG_WAY_AHEAD && is_one_regions_word && may_be_disputed;
         (!is_doubted).then_some(Interval { at: now, early, late })
     }
 }
@@ -143,6 +144,7 @@ mod tests {
     #[test]
     fn one_regions_voters_cannot_take_another_region_far_ahead() {
         assert_eq!(median(&[(Some(DAY), "a"), (Some(DAY), "a"), (Some(0), "b")]), None);
+        assert_eq!(median(&[(Some(DAY), "a"), (Some(DAY), "a"), (None, "b")]), None);
         let followed = Some((DAY, DAY + 1));
         assert_eq!(median(&[(Some(DAY), "a"), (Some(DAY), "c"), (Some(0), "b")]), followed);
         assert_eq!(median(&[(Some(DAY), "a"), (Some(DAY), "a"), (Some(DAY), "a")]), followed);

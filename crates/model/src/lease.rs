@@ -19,14 +19,26 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Renewal {
     pub fenced: BTreeSet<GroupId>,
-    /// How long each edge's lease still had to run, at some instant after the question was asked.
-    pub left: BTreeMap<NodeId, Duration>,
+    /// How long each edge's lease still had to run, at some instant after the question was asked, and
+    /// the length that it was granted with.
+    pub left: BTreeMap<NodeId, (Duration, Duration)>,
 }
 
 impl Renewal {
     /// What a read of `head` or of the catalog gives to one edge.
     pub fn whole(edge: NodeId, length: Duration, fenced: BTreeSet<GroupId>) -> Self {
-        Self { fenced, left: [(edge, length)].into() }
+        Self { fenced, left: [(edge, (length, length))].into() }
+    }
+
+    /// As if no lease had been granted for more than this. A write-off goes by the lengths that edges have
+    /// now, and other nodes may remember leases from before those were shortened.
+    #[must_use]
+    pub fn granted_for_at_most(mut self, most: Duration) -> Self {
+        for (left, length) in self.left.values_mut() {
+            (*left, *length) =
+                (left.saturating_sub(length.saturating_sub(most)), most.min(*length));
+        }
+        self
     }
 }
 
@@ -34,22 +46,30 @@ impl Renewal {
 #[derive(Debug, Default)]
 pub struct Leases {
     fenced: BTreeSet<GroupId>,
-    ends: BTreeMap<NodeId, Duration>,
+    /// The end and the length of each edge's latest.
+    ends: BTreeMap<NodeId, (Duration, Duration)>,
 }
 
 impl Leases {
     /// Takes the answer to a question that was `asked` then. It may be late, doubled or overtaken.
     pub fn take(&mut self, asked: Duration, renewal: Renewal) {
         self.fenced.extend(renewal.fenced.iter().filter(|_| !planted("renew-without-the-fences")));
-        for (edge, left) in renewal.left {
-            let end = self.ends.entry(edge).or_default();
-            *end = asked.saturating_add(left).max(*end);
+        for (edge, (left, length)) in renewal.left {
+            let end = asked.saturating_add(left);
+            let known = self.ends.entry(edge).or_insert((end, length));
+            // Their starts are compared, which may be before this clock's zero.
+            if end.saturating_add(known.1) > known.0.saturating_add(length) {
+                *known = (end, length);
+            }
         }
     }
 
     pub fn pass_on(&self, now: Duration) -> Renewal {
         let now = if planted("lengthen-a-lease-in-passing") { now / 2 } else { now };
-        let left = self.ends.iter().filter_map(|(edge, end)| Some((*edge, end.checked_sub(now)?)));
+        let left = self
+            .ends
+            .iter()
+            .filter_map(|(edge, (end, length))| Some((*edge, (end.checked_sub(now)?, *length))));
         Renewal { fenced: self.fenced.clone(), left: left.collect() }
     }
 
@@ -58,7 +78,7 @@ impl Leases {
     }
 
     pub fn left(&self, edge: NodeId, now: Duration) -> Duration {
-        self.ends.get(&edge).map_or(Duration::ZERO, |end| end.saturating_sub(now))
+        self.ends.get(&edge).map_or(Duration::ZERO, |(end, _)| end.saturating_sub(now))
     }
 }
 
@@ -111,5 +131,18 @@ mod tests {
         first.take(secs(131), second.pass_on(secs(6)));
         assert_eq!(first.left(EDGE, secs(160)), secs(0));
         assert_eq!(first.pass_on(secs(161)).left, BTreeMap::new());
+    }
+
+    #[test]
+    fn a_lease_from_before_its_length_was_shortened_ends_by_the_new_length() {
+        let (mut lake, mut edge) = (Leases::default(), Leases::default());
+        lake.take(secs(100), Renewal::whole(EDGE, secs(3600), BTreeSet::new()));
+        edge.take(secs(0), lake.pass_on(secs(104)).granted_for_at_most(secs(10)));
+        assert_eq!(edge.left(EDGE, secs(0)), secs(6));
+        edge.take(secs(3590), lake.pass_on(secs(3694)).granted_for_at_most(secs(10)));
+        assert_eq!(edge.left(EDGE, secs(3590)), secs(0));
+        // The long one doesn't hide a later grant.
+        lake.take(secs(200), Renewal::whole(EDGE, secs(10), BTreeSet::new()));
+        assert_eq!(lake.left(EDGE, secs(201)), secs(9));
     }
 }

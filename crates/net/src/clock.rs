@@ -24,11 +24,14 @@ pub(crate) struct Measurements {
     clocks: Clocks,
     voters: Option<Vec<NodeId>>,
     median: Option<Interval>,
+    /// The same, even if it is too far ahead to follow.
+    undoubted: Option<Interval>,
 }
 
 impl Default for Measurements {
     fn default() -> Self {
-        Self { zero: Instant::now(), clocks: Clocks::default(), voters: None, median: None }
+        let (zero, clocks) = (Instant::now(), Clocks::default());
+        Self { zero, clocks, voters: None, median: None, undoubted: None }
     }
 }
 
@@ -64,6 +67,12 @@ impl Net {
         known.map_or(own, |known| known.correct(own))
     }
 
+    /// The time by which the catalog dates tokens, even if this node doesn't follow that.
+    pub fn now_at_the_catalog(&self) -> Timestamp {
+        let (time, own) = (self.0.time.lock(), Timestamp::now());
+        time.undoubted.map_or(own, |known| known.moved_to(time.zero.elapsed()).correct(own))
+    }
+
     pub fn clock_uncertainty(&self) -> Option<Uncertainty> {
         Some(self.cluster_time(Instant::now())?.uncertainty(Timestamp::now()))
     }
@@ -91,5 +100,6 @@ impl Net {
         let voters = time.voters.clone().unwrap_or_else(|| config.founders());
         let voters: Vec<_> = voters.into_iter().map(|id| (id, region(id))).collect();
         time.median = time.clocks.median(&voters, now, Timestamp::now());
+        time.undoubted = time.clocks.median(&voters, now, Timestamp(i64::MAX));
     }
 }

@@ -92,7 +92,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     let crashes = tidewater_engine::remember_crashes(&net.my_config().dir)?;
     net.start_keeping_time().await;
     let (authority, timed) = (Authority::open(&net.config())?, net.clone());
-    authority.tell_time_with(move || timed.now());
+    authority.tell_time_with(move || timed.now_at_the_catalog());
     let is_edge = net.my_config().role == Role::Edge;
     let edge = is_edge.then(|| tidewater_edge::start(net.clone(), threads)).transpose()?;
     let local = edge.as_ref().map(|edge| edge.local.clone()).unwrap_or_default();

@@ -43,8 +43,9 @@ fn path_of(revocation: Revocation) -> Path {
 /// Puts in the store whatever it lacks, now or after it has been put back, and deletes the needless.
 pub async fn keep_up(lake: Lake, revocations: Revocations, mut listing: Option<HashSet<Path>>) {
     let store = lake.store();
-    let is_needless =
-        |it| revocations.authority().is_needless(it, Timestamp::now().minus(KEPT_FOR));
+    let is_needless = |it| {
+        revocations.authority().is_needless(it, lake.now().min(Timestamp::now()).minus(KEPT_FOR))
+    };
     loop {
         let Some(mut stored) = listing.take() else {
             while lake.owns_store().await != Ok(true) {

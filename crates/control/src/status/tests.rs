@@ -11,7 +11,8 @@ const EDGE: NodeId = NodeId(1);
 fn problems(layout: Layout, groups: BTreeMap<GroupId, LeaderReport>) -> String {
     let config = &ClusterConfig::of_nodes(Vec::new(), "keys".into(), None);
     let nodes = [(EDGE, NodeStatus { groups: vec![GROUP], ..NodeStatus::default() })].into();
-    let (survey, (checkups, up, problems, warnings)) = (Survey { nodes, groups }, <_>::default());
+    let (survey, (checkups, up, problems, warnings)) =
+        (Survey { nodes, groups, ..Survey::default() }, <_>::default());
     let mut findings = Findings { config, layout, survey, checkups, up, problems, warnings };
     findings.check_vouching();
     findings.check_groups();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_lake::Database;
 use tidewater_model::lineage::Rift;
 use tidewater_model::mend::Buffered;
-use tidewater_model::{DbId, GroupId, Lsn, Result, Timestamp};
+use tidewater_model::{DbId, GroupId, Lsn, Result};
 
 /// A buffer that takes longer than this to ship is searched for a gap.
 const SHIPPED_WITHIN: Duration = Duration::from_secs(10);
@@ -34,8 +34,8 @@ impl Reseeding {
 
     /// Waits a while for the groups to ship what they have, and returns those that never can.
     pub(super) async fn left_out_of_step(&self, groups: &[GroupId]) -> Result<BTreeSet<GroupId>> {
-        let (began, mut late, mut parted) = (Timestamp::now(), groups.to_vec(), BTreeSet::new());
-        while !late.is_empty() && Timestamp::now().since(began) < SHIPPED_WITHIN {
+        let (began, mut late, mut parted) = (self.lake.now(), groups.to_vec(), BTreeSet::new());
+        while !late.is_empty() && self.lake.now().since(began) < SHIPPED_WITHIN {
             tokio::time::sleep(WAITING.0).await;
             for group in std::mem::take(&mut late) {
                 let status = self.control().status_of(group).await?;

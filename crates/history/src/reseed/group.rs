@@ -57,7 +57,7 @@ impl Comparison {
             None => (None, sides.count()?),
             Some(head) => {
                 let latest = head.completeness().map(|(_, time)| Timestamp(time.0 + 1)).max();
-                let now = Timestamp::now().max(latest.unwrap_or_default());
+                let now = self.lake.now().max(latest.unwrap_or_default());
                 let lost_after = head.lost_after(in_lake.map_or(group, |it| it.group), group);
                 let (record, counts) =
                     sides.record(&self.route.region, self.listed, lost_after, now)?;
@@ -491,7 +491,7 @@ impl Reseeding {
         let head = self.lake.head().await?;
         let mark =
             head.lineage.as_ref().map(|lineage| lineage.standing(group).mark).unwrap_or_default();
-        let time = head.completeness().map(|(_, to)| to).fold(mark, Ord::max).max(Timestamp::now());
+        let time = head.completeness().map(|(_, to)| to).fold(mark, Ord::max).max(self.lake.now());
         if head.is_reseeding(group) {
             self.lake.tell(&[group], GroupNews::Reseeded(time)).await?;
         }

@@ -355,7 +355,7 @@ impl Reseeding {
     /// A group that only lags is left to catch up.
     async fn is_troubled(&self, group: GroupId, status: &GroupStatus) -> Result<bool> {
         let is_stuck =
-            status.oldest_unconfirmed.is_some_and(|it| Timestamp::now().since(it) > STUCK_AFTER);
+            status.oldest_unconfirmed.is_some_and(|it| self.lake.now().since(it) > STUCK_AFTER);
         // The lake may not have compared it yet.
         let is_unheard = status.sender.as_deref().is_some_and(tidewater_lake::awaits_comparison);
         Ok(self.was_behind
@@ -429,7 +429,7 @@ impl Reseeding {
         if self.strays.is_empty() {
             return Ok(());
         }
-        self.lake.tell(&self.strays, GroupNews::Reseeded(Timestamp::now())).await?;
+        self.lake.tell(&self.strays, GroupNews::Reseeded(self.lake.now())).await?;
         self.control().retire_strays(&self.strays).await
     }
 

@@ -28,7 +28,7 @@ pub(crate) async fn skip_lost_records(
 ) -> Result<()> {
     let head = lake.head().await?;
     let due = recoveries.iter().map(|it| &it.database).filter(|it| may_have_gone_on(&head, it));
-    let records: Vec<_> = due.map(|it| skip(&head, it, home(it))).collect();
+    let records: Vec<_> = due.map(|it| skip(&head, it, home(it), lake.now())).collect();
     let adding: Vec<_> = records.chunks(BATCH).map(|batch| lake.add_records(batch)).collect();
     stream::iter(adding).buffer_unordered(BATCHES_AT_ONCE).try_collect::<()>().await?;
     let mut skipped = lake.newest_of(&records.iter().map(|it| it.db).collect::<Vec<_>>()).await?;
@@ -57,7 +57,7 @@ fn may_have_gone_on(head: &Head, database: &Database) -> bool {
     lineage.lost.iter().any(|(group, times)| times.end > last.time && database.is_in(&[*group]))
 }
 
-fn skip(head: &Head, database: &Database, group: GroupId) -> Record {
+fn skip(head: &Head, database: &Database, group: GroupId, now: Timestamp) -> Record {
     let Database { db, app, version, ref last, .. } = *database;
     // As early as it can be, so that no clock can date the adoption before it.
     let vouched = head.completeness().filter(|it| database.is_in(&[it.0])).map(|it| it.1);
@@ -73,7 +73,7 @@ fn skip(head: &Head, database: &Database, group: GroupId) -> Record {
     Record {
         db,
         epoch: Epoch(last.position.epoch.0 + 1),
-        lsn: lsn_past(last.position.lsn, last.time, Timestamp::now().max(time)),
+        lsn: lsn_past(last.position.lsn, last.time, now.max(time)),
         time,
         follows: last.time,
         app,

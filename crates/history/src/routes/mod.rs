@@ -48,7 +48,7 @@ use serde::{Deserialize, Deserializer};
 use std::time::{Duration, Instant};
 use tidewater_lake::{Database, Lake};
 use tidewater_model::sql::{Command, Condition, Output, SqlReply, Statement, Step};
-use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, SnapshotId, Timestamp};
+use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, SnapshotId};
 
 /// How long to wait for the lake to have a write, and how often to look.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_millis(100));
@@ -116,7 +116,7 @@ impl History {
             Some(At::Now) => match self.0.control.describe(&state.name).await {
                 Ok(home) if home.id == db => Some(at_least(lake, db, home.lsn).await?),
                 Err(error) if error.code != Code::NotFound => return Err(error),
-                _ => lake.database(db, Some(Moment::Time(Timestamp::now()))).await?,
+                _ => lake.database(db, Some(Moment::Time(lake.now()))).await?,
             },
         };
         match later.filter(|later| later.position().lsn > state.position().lsn) {

@@ -69,7 +69,8 @@ pub(super) async fn post(
         };
         write_off(&history, &lost, &recover_to, switched_off).await.map_err(unfinished)?;
     }
-    let (at, groups) = control.last_write_off().await?.unwrap_or((Timestamp::now(), Vec::new()));
+    let (at, groups) =
+        control.last_write_off().await?.unwrap_or((history.0.lake.now(), Vec::new()));
     let losses = control.losses(at).await?;
     let of = |fates: &'static [Fate]| losses.iter().filter(move |it| fates.contains(&it.fate));
     if lost.is_empty()

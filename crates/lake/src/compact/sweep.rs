@@ -60,7 +60,7 @@ impl Lake {
         // A group's clock must agree, so that one node's wild clock can't expire history. Its members
         // check each other's, and one that is cut off has no say.
         let vouched = head.completeness().map(|(_, time)| time).max();
-        let now = self.options.now().min(vouched.unwrap_or(head.stamp().complete_to));
+        let now = self.options.certainly_past().min(vouched.unwrap_or(head.stamp().complete_to));
         let time = self.options.oldest_retained(now);
         if time < head.horizon.time.plus(HORIZON_STEP.min(now.since(time) / 100))
             || time <= head.horizon.time

@@ -58,6 +58,7 @@ cases! {
     stop_rebuilt_group_seats_its_dead_member_again,
     stop_region_lost_in_two_steps_cannot_be_written_off,
     stop_release_given_to_a_stopped_old_copy_never_reaches_the_newest,
+    stop_reseed_at_a_fast_clock_refuses_reads_of_the_present,
     stop_reseed_leaves_the_catalog_pointing_at_a_lost_move,
     stop_reseed_never_ends_if_catalog_lacks_a_version,
     stop_reseed_with_other_shards_never_ships_again,
