@@ -20,8 +20,9 @@ the database's home, and stops at one that the table `merges` lists. So an inter
 
 Deleted databases are also listed from the lake's own log, since a database's records and the catalog's reach a backup apart.
 
-What can't be merged is refused before anything changes, whatever `--yes` says: an app's name with two ids, a version that each history published, a database's id with two names, and a group that the store
-has ended and the cluster still uses. The old guess saw only the first, and only for a newcomer.
+What can't be merged is refused before anything changes, whatever `--yes` says: an app's name with two ids, a version that each history published, a database's id with two names, a group that the store
+has ended and the cluster still uses, and a group that is in another region than the store has it in, if a database would be rebuilt there. A fresh start numbers groups by the names of
+their regions, so the last takes only a region that was added later. The old guess saw only the first, and only for a newcomer. The databases of a group that only the cluster has ended are rebuilt in other groups, of their region if it has any.
 
 **Left.** If it is the home's catalog that is replaced, its pages are merged from memory. A reseed that dies just then loses the entries that only it had, beyond the last 10,000 that each node keeps and hands over again.
 The list of an old write-off's losses is not merged.

@@ -241,6 +241,9 @@ pub struct GroupStatus {
     pub unmended: Vec<String>,
     /// Some of the databases that a reseed could not rebuild here.
     pub unrebuilt: Vec<String>,
+    /// As its own log has it, once it has had a leader.
+    #[serde(default)]
+    pub region: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 
 use super::Reseeding;
 use std::collections::BTreeSet;
-use tidewater_lake::Lake;
+use tidewater_lake::{Database, Lake};
 use tidewater_model::home::{GroupRoute, GroupStatus};
 use tidewater_model::{Code, GroupId, Result};
 
@@ -78,14 +78,23 @@ impl Reseeding {
         stored: &Lake,
         homes: &[(GroupRoute, GroupStatus)],
     ) -> Result<Option<String>> {
-        let in_store = stored.databases(|_| true).await?;
+        let mut in_store = stored.databases(|_| true).await?;
         for (route, _) in homes {
             for here in self.control().holdings(route).await? {
-                if let Some(there) = in_store.get(&here.db).filter(|it| it.name != here.name) {
+                if let Some(there) = in_store.remove(&here.db).filter(|it| it.name != here.name) {
                     return Ok(Some(format!("{} and {} have one id", here.name, there.name)));
                 }
             }
         }
-        Ok(None)
+        let mut unheld = in_store.values().filter(|it| !it.is_deleted());
+        Ok(unheld.find_map(|it| clash_of_regions(it, homes)))
     }
+}
+
+/// A database is rebuilt in the group of the id that it had, and must not change its region that way.
+fn clash_of_regions(database: &Database, homes: &[(GroupRoute, GroupStatus)]) -> Option<String> {
+    let Database { group, region: there, .. } = database;
+    let here = homes.iter().find(|it| it.0.group == *group)?.1.region.as_ref()?;
+    (!there.is_empty() && here != there)
+        .then(|| format!("group {group} is in {there} in the store, and in {here} here"))
 }

@@ -120,7 +120,7 @@ struct Reseeding {
     deleted: BTreeSet<DbId>,
     /// The lake's groups that neither the catalog nor any edge has.
     strays: Vec<GroupId>,
-    /// Those of `routes` that have been emptied for good, and take no database.
+    /// The groups that have been emptied for good, and take no database. Some are still in `routes`.
     retired: BTreeSet<GroupId>,
     /// The databases that have been rebuilt, or may have been, and where.
     recovered: BTreeMap<DbId, GroupId>,
@@ -245,6 +245,7 @@ async fn reseed(
         groups = run.find_groups(&fenced, (!preview).then_some(&emptied)).await?.split_off(1);
     }
     run.find_strays().await?;
+    run.find_dissolved().await?;
     let cause = "is known only to the lake, and its databases are rebuilt in other groups";
     troubled.extend(run.strays.iter().map(|id| json!({"id": id, "region": "", "cause": cause})));
     run.survey(&groups).await?;
@@ -425,6 +426,17 @@ impl Reseeding {
         }
     }
 
+    /// A store from another history may have live databases in a group that has ended here.
+    async fn find_dissolved(&mut self) -> Result<()> {
+        let mut ended = match self.control().ended_groups().await {
+            Err(_) if self.is_preview => return Ok(()),
+            ended => ended?,
+        };
+        self.control().unfinished_write_off().await?.iter().for_each(|id| _ = ended.remove(id));
+        self.retired.extend(ended.into_iter().filter(|id| !self.routes.contains_key(id)));
+        Ok(())
+    }
+
     async fn end_strays(&self) -> Result<()> {
         if self.strays.is_empty() {
             return Ok(());
@@ -600,7 +612,8 @@ impl Reseeding {
         // of a group that is dead.
         let is_doubtful = |group| reseeded.contains(&group) || !self.routes.contains_key(&group);
         let is_dead = |it: &Listing| {
-            it.is_wanted() && !self.routes.contains_key(&it.home) && !self.strays.contains(&it.home)
+            let is_gone = self.strays.contains(&it.home) || self.retired.contains(&it.home);
+            it.is_wanted() && !self.routes.contains_key(&it.home) && !is_gone
         };
         let left = self.homeless().filter(|it| !self.seen_to.contains(&it.db));
         let left = left.filter(|it| !self.listings.get(&it.db).is_some_and(is_dead));
