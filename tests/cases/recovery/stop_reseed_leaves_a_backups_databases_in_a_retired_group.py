@@ -37,4 +37,6 @@ with site({"us-east": 3, "eu-west": 3}) as s:
         finish(False, f"expected [1] in acme, got {rows!r}")
     s.rows("acme", "INSERT INTO jobs(id) VALUES (2)")
     got = [s.manage("GET", "databases/acme")["region"], s.lake("SELECT id FROM jobs ORDER BY id")]
-    finish(got == ["eu-west", [[1], [2]]], f"expected eu-west, and both rows in the lake, got {got}")
+    finish(
+        got == ["eu-west", [[1], [2]]], f"expected eu-west, and both rows in the lake, got {got}"
+    )

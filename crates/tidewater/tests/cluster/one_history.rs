@@ -447,7 +447,8 @@ fn a_script_must_say_yes_before_a_reseed_discards_writes_for_good() {
         old_home.sql("moved", write).ok()
     });
     cluster.heal().unwrap();
-    wait_for_problem(&cluster, "the lake is ahead of it");
+    // The lake may object first, or the mark that the move left with the catalog.
+    wait_for_problem(&cluster, "it was put back from an older copy");
 
     let refusal = complaint(&cluster, &["lake", "reseed"]);
     assert!(refusal.contains("go with them: moved") && refusal.contains("--yes"), "{refusal}");
