@@ -64,6 +64,7 @@ fn verify_finds_the_rows_that_differ_and_mends_them_from_then_on() {
     assert_eq!(client.query("field", JOBS, then).unwrap()["rows"], wrong);
 
     cluster.kill(&cluster.leader_of("acme").unwrap().name).unwrap();
+    let client = cluster.client_of("lake-1").unwrap();
     client.persistently(|it| it.move_to("acme", REGIONS[1])).unwrap();
     assert_eq!(client.sql("acme", JOBS).unwrap(), right);
     assert_eq!(verify(&client, false)["agrees"], true);
