@@ -77,10 +77,12 @@ impl Logged {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tidewater_formats::codec;
+    use tidewater_formats::{codec, stored::LEDGER};
 
-    #[test]
-    fn packed_versions_come_back_whole() {
+    type Versions = Vec<(Arc<AppVersion>, Timestamp)>;
+
+    /// Of two apps, which have each retired enough for four packs.
+    fn versions() -> Versions {
         let version = |n: u32| AppVersion {
             app: AppId(n % 2),
             app_name: "app".into(),
@@ -93,13 +95,50 @@ mod tests {
             plan: Default::default(),
             restated: Vec::new(),
         };
-        let all: Vec<_> = (2..540).map(|n| (Arc::new(version(n)), Timestamp(n.into()))).collect();
-        let mut logged = Logged::default();
-        all.iter().for_each(|(version, time)| logged.add(version, *time));
-        let packed = codec::encode(&logged);
-        assert!(packed.len() < codec::size(&all) / 10);
+        (2..540).map(|n| (Arc::new(version(n)), Timestamp(n.into()))).collect()
+    }
+
+    fn assert_packed_and_whole(logged: &Logged, all: &Versions) {
+        let packed = codec::encode(logged);
+        assert!(packed.len() < codec::size(all) / 10);
         let logged: Logged = codec::decode(&packed).unwrap();
-        assert_eq!(logged.select(0, |_, _, _| true), all);
+        assert_eq!(logged.select(0, |_, _, _| true), *all);
         assert_eq!(logged.select(300, |at, _, _| at < 302), all[300..302]);
+    }
+
+    #[test]
+    fn packed_versions_come_back_whole() {
+        let (all, mut logged) = (versions(), Logged::default());
+        all.iter().for_each(|(version, time)| logged.add(version, *time));
+        assert_packed_and_whole(&logged, &all);
+    }
+
+    /// An old checkpoint has the same reader for them as this, an old ledger's third kind of frame.
+    fn read_as_0_2_0_listed(all: &[(Arc<AppVersion>, Timestamp)]) -> Logged {
+        #[derive(Deserialize)]
+        enum Frame {
+            Databases,
+            Gone,
+            Versions(Logged),
+        }
+        let list = Vec::from_iter(all.iter().map(|(it, time)| {
+            let head = (it.app, &it.app_name, it.version, it.published_at);
+            (head, &it.sql, it.locked, it.oldest_live, &it.schema, &it.plan, time)
+        }));
+        let bytes = postcard::to_stdvec(&(2u8, list)).unwrap();
+        let Frame::Versions(logged) = LEDGER.decode_body(1, &bytes).unwrap() else {
+            panic!("it is another kind of frame")
+        };
+        logged
+    }
+
+    #[test]
+    fn the_list_of_0_2_0_is_packed_and_comes_back_whole_with_the_versions_added_since() {
+        let all = versions();
+        for listed in [all.len(), 300] {
+            let mut logged = read_as_0_2_0_listed(&all[..listed]);
+            all[listed..].iter().for_each(|(version, time)| logged.add(version, *time));
+            assert_packed_and_whole(&logged, &all);
+        }
     }
 }

@@ -19,6 +19,7 @@ with cluster() as c:
     with relay(c, b"") as url:
         assert insert(url) == {"type": "closed"}
     told = insert(c.url)
+    error = told.get("error", {})
+    is_refused = error.get("code") == "READ_ONLY" and "https://" in error["message"]
     rows = c.rows("acme", "SELECT id FROM jobs")
-    wanted = [] if told["type"] == "response_error" else [[1]]
-    finish(rows == wanted, f"expected {wanted} after {told}, got {rows}")
+    finish(is_refused and rows == [], f"expected READ_ONLY and no rows, got {told} and {rows}")

@@ -9,6 +9,8 @@ mod functions;
 mod guard;
 mod large;
 mod migrations;
+#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
+mod open_bug;
 mod random;
 mod requests;
 mod schema_model;

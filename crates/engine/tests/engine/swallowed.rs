@@ -115,6 +115,31 @@ fn an_index_with_neither_its_text_nor_its_sizes_misses_no_row_after_a_merge() {
 }
 
 #[test]
+fn such_an_index_that_this_version_made_misses_no_row_after_a_merge_and_is_never_doubted() {
+    // The text of row 41 is left out on purpose, so the index doesn't match its content.
+    let mut home = Home::with(
+        "CREATE TABLE texts(body); INSERT INTO texts(rowid, body) VALUES (41, 'a');
+         CREATE VIRTUAL TABLE notes USING fts4(body, content=texts, matchinfo=fts3)",
+    );
+    for id in 1..=40 {
+        home.sql(&format!("INSERT INTO texts(rowid, body) VALUES ({id}, 'a')")).unwrap();
+        home.sql(&format!("INSERT INTO notes(docid, body) VALUES ({id}, 'a')")).unwrap();
+        assert_eq!(home.value(SEARCH), id.into());
+    }
+    home.sql("INSERT INTO notes(notes) VALUES ('optimize')").unwrap();
+    assert_eq!(home.value(SEARCH), 40.into());
+}
+
+/// A fork or a recovery loads the damage into a database of this version, and a load doubts nothing.
+#[test]
+fn such_an_index_that_was_loaded_with_its_damage_misses_no_row() {
+    crate::open_bug::fails_with("the search misses a row", || {
+        let mut home = damaged(", matchinfo=fts3", "DELETE FROM notes_segdir WHERE idx = 0");
+        assert_ne!(home.sql(SEARCH), Ok(vec![vec![1.into()]]), "the search misses a row");
+    });
+}
+
+#[test]
 fn such_an_index_is_searched_if_it_matches_its_content_or_is_vouched_for() {
     for (content, rows, is_doubted) in
         [("texts", "('a')", false), ("texts", "('a'), ('a')", true), ("''", "('a')", true)]

@@ -160,9 +160,34 @@ fn the_lake_is_mended_unasked_where_an_earlier_version_left_it_different() {
     assert_eq!(client.get("/v1/databases/sound").unwrap()["lsn"], 2);
 }
 
-/// 0.3.0 sent the lake no keys. They last so long here that any of the fixture's writes may have one.
 #[test]
 fn no_key_that_an_earlier_version_may_have_taken_runs_again_after_a_recovery() {
+    check_earlier_keys(|cluster| {
+        let lost = cluster.nodes().into_iter().filter(|it| it.name.starts_with(REGIONS[1]));
+        let lost = Vec::from_iter(lost);
+        lost.iter().for_each(|node| cluster.kill(&node.name).unwrap());
+        for node in lost {
+            std::fs::remove_dir_all(&node.dir).unwrap();
+            cluster.start_node(&node.name).unwrap();
+        }
+        eventually("it is reseeded", || {
+            tidewater(cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+        });
+    });
+}
+
+#[test]
+fn no_key_that_an_earlier_version_may_have_taken_runs_again_after_a_write_off() {
+    check_earlier_keys(|cluster| {
+        crate::write_off::edges(REGIONS[1]).for_each(|node| cluster.kill(&node).unwrap());
+        crate::write_off::declare_dead(&cluster.client(), REGIONS[1]);
+        let words = ["cluster", "write-off", "--switched-off", "--recover-to", REGIONS[0]];
+        assert_eq!(printed_json(cluster, &words)["recovered"], json!(["acme", "new"]));
+    });
+}
+
+/// 0.3.0 sent the lake no keys. They last so long here that any of the fixture's writes may have one.
+fn check_earlier_keys(lose_and_recover: impl FnOnce(&Cluster)) {
     let options = [&OPTIONS[..], &["--set", "edge.idempotency_key_seconds=4000000000"]].concat();
     let mut cluster = Cluster::prepare(PROGRAM, &options, &[]).unwrap();
     tar(cluster.dir(), "-xzf", &folder().join("0.3.0.tar.gz"), &[]);
@@ -175,16 +200,7 @@ fn no_key_that_an_earlier_version_may_have_taken_runs_again_after_a_recovery() {
     assert_eq!(keyed("acme", "before", RAISE_COST).unwrap(), json!([[32]]));
     query_now(&client, "field", "SELECT 1");
 
-    let lost = cluster.nodes().into_iter().filter(|it| it.name.starts_with(REGIONS[1]));
-    let lost = Vec::from_iter(lost);
-    lost.iter().for_each(|node| cluster.kill(&node.name).unwrap());
-    for node in lost {
-        std::fs::remove_dir_all(&node.dir).unwrap();
-        cluster.start_node(&node.name).unwrap();
-    }
-    eventually("it is reseeded", || {
-        tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
-    });
+    lose_and_recover(&cluster);
     for key in ["before", "perhaps from 0.3.0"] {
         assert_eq!(keyed("acme", key, RAISE_COST).unwrap_err().code, "OUTCOME_UNKNOWN");
     }

@@ -13,8 +13,9 @@ use tokio_tungstenite::tungstenite::{Message, WebSocket, connect};
 struct Socket(WebSocket<MaybeTlsStream<TcpStream>>);
 
 impl Socket {
+    /// As Go's client does.
     fn open(cluster: &Cluster) -> Self {
-        Self::offering("hrana2", cluster)
+        Self::offering("hrana1", cluster)
     }
 
     /// Connects as if behind a proxy that adds the token, and opens stream 0.
@@ -65,10 +66,8 @@ fn cluster() -> Cluster {
     cluster
 }
 
-#[test]
-fn a_pooled_connection_serves_again_after_its_commit_came_too_late() {
-    let cluster = cluster();
-    let mut socket = Socket::open(&cluster);
+/// Leaves one row, 2, which another connection wrote.
+fn commit_too_late(socket: &mut Socket, cluster: &Cluster) {
     for sql in ["BEGIN", "INSERT INTO t VALUES (1)"] {
         assert_eq!(socket.execute(sql)["type"], "response_ok");
     }
@@ -77,6 +76,25 @@ fn a_pooled_connection_serves_again_after_its_commit_came_too_late() {
     for sql in ["INSERT INTO t VALUES (3)", "INSERT INTO t VALUES (4)", "COMMIT"] {
         assert_eq!(socket.execute(sql)["error"]["code"], "CONFLICT");
     }
+}
+
+#[test]
+fn gos_pooled_connection_serves_again_after_its_commit_came_too_late() {
+    let cluster = cluster();
+    let mut socket = Socket::open(&cluster);
+    commit_too_late(&mut socket, &cluster);
+    assert_eq!(socket.execute("INSERT INTO t VALUES (0)")["error"]["code"], "READ_ONLY");
+    for sql in ["BEGIN", "INSERT INTO t VALUES (5)", "COMMIT"] {
+        assert_eq!(socket.execute(sql)["type"], "response_ok", "{sql}");
+    }
+    assert_eq!(cluster.client().sql("a", "SELECT n FROM t").unwrap(), json!([[2], [5]]));
+}
+
+#[test]
+fn a_pooled_connection_serves_again_after_its_commit_came_too_late() {
+    let cluster = cluster();
+    let mut socket = Socket::offering("hrana2", &cluster);
+    commit_too_late(&mut socket, &cluster);
     assert_eq!(socket.execute("INSERT INTO t VALUES (5)")["type"], "response_ok");
     assert_eq!(cluster.client().sql("a", "SELECT n FROM t").unwrap(), json!([[2], [5]]));
 }
@@ -85,7 +103,7 @@ fn a_pooled_connection_serves_again_after_its_commit_came_too_late() {
 #[test]
 fn gos_client_writes_only_in_a_transaction() {
     let cluster = cluster();
-    let mut socket = Socket::offering("hrana1", &cluster);
+    let mut socket = Socket::open(&cluster);
     for sql in [
         "INSERT INTO t VALUES (0)",
         "/* BEGIN */ WITH x AS (SELECT 0) INSERT INTO t SELECT * FROM x RETURNING n",

@@ -252,6 +252,12 @@ fn a_write_off_is_refused_while_the_group_answers() {
 
     let refusal = lake.post("/v1/lake/write-off", json!({"recover_to": ["us-east"]})).unwrap_err();
     assert!(refusal.message.contains("still has a leader"), "{refusal}");
+    let url = cluster.manifest().node("lake-1").unwrap().url.clone();
+    for options in [&["--recover-to", "us-east"][..], &["--yes", "--switched-off"]] {
+        let said =
+            complaint(&cluster, &[&["cluster", "write-off", "--url", &url], options].concat());
+        assert!(said.contains("still has a leader"), "{options:?}: {said}");
+    }
     assert_eq!(lake.get("/v1/lake/write-off").unwrap()["groups"], json!([]));
 }
 
