@@ -11,6 +11,9 @@ the snapshot. Nothing is logged. Three rules keep the answers true.
    [commutes with it](release-records.md). A value that comes from the clock or from random numbers may still differ, so it can't be read.
 3. *No older client sees otherwise.* Those go on reading the stored rows. So a read is refused if it uses what the migration writes and an earlier version has.
 
+**What the first version missed.** It went by the migration's statements and the read's compiled program alone. Neither shows a computed default that
+`ADD COLUMN` works out, the table that a full-text table takes its content from, a changed rowid or `sqlite_sequence`. Each gave a contradicted read, and is now refused.
+
 **Options that lost.** None was built.
 
 - *Serving every read from the preview.* A new client would see a price in cents, and an older one would afterwards see it in dollars.

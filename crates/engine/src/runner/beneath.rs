@@ -5,7 +5,7 @@ use crate::Writes;
 use crate::connection::Statement;
 use crate::meter::Stop;
 use crate::syntax::{self, Kind};
-use tidewater_schema::sql::Tokens;
+use tidewater_schema::sql::{Tokens, mentions};
 use tidewater_schema::{Access, Tables};
 
 impl Runner<'_, '_> {
@@ -13,6 +13,13 @@ impl Runner<'_, '_> {
         let upgrade = match (&self.rules.unsettled, &self.rules.writes) {
             // Nothing says what the upgrade has changed through the database's own triggers and keys.
             (Some(upgrade), _) if self.host.draft.borrow().header.has_own_schema => {
+                return Err(Stop::Refused(upgrade.refusal.clone()).into());
+            }
+            // An insert moves a counter, in a table that has no id.
+            (Some(upgrade), _)
+                if !upgrade.access.inserts.is_empty()
+                    && self.parsing(sql, || mentions(sql, "sqlite_sequence"))? =>
+            {
                 return Err(Stop::Refused(upgrade.refusal.clone()).into());
             }
             (Some(upgrade), _) => upgrade,

@@ -7,6 +7,7 @@ mod access;
 mod compiling;
 mod rehearsal;
 mod rules;
+mod unsettled;
 
 pub use access::{Access, Tables, Touch};
 pub use rehearsal::{GivenRowids, rehearse};
@@ -137,32 +138,6 @@ impl App {
             pending.add(&effects.rules);
         }
         Ok(pending)
-    }
-
-    /// The writes of an upgrade that no read may see before it commits, or `None` if it writes nothing.
-    /// They are those to what an earlier version has, whose clients go on reading the old values, and
-    /// those that may come out otherwise when it runs for good.
-    pub fn unsettled(&self, from: Version, to: Version) -> Result<Option<Access>> {
-        let (app, mut unsettled, mut varies) = (self.unpacked_from(from), None::<Access>, false);
-        for version in (from.0 + 1..=to.0).map(Version) {
-            let effects = self.effects(version)?;
-            let before = app.version(Version(version.0 - 1)).map(|it| &it.schema);
-            let table = |id: &TableId| before.and_then(|schema| schema.table(*id));
-            for Effect { all, .. } in &effects.statements {
-                varies |= all.draws || all.may_read_clock;
-                if all.written().next().is_none() {
-                    continue;
-                }
-                let is_old = |(id, column): &&(TableId, ColumnId)| {
-                    table(id).is_some_and(|it| it.columns.iter().any(|it| it.id == *column))
-                };
-                let Access { updates, inserts, .. } = unsettled.get_or_insert_default();
-                updates.extend(all.updates.iter().filter(|it| varies || is_old(it)));
-                let tables = all.inserts.union(&all.removes);
-                inserts.extend(tables.filter(|id| varies || table(id).is_some()));
-            }
-        }
-        Ok(unsettled)
     }
 
     /// The tables whose rows a version after this one may number anew by copying them back, with

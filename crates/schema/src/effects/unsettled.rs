@@ -1,0 +1,80 @@
+//! What a read must not see of an upgrade that has not committed.
+
+use super::{Access, Effect};
+use crate::App;
+use crate::plan::Plan;
+use crate::sql::definition::is_constant;
+use crate::sql::mentions;
+use tidewater_model::schema::{ObjectKind, Schema};
+use tidewater_model::{ColumnId, Result, TableId, Version};
+
+impl App {
+    /// The writes of an upgrade that no read may see before it commits, or `None` if it writes nothing.
+    /// They are those to what an earlier version has, whose clients go on reading the old values, and
+    /// those that may come out otherwise when it runs for good.
+    pub fn unsettled(&self, from: Version, to: Version) -> Result<Option<Access>> {
+        let (app, mut unsettled, mut varies) = (self.unpacked_from(from), None::<Access>, false);
+        for version in (from.0 + 1..=to.0).map(Version) {
+            let effects = self.effects(version)?;
+            let before = app.version(Version(version.0 - 1)).map(|it| &it.schema);
+            let table = |id: &TableId| before.and_then(|schema| schema.table(*id));
+            let is_old = |(id, column): &(TableId, ColumnId)| {
+                table(id).is_some_and(|it| it.columns.iter().any(|it| it.id == *column))
+            };
+            let plan = app.version(version).map(|it| Plan::of(it)).transpose()?.unwrap_or_default();
+            let computed = Vec::from_iter(computed_columns(&plan).filter(|it| !is_old(it)));
+            if !computed.is_empty() {
+                varies = true;
+                unsettled.get_or_insert_default().updates.extend(computed);
+            }
+            for Effect { all, .. } in &effects.statements {
+                varies |= all.draws || all.may_read_clock;
+                if all.written().next().is_none() {
+                    continue;
+                }
+                let Access { updates, inserts, .. } = unsettled.get_or_insert_default();
+                updates.extend(all.updates.iter().filter(|it| varies || is_old(it)));
+                let tables = all.inserts.union(&all.removes);
+                inserts.extend(tables.filter(|id| varies || table(id).is_some()));
+                // A change of rowids is on record as one of every column, and a read of them as of none.
+                let renumbered = all.updates.iter().filter_map(|(id, _)| table(id)).filter(|it| {
+                    it.columns.iter().all(|column| all.updates.contains(&(it.id, column.id)))
+                });
+                inserts.extend(renumbered.map(|it| it.id));
+            }
+        }
+        if let (Some(access), Some(last)) = (&mut unsettled, app.version(to))
+            && access.written().next().is_some()
+        {
+            access.inserts.extend(behind_borrowed_content(&last.schema));
+        }
+        Ok(unsettled)
+    }
+}
+
+/// The added columns whose default is worked out for each older row, which no statement shows.
+fn computed_columns(plan: &Plan) -> impl Iterator<Item = (TableId, ColumnId)> {
+    let storages = plan.stages.iter().map(|it| &it.storage).chain([&plan.storage]);
+    storages.flat_map(|it| &it.tables).flat_map(|table| {
+        let added = table.columns.iter().filter(|it| it.late);
+        let computed = added.filter(|it| it.default.as_ref().is_some_and(|it| !is_constant(it)));
+        computed.map(|it| (table.id, it.id))
+    })
+}
+
+/// The tables behind the full-text tables that show another table's values. A query of one reads
+/// those values by statements of its own, which compiling the query doesn't reveal.
+fn behind_borrowed_content(schema: &Schema) -> impl Iterator<Item = TableId> {
+    let borrows = |name: &str| {
+        schema.table_named(&format!("{name}_content")).is_none()
+            && schema.objects.iter().any(|it| {
+                it.kind == ObjectKind::VirtualTable
+                    && it.name.eq_ignore_ascii_case(name)
+                    && mentions(&it.sql, "content")
+            })
+    };
+    let behind = schema.tables.iter().filter(move |it| {
+        it.shadow && it.name.rsplit_once('_').is_some_and(|(owner, _)| borrows(owner))
+    });
+    behind.map(|it| it.id)
+}
