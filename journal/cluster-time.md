@@ -26,3 +26,8 @@ for its voters every 10 s.
 **What is left.** A clock error that is smaller than the round trip to the voters can't be told from a slow direction, so it can
 still swap two databases' writes (`wrong_read_at_a_time_reorders_writes_within_the_uncertainty`). If most voters' clocks are wrong
 together, so is the cluster's time. A machine that wakes from suspension dates its commits too early until its next measurement.
+
+**A false alarm.** About one seed in 2,000 said that a commit was dated 1.4 s outside its request and reply. The check waited until the lake had
+passed the time of the reply, and then took the database's last record for the write's. But a fast clock with a wide interval dated that write
+89 ms after its reply, where 120 ms is allowed. The group had just closed a time between the two, so the lake rightly passed the reply without
+the write, and the check measured the write before it. It now waits for the record that the reply names, with the same limits.

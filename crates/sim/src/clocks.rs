@@ -4,7 +4,7 @@ use crate::choices::{ms, pick};
 use crate::coverage::reached;
 use crate::endings::try_write;
 use crate::sim::Sim;
-use crate::waits::lake_catches_up;
+use crate::waits::{lake_catches_up, until};
 use crate::world::{Process, START, World};
 use std::time::Duration;
 use tidewater_model::clock::Clocks;
@@ -54,14 +54,18 @@ pub async fn write_under_wrong_clocks(sim: &Sim, db: DbId) {
 }
 
 async fn dating_error(sim: &Sim, db: DbId) -> Duration {
-    let (sent, answered) = loop {
+    let (sent, answered, lsn) = loop {
         let sent = START.plus(sim.now());
-        if try_write(sim, db).await.1 {
-            break (sent, START.plus(sim.now()));
+        if let (_, Some(lsn)) = try_write(sim, db).await {
+            break (sent, START.plus(sim.now()), lsn);
         }
         sim.sleep(ms(50)).await;
     };
     lake_catches_up(sim).await;
-    let time = sim.world().store.ledger.logs[&db].records.last().expect("it was written").time;
+    // A write may be dated after its reply by the uncertainty, so the lake can pass the reply without it.
+    let held = sim.world().store.ledger.watermark(db);
+    until(sim, |world| world.store.ledger.watermark(db) >= lsn).await;
+    let time = sim.world().store.ledger.logs[&db].records[lsn.0 as usize - 1].time;
+    tracing::debug!(%lsn, %sent, %answered, dated = %time, lake_held = %held, "a write's time");
     sent.since(time).max(time.since(answered))
 }

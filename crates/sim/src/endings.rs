@@ -19,7 +19,7 @@ use tidewater_model::lineage::{ClusterId, Rift};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{GroupNews, Shipment};
 use tidewater_model::sql::{SqlRequest, Statement};
-use tidewater_model::{DbId, GroupId};
+use tidewater_model::{DbId, GroupId, Lsn};
 
 const NOTICE_TIME: Duration = ms(30_000);
 const LAKE_START_TIME: Duration = ms(25_000);
@@ -170,19 +170,21 @@ pub async fn write(sim: &Sim, db: DbId) -> bool {
 
 /// Gives the row's id too.
 pub async fn write_row(sim: &Sim, db: DbId) -> (i64, bool) {
-    let outcome = try_write(sim, db).await;
+    let (id, lsn) = try_write(sim, db).await;
     sim.sleep(ms(50)).await;
-    outcome
+    (id, lsn.is_some())
 }
 
-/// The same, and returns as soon as it has its reply.
-pub async fn try_write(sim: &Sim, db: DbId) -> (i64, bool) {
+/// Returns as soon as it has its reply, with the row's id, and its record's LSN if it was acknowledged.
+pub async fn try_write(sim: &Sim, db: DbId) -> (i64, Option<Lsn>) {
     let id = 1_000_000 + sim.world().next_serial() as i64;
     let sql = format!("INSERT INTO items (id, token, amount) VALUES ({id}, 0, 0)");
     let request = SqlRequest::single(Statement::new(sql, Vec::new()));
     let (mut client, call) = (Client::new(sim), GroupCall::Sql { db, request, witness: None });
-    let reply = client.call_group(home_of(sim, db), &call).await;
-    (id, matches!(reply, Some(Ok(GroupReply::Sql(reply))) if succeeded(&reply)))
+    match client.call_group(home_of(sim, db), &call).await {
+        Some(Ok(GroupReply::Sql(reply))) if succeeded(&reply) => (id, Some(reply.position.lsn)),
+        _ => (id, None),
+    }
 }
 
 async fn write_and_land(sim: &Sim, db: DbId) {
