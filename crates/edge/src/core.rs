@@ -66,6 +66,7 @@ impl Core {
             ingesters: Vec::new(),
             marks: BTreeMap::new(),
             leases: Default::default(),
+            lease_clock_ahead_by: Duration::ZERO,
             clock: Default::default(),
             may_be_on_old_folder: true,
             slow_requests: 0,

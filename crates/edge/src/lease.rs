@@ -16,9 +16,13 @@ pub const NO_LEASE: &str = "the home has no lease, as it has not heard lately fr
      catalog that it is not written off: see `tidewater status`";
 
 impl Env {
+    fn lease_time(&self) -> Duration {
+        self.now.steady + self.lease_clock_ahead_by
+    }
+
     pub fn has_lease(&self, replica: &Replica) -> bool {
         // The first test spares the hot path a look at the voters.
-        !self.leases.left(self.me(), self.now.steady).is_zero()
+        !self.leases.left(self.me(), self.lease_time()).is_zero()
             && !self.leases.is_fenced(replica.id)
             || self.lease_left(replica).is_none_or(|left| !left.is_zero())
             || planted("serve-without-a-lease")
@@ -28,13 +32,19 @@ impl Env {
     fn lease_left(&self, replica: &Replica) -> Option<Duration> {
         self.config.lease.filter(|_| replica.id != GroupId::CATALOG && !replica.state.retired)?;
         let holders = self.raft.known_voters(replica.id).into_iter().chain([self.me()]);
-        let left = holders.map(|edge| self.leases.left(edge, self.now.steady)).max();
+        let left = holders.map(|edge| self.leases.left(edge, self.lease_time())).max();
         Some(left.filter(|_| !self.leases.is_fenced(replica.id)).unwrap_or_default())
     }
 }
 
 impl Core {
-    /// Takes the answer to a question that was asked at this [`Now::steady`](tidewater_replication::Now).
+    /// Leases go by a clock that runs on while the machine is suspended. This says how far it is ahead of
+    /// [`Now::steady`](tidewater_replication::Now), and comes before the tick that it is meant for.
+    pub fn set_lease_clock_ahead_by(&mut self, span: Duration) {
+        self.env.lease_clock_ahead_by = span;
+    }
+
+    /// Takes the answer to a question that was `asked` then, by the leases' clock.
     pub fn take_renewal(&mut self, asked: Duration, renewal: Renewal) {
         let length = self.env.config.lease.unwrap_or(Duration::MAX);
         self.env.leases.take(asked, renewal.granted_for_at_most(length));
@@ -46,7 +56,7 @@ impl Core {
 
     /// What is left of this edge's own lease.
     pub fn own_lease_left(&self) -> Duration {
-        self.env.leases.left(self.env.me(), self.env.now.steady)
+        self.env.leases.left(self.env.me(), self.env.lease_time())
     }
 
     /// How long it is until the first of its groups stops for want of a lease, or `None` if none needs
@@ -74,7 +84,7 @@ impl Core {
         let length = self.env.config.lease.filter(|_| is_meant && self.is_lease_overdue())?;
         tracing::warn!(?length, "an operator has granted this edge a lease");
         let granted = Renewal::whole(self.env.me(), length, BTreeSet::new());
-        self.take_renewal(self.env.now.steady, granted);
+        self.take_renewal(self.env.lease_time(), granted);
         Some(length)
     }
 }

@@ -8,14 +8,14 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_control::Control;
-use tidewater_edge::Edge;
+use tidewater_edge::{Edge, lease_clock};
 use tidewater_gateway::Revocations;
 use tidewater_lake::Lake;
 use tidewater_model::config::Role;
 use tidewater_model::lease::{self, Leases, Renewal};
 use tidewater_model::{GroupId, NodeId};
 use tidewater_net::{Net, Service};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 const CALLS_AT_ONCE: usize = 256;
 /// How long a lake node tries the store, before it answers with the leases that it remembers.
@@ -101,15 +101,15 @@ pub fn start_on_lake(net: Net, lake: Lake, control: Control, revocations: Revoca
         tokio::spawn(refuse_tokens_when_cut_off(lake.clone(), control.clone(), revocations));
     }
     tokio::spawn(keep_noting_silence(net.clone(), lake.clone(), control));
-    let (started, granted) = (Instant::now(), Arc::new(Mutex::new(Leases::default())));
+    let granted = Arc::new(Mutex::new(Leases::default()));
     net.answer(Service::Lease, CALLS_AT_ONCE, move |edge, length: Duration| {
         let (lake, granted) = (lake.clone(), granted.clone());
         async move {
-            let asked = started.elapsed();
+            let asked = lease_clock();
             if let Ok(Ok(whole)) = timeout(store_time(length), lake.lease_for(edge, length)).await {
                 granted.lock().take(asked, whole);
             }
-            granted.lock().pass_on(started.elapsed())
+            granted.lock().pass_on(lease_clock())
         }
     });
 }
@@ -118,9 +118,9 @@ pub fn start_on_lake(net: Net, lake: Lake, control: Control, revocations: Revoca
 /// was cut off. The store has the revocations too.
 async fn refuse_tokens_when_cut_off(lake: Lake, control: Control, revocations: Revocations) {
     let length = control.router().net().config().lease;
-    let mut ends = Instant::now() + length;
+    let mut ends = lease_clock() + length;
     loop {
-        let (asked, time) = (Instant::now(), store_time(length));
+        let (asked, time) = (lease_clock(), store_time(length));
         let catalog = async {
             control.router().catalog().now().await.is_ok()
                 && learn_from_catalog(&control, &revocations).await
@@ -130,7 +130,7 @@ async fn refuse_tokens_when_cut_off(lake: Lake, control: Control, revocations: R
         if is_renewed {
             ends = asked + length;
         }
-        let left = ends.saturating_duration_since(Instant::now());
+        let left = ends.saturating_sub(lease_clock());
         revocations.authority().set_has_lease_ended(left.is_zero());
         sleep(lease::pause(left, length, 0)).await;
     }

@@ -13,6 +13,8 @@ mod server;
 mod shipping;
 mod syncs;
 
+pub use lease::lease_clock;
+
 use crate::{CallId, Config, Core, Finished, Output, Reply, ShipmentId};
 use jobs::Jobs;
 use parking_lot::{Mutex, MutexGuard};
@@ -193,7 +195,9 @@ impl Node {
 
     /// The clock is read under the lock, so it never goes back, and no commit time is before its request.
     fn tick(&self, state: &mut State) {
-        state.core.tick(now(self.started));
+        let now = now(self.started);
+        state.core.set_lease_clock_ahead_by(lease_clock().saturating_sub(now.steady));
+        state.core.tick(now);
     }
 
     /// Has the first thread run a burst.

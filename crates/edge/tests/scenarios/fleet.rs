@@ -246,8 +246,11 @@ impl Fleet {
         (config.checkpoint_bytes, config.checkpoint_every) = (256 << 10, Duration::from_secs(3));
         (config.raft.segment_bytes, config.raft.retain_bytes) = (32 << 10, 32 << 10);
         (self.tweak)(&mut config);
-        let core = Core::open(config, Arc::new(self.disks[&node].clone()), self.now());
-        core.map(|core| _ = self.cores.insert(node, core))
+        let lease = config.lease.map(|length| lease::Renewal::whole(node, length, BTreeSet::new()));
+        let mut core = Core::open(config, Arc::new(self.disks[&node].clone()), self.now())?;
+        core.take_renewal(self.steady, lease.unwrap_or_default());
+        self.cores.insert(node, core);
+        Ok(())
     }
 
     /// Cuts a node's power.

@@ -12,6 +12,7 @@ mod founding;
 mod hung_disks;
 mod large_upgrades;
 mod large_writes;
+mod leases;
 mod memory;
 mod moves;
 #[path = "../../../tidewater/tests/cluster/open_bug.rs"]
