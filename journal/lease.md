@@ -7,7 +7,7 @@ grantors it doesn't: the catalog renews while the lake is away, and the lake whi
 
 **Design.** A lease counts from the start of a read of `head` or of the catalog, and travels only with the fences that
 this read found. Any node may therefore pass one on, and a node that is cut off with the region can add nothing to it.
-Leases are kept in memory, by the steady clock. `model/src/lease.rs` is the state, which the simulation runs, and
+Leases are kept in memory, by `CLOCK_BOOTTIME`, which unlike the steady clock counts a suspension. `model/src/lease.rs` is the state, which the simulation runs, and
 `tidewater/src/leases.rs` carries it.
 
 | Question | Chosen | Passed over, on paper |
@@ -22,4 +22,8 @@ both are down for that long. A write-off waits up to an hour unless it has `--sw
 catalog a minute, and asks each lake node once, which looks up one object and reads `head`. A request costs a few lookups in small maps.
 
 **What is left.** A lease from `cluster vouch` is recorded nowhere that a write-off can see, since the region is cut off. A
-machine that is suspended doesn't count that time. An edge that still runs 0.3.1 has no lease.
+pause that a hypervisor hides from its guest isn't counted. An edge that still runs 0.3.1 has no lease.
+
+An admin's token whose revocation a cut-off edge has missed can vouch there (`leak_revoked_admin_vouches_for_a_region_that_is_cut_off`).
+To that edge it looks just like the operator's. Asking for a newer token doesn't help, as the revoked one can make one there. Asking for
+one that is freshly signed with `--keys` would, but it locks out an operator who has only a token, in the outage that the command is for.

@@ -16,6 +16,7 @@ cases! {
     leak_revocation_at_slow_clock_voids_nothing,
     leak_revoke_misses_spanning_group,
     leak_revoked_admin_keeps_a_token_that_no_entry_names,
+    leak_revoked_admin_vouches_for_a_region_that_is_cut_off fails with "expected the revoked token to grant no lease",
     leak_revoked_token_acts_through_a_slow_body,
     leak_revoked_token_fetches_rows,
     loss_audit_entries_go_with_a_copy_made_while_a_fork_waits,

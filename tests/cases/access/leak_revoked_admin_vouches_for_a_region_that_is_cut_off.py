@@ -1,0 +1,41 @@
+"""An admin's token that was revoked while a region was cut off renews its lease, and reads there."""
+
+# The edges can't tell that token from the operator's, which must go on working there. With
+# --control the token is revoked before the region is cut off.
+
+import time
+
+from admitted_kit import IS_CONTROL
+from harness import finish, until
+from ops_kit import JOBS, at, create, cut_off, ids, insert, post, regions, settle
+
+with regions(3, "--auth", "--lease", "10s") as c:
+    c.publish("field", 1, JOBS)
+    create(c, "acme", "ap-south")
+    operator, former = at(c, "ap-south"), at(c, "ap-south")
+    made = c.manage("POST", "tokens", {"admin": True, "name": "left the company"})
+    former.token = made["token"]
+    insert(former, "acme", 1)
+    settle(c)
+    if IS_CONTROL:
+        c.manage("POST", "tokens/revoke", {"id": made["id"]})
+    cut_off(c, "ap-south")
+    lease_ends = time.monotonic() + 11
+
+    def is_revoked() -> bool:
+        post(c, "tokens/revoke", {"id": made["id"]})
+        elsewhere = at(c, "us-east")
+        elsewhere.token = former.token
+        return "revoked" in str(ids(elsewhere, "acme", 0))
+
+    assert until(is_revoked, 40), "the token was never revoked"
+    time.sleep(max(0, lease_ends - time.monotonic()))
+
+    vouched = post(former, "cluster/vouch", {"region": "ap-south"})
+    read = ids(former, "acme")
+    post(operator, "cluster/vouch", {"region": "ap-south"})
+    assert ids(operator, "acme") == [1], "the operator is locked out"
+    finish(
+        not vouched.get("leased") and isinstance(read, str),
+        f"expected the revoked token to grant no lease, got {vouched}, and it read {read}",
+    )
