@@ -13,6 +13,7 @@ the snapshot. Nothing is logged. Three rules keep the answers true.
 
 **What the first version missed.** It went by the migration's statements and the read's compiled program alone. Neither shows a computed default that
 `ADD COLUMN` works out, the table that a full-text table takes its content from, a changed rowid or `sqlite_sequence`. Each gave a contradicted read, and is now refused.
+So is every read beside a new generated column or index on an expression: an older client's row could fail it after a preview had shown the new version.
 
 **Options that lost.** None was built.
 

@@ -5,15 +5,18 @@ use crate::App;
 use crate::plan::Plan;
 use crate::sql::definition::is_constant;
 use crate::sql::mentions;
+use crate::storage::Storage;
 use tidewater_model::schema::{ObjectKind, Schema};
-use tidewater_model::{ColumnId, Result, TableId, Version};
+use tidewater_model::{Code, ColumnId, Result, TableId, Version};
 
 impl App {
     /// The writes of an upgrade that no read may see before it commits, or `None` if it writes nothing.
     /// They are those to what an earlier version has, whose clients go on reading the old values, and
-    /// those that may come out otherwise when it runs for good.
+    /// those that may come out otherwise when it runs for good. It fails if no read may be answered.
     pub fn unsettled(&self, from: Version, to: Version) -> Result<Option<Access>> {
         let (app, mut unsettled, mut varies) = (self.unpacked_from(from), None::<Access>, false);
+        let plan_of = |version| app.version(version).map(|it| Plan::of(it)).transpose();
+        let stored = plan_of(from)?.unwrap_or_default().storage;
         for version in (from.0 + 1..=to.0).map(Version) {
             let effects = self.effects(version)?;
             let before = app.version(Version(version.0 - 1)).map(|it| &it.schema);
@@ -21,7 +24,12 @@ impl App {
             let is_old = |(id, column): &(TableId, ColumnId)| {
                 table(id).is_some_and(|it| it.columns.iter().any(|it| it.id == *column))
             };
-            let plan = app.version(version).map(|it| Plan::of(it)).transpose()?.unwrap_or_default();
+            let plan = plan_of(version)?.unwrap_or_default();
+            if adds_a_formula(&stored, &plan.storage) {
+                return Err(
+                    Code::Unavailable.error("an older client may yet make the upgrade fail")
+                );
+            }
             let computed = Vec::from_iter(computed_columns(&plan).filter(|it| !is_old(it)));
             if !computed.is_empty() {
                 varies = true;
@@ -50,6 +58,22 @@ impl App {
         }
         Ok(unsettled)
     }
+}
+
+/// Whether a stored table gets a generated column, or an index that calls a function. An older client
+/// may write a row on which that fails, or breaks a constraint, and the upgrade then never happens.
+fn adds_a_formula(stored: &Storage, after: &Storage) -> bool {
+    let generates = after.tables.iter().any(|new| {
+        stored.table(new.id).is_some_and(|old| {
+            new.columns.iter().any(|it| it.generated.is_some() && old.column(it.id).is_none())
+        })
+    });
+    let mut indexes = after.indexes.iter().filter(|it| stored.table(it.table).is_some());
+    generates
+        || indexes.any(|it| {
+            let calls = it.template.matches('(').count() > 1 || it.template.contains("->");
+            calls && !it.unique && !stored.indexes.contains(it)
+        })
 }
 
 /// The added columns whose default is worked out for each older row, which no statement shows.
