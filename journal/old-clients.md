@@ -16,6 +16,7 @@ release that drops it, while the version that the database is stuck on can't be 
 | Unique key | Storage keeps a plain index on it, whose b-tree is laid out as a unique one's. The lens of a client that had the key declares it `UNIQUE`, and a hook makes that count only for an insert with a conflict clause |
 | Newer or ambiguous key | A `REPLACE` deleted a stranger by a key that its version never had, or whichever duplicate a former key found first. Both now fail the statement. The lens marks newer keys, and an insert tests them last, since saving a row again conflicts with itself in them |
 | Foreign key of a dropped table or column | Storage keeps it with an action for every change, so it refuses nothing, and the pragmas don't list it. The lens of a client that has its columns gets it as it was declared |
+| Restore of one table | Neither file declares a dropped table's or column's key, so the restore is given those that live versions have (`keys/dropped.rs`), and is refused if it would take their children's parents away |
 | Trigger | The lens takes it from the last version that had what it is on, or all that it writes |
 
 **Rejected on the way.**

@@ -8,6 +8,7 @@ use crate::rows::{ComparedTable, Identity};
 use crate::{Restore, is_same, same_row, unreadable};
 use rusqlite::{Connection, OptionalExtension};
 use tidewater_model::{Code, Result, Value};
+use tidewater_schema::DroppedKey;
 use tidewater_schema::sql::{commas, quote};
 
 /// The key's number, the parent, the child's column, and the parent's unless it is its primary key's.
@@ -102,18 +103,49 @@ impl Restore<'_> {
             then.iter().any(|it| (&it.1, &it.2, &it.3) == (&column.1, &column.2, &column.3))
         };
         let reference = |key: &[KeyColumn]| {
-            let child = ComparedTable::new(file, child)?;
             Ok(Reference {
-                referring: child.sql.select_of(&commas(key.iter().map(|it| quote(&it.2)))),
-                child,
-                parent: key[0].1.clone(),
-                then: Parent::new(self.wanted, key)?,
-                now: Parent::new(self.current, key)?,
                 is_new: !key.iter().all(was_there),
+                ..self.reference((file, child), key)?
             })
         };
         let columns = read(file).map_err(unreadable)?;
         columns.chunk_by(|a, b| a.0 == b.0).filter(|key| picked(&key[0].1)).map(reference).collect()
+    }
+
+    fn reference(
+        &self,
+        (file, child): (&Connection, &str),
+        key: &[KeyColumn],
+    ) -> Result<Reference> {
+        let child = ComparedTable::new(file, child)?;
+        Ok(Reference {
+            referring: child.sql.select_of(&commas(key.iter().map(|it| quote(&it.2)))),
+            child,
+            parent: key[0].1.clone(),
+            then: Parent::new(self.wanted, key)?,
+            now: Parent::new(self.current, key)?,
+            is_new: false,
+        })
+    }
+
+    /// For a parent that is put back, while older clients have children of it that newer ones don't see.
+    pub(crate) fn check_dropped_children(&self, parent: &str) -> Result<()> {
+        let keys = self.since.dropped_keys.iter();
+        for key in keys.filter(|it| it.parent == parent && !self.scope.has(&it.child)) {
+            let DroppedKey { child, columns, last_known: (version, name), .. } = key;
+            let column = |(from, to): &(String, String)| {
+                (0, key.parent.clone(), from.clone(), Some(to.clone()))
+            };
+            let columns = Vec::from_iter(columns.iter().map(column));
+            self.reference((self.current, child), &columns)?.refuse_orphans(self, &|| {
+                format!(
+                    "in schema version {version}, some rows of {name} refer to rows that {parent} \
+                     didn't have then, so nothing was changed: add --only-deleted, or restore the \
+                     whole database, or retire that version"
+                )
+            })?;
+        }
+        Ok(())
     }
 }
 
@@ -166,27 +198,35 @@ impl Reference {
     /// For a parent that is put back, while the child's table stays as it is.
     pub fn check_children(&self, restore: &Restore<'_>) -> Result<()> {
         let is_sound = |parent: &Option<Parent>| parent.as_ref().is_some_and(|it| it.is_unique);
+        let (child, parent) = (&self.child.name, &self.parent);
         if is_sound(&self.now) && !is_sound(&self.then) {
-            let (child, parent) = (&self.child.name, &self.parent);
             return Err(Code::Conflict.error(format!(
                 "{child} refers to a unique key that {parent} didn't have then, so nothing was \
                  changed: add --only-deleted, or restore the whole database"
             )));
         }
+        self.refuse_orphans(restore, &|| {
+            format!(
+                "some rows of {child} refer to rows that {parent} didn't have then, so nothing \
+                 was changed: add --only-deleted, or restore {child} first, or the whole database"
+            )
+        })
+    }
+
+    fn refuse_orphans(&self, restore: &Restore<'_>, cause: &dyn Fn() -> String) -> Result<()> {
         self.child.each(restore.current, None, |row| {
             let parents = self.parents(restore, restore.current, &row)?;
             // One that outlived its parent gets it back. Its table may have been another then.
             let is_as_then = || {
-                let [then, now] = [restore.wanted, restore.current].map(|it| self.values(it, &row).ok().flatten());
+                let [then, now] = [restore.wanted, restore.current]
+                    .map(|it| self.values(it, &row).ok().flatten());
                 !restore.since.is_reused(&self.child, &row)
                     && then.zip(now).is_some_and(|(then, now)| same_row(&then, &now))
             };
-            if parents.has_one_now && (parents.then.is_none() || parents.is_stranger && !is_as_then()) {
-                let (child, parent) = (&self.child.name, &self.parent);
-                return Err(Code::Conflict.error(format!(
-                    "some rows of {child} refer to rows that {parent} didn't have then, so nothing \
-                     was changed: add --only-deleted, or restore {child} first, or the whole database"
-                )));
+            if parents.has_one_now
+                && (parents.then.is_none() || parents.is_stranger && !is_as_then())
+            {
+                return Err(Code::Conflict.error(cause()));
             }
             Ok(())
         })

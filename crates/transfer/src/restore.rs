@@ -191,6 +191,9 @@ impl Restore<'_> {
                 let references = self.references((self.current, &child.name), is_it)?;
                 references.iter().try_for_each(|reference| reference.check_children(self))?;
             }
+            if summary.writes {
+                self.check_dropped_children(&object.name)?;
+            }
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use crate::Keys;
 use crate::rows::ComparedTable;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::Value;
+use tidewater_schema::DroppedKey;
 
 #[derive(Default)]
 pub struct Since {
@@ -17,6 +18,8 @@ pub struct Since {
     pub counters: BTreeMap<String, i64>,
     /// For each table, its columns that have been renamed: the name that each had then, and has now.
     pub renamed: BTreeMap<String, Vec<[String; 2]>>,
+    /// The foreign keys that older clients still have, and that neither file declares.
+    pub dropped_keys: Vec<DroppedKey>,
 }
 
 impl Since {

@@ -1,8 +1,10 @@
 //! A storage's unique and foreign keys, by what they mean and not by how they are spelled.
 
+mod dropped;
 mod foreign;
 mod unique;
 
+pub use dropped::DroppedKey;
 pub use foreign::{ForeignKey, OnDelete};
 pub use unique::UniqueKey;
 

@@ -1,8 +1,9 @@
 //! What a client reads in `sqlite_schema`: its own version's definitions, and the database's own.
 //! Likewise in `sqlite_sequence`.
 
+use super::trigger_views::reached;
 use crate::COUNTERS;
-use crate::sql::{Edits, Tokens, commas, literal, target};
+use crate::sql::{Edits, Tokens, commas, literal, mentioned, mentions, target};
 use crate::storage::Storage;
 use crate::text::Entry;
 use std::collections::HashSet;
@@ -77,6 +78,22 @@ impl OtherCounters {
         (!others.is_empty()).then_some(Self(others))
     }
 
+    /// Has the client's views leave them out too. A view that a table's trigger reads stays as it is,
+    /// since that trigger may look for the newest version's name.
+    pub fn hide_in_views(&self, entries: &mut [Entry], client: &Schema) {
+        let is_on_view = |it: &Entry| {
+            let mut views = client.objects.iter().filter(|it| it.kind == ObjectKind::View);
+            views.any(|view| view.name.eq_ignore_ascii_case(&it.table_name))
+        };
+        let triggers = entries.iter().filter(|it| it.kind == "trigger" && !is_on_view(it));
+        let shared = reached(client, mentioned(triggers.map(|it| &it.sql)));
+        for view in entries.iter_mut().filter(|it| it.kind == "view" && is_on_view(it)) {
+            if mentions(&view.sql, COUNTERS) && shared.iter().all(|it| it.name != view.name) {
+                view.sql = self.hide_in(&view.sql);
+            }
+        }
+    }
+
     pub fn hide_in(&self, sql: &str) -> String {
         let tokens = Tokens::new(sql);
         // A subquery has no rowid, unless as a column.
@@ -98,7 +115,7 @@ impl OtherCounters {
 
 /// Has a statement read `query` wherever it reads a table of one of these names.
 fn replace_sources(tokens: &Tokens, names: &[&str], query: &str) -> String {
-    let mut edits = Edits::new(tokens);
+    let (mut edits, mut is_replaced) = (Edits::new(tokens), false);
     for start in tokens.all().filter(|at| tokens.follows(*at, &["FROM", "JOIN", ","])) {
         let mut end = start;
         let name = tokens.eat_name(&mut end).to_ascii_lowercase();
@@ -107,8 +124,21 @@ fn replace_sources(tokens: &Tokens, names: &[&str], query: &str) -> String {
             && !tokens.is(end, ".")
             && !tokens.follows(start - 1, &["DELETE"]);
         if is_main && is_source && names.contains(&&*name) {
-            let has_alias = tokens.is(end, "AS") || tokens.is_identifier(end);
+            let has_alias = tokens.is_alias(end);
             edits.replace(start..end, format!(" {query} {} ", if has_alias { "" } else { &name }));
+            let hint = end + usize::from(has_alias) + usize::from(tokens.is(end, "AS"));
+            if tokens.is(hint, "NOT") && tokens.is(hint + 1, "INDEXED") {
+                edits.replace(hint..hint + 2, " ");
+            }
+            is_replaced = true;
+        }
+    }
+    // A subquery is in no database, so `main.t.c` becomes `t.c`.
+    for at in
+        tokens.all().filter(|at| is_replaced && tokens.is(at + 1, ".") && tokens.is(at + 3, "."))
+    {
+        if tokens.names(at, "main") && names.iter().any(|name| tokens.names(at + 2, name)) {
+            edits.replace(at..at + 2, " ");
         }
     }
     edits.apply(tokens.all())

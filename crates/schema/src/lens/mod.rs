@@ -43,6 +43,8 @@ pub struct Lens {
     id: u64,
     key: u64,
     writer: Version,
+    /// Whether `writer` is the version that the database is stored at.
+    is_newest: bool,
     tables: HashMap<String, Captured>,
     differences: TableMappings,
     /// In lower case.
@@ -76,6 +78,9 @@ impl Lens {
         let rules = FormerRules::of(app, storage, [newest, client])?;
         let mut entries = entries(&rules.storage, &newest.schema, &client.schema);
         entries.extend(rules.triggers.into_iter().chain(strays::guards(app, newest, client)));
+        if let Some(others) = OtherCounters::new(storage, &client.schema) {
+            others.hide_in_views(&mut entries, &client.schema);
+        }
         Ok(Self::with_entries(storage, [&newest.schema, &client.schema], client.version, entries))
     }
 
@@ -92,6 +97,7 @@ impl Lens {
         let unreplaceable = Search::all(newest, client).into_iter().filter(is_unreplaceable);
         let mut lens = Self {
             writer,
+            is_newest: std::ptr::eq(newest, client),
             module_names: listing::of_modules(newest).map(|(name, _)| name.clone()).collect(),
             unreplaceable: unreplaceable.map(|search| search.name().to_owned()).collect(),
             tables: stored.chain(shadows).map(|table| (table.name.clone(), table)).collect(),
@@ -104,7 +110,7 @@ impl Lens {
         lens.claim_names(client);
         if may_lack_marks(storage) {
             lens.stored = Some(entries(storage, newest, newest));
-        } else if !std::ptr::eq(newest, client) {
+        } else if !lens.is_newest || lens.other_counters.is_some() {
             lens.stored = Some(entries(storage, newest, newest)).filter(|e| *e != lens.entries);
         }
         if lens.stored.is_some() {

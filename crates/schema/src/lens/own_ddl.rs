@@ -13,7 +13,8 @@ impl Lens {
         let tokens = Tokens::new(sql);
         let Some(ddl) = Ddl::read(&tokens) else { return Ok(false) };
         self.refuse_apps_name(&tokens, &ddl)?;
-        let is_older = self.stored.as_ref().is_some_and(|stored| *stored != self.entries);
+        let is_older =
+            !self.is_newest && self.stored.as_ref().is_some_and(|stored| *stored != self.entries);
         // For these, SQLite makes a string of each double-quoted name in `sqlite_schema` that it
         // can't resolve. That has the newest names, and this connection has others.
         if ddl.edits_column && is_older && !self.owns(&ddl.subject) {

@@ -20,7 +20,7 @@ pub struct TriggerViews {
 }
 
 /// The newest views that these words lead to, and their triggers.
-fn reached(newest: &Schema, mut words: HashSet<String>) -> Vec<&Object> {
+pub fn reached(newest: &Schema, mut words: HashSet<String>) -> Vec<&Object> {
     let mut count = 0;
     loop {
         let is_view = |name: &str| {

@@ -141,6 +141,9 @@ fn each_version_lists_just_its_own_counters() {
     for (version, name) in [(1, "'jobs'"), (2, "'tasks'")] {
         for select in [
             "SELECT * FROM sqlite_sequence",
+            "SELECT main.sqlite_sequence.name, main.sqlite_sequence.seq FROM main.sqlite_sequence",
+            "SELECT * FROM sqlite_sequence NOT INDEXED",
+            "SELECT last.* FROM sqlite_sequence last NOT INDEXED",
             "SELECT s.name, seq FROM (SELECT 1) JOIN main.\"sqlite_sequence\" AS s ORDER BY s.rowid",
             "SELECT sqlite_sequence.name, (SELECT sum(seq) FROM sqlite_sequence) FROM sqlite_sequence",
         ] {
@@ -150,4 +153,30 @@ fn each_version_lists_just_its_own_counters() {
     fleet.sql(1, "DELETE FROM jobs");
     fleet.sql(1, "DELETE FROM sqlite_sequence");
     assert_eq!(fleet.sql(2, "INSERT INTO tasks DEFAULT VALUES RETURNING id"), "1");
+}
+
+#[test]
+fn a_view_lists_its_versions_counters_and_a_trigger_still_finds_the_newest_name() {
+    let mut fleet = Fleet::new(
+        "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT); CREATE TABLE log(n);
+         CREATE VIEW counters AS SELECT last.* FROM sqlite_sequence last;
+         CREATE VIEW shared AS SELECT * FROM sqlite_sequence",
+    );
+    fleet.publish(
+        "ALTER TABLE jobs RENAME TO tasks;
+         CREATE TRIGGER t AFTER INSERT ON log BEGIN
+           UPDATE log SET n = (SELECT seq FROM shared WHERE name = 'tasks');
+         END",
+    );
+    fleet.sql(1, "INSERT INTO jobs VALUES (7)");
+    fleet.sql(1, "INSERT INTO log VALUES (0)");
+    assert_eq!(fleet.sql(1, "SELECT n FROM log"), "7");
+    let listed = [1, 2].map(|version| fleet.sql(version, "SELECT * FROM counters"));
+    assert_eq!(listed, ["'jobs'|7", "'tasks'|7"]);
+
+    fleet.sql(2, "CREATE TABLE own(a, b)");
+    fleet.sql(2, "ALTER TABLE own DROP b");
+    assert_eq!(fleet.sql(2, "SELECT * FROM counters"), "'tasks'|7");
+    fleet.try_publish("", Some(2)).unwrap();
+    assert_eq!(fleet.sql(3, "SELECT * FROM counters"), "'tasks'|7");
 }

@@ -25,6 +25,9 @@ pub fn since(source: Source<'_>, files: &Files) -> Result<Since> {
     if scope.is_everything() {
         return Ok(since);
     }
+    if let Some(app) = &shared.release(current.app, current.version)?.app {
+        since.dropped_keys = app.dropped_keys(current.version)?;
+    }
     let own = |id| past.own_schema.as_ref().and_then(|own| own.table(id));
     let mut replaced = HashMap::new();
     for Renumbered { table, was, .. } in renumbered(shared, past, current)? {

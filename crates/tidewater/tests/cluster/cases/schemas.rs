@@ -88,7 +88,8 @@ cases! {
     wrong_refilled_table_adopts_the_dropped_ones_children,
     wrong_release_leaves_a_ghost_row_for_a_minus_zero_key,
     wrong_replay_picks_other_rowids_than_the_home,
-    wrong_restore_of_one_table_leaves_a_dropped_tables_children_to_a_new_row fails with "expected Bob's job with no photo",
+    wrong_restore_of_one_table_leaves_a_dropped_columns_children_to_a_new_row,
+    wrong_restore_of_one_table_leaves_a_dropped_tables_children_to_a_new_row,
     wrong_retype_orphans_a_child_that_is_there_already,
     wrong_retype_orphans_a_child_whose_key_is_generated,
     wrong_retype_orphans_a_tidied_child_beside_any_release_with_keys_off,
@@ -102,7 +103,7 @@ cases! {
     wrong_trigger_reads_the_writers_old_view,
     wrong_trigger_writes_through_the_writers_old_view,
     wrong_update_gives_every_row_the_same_random_token,
-    wrong_view_of_sqlite_sequence_lists_other_versions_names fails with "expected only the counter of jobs",
+    wrong_view_of_sqlite_sequence_lists_other_versions_names,
     wrong_views_trigger_gets_a_retyped_value_unconverted,
     wrong_window_in_an_update_of_a_retyped_column_sees_one_row,
 }
