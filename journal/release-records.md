@@ -21,6 +21,8 @@ so such a statement counts as reading its tables whole. A statement that can't b
 **Rehearsals.** A release that may relate a table's rows is run on the home's rows from just before it, together with those that were gone by then.
 The restore is exact if every living row gets what it got at the home, and every lost one what the restore would write. A release that removes
 rows and then inserts is run with temporary triggers, which see a rowid of -1 wherever SQLite is to choose it. A row with such a rowid is a new one.
+A left-out release that may set a table's key, or copy its rows, is run on the home's rows from just before it, since the moment's may not meet its
+`WHERE`. `--only-deleted` is refused if keys both went and came, or if it may set the key and overwrote any value, as rows can trade keys.
 
 **Writes beneath an upgrade.** The home compiles an older client's statement in the same way, and lets it through only if neither it nor the
 upgrade writes what the other uses. New constraints and triggers count as reading their columns.

@@ -18,7 +18,7 @@ use crate::storage::{Storage, TreeKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tidewater_model::schema::Schema;
+use tidewater_model::schema::{Schema, Table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Version};
 
 /// A rebuilt table's replacement goes by that table's ids.
@@ -40,15 +40,31 @@ struct Effect {
 }
 
 impl Effects {
-    pub(crate) fn work_out([before, after]: [&Storage; 2], stages: &[Stage]) -> Self {
+    pub(crate) fn work_out(
+        [before, after]: [&Storage; 2],
+        schema: &Schema,
+        stages: &[Stage],
+    ) -> Self {
         let statements = compiling::statements(stages);
         let updates = statements.iter().flat_map(|it| &it.all.updates).copied().collect();
-        Self { rules: rules::at_stake([before, after], &updates), statements }
+        Self { rules: rules::at_stake([before, after], schema, &updates), statements }
     }
 
     /// Whether one of its statements is a `DELETE` from the table.
     pub fn deletes_from(&self, table: TableId) -> bool {
         self.statements.iter().any(|it| it.own.deletes.contains(&table))
+    }
+
+    /// Whether it may update a column of the table's primary key.
+    pub fn sets_key(&self, table: &Table) -> bool {
+        let mut updates = self.statements.iter().flat_map(|it| &it.all.updates);
+        updates.any(|(id, column)| *id == table.id && table.primary_key.contains(column))
+    }
+
+    /// Whether copies may take the place of the table's rows, in a rebuild or otherwise.
+    pub fn copies(&self, table: TableId) -> bool {
+        self.copies_back(table)
+            || self.statements.iter().any(|it| it.is_copy && it.own.inserts.contains(&table))
     }
 
     /// Whether a row may be inserted after one has been removed, and so get its rowid.
@@ -114,13 +130,15 @@ impl App {
         let before = Version(version.0.saturating_sub(1));
         let app = self.unpacked_from(before);
         let unknown = || Code::NotFound.error(format!("there is no schema version {version}"));
-        let plan = Plan::of(app.version(version).ok_or_else(unknown)?)?;
+        let published = app.version(version).ok_or_else(unknown)?;
+        let plan = Plan::of(published)?;
         let effects = Arc::new(match plan.effects {
             Some(recorded) => recorded,
             None => {
                 let before = app.version(before).map(|it| Plan::of(it)).transpose()?;
                 Effects::work_out(
                     [&before.unwrap_or_default().storage, &plan.storage],
+                    &published.schema,
                     &plan.stages,
                 )
             }

@@ -131,7 +131,7 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     former_keys::keep_conflict_targets(previous, &published, oldest_live, &mut storage)?;
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
-    let effects = Some(Effects::work_out([&published, &storage], &stages));
+    let effects = Some(Effects::work_out([&published, &storage], &schema, &stages));
     let plan = Plan { storage, ids, stages, retypes, secret: Some(migration.secret), effects };
 
     let made = Arc::new(AppVersion {

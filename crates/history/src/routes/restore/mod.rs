@@ -30,6 +30,7 @@ pub mod control;
 mod copies;
 mod files;
 mod refills;
+mod rekeyed;
 mod reply;
 mod reuse;
 mod since;
@@ -382,6 +383,7 @@ impl Job<'_> {
         self.check_unchanged(&files.state)?;
         if self.scope.only_deleted {
             check_rows_can_be_paired(self.source, files, summary)?;
+            rekeyed::check_keys_are_kept(self.source, files, summary)?;
         }
         let is_written = |table: &TableReport| {
             let mut written = summary.tables.iter().filter(|it| it.changed() > 0);

@@ -22,5 +22,6 @@ cases! {
     stop_stored_sql_fills_edge_memory,
     wrong_preview_shows_an_upgrade_that_an_older_client_then_fails,
     wrong_read_of_a_preview_is_contradicted,
+    wrong_write_gets_ahead_of_a_retype_that_a_trigger_or_key_compares,
     wrong_write_gets_ahead_of_a_rule_of_an_upgrade_that_is_put_off,
 }

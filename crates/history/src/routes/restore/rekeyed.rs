@@ -1,0 +1,81 @@
+//! Refuses to bring back deleted rows past a left-out release that gave rows other keys. A living row
+//! would pass for deleted under its old key, and a child could go to another parent.
+
+use super::files::{Files, Source};
+use crate::releases::{Carried, TableReport};
+use crate::replays::Upgrades;
+use crate::{failed, tables};
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, Lsn, Result, Version};
+use tidewater_transfer::Summary;
+
+pub fn check_keys_are_kept(source: Source<'_>, files: &Files, summary: &Summary) -> Result<()> {
+    let Source { shared, past, without_releases, scope, .. } = source;
+    let release = shared.release(files.state.app, files.state.version)?;
+    let Some(app) = release.app.as_ref().filter(|_| !without_releases.is_empty()) else {
+        return Ok(());
+    };
+    let stored = tables::stored(Some(app), &files.state)?;
+    for &version in without_releases {
+        let (effects, mut doubtful) = (app.effects(version)?, Vec::new());
+        for table in stored.iter().filter(|it| !it.shadow && !it.primary_key.is_empty()) {
+            if (effects.sets_key(table) || effects.copies(table.id))
+                && bears_on_inserts(files, summary, table)?
+            {
+                doubtful.push(table);
+            }
+        }
+        if doubtful.is_empty() {
+            continue;
+        }
+        let upgrades = Upgrades::between(shared, [past, &files.state], scope)?;
+        let reports = at_the_home(source, &upgrades, version)?;
+        let is_rekeyed = |table: &&Table| {
+            let Some(reports) = &reports else { return true };
+            reports.iter().filter(|it| it.id == table.id).any(|it| {
+                // Rows that trade keys read as overwritten.
+                (it.deleted > 0 && it.inserted > 0) || (it.overwrites && effects.sets_key(table))
+            })
+        };
+        if let Some(table) = doubtful.into_iter().find(is_rekeyed) {
+            return Err(Code::Conflict.error(format!(
+                "release {version} may have given rows of {} other primary keys, so a living row \
+                 may pass for deleted, or for another. Nothing was changed: name another table, \
+                 restore the whole database, or take the rows from a copy, made with {}",
+                table.name,
+                super::fork_command(past)
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Whether rows are to come back to the table, or to one that refers to it.
+fn bears_on_inserts(files: &Files, summary: &Summary, table: &Table) -> Result<bool> {
+    let select =
+        "SELECT 1 FROM temp.pragma_foreign_key_list(?1) WHERE \"table\" = ?2 COLLATE NOCASE";
+    let mut refers = files.wanted.connection.prepare(select).map_err(failed)?;
+    for written in summary.tables.iter().filter(|it| it.inserted > 0) {
+        let names = [&written.table, &table.name];
+        if written.table == table.name || refers.exists(names).map_err(failed)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// What a release did to the rows that the home had by then, if that can be told.
+fn at_the_home(
+    Source { shared, .. }: Source<'_>,
+    upgrades: &Upgrades<'_>,
+    version: Version,
+) -> Result<Option<Vec<TableReport>>> {
+    let Some(record) = upgrades.reaching(version) else { return Ok(None) };
+    let before = match upgrades.state(Lsn(record.position.lsn.0 - 1)) {
+        Err(error) if error.code == Code::NotFound => return Ok(None),
+        before => before?,
+    };
+    let Carried { releases, misfit, .. } = Carried::toward(shared, &before, version, &[], None)?;
+    let reports = releases.into_iter().filter(|it| it.version == version).flat_map(|it| it.tables);
+    Ok(misfit.is_none().then(|| reports.collect()))
+}
