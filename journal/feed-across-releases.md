@@ -30,6 +30,11 @@ has since been dropped, since the whole feed must equal its pieces.
 The sweep now also upgrades idle databases for such a version, so that there is a record. It goes straight to the newest version, so
 a database that is several releases behind gets one record, and each row one update.
 
+Step 1 can't read a log that has expired. But a record restates nothing in a table that has never had a row. So if the table has no change
+up to the horizon, the log is read from there (`stop_history_that_has_lost_nothing_is_refused_after_an_old_default`). That is asked only
+of a scan that would otherwise be refused. A refusal advises the horizon, since the last expired change of one table in one shard may be
+too early for the log or for another shard (`stop_history_refuses_the_bound_that_it_advised`).
+
 ## Bounds are judged on the plan
 
 `analytics/src/sql/bounds.rs` follows `_snapshot`, `_time` and `_lsn` up the optimized plan. A condition that one of them reaches counts

@@ -4,7 +4,8 @@
 //! A change's *position* is its `_snapshot`, `_time` or `_lsn`. Each is followed up the optimized
 //! plan, through all that is computed from it. A condition that it reaches is taken for a lower
 //! bound, unless it is one that the scan has as a constant, an upper bound, or a comparison with
-//! another position. But to exceed the `min` or `max` of a whole subquery is a lower bound too.
+//! another position. But to exceed the `min` or `max` of a whole subquery is a lower bound too,
+//! and so is to leave out a table's own changes up to a snapshot.
 
 use crate::dialect::{implicit_cast, written_cast};
 use crate::tables::{Kind, LakeTable, Unseen, has_lower_bound};
@@ -53,6 +54,8 @@ struct Origin {
     is_scrambled: bool,
     /// Whether they differ from row to row, as they don't after an aggregate with no groups.
     varies: bool,
+    /// Whether something was added, so that to reach it is to exceed them.
+    is_raised: bool,
 }
 
 impl Origin {
@@ -60,10 +63,16 @@ impl Origin {
         !self.positions.is_empty()
     }
 
+    /// The tables of history whose `_snapshot` is among them.
+    fn snapshots(&self) -> impl Iterator<Item = TableId> {
+        self.positions.iter().filter(|it| it.1 == Envelope::Snapshot).filter_map(|it| it.0)
+    }
+
     fn join(mut self, other: Self) -> Self {
         self.positions.extend(other.positions);
         self.is_scrambled |= other.is_scrambled;
         self.varies |= other.varies;
+        self.is_raised |= other.is_raised;
         self
     }
 
@@ -100,14 +109,18 @@ struct Finder {
     unseen: BTreeMap<TableId, Unseen>,
     /// The first term of each recursive query, by its name.
     recursions: HashMap<String, Vec<Origin>>,
+    /// The table of each upper bound on `_snapshot` so far.
+    capped: Vec<TableId>,
 }
 
 impl Finder {
     /// Judges all of a plan's conditions on the way.
     fn columns_of(&mut self, plan: &LogicalPlan) -> Result<Vec<Origin>> {
-        let mut scope = Scope::default();
+        let (mut scope, mut capped) = (Scope::default(), Vec::new());
         for input in plan.inputs() {
+            let known = self.capped.len();
             scope.0.push((input.schema().clone(), self.columns_of(input)?));
+            capped.push(self.capped[known..].to_vec());
             if let LogicalPlan::RecursiveQuery(query) = plan {
                 self.recursions.insert(query.name.clone(), scope.0[0].1.clone());
             }
@@ -139,7 +152,10 @@ impl Finder {
             LogicalPlan::Filter(filter) => {
                 self.judge_filter(filter, &scope).map(|()| Vec::new())?
             }
-            LogicalPlan::Join(join) => self.judge_join(join, &scope).map(|()| Vec::new())?,
+            LogicalPlan::Join(join) => {
+                self.judge_exclusion(join, &capped)?;
+                self.judge_join(join, &scope).map(|()| Vec::new())?
+            }
             _ => {
                 self.origins(plan.expressions().iter().collect(), &scope)?;
                 Vec::new()
@@ -165,7 +181,7 @@ impl Finder {
             let of = (table.kind == Kind::History).then(|| table.id());
             let positions = [(of, position)].into();
             matches!(position, Envelope::Snapshot | Envelope::Time | Envelope::Lsn)
-                .then_some(Origin { positions, is_scrambled: false, varies: true })
+                .then_some(Origin { positions, varies: true, ..Origin::default() })
         };
         let fields = scan.projected_schema.fields().iter();
         fields.map(|field| of_name(field.name()).unwrap_or_default()).collect()
@@ -181,7 +197,7 @@ impl Finder {
         {
             return self.origin(operand, scope);
         }
-        let (function, arguments) = match expr {
+        let (function, arguments, filter) = match expr {
             Expr::Column(column) => return Ok(scope.find(column).unwrap_or_default()),
             Expr::Alias(alias) => return self.origin(&alias.expr, scope),
             Expr::Cast(cast) => return self.origin(&cast.expr, scope),
@@ -194,8 +210,10 @@ impl Finder {
                 return self.combined((left, operator, right), scope);
             }
             // What their rows are sorted by is no part of their values.
-            Expr::AggregateFunction(call) => (call.func.name(), &call.params.args),
-            Expr::WindowFunction(call) => (call.fun.name(), &call.params.args),
+            Expr::AggregateFunction(call) => {
+                (call.func.name(), &call.params.args, &call.params.filter)
+            }
+            Expr::WindowFunction(call) => (call.fun.name(), &call.params.args, &call.params.filter),
             _ => {
                 let mut all = Origin::default();
                 expr.apply_children(|part| {
@@ -205,6 +223,7 @@ impl Finder {
                 return Ok(all.scrambled());
             }
         };
+        filter.iter().try_for_each(|filter| self.judge_aggregated(filter, scope))?;
         let arguments = self.origins(arguments.iter().collect(), scope)?;
         let all = arguments.into_iter().fold(Origin::default(), Origin::join);
         Ok(match function {
@@ -220,7 +239,8 @@ impl Finder {
         let compares = operator == Operator::Minus || is_comparison(operator);
         Ok(match (operator, right.is_position()) {
             (_, true) if compares && left.is_position() => Origin::default(),
-            (Operator::Plus, _) | (Operator::Minus, false) => left.join(right),
+            (Operator::Plus, _) => Origin { is_raised: true, ..left.join(right) },
+            (Operator::Minus, false) => Origin { is_raised: false, ..left.join(right) },
             _ => left.join(right).scrambled(),
         })
     }
@@ -238,6 +258,39 @@ impl Finder {
         };
         let mut unseen = split_conjunction(&filter.predicate).into_iter().filter(|it| !is_seen(it));
         unseen.try_for_each(|condition| self.judge(condition, scope, true))
+    }
+
+    /// An aggregate's `FILTER` counts only by `_snapshot`, as one by `_time` is how reports compare
+    /// periods.
+    fn judge_aggregated(&mut self, filter: &Expr, scope: &Scope) -> Result<()> {
+        for condition in split_conjunction(filter) {
+            let mut read = condition.column_refs().into_iter().filter_map(|it| scope.find(it));
+            if read.any(|it| it.snapshots().next().is_some()) {
+                self.judge(condition, scope, true)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// All of a table's changes but those up to a snapshot are those after it. With an upper bound
+    /// on both sides, the join may as well ask for each row's last change by then.
+    fn judge_exclusion(&mut self, join: &Join, capped: &[Vec<TableId>]) -> Result<()> {
+        let (kept, of_kept, of_excluded) = match join.join_type {
+            JoinType::LeftAnti => (&join.left, &capped[0], &capped[1]),
+            JoinType::RightAnti => (&join.right, &capped[1], &capped[0]),
+            _ => return Ok(()),
+        };
+        for table in of_excluded.iter().filter(|it| !of_kept.contains(it)) {
+            let is_its_history = |node: &LogicalPlan| {
+                let LogicalPlan::TableScan(scan) = node else { return Ok(false) };
+                Ok(LakeTable::of(scan)
+                    .is_some_and(|it| it.kind == Kind::History && it.id() == *table))
+            };
+            if kept.exists(is_its_history)? {
+                self.unseen.insert(*table, Unseen::Snapshot);
+            }
+        }
+        Ok(())
     }
 
     fn judge_join(&mut self, join: &Join, scope: &Scope) -> Result<()> {
@@ -279,6 +332,8 @@ impl Finder {
             (true, true) => match (left.varies, operator, right.varies) {
                 (true, Operator::Gt, false) => (left, Some(Operator::Gt)),
                 (false, Operator::Lt, true) => (right, Some(Operator::Gt)),
+                (true, Operator::GtEq, false) if right.is_raised => (left, Some(Operator::Gt)),
+                (false, Operator::LtEq, true) if left.is_raised => (right, Some(Operator::Gt)),
                 _ => return Ok(()),
             },
             (true, false) => (left, Some(operator)),
@@ -287,6 +342,8 @@ impl Finder {
         let is_upper = matches!(operator, Some(Operator::Lt | Operator::LtEq));
         if !(is_upper && keeps_matches) || value.is_scrambled {
             self.note(&value);
+        } else {
+            self.capped.extend(value.snapshots());
         }
         Ok(())
     }
@@ -302,10 +359,11 @@ impl Finder {
     }
 }
 
-/// The dialect adds and subtracts times by functions, which are named by their signatures.
+/// The dialect adds and subtracts times by functions, which are named by their signatures. A sum of
+/// integers has become a function that checks for overflow.
 fn arithmetic(function: &str) -> Option<Operator> {
-    match function.split_once('(')?.0 {
-        "+" => Some(Operator::Plus),
+    match function.split('(').next()? {
+        "+" | "checked_add" => Some(Operator::Plus),
         "-" => Some(Operator::Minus),
         _ => None,
     }

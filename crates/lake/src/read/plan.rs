@@ -70,6 +70,15 @@ impl Horizon {
             self.snapshot, self.time
         )))
     }
+
+    /// An earlier bound may do for one lane, but a query also reads other shards, and the log.
+    pub(super) fn refusal_of_changes(self) -> Error {
+        Code::PastRetention.error(format!(
+            "the oldest changes are past retention: ask only for those with \
+             _snapshot > {} or _time > '{}'",
+            self.snapshot, self.time
+        ))
+    }
 }
 
 impl Rows {
@@ -108,7 +117,7 @@ impl Target {
             fresh_files(objects, head, self.shard, |span| self.needs(span)),
         )?;
         let mut sources = match manifest.lanes.get(&self.lane) {
-            Some(files) => self.compacted(objects, files).await?,
+            Some(files) => self.compacted(objects, files, head.horizon).await?,
             None => Vec::new(),
         };
         let is_needed = |mixed: &Mixed| {
@@ -125,16 +134,17 @@ impl Target {
         Ok(sources)
     }
 
-    async fn compacted(&self, objects: &Objects, files: &LaneFiles) -> Outcome<Vec<Source>> {
+    async fn compacted(
+        &self,
+        objects: &Objects,
+        files: &LaneFiles,
+        horizon: Horizon,
+    ) -> Outcome<Vec<Source>> {
         if let Some(Horizon { snapshot, time }) = files.expired
             && self.rows != Rows::Live
             && self.rows.reach_back_to(snapshot, time)
         {
-            let message = format!(
-                "the oldest changes are past retention: ask only for those with \
-                 _snapshot > {snapshot} or _time > '{time}'"
-            );
-            return Err(Code::PastRetention.error(message).into());
+            return Err(horizon.refusal_of_changes().into());
         }
         let needs_archive = files.bases.first().is_some_and(|first| match self.rows {
             Rows::Live => !first.span.within(self.cut),

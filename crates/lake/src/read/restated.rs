@@ -15,7 +15,7 @@ use crate::Lake;
 use crate::files::{Columns, conform, log, shred};
 use crate::layout::{Envelope, op_number};
 use crate::manifest::Lane;
-use crate::objects::Outcome;
+use crate::objects::{Fault, Outcome};
 use arrow::array::{
     Array, ArrayRef, Int32Array, Int64Array, RecordBatch, TimestampMicrosecondArray, UInt32Array,
 };
@@ -56,7 +56,7 @@ impl Lake {
         let (lake, schema) = (self.clone(), scan.schema());
         let batches = stream::once(async move {
             let versions = lake.restating_versions(&scan).await?;
-            let upgraded = lake.upgraded(&scan, &versions).await?;
+            let upgraded = lake.upgraded_with_rows(&scan, &versions).await?;
             let of_stretch = move |stretch| {
                 let (lake, scan, versions) = (lake.clone(), scan.clone(), versions.clone());
                 async move { lake.updates(&scan, &versions, &stretch).await }
@@ -76,12 +76,44 @@ impl Lake {
         Ok(all.filter(|(_, snapshot)| *snapshot <= scan.cut.snapshot).collect())
     }
 
+    /// As [`Lake::upgraded`], but it does without the expired records if the table was still empty.
+    async fn upgraded_with_rows(
+        &self,
+        scan: &Scan,
+        versions: &BTreeMap<Version, SnapshotId>,
+    ) -> Outcome<BTreeMap<DbId, SnapshotId>> {
+        let (mut empty_to, mut found) =
+            (SnapshotId(0), self.upgraded(scan, versions, SnapshotId(0)).await);
+        // The horizon may move during either read.
+        while matches!(&found, Err(Fault::Failed(error)) if error.code == Code::PastRetention) {
+            let horizon = self.objects.latest().horizon;
+            if horizon.snapshot <= empty_to {
+                break;
+            }
+            empty_to = horizon.snapshot;
+            found = match self.has_changes_by(scan, empty_to).await {
+                Ok(false) => self.upgraded(scan, versions, empty_to).await,
+                Ok(true) => return Err(horizon.refusal_of_changes().into()),
+                Err(fault) => Err(fault),
+            };
+        }
+        found
+    }
+
+    /// Whether the scan's table had ever had a row, up to a snapshot.
+    async fn has_changes_by(&self, scan: &Scan, snapshot: SnapshotId) -> Outcome<bool> {
+        let target = Target { cut: Cut::at(snapshot), rows: Rows::ALL, ..scan.want().target };
+        let batches = read(self.objects.clone(), Want::new(target, &[], Values::NONE));
+        batches.try_any(async |batch| batch.num_rows() > 0).await
+    }
+
     /// The databases whose version may have risen within the scan's bounds, and the first snapshot
     /// in which it may have.
     async fn upgraded(
         &self,
         scan: &Scan,
         versions: &BTreeMap<Version, SnapshotId>,
+        empty_to: SnapshotId,
     ) -> Outcome<BTreeMap<DbId, SnapshotId>> {
         let mut found = BTreeMap::new();
         let (Some((first, arrival)), Rows::Changes { after_snapshot, after_time }) =
@@ -89,7 +121,7 @@ impl Lake {
         else {
             return Ok(found);
         };
-        let after_snapshot = after_snapshot.max(Some(SnapshotId(arrival.0 - 1)));
+        let after_snapshot = after_snapshot.max(Some(SnapshotId(arrival.0 - 1).max(empty_to)));
         let rows = Rows::Changes { after_snapshot, after_time };
         let target = Target { lane: Lane::Log, rows, ..scan.want().target };
         let log = Want::new(target, &STORED_ROW, Values::Encoded);
@@ -108,13 +140,9 @@ impl Lake {
             }
         }
         // The rows before an older record are gone.
-        let horizon = self.objects.latest().horizon.snapshot;
-        if found.values().any(|snapshot| *snapshot <= horizon) {
-            let message = format!(
-                "the oldest changes are past retention: ask only for those with \
-                 _snapshot > {horizon}"
-            );
-            return Err(Code::PastRetention.error(message).into());
+        let horizon = self.objects.latest().horizon;
+        if found.values().any(|snapshot| *snapshot <= horizon.snapshot) {
+            return Err(horizon.refusal_of_changes().into());
         }
         Ok(found)
     }
