@@ -22,12 +22,17 @@ members panic, never rejoin, or lose an acknowledged write.
   since a late message may be from a log that is gone.
 - A group that has stopped as an old copy, or is written off, gives way to a member with more of the history that it was copied from.
   So the newest folders may come back one at a time, and a wrong `vouch` erases nothing of a written-off group.
+- A member that has restarted knows of no commit since its checkpoint, so it used to drop its last writes for old copies that only waited
+  for a witness. Now it keeps such entries, and stays out, until the other incarnation is vouched for or refuted. If a majority has
+  them, the other gives way, which costs no write since it has served none. A lone member gives in after the others have asked for its
+  vote or floor for 5 s, since its entries may be a deposed leader's, and without a leader no witness is ever asked.
 
 **Not taken.**
 
 - An incarnation only from the moment of vouching. The entries before it, which include a whole reseed, would still share ids.
 - Ordering all logs by the time of vouching, ahead of the term. An uncommitted record of it would outrank a later leader's commits, so a
   fast clock could lose writes with no put-back at all. The time decides only between logs that can't be of one history.
+- Storing the commit index. An idle group's last write would need a second sync, and would be unprotected until then.
 - Letting the majority decide. Two old disks would then overwrite the one member that has the reseeded history.
 - Preferring the member that is vouched for in memory. That word comes and goes, so two members could each give up for the other.
 - Keeping the stranger as a member with no vote until a copy arrives. Every rule for floors, votes and repairs would need an exception.
@@ -35,7 +40,8 @@ members panic, never rejoin, or lose an acknowledged write.
 **What it costs.** Each Raft message has about 25 more bytes. A restart of a whole group logs one more entry. A member that has missed
 over 16 incarnations and the log between them is copied whole, and leaves a folder in `parted/`.
 
-**Limits.** Which of two vouched histories stays rests on the leaders' clocks, across the minutes that a put-back takes. `parted/` has
+**Limits.** Of two vouched histories of which neither serves, [the leaders' clocks decide](bugs/clocks-choose-between-two-histories.md).
+A write that only two of the newest folders have is lost if one of them gives in before the other returns. `parted/` has
 the last checkpoint, and not the log since, and a disk that is too full for the rename keeps nothing.
 Two histories that both ended before the update have the same id, 0, and are told apart only
 if 0.3.1 made one of them leap.

@@ -8,6 +8,9 @@
 //! only one of them has committed anything after it, the other's entries there can never be, as in
 //! any Raft group. If both have, they are different histories. The group's is the one that is
 //! serving, or else the one that was vouched for last.
+//!
+//! A member that has restarted can't tell which of its last entries were committed. An incarnation
+//! that nobody has vouched for may be an old copy's, so it gives way if a majority has such entries.
 
 use crate::log::Log;
 use crate::{Index, LogId};
@@ -68,7 +71,7 @@ pub(crate) struct History {
     committed: LogId,
     vouched_at: Timestamp,
     /// The last entry that may hold a client's write.
-    served: LogId,
+    pub served: LogId,
     /// The group has stopped as an old copy or is written off, so what it commits now is worth less
     /// than any write.
     is_refuted: bool,
@@ -76,6 +79,9 @@ pub(crate) struct History {
     /// meanwhile, whatever the clocks said then.
     #[serde(default)]
     pub is_serving: bool,
+    /// How much of `served` a majority of the voters has now, if this member has restarted.
+    #[serde(default)]
+    pub held: LogId,
 }
 
 /// What a member must do about another's log.
@@ -125,6 +131,7 @@ impl History {
             served: served_to.unwrap_or(log.last()),
             is_refuted,
             is_serving: false,
+            held: LogId::default(),
         }
     }
 
@@ -156,7 +163,14 @@ impl History {
     }
 
     fn has_a_claim(&self, fork: LogId, other: &Self) -> bool {
-        !self.committed.is_within(fork) || other.is_refuted && !self.served.is_within(fork)
+        !self.committed.is_within(fork)
+            || other.is_refuted && !self.served.is_within(fork)
+            || other.served.is_within(fork) && !self.held.is_within(fork)
+    }
+
+    /// Whether only this log may have clients' writes after the fork.
+    pub fn alone_has_served(&self, fork: LogId, other: &Self) -> bool {
+        !self.served.is_within(fork) && other.served.is_within(fork)
     }
 
     /// Under right clocks, its order never changes while two members keep their logs, so they can't

@@ -12,12 +12,17 @@ use crate::steps::count;
 use crate::{LogId, Members};
 use rand::Rng;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 use tidewater_model::planted::planted;
 use tidewater_model::{NodeId, Term, Timestamp};
 
 /// Outlasts an election. A member that has been alone for longer can't say that its group serves.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(10);
+/// A member that has no leader speaks several times within this.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+/// How long a group may go without a leader for the sake of entries that only a minority has.
+const HOLD_OUT_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Descent {
@@ -26,6 +31,10 @@ pub(super) struct Descent {
     is_old_copy: bool,
     led_at: Duration,
     is_in_touch: bool,
+    /// Each member's last entry that may hold a client's write, and when it said so.
+    served: BTreeMap<NodeId, (LogId, Duration)>,
+    /// While this member holds out: since when the others have kept asking for its vote or floor.
+    needed: Option<RangeInclusive<Duration>>,
 }
 
 /// What becomes of a message.
@@ -49,7 +58,35 @@ impl RaftGroup {
             && !is_refuted
             && self.word() == Word::Vouched
             && self.log.members().incarnation.is_vouched();
+        if self.word() == Word::None && !is_refuted {
+            history.held = self.held_by_most(history.served);
+        }
         history
+    }
+
+    /// The last entry up to `own` that a majority has, going by what they have just said.
+    fn held_by_most(&self, own: LogId) -> LogId {
+        let voters = &self.log.members().voters;
+        let said = voters.iter().filter_map(|voter| Some(self.descent.served.get(voter)?.0));
+        let alike = said.filter(|id| id.incarnation == own.incarnation);
+        let mut ends: Vec<_> = alike.map(|id| id.min(own)).collect();
+        ends.sort();
+        ends.into_iter().nth_back(voters.len() / 2).unwrap_or_default()
+    }
+
+    /// Whether to keep entries that an incarnation lacks until a witness has judged it. That takes
+    /// a leader, so a member stops holding out if the group can have none without it.
+    fn holds_out(&mut self, fork: LogId, other: &History, message: &Message, cx: &Context) -> bool {
+        if self.word() != Word::None || !self.history().alone_has_served(fork, other) {
+            return false;
+        }
+        if !matches!(message, Message::Campaign(_) | Message::AskFloor { .. }) {
+            return true;
+        }
+        let ongoing = self.descent.needed.take().filter(|it| cx.now < *it.end() + FRESH_FOR);
+        let since = ongoing.map_or(cx.now, |it| *it.start());
+        self.descent.needed = Some(since..=cx.now);
+        cx.now < since + HOLD_OUT_FOR
     }
 
     pub(super) fn review_touch(&mut self, cx: &Context) {
@@ -57,6 +94,7 @@ impl RaftGroup {
             self.descent.led_at = cx.now;
         }
         self.descent.is_in_touch = cx.now < self.called_at.max(self.descent.led_at) + IN_TOUCH_FOR;
+        self.descent.served.retain(|_, (_, said_at)| cx.now < *said_at + FRESH_FOR);
     }
 
     pub fn set_old_copy(&mut self, is_old_copy: bool) {
@@ -93,6 +131,10 @@ impl RaftGroup {
         cx: &mut Context,
     ) -> Admission {
         self.descent.peers.insert(from, sender.incarnation);
+        if let Some(history) = &sender.history {
+            self.descent.served.insert(from, (history.served, cx.now));
+            self.descent.served.insert(cx.config.me, (self.history().served, cx.now));
+        }
         let verdict = match (&sender.history, message) {
             (_, Message::WrittenOff) => Verdict::Related,
             (Some(history), _) => self.history().judge(history),
@@ -104,6 +146,11 @@ impl RaftGroup {
         match verdict {
             Verdict::Related => return Admission::Deliver,
             Verdict::Prevail => self.send(from, Message::Parted { run }, cx),
+            Verdict::CutBack(fork)
+                if sender
+                    .history
+                    .as_ref()
+                    .is_some_and(|it| self.holds_out(fork, it, message, cx)) => {}
             Verdict::CutBack(fork) => {
                 self.cut_back(fork, cx);
                 return Admission::Deliver;
