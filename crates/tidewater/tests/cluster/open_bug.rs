@@ -1,11 +1,11 @@
-//! The mark for a test of a bug that is still open. The README lists each under "Known issues".
+//! The mark for a test of a bug that is still open. docs/known-issues.md lists each.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// Passes only if `test` fails, with a message that contains `symptom`.
 pub fn fails_with(symptom: &str, test: impl FnOnce()) {
     let Err(panic) = catch_unwind(AssertUnwindSafe(test)) else {
-        panic!("the test passes now: remove this mark, and the bug from the README");
+        panic!("the test passes now: remove this mark, and the bug from the known issues");
     };
     let formatted = panic.downcast_ref::<String>().map(String::as_str);
     let message = formatted.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
