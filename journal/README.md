@@ -1,0 +1,124 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. [`bugs/`](bugs) has a file for each
+bug, named after its symptom.
+
+## Replicas and groups
+
+- [Raft: our own core, one log for all groups, and a floor after every start](replication.md)
+- [Reads without a clock, and mostly without a round](reads.md)
+- [One state machine for each edge](edge-core.md)
+- [Giving a leader's state to parts](leader-parts.md)
+- [Incarnations of a group's log](incarnations.md)
+- [Catching up by what differs](catching-up.md)
+- [Failover under load](failover.md)
+- [Members on three hosts](hosts.md)
+- [Stopping, coming back, and being slow](stopping-and-slow-nodes.md)
+- [Disks that fail to read, or to sync](failing-disks.md)
+- [Pages, checkpoints and copies](page-store.md)
+- [Packs: checkpoints that cost what changed](packs.md)
+- [The buffer](buffer.md)
+- [Moving databases](moves.md)
+- [Evacuating a region](evacuation.md)
+- [Balancing groups, leaders and databases](balancing.md)
+- [An edge whose disk hangs stands aside](hung-disks.md)
+
+## One history, and recovery
+
+- [One history](one-history.md)
+- [A lease for a home](lease.md)
+- [One time for the cluster](cluster-time.md)
+- [A reseed merges the two catalogs](merging-catalogs.md)
+- [Comparing a home with the lake, and mending the lake](verifying-the-lake.md)
+- [Whole copies, and keys in the feed](whole-copies.md)
+
+## SQL and schemas
+
+- [The engine](engine.md)
+- [Capturing changes](change-capture.md)
+- [Limits: time, memory and clients that leave](limits.md)
+- [Serving many schema versions from one set of b-trees](schema-versions.md)
+- [Making a migration do what SQLite does](migrations.md)
+- [Upgrading by comparing storages, not by replaying DDL](upgrades.md)
+- [Round trips in a release](publishing.md)
+- [What a stream of releases costs an edge](releases.md)
+- [Upgrading a database that doesn't fit in memory](large-upgrades.md)
+- [Older clients keep their collations, conflict targets and cascades](old-clients.md)
+- [Comparing a column whose values were never converted](retyped-columns.md)
+- [One judge of a retype's orphans](retype-orphans.md)
+- [What a release reads and writes](release-records.md)
+- [Reads under an upgrade that can't commit](previews.md)
+
+## Requests
+
+- [The cost of the front door](front-door.md)
+- [Batons that the server doesn't remember](batons.md)
+- [The catalog, and the route to a home](catalog-and-routing.md)
+- [Connections between nodes](network.md)
+- [Going round a cut link, a stalled log and slow name servers](detours.md)
+- [Tokens](tokens.md)
+- [The audit trail](audit.md)
+- [Using every core](threads.md)
+- [Working in turns](turns.md)
+- [Reading clients on a beat](beats.md)
+- [What a request costs, and what made it cheaper](request-cost.md)
+- [Overload: holding instead of refusing](overload.md)
+- [Stalls, and why the allocator is jemalloc](stalls.md)
+- [The paths that the main benchmark leaves out](other-paths.md)
+
+## The lake
+
+- [The object store](store.md)
+- [One client for the store](store-client.md)
+- [Committing from many writers](commit.md)
+- [Rows in Parquet](shredding.md)
+- [Bases and compaction](compaction.md)
+- [Packing settled changes](packing.md)
+- [Checksums in the lake](checksums.md)
+- [Retention and deleting files](retention.md)
+- [Making a lake node's resources level off](lake-resources.md)
+- [The lake at 80 TB, on paper](lake-scale.md)
+
+## The past
+
+- [Reading one database's past](past-reads.md)
+- [The first answer about a large workspace](large-pasts.md)
+- [Restores](restores.md)
+- [The web console](console.md)
+
+## Analysts
+
+- [Scanning live rows across databases](scans.md)
+- [The feed across releases](feed-across-releases.md)
+- [Closing the dialect](dialect.md)
+- [Columns that hold several types, in a typed engine](mixed-columns.md)
+- [Views and virtual columns across databases](views.md)
+- [The order of joins, and TPC-H](join-order.md)
+- [Spreading a query over lake nodes](spreading-queries.md)
+- [One answer for a query at a snapshot](repeatable-answers.md)
+- [Showing the lake as Iceberg](iceberg.md)
+- [Iceberg and the Postgres protocol, against their specifications](analysts-protocols.md)
+
+## Operating
+
+- [An encoding that can gain fields](encodings.md)
+- [One verdict on health](status.md)
+- [Finding the hot workspace](top.md)
+- [First use](first-use.md)
+
+## Testing and measuring
+
+- [A quicker CI](ci.md)
+- [The simulation](simulation.md)
+- [The fault run](fault-run.md)
+- [Checking the promises against what clients saw](checking-the-promises.md)
+- [Random queries against SQLite](random-queries.md)
+- [Reading the newest code against the promises](independent-review.md)
+- [Reading the code against what it relies on](review-against-specs.md)
+- [The benchmark](benchmark.md)
+- [A benchmark of a real app](real-app-benchmark.md)
+- [The baseline](baseline.md)
+- [Climbing to the full size](full-size.md)
+- [The runs behind 0.2.0's figures](figures-0.2.0.md)
+- [The runs behind 0.3.0's figures](figures-0.3.0.md)
+- [What the fixes cost against 0.3.0](cost-of-the-fixes.md)
