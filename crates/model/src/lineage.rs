@@ -82,7 +82,7 @@ pub enum Rift {
     /// The lake was put back and has been reseeded, and the group's turn is still to come.
     Awaited,
     Reseeding,
-    /// The group logged an entry at this time that never reached the lake, and doesn't have it.
+    /// The group logged an entry at this time, left word of it with the catalog, and doesn't have it.
     Forgot(Timestamp),
 }
 
@@ -129,8 +129,8 @@ impl fmt::Display for Rift {
             ),
             Self::Forgot(time) => write!(
                 f,
-                "has stopped, because it lacks writes that it took up to {time}, which had not \
-                 reached the lake: it was put back from an older copy"
+                "has stopped, because it lacks writes that it took up to {time}: it was put \
+                 back from an older copy"
             ),
             Self::WrittenOff => f.write_str("has stopped, because it was written off"),
             Self::Awaited => f.write_str(

@@ -93,6 +93,18 @@ fn with_databases(cluster: &Cluster, region: &str, names: &[&str]) -> Client {
 }
 
 #[test]
+fn the_lake_alone_stops_a_group_that_is_put_back() {
+    let cluster = cluster(3);
+    let client = with_databases(&cluster, "eu-west", &["acme"]);
+    query_now(&client, "field", JOBS);
+    cluster.back_up(&["eu-west"]).unwrap();
+    run(&client, "acme", "UPDATE jobs SET title = 'new' WHERE id = 2");
+    query_now(&client, "field", JOBS);
+    cluster.put_back(&["eu-west"]).unwrap();
+    wait_for_problem(&cluster, "the lake is ahead of it");
+}
+
+#[test]
 fn a_group_that_is_put_back_stops_until_it_is_reseeded() {
     let cluster = cluster(3);
     let names = ["acme", "idle", "gone", "moved"];
@@ -120,7 +132,8 @@ fn a_group_that_is_put_back_stops_until_it_is_reseeded() {
     assert_eq!(query_now(&client, "field", count), json!([[30_007]]));
 
     cluster.put_back(&["eu-west"]).unwrap();
-    wait_for_problem(&cluster, "the lake is ahead of it");
+    // The lake objects, and so do the marks of the delete and the move. Either may be first.
+    wait_for_problem(&cluster, "it was put back from an older copy");
     for sql in [JOBS, "INSERT INTO jobs VALUES (3, 'twice')"] {
         eventually("it refuses, and names the remedy", || {
             let refusal = client.sql("acme", sql).expect_err(sql);
