@@ -28,6 +28,8 @@ each record against the promises, with the checker unchanged. All runs used unop
 | The same, `bulk-load` alone, twice | 30107 | Not noted | Not noted | None. The longest lags were 16.5 s and 20.7 s |
 | The same, by the tester of the core: every default phase but `store-put-back`, which it didn't reach | 40107 | 684,389 | 183 | P1 and R1 in `stalled-lake`, by the fault of the check that is told below: the "old" copy and the newest both ended at snapshot 1570. P8 held |
 | The same, `stalled-lake` and `store-put-back` | 40107 | 71,127 | Not noted | None |
+| `349b3fb`, a test build on a loaded machine: every default phase, `--seconds 90` | 81347 | 954,628 | 198 | None. L2 was not exercised. The longest lag was 13.1 s |
+| `0178dac`, `calm` | 6604 | 180,980 | 0 | L2. The endless statement was stopped after 30 s, but its leader had handed over just before, so it ran again at the next and passed the client's 45 s. The router has long given each leader its chance. `c12332ff` held in one run with that seed |
 
 A run with spare edges and a short retention (seed 90614), on the code of seed 90613, broke nothing.
 

@@ -14,9 +14,16 @@ CI took 41 to 55 minutes on 32 cores, so it was run about once for a landing.
 
 Was it safe to give tests less? The whole suite of 1,836 passed with 14 at once, on a machine whose load was 50 to 60.
 
+## Result
+
+From a fresh clone of `0178daca` on 32 cores, with packages' downloads cached, `.ci/run` took 16.5 minutes and 212 CPU-minutes. The tests' build
+took 6.6 minutes, and the 2,040 tests 9.7. All else ended within those. The check of the promises ran on the same machine during the tests. Two cores
+were not tried.
+
 ## What was left
 
 - DataFusion's default features can't be dropped, since `datafusion-distributed` turns them on again.
 - Checking `analytics` takes about a minute on one core. The compiler's own profile puts 37 s of that in six `async_trait` methods, such as
   `on_sync` and `on_parse`, probably where it proves again that `sqlparser`'s syntax tree is `Send`. Hiding the tree behind a trait object should save that.
+- The simulation first catches the planted bug `skip-the-floor` at about seed 2,270, so that one test takes minutes.
 - `analytics` still uses `moka`, and the other crates two versions of `quick_cache`.
