@@ -77,3 +77,11 @@ every 20 s, which bounds what a committer's crash can forget, and finds a store 
 
 The first version rested for 30 s, and forgot the held times as it let them go. Watched for a minute, an
 idle lake showed 31 s of lag in the instant before they were committed, which `status` calls a problem.
+
+## Standing in for S3
+
+On loopback the embedded store answers in a millisecond, which hides every chain of requests and every wait for the
+slowest of many. With `store.like_s3`, or `tidewater dev --store-like-s3`, a get takes 20 to 40 ms and a put 100 to 200,
+at 80 MB a second. A share of requests take 1 to 3 s more, and a share are refused with `SlowDown`. These are round
+numbers that we chose, and not a measurement of S3. The delay is in the service and not in the client, so that the client's
+own repeats are tested too. The benchmark's relay, which can slow older builds, draws from the same model.

@@ -2,22 +2,15 @@
 
 use anyhow::Result;
 use rustls::pki_types::ServerName;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tidewater_model::config::{ClusterConfig, NodeConfig};
+use tidewater_model::config::{ClusterConfig, LikeS3, NodeConfig};
 use tidewater_net::tls;
+use tidewater_store::distance::{self, Access};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
-
-const READ_MS: Range<u64> = 20..40;
-const WRITE_MS: Range<u64> = 100..200;
-const STRAGGLER_MS: Range<u64> = 1000..3000;
-const STRAGGLER_SHARE: f64 = 0.005;
-/// On one connection.
-const BYTES_PER_MS: usize = 80_000;
 
 pub struct DistantStore {
     is_slow: Arc<AtomicBool>,
@@ -67,7 +60,7 @@ impl Relay {
         let (mut client, mut store) =
             tokio::try_join!(self.front.accept(client), self.back.connect(name, store))?;
         let (mut up, mut down) = (vec![0; 1 << 16], vec![0; 1 << 16]);
-        let (mut is_between_requests, mut unpaid_bytes) = (true, 0);
+        let (mut is_between_requests, mut owed) = (true, Duration::ZERO);
         loop {
             let (count, is_up) = tokio::select! {
                 count = client.read(&mut up) => (count?, true),
@@ -76,12 +69,13 @@ impl Relay {
             if count == 0 {
                 return Ok(());
             }
-            unpaid_bytes += count;
-            let first_byte = if is_up && is_between_requests { delay_ms(&up) } else { 0 };
-            let wait = first_byte + (unpaid_bytes / BYTES_PER_MS) as u64;
-            (is_between_requests, unpaid_bytes) = (!is_up, unpaid_bytes % BYTES_PER_MS);
-            if wait > 0 && self.is_slow.load(Relaxed) {
-                tokio::time::sleep(Duration::from_millis(wait)).await;
+            owed += distance::transfer_time(count);
+            owed += if is_up && is_between_requests { delay(&up) } else { Duration::ZERO };
+            // A timer takes at least a millisecond.
+            let wait = Duration::from_millis(owed.as_millis() as u64);
+            (is_between_requests, owed) = (!is_up, owed.saturating_sub(wait));
+            if !wait.is_zero() && self.is_slow.load(Relaxed) {
+                tokio::time::sleep(wait).await;
             }
             match is_up {
                 true => store.write_all(&up[..count]).await.and(store.flush().await)?,
@@ -91,8 +85,7 @@ impl Relay {
     }
 }
 
-fn delay_ms(request: &[u8]) -> u64 {
+fn delay(request: &[u8]) -> Duration {
     let is_read = request.starts_with(b"GET ") || request.starts_with(b"HEAD ");
-    let usual = rand::random_range(if is_read { READ_MS } else { WRITE_MS });
-    usual + if rand::random_bool(STRAGGLER_SHARE) { rand::random_range(STRAGGLER_MS) } else { 0 }
+    distance::delay(LikeS3::default(), if is_read { Access::Read } else { Access::Write })
 }

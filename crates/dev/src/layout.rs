@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use std::path::{Path, PathBuf};
-use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role, parse_lease, parse_retention};
+use tidewater_model::config::{
+    ClusterConfig, LAKE_REGION, LikeS3, Role, parse_lease, parse_retention,
+};
 use tidewater_net::loopback::{self, Ports};
 
 const NAMED_REGIONS: [&str; 8] =
@@ -46,6 +48,10 @@ pub struct Options {
     /// Milliseconds added to every store request
     #[arg(long, default_value_t = 0, value_name = "MS")]
     store_latency: u32,
+    /// Give the embedded store S3's delays. This share of requests straggle, and as many fail
+    #[arg(long, value_name = "PERCENT", conflicts_with = "store")]
+    #[arg(num_args = 0..=1, default_missing_value = "0.5")]
+    store_like_s3: Option<f64>,
     /// Each edge's memory for pages [default: 1GiB]
     #[arg(long)]
     page_cache: Option<ByteSize>,
@@ -152,6 +158,8 @@ impl Options {
         config.dev.as_mut().expect("a dev cluster").auth = self.auth;
         config.latency_ms = Some(self.latency);
         config.store.latency_ms = self.store_latency;
+        let like_s3 = |percent| LikeS3 { straggler_percent: percent, failure_percent: percent };
+        config.store.like_s3 = self.store_like_s3.map(like_s3);
         config.edge.buffer = self.buffer;
         config.edge.page_cache = self.page_cache.unwrap_or(config.edge.page_cache);
         config.edge.threads = self.edge_threads;

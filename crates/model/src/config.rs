@@ -195,6 +195,26 @@ pub struct StoreConfig {
     /// Added to every request, to stand in for a remote store.
     #[serde(default)]
     pub latency_ms: u32,
+    /// Makes the embedded store as slow as S3, which gains nothing but a fair test on one machine.
+    /// Set it only for tests and benchmarks. See journal/store.md.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub like_s3: Option<LikeS3>,
+}
+
+/// Gets take 20 to 40 ms and puts 100 to 200, and some requests fare worse.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LikeS3 {
+    /// These take 1 to 3 seconds longer.
+    pub straggler_percent: f64,
+    /// These are refused with `SlowDown`.
+    pub failure_percent: f64,
+}
+
+impl Default for LikeS3 {
+    fn default() -> Self {
+        Self { straggler_percent: 0.5, failure_percent: 0.5 }
+    }
 }
 
 fn default_stop_notice() -> u16 {
@@ -264,6 +284,7 @@ impl ClusterConfig {
                 endpoints: Vec::new(),
                 region: default_store_region(),
                 latency_ms: 0,
+                like_s3: None,
             },
             spanning_regions: Vec::new(),
             nodes,
@@ -310,6 +331,10 @@ impl ClusterConfig {
         }
         if self.store.endpoints.is_empty() || self.lake.shards == 0 {
             return Err(Code::BadRequest.error("the lake needs a store endpoint and a shard"));
+        }
+        let percents = self.store.like_s3.map(|it| [it.straggler_percent, it.failure_percent]);
+        if percents.is_some_and(|both| !both.iter().all(|it| (0.0..=100.0).contains(it))) {
+            return Err(Code::BadRequest.error("`store.like_s3` takes percentages from 0 to 100"));
         }
         let is_plain = |folder: &str| {
             !["", ".", ".."].contains(&folder)

@@ -4,6 +4,7 @@
 //! of them.
 
 mod client;
+pub mod distance;
 mod endpoint;
 mod failure;
 mod http;

@@ -1,5 +1,6 @@
 //! The part of S3 that the lake uses, over [`ObjectFiles`]: one bucket, and no multipart uploads.
 
+use crate::distance::{self, Access};
 use crate::keys::Keys;
 use crate::objects::{ObjectFiles, Precondition, Unmet};
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use s3s::dto::*;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use std::{io, ops, sync::Arc, time::Duration};
+use tidewater_model::config::LikeS3;
 use tidewater_model::{DAMAGED_OBJECT, planted::planted};
 use tidewater_net::{Net, tls};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -25,7 +27,8 @@ pub fn serve(net: &Net) -> io::Result<()> {
     let config = net.config();
     let keys = Keys::load(&config)?;
     let objects = Arc::new(ObjectFiles::open(&net.my_config().dir)?);
-    let mut builder = S3ServiceBuilder::new(Bucket { name: config.store.bucket.clone(), objects });
+    let (name, like_s3) = (config.store.bucket.clone(), config.store.like_s3);
+    let mut builder = S3ServiceBuilder::new(Bucket { name, objects, like_s3 });
     builder.set_auth(s3s::auth::SimpleAuth::from_single(keys.access, keys.secret));
     let service = builder.build();
     let acceptor = tls::for_clients(&config, net.me())?;
@@ -61,20 +64,34 @@ async fn converse(
 struct Bucket {
     name: String,
     objects: Arc<ObjectFiles>,
+    like_s3: Option<LikeS3>,
 }
 
 impl Bucket {
     async fn with<T: Send + 'static>(
         &self,
         bucket: &str,
+        access: Access,
         work: impl FnOnce(&ObjectFiles) -> io::Result<T> + Send + 'static,
     ) -> S3Result<T> {
         if bucket != self.name {
             return Err(s3_error!(NoSuchBucket));
         }
+        let each_way = self.like_s3.map(|like| distance::delay(like, access) / 2);
+        self.travel(each_way.unwrap_or_default()).await;
+        if self.like_s3.is_some_and(distance::is_refused) {
+            return Err(s3_error!(SlowDown));
+        }
         let objects = self.objects.clone();
         let done = tokio::task::spawn_blocking(move || work(&objects)).await;
+        self.travel(each_way.unwrap_or_default()).await;
         done.map_err(io::Error::other).flatten().map_err(internal)
+    }
+
+    async fn travel(&self, time: Duration) {
+        if self.like_s3.is_some() {
+            tokio::time::sleep(time).await;
+        }
     }
 
     /// Reads the range that `wanted` gives for the object's size.
@@ -95,7 +112,8 @@ impl Bucket {
                 None => Err(damaged(&key)),
             })
         };
-        let (object, range, bytes) = self.with(bucket, read).await??;
+        let (object, range, bytes) = self.with(bucket, Access::Read, read).await??;
+        self.travel(distance::transfer_time(bytes.len())).await;
         let matches = |it: ETagCondition| it.as_etag().is_none_or(|tag| tag.value() == object.tag);
         if if_match.is_some_and(|condition| !matches(condition)) {
             return Err(s3_error!(PreconditionFailed));
@@ -152,11 +170,13 @@ impl S3 for Bucket {
             Some(body) => body.try_collect().await.map_err(|_| s3_error!(IncompleteBody))?,
             None => Vec::new(),
         };
+        self.travel(distance::transfer_time(parts.iter().map(Bytes::len).sum())).await;
         let put = move |objects: &ObjectFiles| {
             let is_sound = checksum.is_none() || checksum == sha256(&parts);
             is_sound.then(|| objects.put(&key, &parts, condition)).transpose()
         };
-        let tag = self.with(&bucket, put).await?.ok_or_else(|| s3_error!(BadDigest))?;
+        let tag =
+            self.with(&bucket, Access::Write, put).await?.ok_or_else(|| s3_error!(BadDigest))?;
         let tag = tag.map_err(|unmet| match unmet {
             Unmet::Missing => s3_error!(NoSuchKey),
             Unmet::Different => s3_error!(PreconditionFailed),
@@ -206,7 +226,7 @@ impl S3 for Bucket {
         let DeleteObjectsInput { bucket, delete, .. } = request.input;
         let keys: Vec<_> = delete.objects.into_iter().map(|object| object.key).collect();
         let delete = move |objects: &ObjectFiles| objects.delete(&keys).map(|done| (keys, done));
-        let (keys, outcomes) = self.with(&bucket, delete).await?;
+        let (keys, outcomes) = self.with(&bucket, Access::Write, delete).await?;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for (key, outcome) in keys.into_iter().map(Some).zip(outcomes) {
             match outcome {
@@ -226,7 +246,8 @@ impl S3 for Bucket {
         request: S3Request<ListObjectsV2Input>,
     ) -> S3Result<S3Response<ListObjectsV2Output>> {
         let bucket = request.input.bucket.clone();
-        self.with(&bucket, move |objects| list(objects, request.input)).await.map(S3Response::new)
+        let list = move |objects: &ObjectFiles| list(objects, request.input);
+        self.with(&bucket, Access::Read, list).await.map(S3Response::new)
     }
 }
 

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_model::NodeId;
-use tidewater_model::config::{ClusterConfig, LAKE_REGION, Role};
+use tidewater_model::config::{ClusterConfig, LAKE_REGION, LikeS3, Role};
 use tidewater_net::{Net, loopback, tls};
 use tidewater_store::{ProbeError, connect, make_keys, probe, serve};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, copy_bidirectional, sink};
@@ -59,6 +59,14 @@ async fn conforms(store: &dyn ObjectStore) {
 
 /// Node 1 is a lake node, and the rest are running stores.
 async fn cluster(stores: usize, with_tls: bool) -> (ClusterConfig, (impl Sized, loopback::Ports)) {
+    cluster_like(None, stores, with_tls).await
+}
+
+async fn cluster_like(
+    like_s3: Option<LikeS3>,
+    stores: usize,
+    with_tls: bool,
+) -> (ClusterConfig, (impl Sized, loopback::Ports)) {
     let folder = tempfile::tempdir().unwrap();
     let stores = (0..stores).map(|n| (format!("store-{n}"), Role::Store, LAKE_REGION));
     let nodes = [("lake".into(), Role::Lake, LAKE_REGION)].into_iter().chain(stores);
@@ -67,6 +75,7 @@ async fn cluster(stores: usize, with_tls: bool) -> (ClusterConfig, (impl Sized, 
         config = ClusterConfig::of_nodes(config.nodes, config.keys, None);
         tls::issue_missing(&config).unwrap();
     }
+    config.store.like_s3 = like_s3;
     make_keys(&config.keys).unwrap();
     for node in config.with_role(Role::Store) {
         serve(&Net::start(config.clone(), node.id, None).await.unwrap()).unwrap();
@@ -82,6 +91,19 @@ async fn client(config: ClusterConfig) -> std::io::Result<Arc<dyn ObjectStore>> 
 async fn the_embedded_store_conforms() {
     let (config, _keep) = cluster(1, false).await;
     conforms(&client(config).await.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_embedded_store_can_straggle_and_fail_like_s3() {
+    let put = async |straggler_percent, failure_percent| {
+        let like_s3 = LikeS3 { straggler_percent, failure_percent };
+        let (config, _keep) = cluster_like(Some(like_s3), 1, false).await;
+        let (store, began) = (tidewater_store::open(&config).unwrap(), std::time::Instant::now());
+        store.put(&"key".into(), "x".into()).await.map(|_| began.elapsed().as_millis())
+    };
+    assert!(put(0.0, 0.0).await.unwrap() >= 100);
+    assert!(put(100.0, 0.0).await.unwrap() >= 1100);
+    assert!(put(0.0, 100.0).await.unwrap_err().to_string().contains("SlowDown"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
