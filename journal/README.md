@@ -105,6 +105,7 @@ bug, named after its symptom.
 - [One verdict on health](status.md)
 - [Finding the hot workspace](top.md)
 - [First use](first-use.md)
+- [Certificates, addresses, roles and idle clients](surroundings.md)
 
 ## Testing and measuring
 

@@ -42,7 +42,7 @@ pub fn start(
     queries: PostgresQueries,
 ) -> io::Result<axum::Router> {
     let engine = Engine::new(lake, Some(net.clone()), &Resources::of(&net)?)?;
-    let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
+    let tls = net.certificates().map(|it| it.for_clients());
     let has_tls = tls.is_some();
     if let Some(port) = net.my_config().postgres_port {
         postgres::serve(engine.clone(), authority, net.listen(port)?, tls, queries);

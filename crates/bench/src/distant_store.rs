@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::config::{ClusterConfig, LikeS3, NodeConfig};
-use tidewater_net::tls;
+use tidewater_net::{Certificates, tls};
 use tidewater_store::distance::{self, Access};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -29,7 +29,7 @@ impl DistantStore {
     /// Listens on `port` with the store's own certificate. It adds no delay yet.
     pub fn start(config: &ClusterConfig, store: &NodeConfig, port: u16) -> Result<Self> {
         let relay = Relay {
-            front: tls::for_clients(config, store.id)?.expect("a cluster with TLS"),
+            front: Certificates::follow(config, store)?.for_clients(),
             back: tls::trusting(&config.keys.join(tls::AUTHORITY_FILE))?.into(),
             store: store.clone(),
             is_slow: Arc::default(),

@@ -38,7 +38,13 @@ impl Endpoint {
         let port = uri.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 });
         let mut headers = format!("host: {host}:{port}\r\ncontent-type: application/json\r\n");
         headers.extend(token.map(|token| format!("authorization: Bearer {token}\r\n")));
-        Ok(Self { url: url.into(), host, port, tls, headers })
+        Ok(Self {
+            url: url.into(),
+            host: tidewater_model::hosts::bare_host(&host),
+            port,
+            tls,
+            headers,
+        })
     }
 
     pub fn with_header(&self, name: &str, value: &str) -> Self {

@@ -90,6 +90,10 @@ pub(crate) fn remarks(profiles: &BTreeMap<NodeId, &Profile>) -> Vec<(String, &'s
     for (error, nodes) in grouped(profiles, |file| file.error.clone()) {
         remarks.push((format!("{nodes} {error}"), "mend the file, or they won't start again"));
     }
+    for (why, nodes) in grouped(profiles, |file| file.refused_certificates.clone()) {
+        let what = format!("earlier certificates are still in use on {nodes}, as {why}");
+        remarks.push((what, "mend those files before the nodes restart"));
+    }
     remarks
 }
 

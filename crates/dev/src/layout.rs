@@ -78,6 +78,9 @@ pub struct StoreOptions {
     /// The bucket's S3 region [default: us-east-1]
     #[arg(long, requires = "store", value_name = "REGION")]
     store_region: Option<String>,
+    /// Take the bucket's keys from the AWS role of each lake node's machine, task or pod
+    #[arg(long, requires = "store")]
+    store_use_role: bool,
 }
 
 impl StoreOptions {
@@ -96,6 +99,7 @@ impl StoreOptions {
             place.context("write --store as s3://BUCKET or s3://BUCKET/PREFIX")?;
         (config.store.bucket, config.store.prefix) = (bucket.into(), prefix.into());
         config.store.endpoints = vec![endpoint.trim_end_matches('/').into()];
+        config.store.use_role = self.store_use_role;
         if let Some(region) = &self.store_region {
             config.store.region = region.clone();
         }

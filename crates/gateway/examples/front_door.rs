@@ -89,7 +89,10 @@ impl Node {
         config.dev.take_if(|_| secure);
         tidewater_auth::generate_keys(&config.keys)?;
         tls::issue_missing(&config)?;
-        let tls = secure.then(|| tls::to_nodes(&config.keys, NODE)).transpose()?.map(Into::into);
+        let tls = secure
+            .then(|| tls::trusting(&config.keys.join(tls::AUTHORITY_FILE)))
+            .transpose()?
+            .map(Into::into);
         let authority = Authority::open(&config)?;
         let scope =
             Scope::Database { db: DbId(7), name: "acme".into(), read_only: false, history: false };

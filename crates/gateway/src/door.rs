@@ -59,7 +59,7 @@ impl Door {
                 admission.clone(),
                 top,
             )?),
-            proxy: is_edge.then(|| Proxy::new(net)).transpose()?,
+            proxy: is_edge.then(|| Proxy::new(net)),
             routes: routes.layer(DefaultBodyLimit::max(REQUEST_BYTES)),
             authority,
             audit,

@@ -49,7 +49,7 @@ pub async fn serve(
     routes: axum::Router,
     pace: Arc<Pace>,
 ) -> io::Result<Arc<Seats>> {
-    let tls = tidewater_net::tls::for_clients(&net.config(), net.me())?;
+    let tls = net.certificates().map(|it| it.for_clients());
     let socket = net.listen(net.my_config().port)?;
     let (authority, audit) =
         (revocations.authority().clone(), audit::Audit::start(router.clone())?);

@@ -21,7 +21,6 @@ use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::limits::STATEMENT_TIME;
 use tidewater_net::{Net, addresses, tls};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
 /// How long a node may take to answer `/health`, in each round of tries.
@@ -37,18 +36,14 @@ type Sender = SendRequest<Full<Bytes>>;
 #[derive(Clone)]
 pub struct Proxy {
     net: Net,
-    tls: Option<TlsConnector>,
     /// The lake node to try first. It sticks, for warm caches, until that node fails.
     preferred: Arc<AtomicUsize>,
 }
 
 impl Proxy {
-    pub fn new(net: Net) -> io::Result<Self> {
-        let config = net.config();
-        let tls =
-            config.dev.is_none().then(|| tls::to_nodes(&config.keys, net.me())).transpose()?;
+    pub fn new(net: Net) -> Self {
         let preferred = Arc::new(AtomicUsize::new(net.me().0 as usize));
-        Ok(Self { net, tls: tls.map(Into::into), preferred })
+        Self { net, preferred }
     }
 
     pub async fn forward(&self, mut head: Parts, body: Bytes) -> Result<Response> {
@@ -114,8 +109,10 @@ impl Proxy {
         self.check_link(node)?;
         let attempt = async {
             let socket = addresses::connect(&node.host, node.port).await?;
-            let socket = match &self.tls {
-                Some(tls) => Either::Left(tls.connect(tls::identity(node.id), socket).await?),
+            let socket = match self.net.certificates() {
+                Some(tls) => {
+                    Either::Left(tls.to_nodes().connect(tls::identity(node.id), socket).await?)
+                }
                 None => Either::Right(socket),
             };
             let (mut sender, connection) =

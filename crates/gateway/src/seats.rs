@@ -1,11 +1,11 @@
 //! The clients' connections: how many there may be, and how they end when the node stops.
 
-use rustix::process::{Resource, getrlimit};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::limits::CONNECTIONS;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tidewater_net::client_files;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
 
 /// A request may be on its way just as an idle connection is closed. So a connection that is in
@@ -28,12 +28,11 @@ pub struct Seat {
     /// Its own, so that serving threads share no lock.
     closing: CancellationToken,
     _permit: OwnedSemaphorePermit,
+    _file: SemaphorePermit<'static>,
 }
 
-/// Clients must leave the node some file descriptors for its databases and its peers.
 pub fn connection_limit() -> usize {
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (files - files / 4).min(CONNECTIONS as u64) as usize
+    client_files::limit().min(CONNECTIONS)
 }
 
 /// Connections past the limit that are told so. Any more are just closed. Each holds a descriptor
@@ -52,8 +51,14 @@ impl Seats {
 
     pub(crate) fn take(self: &Arc<Self>) -> Option<Arc<Seat>> {
         let _permit = self.free.clone().try_acquire_owned().ok()?;
+        let _file = client_files::take(1)?;
         metrics::gauge!("tidewater_connections").increment(1);
-        Some(Arc::new(Seat { seats: self.clone(), closing: self.closing.child_token(), _permit }))
+        Some(Arc::new(Seat {
+            seats: self.clone(),
+            closing: self.closing.child_token(),
+            _permit,
+            _file,
+        }))
     }
 
     /// Stops listening, and returns once every connection has had its replies and is closed.

@@ -6,12 +6,15 @@
 use bytes::Bytes;
 use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tidewater_formats::codec;
 use tidewater_model::Error;
 use tidewater_model::memory::{Claim, MEMORY, claimed};
-use tidewater_model::sql::{Output, SqlError, rows_in};
+use tidewater_model::sql::{Output, SqlError, SqlReply, rows_in};
 
-/// Smaller replies are bounded by the number of connections.
+/// A connection may hold one smaller reply uncounted.
 pub const COUNTED_BYTES: usize = 32 << 10;
+/// About what one statement's result takes, besides its rows and texts.
+const RESULT_BYTES: usize = 256;
 
 type Results = [Result<Output, SqlError>];
 
@@ -55,6 +58,20 @@ impl Unsent {
 
 pub fn is_worth_counting(results: &mut Results) -> bool {
     rows_in(results).map(|it| it.bytes()).sum::<usize>() >= COUNTED_BYTES
+}
+
+/// What a reply holds beyond the rows that were worth counting.
+pub fn uncounted_bytes(reply: &Result<SqlReply, Error>) -> usize {
+    let Ok(reply) = reply else { return RESULT_BYTES };
+    let of_step = |error: Option<&SqlError>| RESULT_BYTES + error.map_or(0, |it| it.message.len());
+    let besides_rows = reply.results.iter().map(|result| match result {
+        Ok(Output::Batch(steps)) => {
+            steps.iter().map(|step| of_step(step.as_ref().and_then(|it| it.as_ref().err()))).sum()
+        }
+        Ok(other @ Output::Describe(_)) => RESULT_BYTES + codec::encode(other).len(),
+        other => of_step(other.as_ref().err()),
+    });
+    besides_rows.chain(Some(reply.bytes()).filter(|rows| *rows < COUNTED_BYTES)).sum()
 }
 
 struct Counted {

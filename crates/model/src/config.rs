@@ -1,5 +1,6 @@
 //! The one TOML file that describes a whole cluster. Relative paths start at the file's folder.
 
+use crate::hosts::bare_host;
 use crate::{Code, NodeId, Result, check_name, lease, limits};
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -195,6 +196,11 @@ pub struct StoreConfig {
     /// Added to every request, to stand in for a remote store.
     #[serde(default)]
     pub latency_ms: u32,
+    /// Takes keys from the role of the machine, the task or the pod, so that nobody has to renew any.
+    /// It is off because elsewhere it would ask whatever answers at AWS's metadata address. Turn it
+    /// on for lake nodes on AWS. See journal/surroundings.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub use_role: bool,
     /// Makes the embedded store as slow as S3, which gains nothing but a fair test on one machine.
     /// Set it only for tests and benchmarks. See journal/store.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -247,6 +253,7 @@ pub struct NodeConfig {
     /// Lake and store nodes are in [`LAKE_REGION`].
     pub region: String,
     /// The host name or address that peers use, and clients unless there is a `url`.
+    #[serde(deserialize_with = "host")]
     pub host: String,
     /// The address that all its ports listen on.
     pub bind: Option<IpAddr>,
@@ -257,6 +264,10 @@ pub struct NodeConfig {
     /// Lake nodes only.
     pub postgres_port: Option<u16>,
     pub dir: PathBuf,
+}
+
+fn host<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    Ok(bare_host(&String::deserialize(deserializer)?))
 }
 
 /// Where the lake and the store are, as far as latency goes.
@@ -284,6 +295,7 @@ impl ClusterConfig {
                 endpoints: Vec::new(),
                 region: default_store_region(),
                 latency_ms: 0,
+                use_role: false,
                 like_s3: None,
             },
             spanning_regions: Vec::new(),
@@ -335,6 +347,10 @@ impl ClusterConfig {
         let percents = self.store.like_s3.map(|it| [it.straggler_percent, it.failure_percent]);
         if percents.is_some_and(|both| !both.iter().all(|it| (0.0..=100.0).contains(it))) {
             return Err(Code::BadRequest.error("`store.like_s3` takes percentages from 0 to 100"));
+        }
+        if self.store.use_role && self.with_role(Role::Store).next().is_some() {
+            return Err(Code::BadRequest
+                .error("the embedded store has a key of its own: remove `store.use_role`"));
         }
         let is_plain = |folder: &str| {
             !["", ".", ".."].contains(&folder)
@@ -395,7 +411,10 @@ impl ClusterConfig {
             return url.trim_end_matches('/').into();
         }
         let scheme = if self.dev.is_some() { "http" } else { "https" };
-        format!("{scheme}://{}:{}", node.host, node.port)
+        match node.host.contains(':') {
+            true => format!("{scheme}://[{}]:{}", node.host, node.port),
+            false => format!("{scheme}://{}:{}", node.host, node.port),
+        }
     }
 
     /// The injected round trip between two regions: fixed for each pair, and zero within one.

@@ -3,7 +3,7 @@
 use crate::config::{ClusterConfig, NodeConfig, Role};
 use crate::{Code, Result};
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 impl NodeConfig {
     /// The host's address, if it is written as a loopback one. Other names are not looked up: a
@@ -39,9 +39,15 @@ impl NodeConfig {
     }
 }
 
+/// An IPv6 address in its shortest spelling and without a URL's brackets, or any other host as it is.
+pub fn bare_host(host: &str) -> String {
+    let inner = host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')).unwrap_or(host);
+    inner.parse::<Ipv6Addr>().map_or_else(|_| host.into(), |it| it.to_canonical().to_string())
+}
+
 /// A host's name, spelled so that two nodes on it compare equal.
 pub fn machine(host: &str) -> String {
-    let host = host.trim_end_matches('.').to_ascii_lowercase();
+    let host = bare_host(host).trim_end_matches('.').to_ascii_lowercase();
     let is_local = host == "localhost" || host.ends_with(".localhost");
     if is_local { Ipv4Addr::LOCALHOST.to_string() } else { host }
 }

@@ -62,6 +62,8 @@ impl ClusterConfig {
         let fixed = |config: &Self| {
             let mut config = Self { nodes: Vec::new(), ..config.clone() };
             config.take_settings(self.settings());
+            // A link on the way to them may be swapped, which nodes follow.
+            config.keys = config.keys_as_written.take().map_or(config.keys, |(_, keys)| keys);
             serde_json::to_value(config).unwrap_or_default()
         };
         let mut edits = differences("", &fixed(self), &fixed(file));

@@ -9,10 +9,10 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 /// How long a lookup may take before the last answer is used instead.
@@ -85,4 +85,21 @@ pub async fn connect(host: &str, port: u16) -> io::Result<TcpStream> {
             () = sleep(NEXT_ADDRESS_AFTER) => {}
         }
     }
+}
+
+/// Listens at one address, or else at all of both families that the kernel has.
+pub(crate) fn listen(address: Option<IpAddr>, port: u16) -> io::Result<TcpListener> {
+    let (socket, address) = match (address, TcpSocket::new_v6()) {
+        (Some(IpAddr::V4(_)), _) | (None, Err(_)) => {
+            (TcpSocket::new_v4()?, address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()))
+        }
+        (_, socket) => {
+            let socket = socket?;
+            rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
+            (socket, address.unwrap_or(Ipv6Addr::UNSPECIFIED.into()))
+        }
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind((address, port).into())?;
+    socket.listen(8192)
 }

@@ -128,8 +128,8 @@ async fn greet(
     traffic: Traffic,
     onward: Option<NodeId>,
 ) -> io::Result<(Reader, Writer)> {
-    let (mut reader, mut writer) = match &net.0.tls {
-        Some(tls) => halves(tls.connector.connect(tls::identity(to), stream).await?),
+    let (mut reader, mut writer) = match net.certificates() {
+        Some(tls) => halves(tls.to_nodes().connect(tls::identity(to), stream).await?),
         None => halves(stream),
     };
     let greeting = crate::frame::encode(&Greeting {
@@ -198,9 +198,9 @@ async fn adopt(net: Net, stream: TcpStream) {
 async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Reader, Writer)> {
     stream.set_nodelay(true)?;
     let stream = Socket::new(stream);
-    let (certificate, (mut reader, mut writer)) = match &net.0.tls {
+    let (certificate, (mut reader, mut writer)) = match net.certificates() {
         Some(tls) => {
-            let stream = tls.acceptor.accept(stream).await?;
+            let stream = tls.for_peers().accept(stream).await?;
             let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
             (chain.first().cloned(), halves(stream))
         }
@@ -218,7 +218,8 @@ async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Reader, 
     if greeting.to != net.me() || greeting.folder != dev_folder(net) {
         return Err(io::Error::other("it meant another node or cluster"));
     }
-    if net.0.tls.is_some() && !certificate.is_some_and(|it| tls::names(&it, greeting.from)) {
+    if net.certificates().is_some() && !certificate.is_some_and(|it| tls::names(&it, greeting.from))
+    {
         return Err(io::Error::other(format!("its certificate isn't node {}'s", greeting.from)));
     }
     writer.write_u8(WELCOME).await?;

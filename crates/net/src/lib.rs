@@ -6,6 +6,8 @@
 
 pub mod addresses;
 mod answering;
+mod certificates;
+pub mod client_files;
 mod clock;
 mod connection;
 mod detours;
@@ -22,6 +24,7 @@ mod settings;
 pub mod tls;
 mod upkeep;
 
+pub use certificates::Certificates;
 pub use files::{FileKind, make_folder, read_what_is_left, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};
@@ -34,14 +37,13 @@ use frame::{Kind, Traffic};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::config::{ClusterConfig, NodeConfig};
 use tidewater_model::lineage::ClusterId;
 use tidewater_model::{Code, NodeId};
 use tidewater_threads::workers::{self, Priority};
-use tokio::net::TcpSocket;
 use tokio::sync::{broadcast, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
@@ -81,7 +83,7 @@ struct Shared {
     runtime: tokio::runtime::Handle,
     config: RwLock<Arc<ClusterConfig>>,
     files: Mutex<settings::Files>,
-    tls: Option<tls::PeerTls>,
+    certificates: Option<Arc<Certificates>>,
     cuts: RwLock<Cuts>,
     detours: detours::Detours,
     time: Mutex<clock::Measurements>,
@@ -102,10 +104,10 @@ impl Net {
         config_file: Option<PathBuf>,
     ) -> io::Result<Self> {
         let me = config.node(me).ok_or_else(|| io::Error::other("no such node"))?.clone();
-        let tls = config.dev.is_none().then(|| tls::PeerTls::load(&config.keys, me.id));
+        let certificates = config.dev.is_none().then(|| Certificates::follow(&config, &me));
         let net = Self(Arc::new(Shared {
             cluster: identity::claim_folder(&config, &me)?,
-            tls: tls.transpose()?,
+            certificates: certificates.transpose()?,
             cuts: RwLock::new(Cuts::of(&config)),
             detours: detours::Detours::default(),
             files: Mutex::new(settings::Files::new(&config)),
@@ -140,6 +142,11 @@ impl Net {
         &self.0.me
     }
 
+    /// `None` under `dev`, which has no TLS.
+    pub fn certificates(&self) -> Option<&Arc<Certificates>> {
+        self.0.certificates.as_ref()
+    }
+
     /// The cluster as known now. Its list of nodes grows, and its shared settings are the safest that
     /// any node has been heard to have. Nothing else changes.
     pub fn config(&self) -> Arc<ClusterConfig> {
@@ -159,12 +166,8 @@ impl Net {
     /// Listens on one of this node's ports. Without a `bind`, that is only at its host if that is a
     /// loopback address or the cluster is a `dev` one, and else on every address.
     pub fn listen(&self, port: u16) -> io::Result<tokio::net::TcpListener> {
-        let other =
-            if self.config().dev.is_some() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-        let host = self.0.me.bind.or(self.0.me.loopback()).unwrap_or(other.into());
-        let socket = if host.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(SocketAddr::from((host, port))).and_then(|()| socket.listen(8192)).map_err(
+        let in_dev = self.config().dev.is_some().then_some(Ipv4Addr::LOCALHOST.into());
+        addresses::listen(self.0.me.bind.or(self.0.me.loopback()).or(in_dev), port).map_err(
             |error| io::Error::new(error.kind(), format!("can't listen on port {port}: {error}")),
         )
     }

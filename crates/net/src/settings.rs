@@ -16,6 +16,15 @@ pub struct OwnFile {
     pub waiting: Vec<String>,
     /// Why the file could not be read since.
     pub error: Option<String>,
+    /// Why it goes on with other certificates than those in its keys folder.
+    #[serde(default)]
+    pub refused_certificates: Vec<String>,
+}
+
+impl OwnFile {
+    fn new(file: &ClusterConfig, waiting: Vec<String>) -> Self {
+        Self { settings: file.settings(), waiting, error: None, refused_certificates: Vec::new() }
+    }
 }
 
 pub(crate) struct Files {
@@ -26,14 +35,15 @@ pub(crate) struct Files {
 
 impl Files {
     pub fn new(config: &ClusterConfig) -> Self {
-        let own = OwnFile { settings: config.settings(), waiting: Vec::new(), error: None };
+        let own = OwnFile::new(config, Vec::new());
         Self { own, others: BTreeMap::new(), has_heard_all: false }
     }
 }
 
 impl Net {
     pub fn own_file(&self) -> OwnFile {
-        self.0.files.lock().own.clone()
+        let refused_certificates = self.certificates().map(|it| it.refusals()).unwrap_or_default();
+        OwnFile { refused_certificates, ..self.0.files.lock().own.clone() }
     }
 
     /// Whether the settings in [`Net::config`] are known to be as safe as every node's. Until they
@@ -60,7 +70,7 @@ impl Net {
                 if !waiting.is_empty() {
                     tracing::warn!(?waiting, "these edits take effect when this node restarts");
                 }
-                files.own = OwnFile { settings: file.settings(), waiting, error: None };
+                files.own = OwnFile::new(&file, waiting);
                 self.learn_nodes(file.nodes);
                 self.put_in_force(&files);
             }

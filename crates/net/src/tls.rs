@@ -6,31 +6,61 @@
 
 use crate::{FileKind, write_file};
 use rcgen::{CertificateParams, DnType, IsCa, Issuer, KeyPair};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier, danger::ClientCertVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, crypto::CryptoProvider};
 use std::{io, path::Path, sync::Arc};
 use tidewater_model::NodeId;
 use tidewater_model::config::ClusterConfig;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 pub const AUTHORITY_FILE: &str = "ca.pem";
 
-pub(crate) struct PeerTls {
-    pub connector: TlsConnector,
-    pub acceptor: TlsAcceptor,
+/// There are several while one replaces another.
+pub type Authorities = Arc<[CertificateDer<'static>]>;
+
+/// A node's own certificate and the cluster's authorities, as they were at one time.
+#[derive(Debug)]
+pub(crate) struct NodeTls {
+    pub certified: Arc<CertifiedKey>,
+    pub authorities: Authorities,
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
 }
 
-impl PeerTls {
+impl NodeTls {
     pub fn load(keys: &Path, me: NodeId) -> io::Result<Self> {
-        let verifier = WebPkiClientVerifier::builder_with_provider(authority(keys)?, provider());
-        let (chain, key) = read_pair(keys, &format!("node-{me}"))?;
+        let authorities: Arc<[_]> = read_certificates(keys, AUTHORITY_FILE)?.into();
+        let certified = certified(keys, &format!("node-{me}"))?;
+        let shown = Arc::new(SingleCertAndKey::from(certified.clone()));
         let server = server_builder()
-            .with_client_cert_verifier(verifier.build().map_err(io::Error::other)?)
-            .with_single_cert(chain, key)
-            .map_err(io::Error::other)?;
-        Ok(Self { connector: to_nodes(keys, me)?.into(), acceptor: Arc::new(server).into() })
+            .with_client_cert_verifier(verifier_of_callers(&authorities)?)
+            .with_cert_resolver(shown.clone());
+        let client = client_builder()
+            .with_root_certificates(roots(&authorities))
+            .with_client_cert_resolver(shown);
+        Ok(Self { certified, authorities, client: client.into(), server: server.into() })
     }
+
+    /// Fails if a peer with the same authorities would refuse it, at either end of a connection.
+    pub fn check(&self, me: NodeId) -> io::Result<()> {
+        let (own, rest) = self.certified.cert.split_first().expect("its key was found in it");
+        let of_callees =
+            WebPkiServerVerifier::builder_with_provider(roots(&self.authorities), provider());
+        let (of_callees, now) = (of_callees.build().map_err(io::Error::other)?, UnixTime::now());
+        (verifier_of_callers(&self.authorities)?.verify_client_cert(own, rest, now))
+            .and_then(|_| of_callees.verify_server_cert(own, rest, &identity(me), &[], now))
+            .map(drop)
+            .map_err(io::Error::other)
+    }
+}
+
+fn verifier_of_callers(
+    authorities: &[CertificateDer<'_>],
+) -> io::Result<Arc<dyn ClientCertVerifier>> {
+    let builder = WebPkiClientVerifier::builder_with_provider(roots(authorities), provider());
+    builder.build().map_err(io::Error::other)
 }
 
 /// The name under which a node's certificate proves its id.
@@ -43,56 +73,11 @@ pub(crate) fn names(certificate: &CertificateDer<'_>, node: NodeId) -> bool {
         .is_ok_and(|parsed| rustls::client::verify_server_name(&parsed, &identity(node)).is_ok())
 }
 
-/// For connecting to another node's peer or client port, under its [`identity`].
-pub fn to_nodes(keys: &Path, me: NodeId) -> io::Result<Arc<ClientConfig>> {
-    let (chain, key) = read_pair(keys, &format!("node-{me}"))?;
-    let config =
-        client_builder().with_root_certificates(authority(keys)?).with_client_auth_cert(chain, key);
-    config.map(Arc::new).map_err(io::Error::other)
-}
-
-/// For a client of a cluster whose authority is in this file.
+/// For a client of a cluster whose authorities are in this file.
 pub fn trusting(authority: &Path) -> io::Result<Arc<ClientConfig>> {
-    let certificate = CertificateDer::from_pem_file(authority).map_err(io::Error::other)?;
-    let mut roots = RootCertStore::empty();
-    roots.add(certificate).map_err(io::Error::other)?;
-    Ok(Arc::new(client_builder().with_root_certificates(roots).with_no_client_auth()))
-}
-
-/// For a node's client ports. `None` under `dev`, which has no TLS.
-pub fn for_clients(config: &ClusterConfig, me: NodeId) -> io::Result<Option<TlsAcceptor>> {
-    if config.dev.is_some() {
-        return Ok(None);
-    }
-    let certified = |name: &str| {
-        let (chain, key) = read_pair(&config.keys, name)?;
-        let key = rustls::sign::CertifiedKey::from_der(chain, key, &provider());
-        key.map(Arc::new).map_err(io::Error::other)
-    };
-    let own = certified(&format!("node-{me}"))?;
-    let has_public = config.keys.join("public.pem").exists();
-    let public = if has_public { certified("public")? } else { own.clone() };
-    let chooser = CertificateResolver { identity: identity(me).to_str().into_owned(), own, public };
-    let server = server_builder().with_no_client_auth().with_cert_resolver(Arc::new(chooser));
-    Ok(Some(Arc::new(server).into()))
-}
-
-/// Other nodes ask for the identity, and trust only the cluster's authority.
-#[derive(Debug)]
-struct CertificateResolver {
-    identity: String,
-    own: Arc<rustls::sign::CertifiedKey>,
-    public: Arc<rustls::sign::CertifiedKey>,
-}
-
-impl rustls::server::ResolvesServerCert for CertificateResolver {
-    fn resolve(
-        &self,
-        hello: rustls::server::ClientHello<'_>,
-    ) -> Option<Arc<rustls::sign::CertifiedKey>> {
-        let is_node = hello.server_name() == Some(&self.identity);
-        Some(if is_node { &self.own } else { &self.public }.clone())
-    }
+    let read = CertificateDer::pem_file_iter(authority).and_then(Iterator::collect);
+    let authorities: Vec<_> = read.map_err(io::Error::other)?;
+    Ok(Arc::new(client_builder().with_root_certificates(roots(&authorities)).with_no_client_auth()))
 }
 
 /// Makes the authority, and a certificate for each node, where they don't exist yet.
@@ -150,15 +135,12 @@ fn write_pair(
     write_file(&keys.join(format!("{name}.pem")), certificate.pem(), FileKind::Public)
 }
 
-fn read_pair(
-    keys: &Path,
-    name: &str,
-) -> io::Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-    let key = format!("{name}.key");
-    Ok((
-        read_certificates(keys, &format!("{name}.pem"))?,
-        PrivateKeyDer::from_pem_file(keys.join(&key)).map_err(|e| missing(keys, &key, e))?,
-    ))
+/// Fails unless the key is the certificate's.
+pub(crate) fn certified(keys: &Path, name: &str) -> io::Result<Arc<CertifiedKey>> {
+    let (chain, file) = (read_certificates(keys, &format!("{name}.pem"))?, format!("{name}.key"));
+    let key =
+        PrivateKeyDer::from_pem_file(keys.join(&file)).map_err(|e| missing(keys, &file, e))?;
+    CertifiedKey::from_der(chain, key, &provider()).map(Arc::new).map_err(io::Error::other)
 }
 
 fn read_certificates(keys: &Path, file: &str) -> io::Result<Vec<CertificateDer<'static>>> {
@@ -167,10 +149,10 @@ fn read_certificates(keys: &Path, file: &str) -> io::Result<Vec<CertificateDer<'
         .map_err(|error| missing(keys, file, error))
 }
 
-fn authority(keys: &Path) -> io::Result<Arc<RootCertStore>> {
+fn roots(authorities: &[CertificateDer<'_>]) -> Arc<RootCertStore> {
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(read_certificates(keys, AUTHORITY_FILE)?);
-    Ok(Arc::new(roots))
+    roots.add_parsable_certificates(authorities.iter().cloned());
+    Arc::new(roots)
 }
 
 fn missing(keys: &Path, file: &str, error: impl std::fmt::Display) -> io::Error {
@@ -198,7 +180,7 @@ fn client_builder() -> rustls::ConfigBuilder<ClientConfig, rustls::WantsVerifier
         .expect("ring supports the default versions")
 }
 
-fn server_builder() -> rustls::ConfigBuilder<ServerConfig, rustls::WantsVerifier> {
+pub(crate) fn server_builder() -> rustls::ConfigBuilder<ServerConfig, rustls::WantsVerifier> {
     ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()
         .expect("ring supports the default versions")

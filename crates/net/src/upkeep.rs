@@ -87,16 +87,31 @@ pub fn read_config(file: &Path) -> std::io::Result<ClusterConfig> {
 /// folders on that way are left unresolved. A node's own folder, by contrast, must stay where it is.
 pub fn keys_folder(config: &ClusterConfig) -> PathBuf {
     let Some((mut file, keys)) = config.keys_as_written.clone() else { return config.keys.clone() };
+    let beside_the_link = file.with_file_name(&keys);
     for _ in 0..MOST_LINKS {
         let Ok(target) = std::fs::read_link(&file) else { break };
         file = file.with_file_name(target);
     }
-    file.with_file_name(keys)
+    // Kubernetes mounts a secret beside the link to the settings, and not beside its target.
+    let beside_the_target = file.with_file_name(keys);
+    let is_mounted_apart = !beside_the_target.exists() && beside_the_link.exists();
+    if is_mounted_apart { beside_the_link } else { beside_the_target }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_that_are_mounted_beside_the_link_are_found() {
+        let folder = tempfile::tempdir().unwrap();
+        let [link, keys] = ["cluster.toml", "keys"].map(|name| folder.path().join(name));
+        std::os::unix::fs::symlink("..data/cluster.toml", &link).unwrap();
+        std::fs::create_dir(&keys).unwrap();
+        let mut config = ClusterConfig::of_nodes(Vec::new(), "unused".into(), None);
+        config.keys_as_written = Some((link, "keys".into()));
+        assert_eq!(keys_folder(&config), keys);
+    }
 
     #[test]
     fn the_keys_follow_a_link_to_the_configuration_that_is_swapped() {

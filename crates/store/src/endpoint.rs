@@ -1,6 +1,7 @@
 //! One S3 endpoint, with `dev`'s cuts and injected latency. Each request to it is sent once.
 
 use crate::failure::failed;
+use crate::http::Http;
 use crate::keys::Keys;
 use crate::listing;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredentialProvider, Checksum};
@@ -25,9 +26,10 @@ pub(crate) struct Endpoint {
 impl Endpoint {
     pub fn all(config: &ClusterConfig, net: Option<&Net>) -> io::Result<Vec<Self>> {
         let keys = Keys::provider(config)?;
+        let http = Arc::new(Http::new(config, net)?);
         let endpoint = |url: &String| {
             let node = config.with_role(Role::Store).find(|node| config.url(node) == *url);
-            let store = Arc::new(s3(config, &keys, url, node.is_some())?);
+            let store = Arc::new(s3(config, &keys, &http, url, node.is_some())?);
             let node = node.map_or(EXTERNAL_STORE, |node| node.id);
             Ok(Self { store, link: net.map(|net| (net.clone(), node)) })
         };
@@ -63,6 +65,7 @@ impl Endpoint {
 fn s3(
     config: &ClusterConfig,
     keys: &AwsCredentialProvider,
+    http: &Arc<Http>,
     url: &str,
     is_embedded: bool,
 ) -> io::Result<AmazonS3> {
@@ -75,7 +78,7 @@ fn s3(
         // Some stores check only the signed hash, which is the same number. Ours would check both.
         .with_unsigned_payload(is_embedded)
         .with_allow_http(url.starts_with("http://"))
-        .with_http_connector(listing::Connector(crate::http::client(config)?))
+        .with_http_connector(listing::Connector(http.clone()))
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     Ok(builder.build()?)
 }

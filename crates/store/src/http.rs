@@ -1,14 +1,48 @@
 //! The HTTP client beneath the S3 library. It finds hosts as nodes find each other.
 
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use reqwest::Certificate;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use std::net::SocketAddr;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::config::ClusterConfig;
-use tidewater_net::tls;
+use tidewater_net::tls::{AUTHORITY_FILE, Authorities};
+use tidewater_net::{Certificates, Net};
 
-pub(crate) fn client(config: &ClusterConfig) -> io::Result<reqwest::Client> {
-    let mut builder = reqwest::Client::builder()
+/// It trusts the system's authorities, and the cluster's as they are now.
+#[derive(Debug)]
+pub(crate) struct Http {
+    certificates: Option<Arc<Certificates>>,
+    current: Mutex<(Option<Authorities>, reqwest::Client)>,
+}
+
+impl Http {
+    pub fn new(config: &ClusterConfig, net: Option<&Net>) -> io::Result<Self> {
+        let certificates = net.and_then(Net::certificates).cloned();
+        let authorities = certificates.as_ref().map(|it| it.authorities());
+        let trusted = match config.dev {
+            Some(_) => Ok(Vec::new()),
+            None => Certificate::from_pem_bundle(&std::fs::read(config.keys.join(AUTHORITY_FILE))?),
+        };
+        let client = trusted.and_then(client).map_err(io::Error::other)?;
+        Ok(Self { certificates, current: Mutex::new((authorities, client)) })
+    }
+
+    pub fn client(&self) -> reqwest::Result<reqwest::Client> {
+        let authorities = self.certificates.as_ref().map(|it| it.authorities());
+        let mut current = self.current.lock();
+        if current.0 != authorities {
+            let all = authorities.iter().flat_map(|all| all.iter());
+            let trusted = all.map(|it| Certificate::from_der(it)).collect::<Result<_, _>>()?;
+            *current = (authorities, client(trusted)?);
+        }
+        Ok(current.1.clone())
+    }
+}
+
+fn client(trusted: Vec<Certificate>) -> reqwest::Result<reqwest::Client> {
+    let builder = reqwest::Client::builder()
         .http1_only()
         // An object's size is read from its reply's length.
         .no_gzip()
@@ -20,12 +54,7 @@ pub(crate) fn client(config: &ClusterConfig) -> io::Result<reqwest::Client> {
         .connect_timeout(Duration::from_secs(3))
         .pool_idle_timeout(Duration::from_secs(15))
         .user_agent(concat!("tidewater/", env!("CARGO_PKG_VERSION")));
-    if config.dev.is_none() {
-        let authority = std::fs::read(config.keys.join(tls::AUTHORITY_FILE))?;
-        let authority = reqwest::Certificate::from_pem(&authority).map_err(io::Error::other)?;
-        builder = builder.add_root_certificate(authority);
-    }
-    builder.build().map_err(io::Error::other)
+    trusted.into_iter().fold(builder, reqwest::ClientBuilder::add_root_certificate).build()
 }
 
 struct Resolver;

@@ -1,8 +1,8 @@
-//! The keys that sign requests to the store. They are always explicit, and never looked for on
-//! the network. Keys in a file are read again as it changes, since temporary ones expire.
+//! The keys that sign requests to the store. They are looked for on the network only if the
+//! operator asks for that. Keys in a file are read again as it changes, since temporary ones expire.
 
-use object_store::aws::{AwsCredential, AwsCredentialProvider};
-use object_store::{CredentialProvider, StaticCredentialProvider};
+use object_store::aws::{AmazonS3Builder, AwsCredential, AwsCredentialProvider};
+use object_store::{CredentialProvider, RetryConfig, StaticCredentialProvider};
 use parking_lot::Mutex;
 use rand::distr::{Alphanumeric, SampleString};
 use std::io;
@@ -38,6 +38,9 @@ impl Keys {
             let profile = std::env::var("AWS_PROFILE").unwrap_or("default".into());
             return Ok(Arc::new(KeyFile::open(path.into(), profile)?));
         }
+        if config.store.use_role {
+            return of_role(config);
+        }
         let Self { access, secret, session_token } = Self::load(config)?;
         if session_token.is_some() {
             tracing::warn!(
@@ -57,8 +60,9 @@ impl Keys {
             return Ok(Self { access: "tidewater".into(), secret, session_token: None });
         }
         let required = |name| {
-            std::env::var(name)
-                .map_err(|_| io::Error::other(format!("set {name} to reach the S3 store")))
+            std::env::var(name).map_err(|_| {
+                io::Error::other(format!("set {name} to reach the S3 store, or `store.use_role`"))
+            })
         };
         Ok(Self {
             access: required("AWS_ACCESS_KEY_ID")?,
@@ -66,6 +70,16 @@ impl Keys {
             session_token: std::env::var("AWS_SESSION_TOKEN").ok(),
         })
     }
+}
+
+/// The S3 library's own search, which renews what it finds. Only the keys are taken from that client,
+/// so no variable can send the lake elsewhere.
+fn of_role(config: &ClusterConfig) -> io::Result<AwsCredentialProvider> {
+    let builder = AmazonS3Builder::from_env()
+        .with_bucket_name(&config.store.bucket)
+        .with_region(&config.store.region)
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+    Ok(builder.build()?.credentials().clone())
 }
 
 /// A credentials file in the AWS tools' format.

@@ -3,30 +3,34 @@
 //! The library fails a whole listing that has a key which it can't name, such as one with `//`. The
 //! bucket may be shared, and no such key is the lake's, so they are taken out of each page.
 
+use crate::http::Http;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
 use object_store::{ClientOptions, Result, path::Path};
+use std::sync::Arc;
 
 #[derive(Debug)]
-pub struct Connector(pub reqwest::Client);
+pub(crate) struct Connector(pub Arc<Http>);
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> Result<HttpClient> {
-        Ok(HttpClient::new(Service(HttpClient::new(self.0.clone()))))
+        Ok(HttpClient::new(Service(self.0.clone())))
     }
 }
 
 #[derive(Debug)]
-struct Service(HttpClient);
+struct Service(Arc<Http>);
 
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let client = self.0.client().map_err(|it| HttpError::new(HttpErrorKind::Connect, it));
+        let client = HttpClient::new(client?);
         if !request.uri().query().is_some_and(|query| query.contains("list-type=")) {
-            return self.0.execute(request).await;
+            return client.execute(request).await;
         }
-        let (parts, body) = self.0.execute(request).await?.into_parts();
+        let (parts, body) = client.execute(request).await?.into_parts();
         let page = without_odd_keys(&String::from_utf8_lossy(&body.bytes().await?));
         Ok(HttpResponse::from_parts(parts, page.into()))
     }

@@ -14,7 +14,7 @@ use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use std::{io, ops, sync::Arc, time::Duration};
 use tidewater_model::config::LikeS3;
 use tidewater_model::{DAMAGED_OBJECT, planted::planted};
-use tidewater_net::{Net, tls};
+use tidewater_net::Net;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// A put is held in memory, and so is what a get asks for, so that damage is found before the reply begins.
@@ -31,7 +31,7 @@ pub fn serve(net: &Net) -> io::Result<()> {
     let mut builder = S3ServiceBuilder::new(Bucket { name, objects, like_s3 });
     builder.set_auth(s3s::auth::SimpleAuth::from_single(keys.access, keys.secret));
     let service = builder.build();
-    let acceptor = tls::for_clients(&config, net.me())?;
+    let acceptor = net.certificates().map(|it| it.for_clients());
     let listener = net.listen(net.my_config().port)?;
     tokio::spawn(async move {
         loop {

@@ -2,11 +2,12 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use std::collections::BTreeSet;
+use std::net::Ipv6Addr;
 use std::path::PathBuf;
 use tidewater_auth::{Authority, Grant, Scope};
 use tidewater_model::NodeId;
 use tidewater_model::config::{ClusterConfig, LAKE_REGION, NodeConfig, Role};
-use tidewater_model::hosts::{count_hosts, machine};
+use tidewater_model::hosts::{bare_host, count_hosts, machine};
 use tidewater_net::FileKind;
 
 /// The step between the ports of nodes that share a host.
@@ -181,9 +182,9 @@ impl InitCommand {
         region: &str,
         host: &str,
     ) -> Result<()> {
-        let host = host.trim();
+        let host = &bare_host(host.trim());
         ensure!(
-            !host.is_empty() && !host.contains([':', '/']),
+            !host.is_empty() && !host.contains([':', '/']) || host.parse::<Ipv6Addr>().is_ok(),
             "{host:?} is not a host's name: give it alone. Ports start at --port, and nodes that \
              share a host get the next ones"
         );

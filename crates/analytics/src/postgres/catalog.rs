@@ -18,10 +18,15 @@ use datafusion::logical_expr::{Expr, TableType};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::prelude::SessionContext;
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
+use datafusion_pg_catalog::pg_catalog::{PgCatalogSchemaProvider, PgCatalogStaticTables};
 use datafusion_pg_catalog::setup_pg_catalog;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use tidewater_model::Result;
+
+/// They take over a megabyte, which the library would have each connection keep.
+static FIXED_TABLES: LazyLock<Arc<PgCatalogStaticTables>> =
+    LazyLock::new(|| PgCatalogStaticTables::try_new().expect("they are built in").into());
 
 /// One connection's `pg_catalog`. Tools keep an object's OID from one query to the next.
 pub struct PgCatalog(SessionState);
@@ -39,7 +44,10 @@ impl PgCatalog {
         let catalog = Arc::new(MemoryCatalogProvider::new());
         context.register_catalog(app, catalog.clone());
         setup_pg_catalog(&context, app, EmptyContextProvider).map_err(|error| for_user(*error))?;
-        let library = catalog.schema("pg_catalog").expect("it was just set up");
+        let catalogs = context.state().catalog_list().clone();
+        let library =
+            PgCatalogSchemaProvider::try_new(catalogs, FIXED_TABLES.clone(), EmptyContextProvider);
+        let library = Arc::new(library.map_err(for_user)?);
         catalog.register_schema("pg_catalog", Arc::new(Amended(library))).map_err(for_user)?;
         functions::of_connection(settings).into_iter().for_each(|it| context.register_udf(it));
         let format_type = context.udf("format_type").map_err(for_user)?;
@@ -59,6 +67,16 @@ impl PgCatalog {
         let sql = statement.ast.to_string().to_ascii_lowercase();
         functions::add_lookups(&context, &sql).await.map_err(for_user)?;
         Ok(Planner::in_session(context.state(), app, statement, false))
+    }
+}
+
+/// The library's schema holds the list of catalogs that it is in, so neither would ever be freed.
+impl Drop for PgCatalog {
+    fn drop(&mut self) {
+        let catalogs = self.0.catalog_list();
+        for name in catalogs.catalog_names() {
+            catalogs.register_catalog(name, Arc::new(MemoryCatalogProvider::new()));
+        }
     }
 }
 

@@ -16,6 +16,7 @@ pub type Socket = Framed<MaybeTls, PgWireMessageServerCodec<String>>;
 
 const BYTES_BEFORE_LOGIN: usize = 10_000;
 const READ_BYTES: usize = 8 << 10;
+const KEPT_WRITE_BYTES: usize = 32 << 10;
 const CANCEL_REQUEST: [u8; 4] = 80_877_102_u32.to_be_bytes();
 
 /// What has arrived of the next messages.
@@ -32,6 +33,11 @@ impl Frames {
         socket: &mut Socket,
         is_logged_in: bool,
     ) -> PgWireResult<Option<PgWireFrontendMessage>> {
+        // Or an idle connection would keep the room of its largest row.
+        let unsent = socket.write_buffer_mut();
+        if unsent.is_empty() && unsent.try_reclaim(KEPT_WRITE_BYTES) {
+            *unsent = BytesMut::new();
+        }
         // The first message has no letter before its length.
         let letters =
             usize::from(!matches!(socket.state(), PgWireConnectionState::AwaitingStartup));

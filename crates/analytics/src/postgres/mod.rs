@@ -50,12 +50,15 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_auth::Authority;
 use tidewater_model::{Code, Error};
+use tidewater_net::client_files;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 const CONNECTIONS: usize = 1024;
 /// Clients past the limit that are told so at once. Any more are just dropped.
 const REFUSALS: usize = 64;
+/// See [`Conversation::hold`].
+const FILES_PER_SESSION: u32 = 2;
 
 struct Server {
     engine: Engine,
@@ -79,19 +82,25 @@ pub fn serve(
     let (needs_tls, (cancels, lister, results)) = (tls.is_some(), Default::default());
     let server =
         Arc::new(Server { engine, authority, needs_tls, queries, cancels, lister, results });
-    let [places, refusals] = [CONNECTIONS, REFUSALS].map(|most| Arc::new(Semaphore::new(most)));
+    // Idle sessions stay for ever, so they leave a third of the files to HTTP, which edges use too.
+    let limit = CONNECTIONS.min(client_files::limit() * 2 / 3 / FILES_PER_SESSION as usize);
+    let refused = REFUSALS.min(limit.div_ceil(16));
+    let [places, refusals] = [limit, refused].map(|most| Arc::new(Semaphore::new(most)));
     tokio::spawn(async move {
         loop {
             match listener.accept().await {
                 Ok((socket, _)) => {
-                    let place = places.clone().try_acquire_owned();
-                    let crowded_at = place.is_err().then_some(CONNECTIONS);
-                    let Ok(place) = place.or_else(|_| refusals.clone().try_acquire_owned()) else {
+                    let (taken, files) =
+                        (limit - places.available_permits(), client_files::take(FILES_PER_SESSION));
+                    let place = places.clone().try_acquire_owned().ok().filter(|_| files.is_some());
+                    let crowded_at = place.is_none().then_some(taken);
+                    let Some(place) = place.or_else(|| refusals.clone().try_acquire_owned().ok())
+                    else {
                         continue;
                     };
                     let connection = Arc::new(Connection::new(server.clone()));
                     let session = Conversation { connection, crowded_at }.hold(socket, tls.clone());
-                    threads.spawn(async move { (session.await, place).0 });
+                    threads.spawn(async move { (session.await, place, files).0 });
                 }
                 Err(error) => {
                     tracing::warn!(%error, "can't accept a Postgres client");

@@ -63,7 +63,8 @@ fn connect(client: &Client, path: &str, tls: Option<&Tls>) -> Result<WebSocket<B
     let wire: Box<dyn Wire> = match tls {
         None => Box::new(tcp),
         Some(tls) => {
-            let host = url.host_str().unwrap_or_default().to_string().try_into()?;
+            let host =
+                tidewater_model::hosts::bare_host(url.host_str().unwrap_or_default()).try_into()?;
             let session = rustls::ClientConnection::new(tls.clone(), host)?;
             Box::new(rustls::StreamOwned::new(session, tcp))
         }

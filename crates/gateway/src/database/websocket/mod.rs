@@ -16,7 +16,7 @@ use crate::encoding::HEAVY_BYTES;
 use crate::headers::Headers;
 use crate::parsing;
 use crate::seats::Seat;
-use crate::unsent::{COUNTED_BYTES, Unsent, is_worth_counting};
+use crate::unsent::{COUNTED_BYTES, Unsent, is_worth_counting, uncounted_bytes};
 use axum::body::Body;
 use axum::response::Response;
 use bytes::Bytes;
@@ -251,7 +251,12 @@ impl Conversation<'_> {
             tokio::select! {
                 biased;
                 sent = &mut sending => return sent,
-                Some((key, reply)) = self.calls.next() => self.socket.complete(key, reply),
+                Some((key, reply)) = self.calls.next() => {
+                    // This counts until all that is queued has left, and `step` counts afresh.
+                    let kept = self.counted + uncounted_bytes(&reply);
+                    self.route.unsent.recount(replace(&mut self.counted, kept), kept);
+                    self.socket.complete(key, reply);
+                }
             }
         }
     }

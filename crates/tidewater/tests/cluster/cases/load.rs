@@ -20,6 +20,7 @@ cases! {
     stop_slow_readers_hang_all_large_replies,
     stop_small_cursors_fill_edge_memory,
     stop_stored_sql_fills_edge_memory,
+    stop_unread_small_replies_fill_edge_memory,
     wrong_preview_shows_an_upgrade_that_an_older_client_then_fails,
     wrong_read_of_a_preview_is_contradicted,
     wrong_write_gets_ahead_of_a_retype_that_a_trigger_or_key_compares,
