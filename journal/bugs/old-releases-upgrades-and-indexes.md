@@ -11,7 +11,7 @@ Found by the tester of operations and the tester of the manual's caveats. Both c
 - **Cost:** A cluster that ran both releases has given both answers, so one had to change. 0.2.0's is what its homes stored.
 - **Test:** `versions/earlier.rs`.
 
-## A damaged FTS4 index missed rows (partly open)
+## A damaged FTS4 index missed rows
 
 - **Case:** `wrong_index_that_old_release_damaged_misses_rows`
 - **Cause:** Those releases stored NULL for a large segment's root, and SQLite reads that as an empty segment.
@@ -28,9 +28,12 @@ Found by the tester of operations and the tester of the manual's caveats. Both c
   fails is logged as an error, and not tried again. The past keeps the index that the home had.
 - **With both `content` and `matchinfo=fts3`,** nothing says what the index was given. It then has the very rows of a sound one from
   which the app left those words out. So once, in a database from 0.3.1 or earlier, such an index is put in doubt unless it matches a
-  content table, and its searches are refused until it is rebuilt or someone sends `'trust'` (`engine/src/runner/doubts.rs`). The mark is in the first
-  page, as writing it into the index is what once broke sound ones. A load doubts nothing, or each restore and import would stop a sound partial
-  index. So a fork, a recovery, or a restore to before the rebuild may still have the damaged one.
+  content table, and its searches are refused until it is rebuilt or someone sends `'trust'` (`engine/src/runner/doubts.rs`).
+- **Where that mark is.** At first it was in the database's first page, which no copy gets, so a fork searched the damaged index. It is
+  now a row of the index's `_stat` table, under an id that SQLite doesn't use, and travels with the other rows. A moment from before
+  the update has no such row. `head` records when the update was, and a fork, a recovery or a restore of rows that were last written before
+  then is examined as their home would be. A read of such a moment isn't, since it must answer what the home did then.
+  Doubting every load was rejected: each restore and import would stop a sound partial index.
 - **Tests:** `swallowed::an_index_that_has_lost_a_root_…`, `swallowed::one_that_has_lost_words_in_a_merge_…`,
   `earlier::an_index_whose_lost_root_was_merged_away_misses_no_row`, two tests there of sound indexes, and the edge's
   `examinations`. Also `an_index_with_neither_its_text_nor_its_sizes_misses_no_row_after_a_merge`.

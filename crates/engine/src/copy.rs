@@ -36,8 +36,14 @@ impl Engine {
         edited.map_err(Stop::into_error)
     }
 
-    /// Makes a finished copy fit to be a home, whose clients' DDL carries on from `own`.
-    pub fn adopt_copy(&self, context: Context<'_>, own: OwnSchema) -> Result<Delta> {
+    /// Makes a finished copy fit to be a home, whose clients' DDL carries on from `own`. If its rows
+    /// are as an earlier version of Tidewater left them, it is examined like a home of that age.
+    pub fn adopt_copy(
+        &self,
+        context: Context<'_>,
+        own: OwnSchema,
+        is_inherited: bool,
+    ) -> Result<Delta> {
         let adopted = Host::serve(context, |host| {
             let handle = open_handle(host)?;
             let mut own = Own { followed: own, ..Own::default() };
@@ -52,6 +58,7 @@ impl Engine {
             let fingerprint = Shape::read(&handle, own)?.fingerprint(&handle)?;
             let mut draft = host.draft.borrow_mut();
             draft.header.is_examined = false;
+            draft.header.has_checked_entries &= !is_inherited;
             draft.header.fingerprint = fingerprint;
             draft.commit();
             Ok(draft.delta()?)

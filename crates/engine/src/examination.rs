@@ -8,12 +8,7 @@ use crate::meter::Stop;
 use crate::shape::Shape;
 use crate::upgrade::{Attempt, Job};
 use crate::{Allowance, App, Context, Engine, Upgraded};
-use rusqlite::Connection;
-use tidewater_model::{TableId, Version};
-use tidewater_schema::{Lens, doubtful_indexes, segments_of};
-
-/// As many as the header is sure to have room for.
-const DOUBTED_INDEXES: usize = 256;
+use tidewater_model::Version;
 
 pub fn is_due(header: &Header, app: Option<&App>, shape: &Shape) -> bool {
     let may_have_heirs = || app.is_some_and(|app| app.may_have_heirs(header.version));
@@ -21,17 +16,6 @@ pub fn is_due(header: &Header, app: Option<&App>, shape: &Shape) -> bool {
         || !header.has_checked_entries && shape.has_suspect_index
         || !header.has_logged_defaults
             && app.is_some_and(|app| app.misses_defaults(Version(0), header.version))
-}
-
-/// The indexes that are to refuse searches.
-pub fn doubted_indexes(
-    connection: &Connection,
-    shape: &Shape,
-    lens: Option<&Lens>,
-) -> rusqlite::Result<Vec<TableId>> {
-    let names = doubtful_indexes(connection)?;
-    let ids = names.iter().filter_map(|name| shape.table_id(&segments_of(name), lens));
-    Ok(ids.take(DOUBTED_INDEXES).collect())
 }
 
 impl Engine {

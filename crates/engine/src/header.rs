@@ -6,7 +6,7 @@
 use crate::sqlite::File;
 use crate::{PAGE_BYTES, Page};
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Code, Result, TableId, Version};
+use tidewater_model::{Code, Result, Version};
 
 const MAGIC: &[u8] = b"TWDB";
 const FORMAT: u8 = 2;
@@ -35,8 +35,6 @@ pub struct Header {
     pub has_heirs: bool,
     /// No index is as 0.3.1 or earlier left it. A load makes ordinary ones anew, so it leaves this set.
     pub has_checked_entries: bool,
-    /// The full-text indexes that refuse searches, each by the table of its segments.
-    pub doubted_indexes: Vec<TableId>,
 }
 
 impl Header {

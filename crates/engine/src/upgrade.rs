@@ -307,11 +307,6 @@ impl Engine {
                 // The meter keeps the verdict.
                 _ = host.check_size();
             }
-            if inputs.checks_entries {
-                let lens = has_app.then(|| app.past_lens(to, to)).transpose()?;
-                header.doubted_indexes =
-                    examination::doubted_indexes(&handle, &before, lens.as_deref())?;
-            }
             if examines {
                 header.has_heirs = match repairs {
                     true => tidewater_schema::has_heirs(&handle, app, to)?,
@@ -337,7 +332,6 @@ impl Engine {
             draft.header.has_logged_defaults |= is_new || inputs.is_home;
             draft.header.has_heirs = header.has_heirs;
             draft.header.has_checked_entries |= examines || !before.has_suspect_index;
-            draft.header.doubted_indexes = header.doubted_indexes;
             capture.commit();
             draft.commit();
         }

@@ -32,6 +32,7 @@ mod retyped;
 mod room;
 pub mod routes;
 mod tables;
+mod unexamined;
 mod verify;
 
 pub use gaps::gap_finder;

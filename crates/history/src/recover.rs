@@ -5,6 +5,7 @@
 
 use crate::copy::{Copy, find_last_write};
 use crate::pages::Reader;
+use crate::unexamined::is_unexamined;
 use crate::{History, Shared, failed, wait};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
@@ -185,8 +186,8 @@ fn rebuild(
     // Each recovery's epoch is far past the last one's, and so past any id that was given out since.
     let own = database.own_schema.as_deref().map(|own| OwnSchema::rebuilt(own.clone(), epoch.0));
     let mut pages = Reader::new(&copy.store);
-    let delta =
-        shared.engine.adopt_copy(Context::new(&mut pages, None), own.unwrap_or_default())?;
+    let (own, is_inherited) = (own.unwrap_or_default(), is_unexamined(shared, database)?);
+    let delta = shared.engine.adopt_copy(Context::new(&mut pages, None), own, is_inherited)?;
     copy.store.apply(&delta, &shared.folder).map_err(failed)?;
     let delta =
         shared.engine.note_recovery(Context::new(&mut Reader::new(&copy.store), None), epoch)?;

@@ -101,6 +101,7 @@ impl Carried {
             carried = Self::toward(shared, past, Version(version.0 - 1), &without, None)?;
             carried.misfit = carried.misfit.or(Some((version, cause)));
         }
+        crate::unexamined::doubt_indexes(shared, past, &carried.file.connection)?;
         Ok(carried)
     }
 

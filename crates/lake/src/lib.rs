@@ -99,6 +99,11 @@ impl Lake {
         self.options.now()
     }
 
+    /// Records up to this time may be those of 0.3.1 or earlier. Zero if the lake has none.
+    pub fn updated_at(&self) -> tidewater_model::Timestamp {
+        self.objects.latest().updated_at
+    }
+
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
         &self.objects.store
     }

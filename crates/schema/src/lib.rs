@@ -44,7 +44,7 @@ pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, retyped_columns};
 pub use upgrade::wording::Rewording;
 pub use upgrade::{
-    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Partings, Recorder, Repeatable, doubtful_indexes,
-    has_heirs, is_sound_by_itself, may_have_lost_words, net_changes, segments_of, upgrade,
+    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Partings, Recorder, Repeatable, has_heirs,
+    index_doubts, is_sound_by_itself, may_have_lost_words, net_changes, segments_of, upgrade,
     upgrade_large, with_suspect_indexes,
 };

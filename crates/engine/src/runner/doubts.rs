@@ -1,28 +1,21 @@
-//! Refuses searches of a full-text index that an [examination](crate::examination) could neither
-//! clear nor condemn, until it is rebuilt or vouched for. The mark is in the header, so the index itself
-//! stays as it is.
+//! Refuses searches of a full-text index that is [in doubt](index_doubts), until it is rebuilt or
+//! vouched for.
 
 use super::{Failure, Runner};
 use crate::connection::Statement;
-use crate::syntax::{self, Kind};
+use crate::syntax;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_DEFENSIVE;
 use std::collections::BTreeSet;
-use tidewater_model::TableId;
-use tidewater_model::sql::SqlError;
-use tidewater_schema::segments_of;
+use tidewater_model::sql::{self, Rows};
+use tidewater_schema::index_doubts;
 use tidewater_schema::sql::{Tokens, quote};
 
-/// What a statement does with the FTS3 and FTS4 indexes.
+/// What a statement does with the FTS4 indexes.
 #[derive(Default)]
 pub struct IndexUse {
-    searches: Vec<(TableId, String)>,
-    command: Option<(TableId, Command)>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Command {
-    Rebuild,
-    /// Ours alone, so SQLite never runs it.
-    Trust,
+    searches: Vec<String>,
+    /// The command `'trust'` is ours alone, so SQLite never runs it.
+    pub(super) trusts: Option<String>,
 }
 
 impl Runner<'_, '_> {
@@ -33,59 +26,55 @@ impl Runner<'_, '_> {
         inserts: bool,
         searched: BTreeSet<String>,
     ) -> IndexUse {
-        let (shape, capture) = (self.shape(), self.host.capture.borrow());
-        let id = |name: &str| shape.table_id(&segments_of(name), capture.lens.as_deref());
-        let command = inserts.then(|| command(sql)).flatten();
+        let handle = &self.connection.handle;
+        let has = |table: String| handle.table_exists(Some("main"), table.as_str()) == Ok(true);
+        let is_index = |name: &String| {
+            has(tidewater_schema::segments_of(name)) && has(index_doubts::table_of(name))
+        };
         IndexUse {
-            searches: searched.into_iter().filter_map(|name| Some((id(&name)?, name))).collect(),
-            command: command.and_then(|(name, command)| Some((id(&name)?, command))),
+            searches: searched.into_iter().filter(is_index).collect(),
+            trusts: inserts.then(|| trusted(sql)).flatten().filter(is_index),
         }
     }
 
-    pub(super) fn refuse_doubted_search(&self, statement: &Statement) -> Result<(), SqlError> {
-        let doubted = &self.host.draft.borrow().header.doubted_indexes;
-        let searched = statement.index_use.searches.iter().find(|(id, _)| doubted.contains(id));
-        searched.map_or(Ok(()), |(_, name)| {
-            let message = format!(
-                "Tidewater 0.1.0 or 0.2.0 may have damaged {name}, which doesn't match any content, so \
-                 its searches could miss rows: run `tidewater db reindex --from-content`, or if it is \
-                 right as it is, INSERT INTO {0}({0}) VALUES ('trust')",
-                quote(name)
-            );
-            Err(syntax::error("SQLITE_CORRUPT", message))
-        })
+    pub(super) fn refuse_doubted_search(&self, statement: &Statement) -> Result<(), Failure> {
+        for name in &statement.index_use.searches {
+            if self.connection.handle.prepare_cached(&index_doubts::finding(name))?.exists([])? {
+                let message = format!(
+                    "Tidewater 0.1.0 or 0.2.0 may have damaged {name}, which doesn't match any content, \
+                     so its searches could miss rows: run `tidewater db reindex --from-content`, or if \
+                     it is right as it is, INSERT INTO {0}({0}) VALUES ('trust')",
+                    quote(name)
+                );
+                return Err(syntax::error("SQLITE_CORRUPT", message).into());
+            }
+        }
+        Ok(())
     }
 
-    /// Carries the statement out if it vouches for an index, and says whether it did.
-    pub(super) fn trust_index(&self, statement: &Statement) -> Result<bool, Failure> {
-        if !matches!(statement.index_use.command, Some((_, Command::Trust))) {
-            return Ok(false);
-        }
-        self.admit_write(Kind::Rows)?;
+    pub(super) fn trust_index(&mut self, name: &str) -> Result<Rows, Failure> {
         if !self.is_autocommit() {
-            let message = "'trust' can't be rolled back: send it outside a transaction";
+            let message = "send 'trust' outside a transaction";
             return Err(syntax::error(crate::codes::OTHER, message).into());
         }
-        self.end_doubt(statement);
-        Ok(true)
-    }
-
-    /// Comes once the statement has been committed by itself.
-    pub(super) fn end_doubt(&self, statement: &Statement) {
-        if let Some((index, _)) = statement.index_use.command {
-            self.host.draft.borrow_mut().header.doubted_indexes.retain(|id| *id != index);
-        }
+        // Clients may not write to the tables behind an index.
+        let was_defensive = self.connection.handle.db_config(SQLITE_DBCONFIG_DEFENSIVE)?;
+        self.connection.tainted = true;
+        self.connection.handle.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, false)?;
+        let ending = sql::Statement::new(index_doubts::ending(name), Vec::new());
+        let ended = self.plan_and_run(&ending);
+        self.connection.handle.set_db_config(SQLITE_DBCONFIG_DEFENSIVE, was_defensive)?;
+        ended
     }
 }
 
-/// Reads `INSERT INTO t(t) VALUES ('command')`.
-fn command(sql: &str) -> Option<(String, Command)> {
+/// Reads `INSERT INTO t(t) VALUES ('trust')`.
+fn trusted(sql: &str) -> Option<String> {
     let (tokens, mut at) = (Tokens::new(Tokens::starts(sql, 14).next()?), 0);
     tokens.eat(&mut at, &["INSERT", "INTO"]).then_some(())?;
     let table = tokens.eat_name(&mut at);
     (tokens.is(at, "(") && tokens.names(at + 1, &table)).then_some(())?;
     at += 2;
     (tokens.eat(&mut at, &[")", "VALUES", "("]) && at + 2 == tokens.all().end).then_some(())?;
-    let commands = [("'rebuild'", Command::Rebuild), ("'trust'", Command::Trust)];
-    commands.into_iter().find(|(word, _)| tokens.is(at, word)).map(|(_, it)| (table, it))
+    tokens.is(at, "'trust'").then_some(table)
 }

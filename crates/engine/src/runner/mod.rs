@@ -225,8 +225,8 @@ impl Runner<'_, '_> {
         }
         self.check_order(statement, &call.sql)?;
         self.refuse_doubted_search(statement)?;
-        if self.trust_index(statement)? {
-            return Ok(Rows::default());
+        if let Some(index) = &statement.index_use.trusts {
+            return self.trust_index(index);
         }
         let wrapped = self.before(statement)?;
         let captured = self.host.capture.borrow().bytes();
@@ -243,11 +243,7 @@ impl Runner<'_, '_> {
         let may_have_written = statement.writes
             || matches!(statement.kind, Kind::Savepoint | Kind::Finish)
             || has_captured;
-        let rows = self.after(statement, &call.sql, wrapped, may_have_written, result)?;
-        if is_anew {
-            self.end_doubt(statement);
-        }
-        Ok(rows)
+        self.after(statement, &call.sql, wrapped, may_have_written, result)
     }
 
     fn step<'v>(

@@ -9,8 +9,6 @@ mod functions;
 mod guard;
 mod large;
 mod migrations;
-#[path = "../../../tidewater/tests/cluster/open_bug.rs"]
-mod open_bug;
 mod random;
 mod requests;
 mod schema_model;

@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use tidewater_engine::Engine;
+use tidewater_model::Value;
 use tidewater_model::sql::{Access, SqlRequest};
 
 fn insert(repeats: usize) -> String {
@@ -130,13 +131,20 @@ fn such_an_index_that_this_version_made_misses_no_row_after_a_merge_and_is_never
     assert_eq!(home.value(SEARCH), 40.into());
 }
 
-/// A fork or a recovery loads the damage into a database of this version, and a load doubts nothing.
+/// A fork loads the rows behind the index into a database of this version.
 #[test]
 fn such_an_index_that_was_loaded_with_its_damage_misses_no_row() {
-    crate::open_bug::fails_with("the search misses a row", || {
-        let mut home = damaged(", matchinfo=fts3", "DELETE FROM notes_segdir WHERE idx = 0");
-        assert_ne!(home.sql(SEARCH), Ok(vec![vec![1.into()]]), "the search misses a row");
-    });
+    let made = || damaged(", matchinfo=fts3", "DELETE FROM notes_segdir WHERE idx = 0");
+    let (mut source, mut fork) = (made(), made());
+    source.forget_marks();
+    assert_eq!(source.code(SEARCH), "SQLITE_CORRUPT");
+    assert_eq!(source.log.last().unwrap().changes.iter().count(), 1, "the lake gets the doubt");
+    let rows = "SELECT group_concat('(' || id || ', ' || quote(value) || ')') FROM notes_stat";
+    let Value::Text(rows) = source.value(rows) else { panic!("it has rows") };
+    let load =
+        single(&format!("REPLACE INTO notes_stat VALUES {}", String::from_utf8_lossy(&rows)));
+    fork.request(SqlRequest { access: Access::Load, ..load }).unwrap().remove(0).unwrap();
+    assert_eq!(fork.code(SEARCH), "SQLITE_CORRUPT");
 }
 
 #[test]
@@ -153,9 +161,11 @@ fn such_an_index_is_searched_if_it_matches_its_content_or_is_vouched_for() {
         home.sql("SELECT * FROM other WHERE other MATCH 'a'").unwrap();
         home.sql("ALTER TABLE old RENAME TO notes").unwrap();
         assert_eq!(home.sql(SEARCH).is_err(), is_doubted, "{content}, {rows}");
-        let pages = home.pages.clone();
+        let index = ["SELECT * FROM notes_segdir", "SELECT * FROM notes_stat WHERE id >= 0"];
+        let before = index.map(|sql| home.sql(sql).unwrap());
         home.sql("INSERT INTO notes(notes) VALUES ('trust');").unwrap();
-        assert!(home.pages.0[1..] == pages.0[1..]);
+        assert_eq!(index.map(|sql| home.sql(sql).unwrap()), before);
+        assert!(home.sql("DELETE FROM main.\"notes_stat\" WHERE id = -1").is_err());
         assert_eq!(home.value(SEARCH), 1.into());
     }
 }

@@ -23,6 +23,13 @@ pub struct Head {
     pub stamps: Vec<Stamp>,
     /// `None` in a lake of 0.2.0 or earlier, until a group of that age ships to it.
     pub lineage: Option<Arc<Lineage>>,
+    /// Records up to this time may be those of 0.3.1 or earlier. Zero in a lake that had none.
+    #[serde(default = "not_yet")]
+    pub updated_at: Timestamp,
+}
+
+fn not_yet() -> Timestamp {
+    Timestamp(i64::MAX)
 }
 
 /// When a snapshot was committed, and how far history was complete in it. Neither ever falls.

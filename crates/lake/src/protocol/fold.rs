@@ -157,6 +157,7 @@ impl Draft {
         let slowest = self.head.completeness().map(|(_, time)| time).min();
         self.stamp.complete_to = self.stamp.complete_to.max(slowest.unwrap_or_default());
         self.head.stamps.push(self.stamp);
+        self.head.updated_at = self.head.updated_at.min(self.stamp.time);
         (State { head: Arc::new(self.head), apps: self.apps }, self.objects)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! One that keeps its own text is rebuilt. Of any other, only the app knows what belongs in it. So
 //! that is made to fail its searches, if it has fewer words than it was given. If those can't be counted,
-//! it is in doubt unless it matches its content.
+//! it is [in doubt](super::index_doubts) unless it matches its content.
 
 use super::{NamedStorage, Upgrader, steps};
 use crate::sql::{Tokens, cause, quote};
@@ -32,7 +32,7 @@ impl Upgrader<'_> {
 }
 
 /// Each FTS3 or FTS4 table's name and definition.
-fn indexes(connection: &Connection) -> rusqlite::Result<Vec<(String, String)>> {
+pub(super) fn indexes(connection: &Connection) -> rusqlite::Result<Vec<(String, String)>> {
     let select = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0";
     let mut tables: Vec<(String, String)> = connection
         .prepare(select)?
@@ -40,25 +40,6 @@ fn indexes(connection: &Connection) -> rusqlite::Result<Vec<(String, String)>> {
         .collect::<Result<_, _>>()?;
     tables.retain(|(_, sql)| may_have_lost_words(sql));
     Ok(tables)
-}
-
-/// Those of which nothing tells whether they have lost words. One that was never given any has none to lose.
-pub fn doubtful_indexes(connection: &Connection) -> rusqlite::Result<Vec<String>> {
-    let mut doubtful = Vec::new();
-    for (name, sql) in indexes(connection)?.into_iter().filter(|(_, sql)| !keeps_its_text(sql)) {
-        if keeps_sizes(&sql) && trees(connection, &name)?.is_some() {
-            continue;
-        }
-        let totals = format!("SELECT 1 FROM main.{}", quote(&format!("{name}_stat")));
-        let differs = || match is_malformed(connection, &quote(&name)) {
-            Err(error) if cause(&error).starts_with("unknown tokenizer") => Ok(false),
-            verdict => verdict,
-        };
-        if connection.prepare(&totals)?.exists([])? && (is_contentless(&sql) || differs()?) {
-            doubtful.push(name);
-        }
-    }
-    Ok(doubtful)
 }
 
 /// The table behind an index that lists its segments. Its id outlasts the index's name.
@@ -76,19 +57,19 @@ fn has_module(tokens: &Tokens, module: &str) -> bool {
     at.is_some_and(|at| tokens.names(at, module))
 }
 
-fn keeps_its_text(create: &str) -> bool {
+pub(super) fn keeps_its_text(create: &str) -> bool {
     let tokens = Tokens::new(create);
     has_module(&tokens, "fts3")
         || !tokens.all().any(|at| tokens.is(at, "content") && tokens.is(at + 1, "="))
 }
 
-fn is_contentless(create: &str) -> bool {
+pub(super) fn is_contentless(create: &str) -> bool {
     let tokens = Tokens::new(create);
     let is_empty = |at| tokens.is_any(at, &[",", ")"]) || tokens.name(at).is_empty();
     tokens.all().any(|mut at| tokens.eat(&mut at, &["content", "="]) && is_empty(at))
 }
 
-fn keeps_sizes(create: &str) -> bool {
+pub(super) fn keeps_sizes(create: &str) -> bool {
     let tokens = Tokens::new(create);
     !tokens.all().any(|at| tokens.is(at, "matchinfo") && tokens.is(at + 1, "="))
 }
@@ -97,7 +78,7 @@ fn is_corrupt(error: &rusqlite::Error) -> bool {
     error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
 }
 
-fn is_malformed(connection: &Connection, table: &str) -> rusqlite::Result<bool> {
+pub(super) fn is_malformed(connection: &Connection, table: &str) -> rusqlite::Result<bool> {
     let check = format!("PRAGMA main.integrity_check({table})");
     match connection.query_row(&check, [], |row| row.get::<_, String>(0)) {
         Err(error) if is_corrupt(&error) => Ok(true),
@@ -162,7 +143,7 @@ fn given_words(connection: &Connection, name: &str, create: &str) -> rusqlite::R
 }
 
 /// None if they can't all be read, as what counts the words takes a tree's number in 32 bits.
-fn trees(connection: &Connection, name: &str) -> rusqlite::Result<Option<Vec<i64>>> {
+pub(super) fn trees(connection: &Connection, name: &str) -> rusqlite::Result<Option<Vec<i64>>> {
     let segments = quote(&segments_of(name));
     let select = format!("SELECT level / {LEVELS} FROM main.{segments} UNION SELECT 0");
     let trees: Vec<i64> =

@@ -7,6 +7,7 @@
 mod change_counters;
 mod counters;
 mod heirs;
+pub mod index_doubts;
 mod inputs;
 mod keys;
 mod lookups;
@@ -40,7 +41,7 @@ pub use heirs::has_heirs;
 pub use inputs::Inputs;
 use keys::TouchedKeys;
 use lookups::Rows;
-pub use lost_words::{doubtful_indexes, is_sound_by_itself, may_have_lost_words, segments_of};
+pub use lost_words::{is_sound_by_itself, may_have_lost_words, segments_of};
 pub use partings::Partings;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
@@ -388,6 +389,10 @@ impl<'a> Upgrader<'a> {
         }
         if inputs.checks_indexes {
             self.repair_indexes(&last)?;
+        }
+        if inputs.checks_entries {
+            let marks = index_doubts::raising(self.connection)?;
+            self.recorded(&last, |connection| connection.execute_batch(&marks))?;
         }
         if inputs.is_bare {
             for table in VirtualTable::all(&published(to)?.schema) {
