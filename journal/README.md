@@ -78,6 +78,7 @@ bug, named after its symptom.
 - [Retention and deleting files](retention.md)
 - [Making a lake node's resources level off](lake-resources.md)
 - [The lake at 80 TB, on paper](lake-scale.md)
+- [Doubling the shards while serving](resharding.md)
 
 ## The past
 

@@ -21,9 +21,26 @@ pub enum Command {
         #[arg(long, conflicts_with = "preview")]
         yes: bool,
     },
+    /// Split the lake's shards, so that more nodes can share its work
+    ///
+    /// It takes one commit, and the lake goes on serving. Shards can't be joined again.
+    Reshard {
+        /// The new number: the present one, doubled once or several times
+        shards: u32,
+    },
 }
 
-pub fn run(Command::Reseed { preview, yes }: Command, remote: &Remote) -> Result<()> {
+pub fn run(command: Command, remote: &Remote) -> Result<()> {
+    match command {
+        Command::Reseed { preview, yes } => reseed(preview, yes, remote),
+        Command::Reshard { shards } => {
+            let status = remote.post("/v1/lake/reshard", json!({"shards": shards}))?;
+            remote.show(&status, |_| format!("The lake has {}.", count(shards as usize, "shard")))
+        }
+    }
+}
+
+fn reseed(preview: bool, yes: bool, remote: &Remote) -> Result<()> {
     let reseed = |preview: bool, yes: bool| {
         remote.post("/v1/lake/reseed", json!({"preview": preview, "yes": yes}))
     };

@@ -46,7 +46,7 @@ pub enum Command {
     Region(Family<region::Command>),
     /// Add, drain and write off nodes
     Cluster(Family<cluster::Command>),
-    /// Join the lake's history to the homes' again
+    /// Give the lake more shards, or join its history to the homes' again
     Lake(Family<lake::Command>),
     /// Make and revoke tokens, and rotate the keys that sign them
     Token(Family<token::Command>),

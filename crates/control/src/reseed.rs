@@ -174,14 +174,6 @@ impl Control {
         }
     }
 
-    /// How many shards of the lake a group was founded for.
-    pub async fn shards_of(&self, group: GroupId) -> Result<u32> {
-        match self.mend(group, Mend::Shards).await? {
-            GroupReply::Mended(Mended::Shards(shards)) => Ok(shards),
-            other => unreachable!("{other:?} in reply to Shards"),
-        }
-    }
-
     pub async fn listed_route(&self, group: GroupId) -> Option<GroupRoute> {
         Some(self.layout_unless_waiting().await.ok()?.groups.remove(&group)?.route)
     }

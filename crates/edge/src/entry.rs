@@ -156,6 +156,10 @@ pub enum Item<'a> {
         at: Position,
         time: Timestamp,
     },
+    /// The lake has split its shards into so many.
+    SplitQueues {
+        shards: u32,
+    },
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

@@ -151,7 +151,7 @@ impl Replica {
 
     /// How many records and versions the group has ever had for the lake.
     fn shippable(&self) -> u64 {
-        let records: u64 = self.buffer.queues.iter().map(|queue| queue.end).sum();
+        let records: u64 = self.buffer.queues.iter().map(|queue| queue.end - queue.start).sum();
         records + self.state.versions.count() as u64
     }
 
@@ -212,6 +212,7 @@ impl Replica {
                     self.buffer.set_shards(shards);
                 }
             }
+            Item::SplitQueues { shards } => self.buffer.split(shards),
             Item::Confirmed { versions, queues } => {
                 self.state.confirmed_versions = self.state.confirmed_versions.max(versions);
                 (0..).zip(queues).for_each(|(queue, number)| self.buffer.confirm(queue, number));

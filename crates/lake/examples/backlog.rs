@@ -48,7 +48,7 @@ async fn pile_up(arguments: &Arguments) -> (Arc<InMemory>, Vec<Probe>) {
     for commit in 1..=commits {
         while waiting.iter().any(|records| records.is_empty()) {
             let record = traffic.write(clock.now());
-            waiting[record.db.shard(arguments.shards).0 as usize].push_back(record);
+            waiting[record.db.shard(arguments.shards).number as usize].push_back(record);
         }
         let records: Vec<_> = waiting.iter_mut().flat_map(|records| records.pop_front()).collect();
         let probe = records[commit as usize % records.len()].clone();

@@ -93,8 +93,7 @@ async fn write(
     let (end, mut waits, mut state) = (Instant::now() + TIME, Vec::new(), ShardHead::default());
     loop {
         sleep(REST.mul_f64(rand::random_range(0.9..1.1))).await;
-        let (began, id) =
-            (Instant::now(), ObjectId { born: Timestamp(1 << 50), nonce: rand::random() });
+        let (began, id) = (Instant::now(), ObjectId::new(Timestamp(1 << 50), rand::random()));
         let mut written = Written::default();
         written.fresh.file.id = id;
         let rewrite = state.fresh.get(FRESH_FILES - 1).map(|last| Rewrite {
@@ -120,7 +119,7 @@ async fn write(
         let committed = committed.await;
         waits.push(began.elapsed());
         let Ok(head) = committed else { return (waits.len() - 1, waits) };
-        state = head.shards[shard.0 as usize].clone();
+        state = head.shards[shard.number as usize].clone();
         assert_eq!(state.mark, Some(id));
     }
 }
@@ -133,8 +132,9 @@ async fn main() {
         store.put(&HEAD_PATH.into(), head.encode().into()).await.unwrap();
         store.set(like_s3);
         let (committer, before) = (grouped.then(|| start_committer(store.clone())), cpu());
-        let all = (0..writers)
-            .map(|shard| tokio::spawn(write(store.clone(), ShardId(shard), committer.clone())));
+        let all = (0..writers).map(|number| {
+            tokio::spawn(write(store.clone(), ShardId { number, of: writers }, committer.clone()))
+        });
         let results = futures::future::try_join_all(all).await.unwrap();
 
         let files: usize = results.iter().map(|result| result.0).sum();

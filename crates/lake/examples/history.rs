@@ -211,7 +211,7 @@ async fn analysts_reads(lake: &Lake) {
     let view = lake.view(None).await.unwrap();
     for attempt in ["cold", "again"] {
         let (began, mut rows) = (Instant::now(), 0);
-        for shard in (0..view.shards).map(ShardId) {
+        for shard in ShardId::all(view.shards) {
             let scan = Scan {
                 cut: view.cut,
                 shard,

@@ -49,7 +49,7 @@ async fn deliver(
         let mut shipments = BTreeMap::<usize, Shipment>::new();
         for record in records.drain(..) {
             let owners = ingesters.lock();
-            let owner = owners[record.db.shard(owners.len() as u32).0 as usize];
+            let owner = owners[record.db.shard(owners.len() as u32).number as usize];
             shipments.entry(owner).or_default().records.push(record);
         }
         let nodes = &nodes;

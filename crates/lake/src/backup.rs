@@ -1,12 +1,12 @@
 //! Whether a copy of the bucket has, undamaged, every object that its `head` leads to.
 
 use crate::files::{OpenFile, in_steps};
-use crate::manifest::{File, Head, Kind, STAMPS_IN_PAGE, shard_folder, version_path};
+use crate::manifest::{File, Head, Kind, SHARDS_FOLDER, STAMPS_IN_PAGE, version_path};
 use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Objects, Outcome};
 use futures::{StreamExt, stream};
 use object_store::{ObjectStore, path::Path};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 use tidewater_model::lineage::{ClusterId, Heard};
 use tidewater_model::{Code, Result, ShardId, SnapshotId, Version};
@@ -37,10 +37,12 @@ pub async fn check_copy(store: Arc<dyn ObjectStore>, depth: Depth) -> Result<Che
     };
     let mut copy = CheckedCopy { newest: head.heard(), ..CheckedCopy::default() };
     let mut others = stamp_pages(&head);
-    for shard in (0..head.shards.len() as u32).map(ShardId) {
+    let sizes = objects.list_as(SHARDS_FOLDER, |it| (it.location, it.size)).await?;
+    let sizes = FxHashMap::from_iter(sizes);
+    for shard in head.shard_ids() {
         let needed = needed_in_shard(objects, &head, shard).await;
         if let Some(needed) = copy.note(objects, needed)? {
-            copy.check_files(objects, shard, needed.files, depth).await?;
+            copy.check_files(objects, &sizes, shard, needed.files, depth).await?;
             others.extend(needed.manifests.iter().map(|id| id.path(Some(shard), Kind::Manifest)));
         }
     }
@@ -50,6 +52,11 @@ pub async fn check_copy(store: Arc<dyn ObjectStore>, depth: Depth) -> Result<Che
     }
     let read = async |path: Path| (objects.whole(&path).await.map(drop), path);
     copy.read_all(objects, others.into_iter().map(read)).await?;
+    // Several shards may name one object.
+    for paths in [&mut copy.missing, &mut copy.damaged] {
+        let mut seen = FxHashSet::default();
+        paths.retain(|path| seen.insert(path.clone()));
+    }
     Ok(copy)
 }
 
@@ -99,12 +106,12 @@ impl CheckedCopy {
     async fn check_files(
         &mut self,
         objects: &Objects,
+        sizes: &FxHashMap<Path, u64>,
         shard: ShardId,
         files: Vec<File>,
         depth: Depth,
     ) -> Outcome<()> {
-        let sizes = objects.list_as(&shard_folder(shard), |it| (it.location, it.size)).await?;
-        let (sizes, mut to_read) = (FxHashMap::from_iter(sizes), Vec::new());
+        let mut to_read = Vec::new();
         for file in files {
             let path = file.id.path(Some(shard), Kind::Parquet);
             match sizes.get(&path) {

@@ -25,6 +25,8 @@ const ENTRY_BYTES: usize = 256;
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum CacheKey {
     Object(Path),
+    /// A manifest, as its heirs see it.
+    Inherited(ObjectId),
     Apps(Option<ObjectId>),
     Footer(ObjectId),
     /// A column chunk, by its offset.
@@ -40,7 +42,7 @@ impl CacheKey {
         match self {
             Self::Object(path) => ObjectId::from_path(path),
             Self::Apps(id) => *id,
-            Self::Footer(id) | Self::Chunk(id, _) => Some(*id),
+            Self::Inherited(id) | Self::Footer(id) | Self::Chunk(id, _) => Some(*id),
             Self::Database(..) | Self::Numbered(..) => None,
         }
     }
@@ -159,7 +161,7 @@ mod tests {
     #[test]
     fn an_idle_entry_stays_for_as_long_as_its_object_had_lived() {
         let at = |minutes: u64| Timestamp(0).plus(Duration::from_secs(60 * minutes));
-        let key = |born, nonce| CacheKey::Footer(ObjectId { born: at(born), nonce });
+        let key = |born, nonce| CacheKey::Footer(ObjectId::new(at(born), nonce));
         let [old, young, busy] = [key(0, 1), key(100, 2), key(100, 3)];
         let cache = Cache::new(1 << 20);
         for key in [&old, &young, &busy] {

@@ -25,6 +25,7 @@ mod parts;
 pub mod protocol;
 mod read;
 mod reseed;
+mod reshard;
 mod routes;
 mod settings;
 mod write_off;

@@ -23,7 +23,7 @@ pub(crate) async fn needed_in_shard(
     head: &Head,
     shard: ShardId,
 ) -> Outcome<Needed> {
-    let state = &head.shards[shard.0 as usize];
+    let state = head.shard(shard)?;
     let manifest: Arc<ShardManifest> = objects.manifest(Some(shard), state.manifest).await?;
     let fresh = fresh_files(objects, head, shard, |_| true).await?;
     let mut files: Vec<_> = manifest.quiet.iter().chain(&fresh).map(|it| it.file.clone()).collect();

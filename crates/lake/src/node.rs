@@ -48,7 +48,7 @@ pub(crate) enum Call {
     /// Replies [`Word`](crate::canvass::Word).
     Word,
     /// Replies `Option<Bulletin>`.
-    Offer(Offer),
+    Offer(Box<Offer>),
     /// Replies `Result<()>`.
     Compact(ShardId, crate::compact::Phase),
 }
@@ -176,7 +176,7 @@ impl Lake {
                     let lake = self.clone();
                     self.spawn(async move { drop(lake.offer(lake.net.me(), held).await) });
                 }
-                Some(Input::Offer(call.responder, offer))
+                Some(Input::Offer(call.responder, *offer))
             }
             Call::Word => {
                 let heard = self.objects.latest().heard().max(*self.objects.heard.lock());
@@ -281,12 +281,12 @@ impl Lake {
 
     pub(crate) async fn offer(&self, to: NodeId, offer: Offer) -> Option<Arc<Bulletin>> {
         let time = *self.offer_time.lock();
-        self.net.call(to, Service::Lake, &Call::Offer(offer), time).await.ok().flatten()
+        self.net.call(to, Service::Lake, &Call::Offer(offer.into()), time).await.ok().flatten()
     }
 
     async fn load(&self, shard: ShardId) -> Outcome<Checkpoint> {
         let head = self.objects.newest().await?;
-        let cut = Cut::at(head.snapshot);
+        let (cut, mark) = (Cut::at(head.snapshot), head.shard(shard)?.mark);
         let target =
             Target { shard, lane: Lane::Log, cut, rows: Rows::Live, databases: ALL_DATABASES };
         let of = &target;
@@ -309,12 +309,7 @@ impl Lake {
         });
         let databases: Vec<_> = reading.await?;
         tracing::info!(%shard, databases = databases.len(), "ingesting a shard");
-        Ok(Checkpoint {
-            snapshot: head.snapshot,
-            mark: head.shards[shard.0 as usize].mark,
-            databases,
-            deleted,
-        })
+        Ok(Checkpoint { snapshot: head.snapshot, mark, databases, deleted })
     }
 
     async fn write(&self, shard: ShardId, id: ObjectId, records: Vec<Taken>) -> Outcome<Written> {

@@ -250,10 +250,13 @@ impl Objects {
     }
 
     async fn get_as<T: Stored>(&self, key: CacheKey, path: Path) -> Outcome<Arc<T>> {
+        let inherited = if let CacheKey::Inherited(id) = key { id.inherited } else { None };
         self.cache
             .get_or_load(key, async {
                 let (bytes, _) = self.whole(&path).await?;
-                let value = T::decode_checked(&bytes).map_err(|e| Fault::unreadable(&path, e))?;
+                let mut value =
+                    T::decode_checked(&bytes).map_err(|e| Fault::unreadable(&path, e))?;
+                inherited.into_iter().for_each(|to| value.inherit(to));
                 Ok((value, 4 * bytes.len()))
             })
             .await
@@ -266,6 +269,9 @@ impl Objects {
         id: Option<ObjectId>,
     ) -> Outcome<Arc<T>> {
         match id {
+            Some(id) if id.inherited.is_some() => {
+                self.get_as(CacheKey::Inherited(id), id.path(shard, Kind::Manifest)).await
+            }
             Some(id) => self.get(id.path(shard, Kind::Manifest)).await,
             None => Ok(Arc::default()),
         }

@@ -6,10 +6,13 @@
 //!
 //! An upgrade that commits while the lake is away has its parts in the buffer ahead of its record, which
 //! names them by their keys. Each one's receipt is stored beside the pins, and put into the record as it comes.
+//!
+//! The lake may be resharded before the record comes. So parts and pins always lie in the folders of
+//! the shards that it was founded with.
 
 use crate::Lake;
 use crate::files::encode_part;
-use crate::manifest::{Held, Kind, Lane, Mixed, ObjectId, Span, Stored, Tail};
+use crate::manifest::{Held, Inherited, Kind, Lane, Mixed, ObjectId, Span, Stored, Tail};
 use crate::objects::{Fault, Outcome};
 use crate::protocol::Written;
 use bytes::Bytes;
@@ -51,6 +54,15 @@ impl StoredPart {
     pub(crate) fn files_of(record: &Record) -> Option<Vec<Written>> {
         let parts = record.event.parts();
         parts.iter().map(|part| Some(Self::decode(part).ok()?.written(record))).collect()
+    }
+
+    /// The same, as the database's present `shard` names them.
+    pub(crate) fn files_in(shard: ShardId, founding_shards: u32, record: &Record) -> Vec<Written> {
+        let (mut files, first) =
+            (Self::files_of(record).unwrap_or_default(), record.db.shard(founding_shards));
+        let inherited = (first != shard).then_some(Inherited { folder: first.number, heirs: 1 });
+        files.iter_mut().for_each(|part| part.fresh.file.id.inherited = inherited);
+        files
     }
 
     fn written(self, record: &Record) -> Written {
@@ -115,7 +127,7 @@ impl Lake {
 
     /// A record that still lacks a receipt is not taken, and comes again.
     pub(crate) async fn fill_in_parts(&self, records: &mut [Record]) -> Outcome<()> {
-        let shards = self.objects.newest().await?.shards.len() as u32;
+        let shards = self.objects.newest().await?.founding_shards();
         for Record { db, lsn, event, .. } in records {
             for (key, place) in event.stand_ins() {
                 let path = receipt_path(db.shard(shards.max(1)), *db, *lsn, key);
@@ -137,7 +149,7 @@ impl Lake {
         if record.event.has_stand_ins() {
             return Ok(false);
         }
-        let shards = self.objects.newest().await?.shards.len() as u32;
+        let shards = self.objects.newest().await?.founding_shards();
         let shard = record.db.shard(shards.max(1));
         let parts = StoredPart::files_of(record).into_iter().flatten();
         let paths = parts.map(|part| part.fresh.file.id.path(Some(shard), Kind::Parquet));
@@ -151,7 +163,7 @@ impl Lake {
         else {
             return Err(Code::Unavailable.error("the lake can't take this part").into());
         };
-        let (shard, id, table) = (db.shard(head.shards.len() as u32), self.new_id(), first.table);
+        let (shard, id, table) = (db.shard(head.founding_shards()), self.new_id(), first.table);
         let pin = format!(
             "{}/{:016x}-{:016x}.{}-{}",
             pin_folder(shard),

@@ -1,4 +1,4 @@
-//! Refuses settings that disagree with what was fixed when the lake was made.
+//! Refuses settings that the lake has never had.
 
 use crate::Lake;
 use tidewater_model::{Code, Result};
@@ -8,14 +8,15 @@ impl Lake {
     pub async fn check_settings(&self) -> Result<()> {
         let head = self.objects.read_head().await.ok().flatten().map(|(head, _)| head);
         let head = head.filter(|head| head.check_cluster(self.net.cluster()).is_ok());
-        let made_with = head.map_or(0, |head| head.shards.len() as u32);
         let wanted = self.options.config.shards;
-        if made_with == 0 || made_with == wanted {
+        let Some(head) = head.filter(|head| head.shard_counts().all(|count| count != wanted))
+        else {
             return Ok(());
-        }
+        };
+        let shards = head.shard_count();
         Err(Code::BadRequest.error(format!(
-            "lake.shards is {wanted}, but this lake was made with {made_with}, and that can't \
-             change: set it back to {made_with}"
+            "lake.shards is {wanted}, but this lake has {shards}: set it back to {shards}. To get \
+             more, run `tidewater lake reshard`"
         )))
     }
 }

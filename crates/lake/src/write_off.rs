@@ -105,7 +105,7 @@ impl Lake {
             let found = self.newest_of(databases).await?;
             let (head, mut shipments) = (self.objects.latest(), BTreeMap::<_, Shipment>::new());
             for record in databases.iter().filter_map(|db| next(*db, found.get(db))) {
-                let shard = &head.shards[record.db.shard(head.shards.len() as u32).0 as usize];
+                let shard = &head.shards[record.db.shard(head.shard_count()).number as usize];
                 shipments.entry(shard.ingester).or_default().records.push(record);
             }
             if shipments.is_empty() {

@@ -59,10 +59,6 @@ id!(
     SnapshotId(u64)
 );
 id!(
-    /// A slice of the lake's databases, with one ingester.
-    ShardId(u32)
-);
-id!(
     /// A schema version of an app, from 1. A database with no app stays at zero.
     Version(u32)
 );
@@ -82,7 +78,60 @@ impl DbId {
     /// Part of the lake's stored format: changing it would strand every watermark.
     pub fn shard(self, shards: u32) -> ShardId {
         let mixed = self.0.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-        ShardId(((mixed * u64::from(shards)) >> 32) as u32)
+        ShardId { number: ((mixed * u64::from(shards)) >> 32) as u32, of: shards }
+    }
+}
+
+/// A slice of the lake's databases, with one ingester: one `of` so many equal ranges of their hashes.
+/// It means the same databases even after the lake has been resharded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+pub struct ShardId {
+    pub number: u32,
+    pub of: u32,
+}
+
+impl ShardId {
+    /// Every database.
+    pub const WHOLE: Self = Self { number: 0, of: 1 };
+
+    pub fn all(of: u32) -> impl Iterator<Item = Self> + Clone {
+        Self::WHOLE.among(of)
+    }
+
+    /// Those of so many shards that have any of this one's databases.
+    pub fn among(self, of: u32) -> impl Iterator<Item = Self> + Clone {
+        let [start, end] = [self.number, self.number + 1].map(|it| u64::from(it) * u64::from(of));
+        let numbers = start / u64::from(self.of)..end.div_ceil(self.of.into());
+        numbers.map(move |number| Self { number: number as u32, of })
+    }
+
+    pub fn holds(self, db: DbId) -> bool {
+        db.shard(self.of) == self
+    }
+
+    /// Its place in a list of all shards, unless that is of another number of them.
+    pub fn place_in<T>(self, shards: &[T]) -> Option<usize> {
+        (shards.len() == self.of as usize).then_some(self.number as usize)
+    }
+}
+
+/// It is stored as one integer, as the number alone was up to 0.3.1.
+impl From<ShardId> for u64 {
+    fn from(shard: ShardId) -> Self {
+        Self::from(shard.of) << 32 | Self::from(shard.number)
+    }
+}
+
+impl From<u64> for ShardId {
+    fn from(both: u64) -> Self {
+        Self { number: both as u32, of: (both >> 32) as u32 }
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.number.fmt(f)
     }
 }
 

@@ -91,7 +91,7 @@ pub enum Mended {
     Continuing(Vec<(DbId, Timestamp)>),
     Buffered(Buffered),
     Deleted(Vec<DbId>),
-    /// How many shards of the lake the group was founded for.
+    /// How many shards of the lake the group has a queue for.
     Shards(u32),
     Recovered(Vec<Recovered>),
     /// The time of the group's last entry that had a record, or zero if it may be an old copy.

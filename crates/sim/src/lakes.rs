@@ -3,18 +3,21 @@
 use crate::choices::ms;
 use crate::coverage::reached;
 use crate::store::Store;
-use crate::world::{Caller, Process, STORE, World};
+use crate::world::{Caller, OUTSIDE, Process, STORE, World};
 use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::manifest::Stored;
-use tidewater_lake::protocol::{Bulletin, HeadRead, Input, Node, Now, Output, TICK, Written};
+use tidewater_lake::protocol::{
+    Bulletin, HeadRead, Input, Node, Now, Offer, Output, TICK, Written,
+};
 use tidewater_model::NodeId;
 use tidewater_model::lineage::ClusterId;
 use tidewater_model::shipping::{Part, Receipt, Shipment};
 
 pub const CLUSTER: ClusterId = ClusterId(1);
 const CALL_TIMEOUT: Duration = ms(8000);
+const MOST_SHARDS: u32 = 16;
 const STORE_TIMEOUT: Duration = ms(2000);
 
 pub type Lake = Node<LakeCaller>;
@@ -71,6 +74,21 @@ impl World {
         } else {
             self.send(from, to, deliver);
         }
+    }
+
+    /// Asks once. It may be committed later, or never.
+    pub fn reshard(&mut self) {
+        let Some(head) = self.store.head() else { return };
+        let (to, shards) = (head.committer, head.shard_count() << self.rng.random_range(1..=2));
+        if shards > MOST_SHARDS {
+            return;
+        }
+        tracing::info!("asking for {shards} shards");
+        let caller = self.caller(OUTSIDE, to, CALL_TIMEOUT, |_, _| {});
+        let offer = Offer { reshard: Some(shards), ..Offer::default() };
+        self.send(OUTSIDE, to, move |world| {
+            world.step_lake(to, Input::Offer(LakeCaller::Writer(caller), offer));
+        });
     }
 
     /// A part that is stored may never be acknowledged.
@@ -143,7 +161,7 @@ impl World {
                 self.ask_store(
                     node,
                     move |store| store.load(shard),
-                    move |it| Input::Loaded(shard, it),
+                    move |it| Input::Loaded(shard, it.flatten()),
                 );
             }
             Output::Write { shard, id, records } => self.ask_store(

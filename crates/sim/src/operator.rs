@@ -269,6 +269,17 @@ pub async fn operate(sim: Sim) {
     }
 }
 
+/// Splits the lake's shards now and then, while the storm lasts.
+pub async fn reshard(sim: Sim) {
+    loop {
+        sim.sleep(sim.with(|world| world.plan.storm_time * world.plan.slowness / 3)).await;
+        if !sim.world().is_stormy {
+            return;
+        }
+        sim.with(World::reshard);
+    }
+}
+
 fn start_something(sim: &Sim) {
     let (db, target) = sim.with(|world| (world.some_database(), world.some_target()));
     let group = target.group;

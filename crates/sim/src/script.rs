@@ -12,6 +12,7 @@ use crate::world::{LONGEST_DELAY, World};
 use futures::future::join_all;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, NodeCall};
+use tidewater_model::mend::{Mend, Mended};
 use tidewater_model::{DbId, GroupId, NodeId, Version};
 
 const RECOVERY_TIME: Duration = ms(90_000);
@@ -34,6 +35,7 @@ pub async fn run(sim: &Sim) {
         recovers(sim, "a call was never answered", answered).await;
         recovers(sim, "a member can't lead", read_from_other_members(sim)).await;
         within(sim, LAG, "P8: the lake did not catch up in 30 s", lake_catches_up(sim)).await;
+        recovers(sim, "a group lacks a queue for some shard", queues_split(sim)).await;
     }
     sim.with(|world| world.history.check_against(&world.store.ledger));
     crate::endings::end(sim).await;
@@ -78,6 +80,9 @@ async fn storm(sim: &Sim) {
     sim.spawn(faults::inject);
     for _ in 0..plan.clients {
         sim.spawn(async |sim| Client::new(&sim).work().await);
+    }
+    if sim.chance(0.4) {
+        sim.spawn(operator::reshard);
     }
     let lasts = plan.storm_time * plan.slowness;
     match plan.story {
@@ -145,6 +150,17 @@ pub async fn recover_group(sim: &Sim, group: GroupId) {
         }
         tracing::debug!("group {group} is recovering: {status:?}");
         sim.sleep(ms(300)).await;
+    }
+}
+
+async fn queues_split(sim: &Sim) {
+    for group in groups(sim) {
+        while let Some(GroupReply::Mended(Mended::Shards(queues))) =
+            insist(sim, group, GroupCall::Mend(Mend::Shards)).await
+            && sim.with(|world| world.store.head().is_some_and(|it| it.shard_count() != queues))
+        {
+            sim.sleep(ms(300)).await;
+        }
     }
 }
 

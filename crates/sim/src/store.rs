@@ -2,7 +2,7 @@
 
 use crate::check::Ledger;
 use crate::coverage::reached;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 use tidewater_lake::StoredPart;
 use tidewater_lake::manifest::{Head, Mixed, ObjectId, Stored};
@@ -37,6 +37,10 @@ impl Store {
     pub fn edit_head(&mut self, edit: impl FnOnce(&mut Head)) {
         self.puts += 1;
         edit(Arc::make_mut(&mut self.head.as_mut().expect("the lake exists").head));
+    }
+
+    pub fn head(&self) -> Option<&Head> {
+        self.head.as_ref().map(|state| &*state.head)
     }
 
     pub fn read_head(&self) -> HeadRead {
@@ -96,6 +100,7 @@ impl Store {
             reached("lake: put of head lost a race");
             return None;
         }
+        self.check_shards(&commit.state.head);
         let (mut parts, files): (Vec<_>, Vec<_>) =
             added_files(&commit).into_iter().partition(|id| self.parts.contains_key(id));
         let added = files.into_iter().flat_map(|id| {
@@ -109,10 +114,21 @@ impl Store {
         Some(self.tag())
     }
 
-    pub fn load(&self, shard: ShardId) -> Checkpoint {
+    /// Readers look for a record only in its own shard.
+    fn check_shards(&self, head: &Head) {
+        for (shard, state) in head.shard_ids().zip(&head.shards) {
+            let added = state.fresh.iter().rev().take_while(|it| it.span.last == head.snapshot);
+            let mut records = added.filter_map(|mixed| self.files.get(&mixed.file.id)).flatten();
+            assert!(
+                records.all(|it| shard.holds(it.record.db)),
+                "P2: a record is in another's shard"
+            );
+        }
+    }
+
+    pub fn load(&self, shard: ShardId) -> Option<Checkpoint> {
         let head = &self.head.as_ref().expect("shards are loaded from a lake that exists").head;
-        let in_shard =
-            self.ledger.logs.iter().filter(|(db, _)| db.shard(head.shards.len() as u32) == shard);
+        let in_shard = self.ledger.logs.iter().filter(|(db, _)| shard.holds(**db));
         let ended = in_shard
             .clone()
             .filter(|(_, log)| log.records.last().is_some_and(|last| last.event == Event::Delete));
@@ -120,8 +136,8 @@ impl Store {
         let databases = in_shard.filter_map(|(&db, log)| {
             Some((db, log.records.last()?.link(), format!("db-{db}").into()))
         });
-        let mark = head.shards[shard.0 as usize].mark;
-        Checkpoint { snapshot: head.snapshot, mark, databases: databases.collect(), deleted }
+        let mark = head.shard(shard).ok()?.mark;
+        Some(Checkpoint { snapshot: head.snapshot, mark, databases: databases.collect(), deleted })
     }
 }
 
@@ -131,5 +147,8 @@ fn added_files(commit: &Commit) -> Vec<ObjectId> {
     let pages = commit.objects.iter().filter_map(|(_, bytes)| Vec::<Mixed>::decode(bytes).ok());
     let fresh = head.shards.iter().flat_map(|shard| shard.fresh.iter().cloned());
     let added = pages.flatten().chain(fresh).filter(|mixed| mixed.span.last == head.snapshot);
-    added.map(|mixed| mixed.file.id).collect()
+    // The heirs of a shard that this commit splits all name its files.
+    let mut shared = BTreeSet::new();
+    let ids = added.map(|mixed| mixed.file.id).filter(|id| id.heirs() == 1 || shared.insert(*id));
+    ids.map(|id| ObjectId { inherited: None, ..id }).collect()
 }

@@ -19,6 +19,7 @@ fn the_promises_hold_under_faults() {
         "clocks: all wrong together",
         "counter: copies_installed",
         "counter: copies_resumed",
+        "counter: dealt_shipments",
         "counter: large_upgrades put off",
         "counter: raft_steps behind_the_floor",
         "counter: raft_steps hung_disk",
@@ -43,6 +44,7 @@ fn the_promises_hold_under_faults() {
         "lake: a record looked up in its log",
         "lake: an old home's batch arrived after the new home's",
         "lake: committer taken over",
+        "lake: resharded",
         "move: A to B to A",
         "request: repeated with its key after a move",
         "statement: BUFFER_FULL",
@@ -89,6 +91,7 @@ mod planted {
         for bug in ["take-late-batch-twice", "take-stale-offer", "confirm-without-commit"] {
             is_caught(bug, &["P2"]);
         }
+        is_caught("take-a-parents-batch", &["P2"]);
     }
 
     #[test]

@@ -169,9 +169,9 @@ impl Catalog {
             let lake = reader.lake.clone();
             self.engine.on_own_threads(async move { lake.pick(&scan).await })
         };
-        let picks = stream::iter(0..shards).map(|shard| pick(scan(ShardId(shard))));
+        let picks = stream::iter(ShardId::all(shards)).map(|shard| pick(scan(shard)));
         let mut files: Vec<Picked> = picks.buffered(SHARDS_AT_ONCE).try_concat().await?;
-        let namesakes = reader.namesakes(&scan(ShardId(0)), shards).await?;
+        let namesakes = reader.namesakes(&scan(ShardId::WHOLE), shards).await?;
         files.retain(|file| file.keep.count_set_bits() > 0);
         match files.iter().all(|file| file.shredded) {
             true => Ok((files, namesakes)),

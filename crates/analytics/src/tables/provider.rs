@@ -233,7 +233,7 @@ impl LakeTable {
         scan: &Scan,
         names: &BTreeSet<String>,
     ) -> Result<Vec<Slice>, Error> {
-        let (lake, shards) = (&self.reader.lake, (0..self.view.shards).map(ShardId));
+        let (lake, shards) = (&self.reader.lake, ShardId::all(self.view.shards));
         let names: BTreeSet<_> = names.iter().map(|it| Namesakes::name_in(it)).collect();
         let names = &names;
         let searches = shards.flat_map(|shard| names.iter().map(move |name| (shard, name)));
@@ -264,7 +264,7 @@ impl LakeTable {
         let Bounds { after_snapshot, after_time, .. } = *bounds;
         Scan {
             cut: self.view.cut,
-            shard: ShardId(0),
+            shard: ShardId::WHOLE,
             app: self.app.version.app,
             table: self.table.id,
             rows: match self.kind {

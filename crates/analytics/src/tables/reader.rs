@@ -68,10 +68,11 @@ impl Reader {
         let checking = async {
             let of_shard = |shard| {
                 let lake = self.lake.clone();
-                let scan = Scan { shard: ShardId(shard), databases: ALL_DATABASES, ..scan.clone() };
+                let scan = Scan { shard, databases: ALL_DATABASES, ..scan.clone() };
                 AbortOnDropHandle::new(tokio::spawn(async move { lake.databases_in(&scan).await }))
             };
-            let shards = try_join_all((0..shards).map(of_shard)).await.map_err(|_| crashed())?;
+            let shards =
+                try_join_all(ShardId::all(shards).map(of_shard)).await.map_err(|_| crashed())?;
             let shards = shards.into_iter().collect::<Result<Vec<_>, _>>()?;
             Ok(Namesakes::among(shards.iter().flatten()))
         };

@@ -43,7 +43,7 @@ impl Slice {
                 ranges.into_iter().map(|databases| Self { shard, databases, rows }).collect(),
             )
         };
-        Ok(try_join_all((0..shards).map(ShardId).map(of_shard).collect::<Vec<_>>()).await?.concat())
+        Ok(try_join_all(ShardId::all(shards).map(of_shard).collect::<Vec<_>>()).await?.concat())
     }
 
     pub fn of(&self, scan: &Scan) -> Scan {

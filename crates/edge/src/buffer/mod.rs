@@ -7,6 +7,7 @@
 mod parts;
 mod room;
 mod segment;
+mod splits;
 
 pub use parts::{PendingPart, is_blank};
 pub use room::Room;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use tidewater_model::changes::Changes;
 use tidewater_model::record::Record;
 use tidewater_model::schema::Schema;
-use tidewater_model::{DbId, Timestamp};
+use tidewater_model::{DbId, ShardId, Timestamp};
 
 /// A schema takes about this many times its encoded size in memory.
 const DECODED_FACTOR: u64 = 8;
@@ -47,6 +48,11 @@ pub struct Queue {
     /// The number that the next record will get.
     pub end: u64,
     pub segments: VecDeque<Arc<Segment>>,
+    /// If it was split from another: its databases, and the number of its first record.
+    #[serde(default)]
+    shard: Option<ShardId>,
+    #[serde(default)]
+    pub start: u64,
     #[serde(skip)]
     fresh: VecDeque<Fresh>,
 }
@@ -98,7 +104,8 @@ impl Queue {
     pub fn up_to(&self, end: u64) -> Self {
         let count = end.saturating_sub(self.first_fresh()) as usize;
         let fresh = self.fresh.range(..count).cloned().collect();
-        Self { confirmed: self.confirmed.min(end), end, segments: self.segments.clone(), fresh }
+        let segments = self.segments.clone();
+        Self { confirmed: self.confirmed.min(end), end, segments, fresh, ..*self }
     }
 
     /// The queue as it will be once the records in memory are in files, which `write` makes.
@@ -196,10 +203,10 @@ impl Buffer {
 
     /// One database's records in memory, the newest first, with their numbers. It visits no others.
     pub fn newest_fresh_of(&self, db: DbId) -> impl Iterator<Item = (u64, &Record)> {
-        let queue = &self.queues[self.queue_of(db)];
         let mut next = self.usage.by_database.get(&db).and_then(|used| used.last);
         std::iter::from_fn(move || {
             let at = next?;
+            let queue = &self.queues[self.queue_with(db, at)];
             let fresh = &queue.fresh[at.checked_sub(queue.first_fresh())? as usize];
             next = fresh.previous;
             Some((at, &fresh.record))
@@ -219,10 +226,6 @@ impl Buffer {
 
     pub fn oldest(&self) -> Option<Timestamp> {
         self.queues.iter().filter_map(Queue::oldest).min()
-    }
-
-    pub fn queue_of(&self, db: DbId) -> usize {
-        db.shard(self.queues.len() as u32).0 as usize
     }
 
     pub fn push(&mut self, record: Record) {

@@ -55,7 +55,7 @@ impl Buffer {
     /// Blanks those of these parts that the lake has not confirmed.
     pub fn drop_parts(&mut self, parts: &[PendingPart]) {
         for &PendingPart { db, number, .. } in parts {
-            let index = self.queue_of(db);
+            let index = self.queue_with(db, number);
             let queue = &mut self.queues[index];
             if let Some(place) = number.checked_sub(queue.first_fresh()) {
                 let record = &mut queue.fresh[place as usize].record;

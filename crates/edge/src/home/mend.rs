@@ -43,7 +43,7 @@ impl Home<'_> {
             Mend::Continuing(lasts) => self.find_continuing(call, lasts.into_iter().collect()),
             Mend::Buffered => self.describe_buffer(call),
             Mend::Shards => {
-                self.report_mended(&call, Mended::Shards(self.replica.buffer.queues.len() as u32));
+                self.report_mended(&call, Mended::Shards(self.replica.buffer.shards()));
             }
             Mend::Compare(id, step) => self.compare(call, id, step),
             Mend::Mark => {

@@ -14,6 +14,7 @@ impl Home<'_> {
             return;
         }
         leader.shipper.log_confirmed(self.env, &mut leader.log, &mut leader.rifts);
+        leader.shipper.log_split(self.env, self.replica, &mut leader.log);
         let gathered = leader.shipper.gather_if_due(self.env, self.replica);
         self.ship(gathered);
         let is_trusted = self.is_trusted();

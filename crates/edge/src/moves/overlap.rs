@@ -49,11 +49,12 @@ impl Overlap {
         }
         let bringing = parcel.parts.iter().filter(|part| !part.records.is_empty());
         for db in bringing.map(|part| part.head.db).filter(|db| buffer.bytes_of(*db) > 0) {
-            let mut segments = buffer.queues[buffer.queue_of(db)].segments.iter();
+            let queues = buffer.queues_of(db).map(|queue| &buffer.queues[queue]);
+            let mut segments = queues.flat_map(|queue| queue.segments.iter().rev());
             match buffer.newest_fresh_of(db).find(|(_, record)| !is_blank(record)) {
                 Some((_, record)) => _ = found.known.insert(db, place(record)),
                 None => {
-                    let last = segments.rfind(|segment| segment.weight_of(db) > 0);
+                    let last = segments.find(|segment| segment.weight_of(db) > 0);
                     found.spooled.extend(last.map(|segment| (db, segment.clone())));
                 }
             }

@@ -109,8 +109,9 @@ impl Home<'_> {
 
     fn plan_records(&mut self, plan: &mut Plan) {
         let (db, buffer) = (plan.head.db, &self.replica.buffer);
-        let queue = &buffer.queues[buffer.queue_of(db)];
+        let end = buffer.queues[buffer.queue_of(db)].end;
         let leaving = self.leader.moves.leaving.get_mut(&db).expect("the database is leaving");
+        let queue = buffer.queue_from(db, leaving.records_from);
         let from = leaving.records_from.max(queue.confirmed);
         plan.records_from = Some(from);
         // Only this group would hear if those parts came to nothing. A later round takes the records.
@@ -118,7 +119,7 @@ impl Home<'_> {
             leaving.records = Records::InFlight { last: true };
             return;
         }
-        let mut next = if buffer.bytes_of(db) == 0 { queue.end } else { from };
+        let mut next = if buffer.bytes_of(db) == 0 { end } else { from };
         let full = plan.bytes + self.env.config.parcel_bytes;
         for segment in &queue.segments {
             if next < segment.end && plan.bytes < full {
@@ -127,16 +128,16 @@ impl Home<'_> {
                 (plan.bytes, next) = (plan.bytes + weight, segment.end);
             }
         }
-        if plan.bytes < full {
-            let mut fresh = buffer.fresh_of(db, next).into_iter().peekable();
+        if plan.bytes < full && next < queue.end {
+            let fresh = buffer.fresh_of(db, next).into_iter();
+            let mut fresh = fresh.take_while(|(number, _)| *number < queue.end).peekable();
             while let Some((_, record)) = fresh.next_if(|_| plan.bytes < full) {
                 plan.bytes += weight(record) as usize;
                 plan.fresh.push(record.clone());
             }
             next = fresh.next().map_or(queue.end, |(number, _)| number);
         }
-        (leaving.records_from, leaving.records) =
-            (next, Records::InFlight { last: next == queue.end });
+        (leaving.records_from, leaving.records) = (next, Records::InFlight { last: next == end });
     }
 
     /// Takes back a part that could not be read.

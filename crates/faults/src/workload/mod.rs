@@ -192,7 +192,7 @@ impl Workload {
     }
 
     fn run_clients<T>(&self, meanwhile: impl FnOnce(Instant) -> T) -> T {
-        let tasks: [fn(&Self, &mut StdRng); 14] = [
+        let tasks: [fn(&Self, &mut StdRng); 15] = [
             Self::read_the_past,
             Self::read_the_past,
             Self::read_the_past,
@@ -207,6 +207,7 @@ impl Workload {
             Self::drain_and_add,
             Self::reuse_a_name,
             Self::reuse_a_name,
+            Self::reshard,
         ];
         let with_tools: [fn(&Self, &mut StdRng); 4] = [
             Self::import_now_and_then,

@@ -1,5 +1,5 @@
 //! What operators and app teams do to a cluster while it serves: moves, releases, compaction,
-//! evacuations and drains.
+//! resharding, evacuations and drains.
 
 use super::Workload;
 use crate::app;
@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use std::sync::atomic::Ordering::SeqCst;
 
 const TIMEOUT_SECONDS: u64 = 20;
+const MOST_SHARDS: u64 = 32;
 
 impl Workload {
     pub(super) fn move_a_database(&self, rng: &mut StdRng) {
@@ -37,6 +38,20 @@ impl Workload {
     pub(super) fn compact(&self, rng: &mut StdRng) {
         self.rest(rng, 30_000);
         let _ = self.manage(rng, "/v1/lake/compact", json!({}));
+    }
+
+    /// Doubles the lake's shards, about twice in a run.
+    pub(super) fn reshard(&self, rng: &mut StdRng) {
+        self.rest(rng, self.load.seconds * 700);
+        if !self.goes_on() {
+            return;
+        }
+        let call = Call::Manage { path: "/v1/lake/reshard".into() };
+        let _ = self.ask_any(rng, TIMEOUT_SECONDS, call, |client| {
+            let now = client.get("/v1/lake")?["shards"].as_u64().unwrap_or_default();
+            let shards = if 2 * now <= MOST_SHARDS { 2 * now } else { now };
+            client.post("/v1/lake/reshard", json!({"shards": shards})).map(|_| Answer::Done)
+        });
     }
 
     pub(super) fn evacuate_and_reopen(&self, rng: &mut StdRng) {

@@ -47,7 +47,9 @@ impl Audited {
             ("POST", ["v1", "cluster", "vouch"]) => ("vouch", &[]),
             ("POST", ["v1", "tokens"]) => ("token", &[]),
             ("POST", ["v1", "tokens", "revoke"]) => ("revoke", &[]),
-            ("POST", ["v1", "lake", it @ ("query" | "write-off" | "reseed")]) => (*it, &[]),
+            ("POST", ["v1", "lake", it @ ("query" | "write-off" | "reseed" | "reshard")]) => {
+                (*it, &[])
+            }
             ("GET", ["iceberg", "v1", .., "namespaces", app, "tables", table]) => {
                 ("query", &[("app", app), ("table", table)])
             }

@@ -203,7 +203,6 @@ async fn reseed(
     let was_behind = was_behind || is_replacement;
     run.was_behind = was_behind;
     if was_behind {
-        run.check_shards(&groups, lake.shards(&head)).await?;
         run.check_no_clash(&stored, &fenced, &groups[1..]).await?;
     }
     if was_behind && !preview {
@@ -393,23 +392,6 @@ impl Reseeding {
         }
         Err(Code::OutcomeUnknown
             .error("groups keep falling out of step with the lake: run this again"))
-    }
-
-    /// A group of homes keeps for good the queues that it made when it registered, one for each shard.
-    async fn check_shards(&self, groups: &[(GroupRoute, GroupStatus)], shards: u32) -> Result<()> {
-        for (route, _) in
-            groups.iter().filter(|it| it.1.registered && it.0.group != GroupId::CATALOG)
-        {
-            let founded = self.control().shards_of(route.group).await?;
-            if founded != shards {
-                return Err(Code::BadRequest.error(format!(
-                    "the lake would have {shards} shards, but this cluster was made with {founded}, \
-                     and that can't change: set lake.shards back to {founded}, and restart the lake \
-                     nodes"
-                )));
-            }
-        }
-        Ok(())
     }
 
     /// A catalog that is older than the lake may lack groups whose disks are gone too.

@@ -43,7 +43,8 @@ impl Part {
 
 pub async fn print(store: &TestStore, changes: u64) {
     let mut parts = BTreeMap::<&str, Part>::new();
-    for (shard, state) in (0..).map(ShardId).zip(store.peek().await.unwrap().shards) {
+    let head = store.peek().await.unwrap();
+    for (shard, state) in head.shard_ids().zip(head.shards) {
         let Some(id) = state.manifest else { continue };
         let manifest = get(store, id.path(Some(shard), Kind::Manifest)).await;
         for (lane, mut files) in ShardManifest::decode(&manifest).unwrap().lanes {

@@ -86,7 +86,8 @@ impl LaneEdit {
                 if lane.bases.iter().any(inside) {
                     return None;
                 }
-                lane.runs.splice(start..start + old.len(), new.iter().cloned());
+                let new = new.iter().filter(|run| !run.files.is_empty());
+                lane.runs.splice(start..start + old.len(), new.cloned());
             }
             Self::Renew(renewed) => {
                 for (old, new) in renewed {
@@ -129,7 +130,7 @@ impl Lake {
     /// An id for an object that is about to be written.
     pub(crate) fn new_id(&self) -> ObjectId {
         let born = self.options.now().max(self.objects.latest().stamp().time);
-        ObjectId { born, nonce: rand::random() }
+        ObjectId::new(born, rand::random())
     }
 
     pub(crate) async fn manifest(
@@ -137,7 +138,7 @@ impl Lake {
         head: &Head,
         shard: ShardId,
     ) -> Outcome<Arc<ShardManifest>> {
-        self.objects.manifest(Some(shard), head.shards[shard.0 as usize].manifest).await
+        self.objects.manifest(Some(shard), head.shard(shard)?.manifest).await
     }
 
     /// A lane's files together with its archive's.
@@ -162,7 +163,7 @@ impl Lake {
         let _turn = jobs.edit.lock().await;
         for _ in 0..ATTEMPTS {
             let head = self.objects.newest().await?;
-            let (id, built_on) = (self.new_id(), head.shards[shard.0 as usize].manifest);
+            let (id, built_on) = (self.new_id(), head.shard(shard)?.manifest);
             let born = edit.new_files().iter().map(|new| new.born).fold(id.born, Timestamp::min);
             let revision = self.revise(&head, shard, &edit).await?.filter(|_| born >= head.fence);
             let Some(Revision { manifest, taken_to, new_archive, .. }) = revision else {
@@ -202,8 +203,8 @@ impl Lake {
                 continue;
             };
             self.objects.at_least(bulletin.snapshot).await?;
-            let committed =
-                bulletin.shards[rewrite.shard.0 as usize].manifest == Some(rewrite.manifest);
+            let manifest = bulletin.shard(rewrite.shard).and_then(|news| news.manifest);
+            let committed = manifest == Some(rewrite.manifest);
             let is_certain = attempt == 0 || planted("apply-an-edit-twice");
             return Ok((committed || !is_certain).then_some(committed));
         }
@@ -211,7 +212,7 @@ impl Lake {
     }
 
     async fn revise(&self, head: &Head, shard: ShardId, edit: &Edit) -> Outcome<Option<Revision>> {
-        let state = &head.shards[shard.0 as usize];
+        let state = head.shard(shard)?;
         let mut manifest = ShardManifest::clone(&*self.manifest(head, shard).await?);
         let deleted = self.compactor.jobs_of(shard).deleted.lock().clone();
         manifest.replaced.retain(|object| !deleted.contains(&object.id));
@@ -292,7 +293,8 @@ impl Revision {
         if (state.taken_to, quiet) != (edit.taken_from, edit.replaced_quiet) {
             return false;
         }
-        for (lane, run) in &edit.runs {
+        // An inherited file may have had no rows of this shard.
+        for (lane, run) in edit.runs.iter().filter(|(_, run)| !run.files.is_empty()) {
             self.manifest.lanes.entry(*lane).or_default().runs.push(run.clone());
         }
         (self.manifest.quiet, self.taken_to) = (edit.quiet.clone(), edit.taken_to);

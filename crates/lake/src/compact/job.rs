@@ -71,7 +71,9 @@ impl Job {
         let last = task.inputs().map(|run| run.span.last).max().unwrap_or_default();
         lake.compactor.pinned.lock().insert(key, last);
         lake.clone().spawn(async move {
-            if let Err(fault) = self.finish(task, &lake.compactor.long_mergers).await {
+            if let Err(fault) = self.finish(task, &lake.compactor.long_mergers).await
+                && lake.objects.latest().shard(key.0).is_ok()
+            {
                 tracing::warn!(shard = %key.0, lane = ?key.1, %fault, "compaction will try again");
                 tokio::time::sleep(5 * super::LOOK_TIME).await;
             }
@@ -89,7 +91,7 @@ impl Job {
         }
         let [before, after] = [&old, &new].map(|runs| runs.iter().map(Run::rows).sum::<u64>());
         // Only damage to a file without checksums can hide a row from the rewrite.
-        if before != after {
+        if before != after && !old.iter().any(Run::is_inherited) {
             let message = format!("a rewrite found {after} of {before} rows: a file is damaged");
             return Err(tidewater_model::Code::Unavailable.error(message).into());
         }

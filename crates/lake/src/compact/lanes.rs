@@ -111,6 +111,8 @@ impl Lake {
             era_bytes: self.options.file_bytes / 4,
             defaults: table.defaults.clone(),
             may_have_ended: match lane {
+                // This shard doesn't hear of what ends in the others that have rows there.
+                _ if files.bases.first().is_some_and(Run::is_inherited) => true,
                 Lane::Log | Lane::Created | Lane::Deleted => false,
                 Lane::Own => true,
                 Lane::Table(..) => {

@@ -116,7 +116,7 @@ impl Chore {
         let sweep =
             |files| SWEEP_TIME_A_FILE.mul_f64(files as f64).clamp(SWEEP_TIME.start, SWEEP_TIME.end);
         match self {
-            Self::SweepShard(shard) => sweep(head.shards[shard.0 as usize].totals.files),
+            Self::SweepShard(shard) => sweep(head.shard(shard).map_or(0, |it| it.totals.files)),
             Self::SweepShared => {
                 sweep((head.snapshot.0 - head.horizon.snapshot.0) / STAMPS_IN_PAGE)
             }
@@ -149,18 +149,20 @@ pub(crate) async fn run(lake: Lake) {
         }
         let Ok(head) = lake.objects.newest().await else { continue };
         let me = lake.net.me();
-        let mine = (0..).map(ShardId).zip(&head.shards).filter(|(_, shard)| shard.ingester == me);
+        let mine = head.shard_ids().zip(&head.shards).filter(|(_, shard)| shard.ingester == me);
         let shared =
             [Chore::Horizon, Chore::SweepShared].into_iter().filter(|_| head.committer == me);
         let mine = mine.flat_map(|(id, _)| Chore::of_shard(id));
         for chore in mine.chain(shared).chain([Chore::RecheckDamage]) {
             let due = due.entry(chore).or_insert(Some(Instant::now()));
             if due.take_if(|due| *due <= Instant::now()).is_some() {
-                let lake = lake.clone();
+                let (lake, shards) = (lake.clone(), head.shard_count());
                 running.spawn(async move {
                     let outcome =
                         lake.objects.planned(SnapshotId(0), |_| lake.perform(chore)).await;
-                    if let Err(fault) = &outcome {
+                    if let Err(fault) = &outcome
+                        && lake.objects.latest().shard_count() == shards
+                    {
                         tracing::warn!(?chore, %fault, "compaction will try again");
                     }
                     let rest =
@@ -185,7 +187,7 @@ impl Lake {
     async fn perform(&self, chore: Chore) -> Outcome<()> {
         let is_mine = |shard: ShardId| {
             !self.options.automatic
-                || self.objects.latest().shards[shard.0 as usize].ingester == self.net.me()
+                || self.objects.latest().shard(shard).is_ok_and(|it| it.ingester == self.net.me())
         };
         match chore {
             Chore::Shred(shard) => {
@@ -207,25 +209,34 @@ impl Lake {
         self.perform(Chore::RecheckDamage).await?;
         self.perform(Chore::Horizon).await?;
         let of_shard = async |shard| {
-            for chore in Chore::of_shard(ShardId(shard)) {
+            for chore in Chore::of_shard(shard) {
                 self.perform(chore).await?;
             }
             Outcome::Ok(())
         };
-        futures::future::try_join_all((0..shards).map(of_shard)).await?;
+        futures::future::try_join_all(ShardId::all(shards).map(of_shard)).await?;
         Ok(self.perform(Chore::SweepShared).await?)
     }
 
     /// Shreds all that is in the lake now, merges what can be merged and applies retention. Each
     /// shard's work is done by its own node.
     pub async fn compact(&self) -> Result<()> {
-        let shards = self.objects.newest().await?.shards.len() as u32;
+        loop {
+            let shards = self.objects.newest().await?.shard_count();
+            let outcome = self.compact_all(shards).await;
+            if outcome.is_ok() || self.objects.newest().await?.shard_count() == shards {
+                return outcome;
+            }
+        }
+    }
+
+    async fn compact_all(&self, shards: u32) -> Result<()> {
         // A committer that is being replaced holds up the shards too, and they say so.
         drop(self.move_horizon().await);
         let of_shard = async |shard: ShardId, phase| {
             let give_up = Instant::now() + COMPACT_RETRY_TIME;
             loop {
-                let owner = self.objects.newest().await?.shards[shard.0 as usize].ingester;
+                let owner = self.objects.newest().await?.shard(shard)?.ingester;
                 let call = Call::Compact(shard, phase);
                 match self.net.call(owner, Service::Lake, &call, COMPACT_TIMEOUT).await {
                     Ok(outcome) => return outcome,
@@ -240,7 +251,7 @@ impl Lake {
         };
         // No era settles until every shard has been shredded.
         for phase in [Phase::Shred, Phase::Lanes] {
-            let shards = (0..shards).map(|shard| of_shard(ShardId(shard), phase));
+            let shards = ShardId::all(shards).map(|shard| of_shard(shard, phase));
             let _: Vec<()> = futures::future::try_join_all(shards).await?;
         }
         Ok(())

@@ -18,7 +18,7 @@ fn time_of(snapshot: u64) -> Timestamp {
 }
 
 fn run(span: Span, rows: u64, growth: i64, born: Timestamp) -> Run {
-    let (id, tail) = (ObjectId { born, nonce: 0 }, Tail { bytes: 0, checksum: Some(0) });
+    let (id, tail) = (ObjectId::new(born, 0), Tail { bytes: 0, checksum: Some(0) });
     let file = File { id, rows, bytes: rows * ROW_BYTES, tail, ..File::default() };
     Run { span, files: vec![file], growth, ..Run::default() }
 }

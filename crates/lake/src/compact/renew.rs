@@ -5,7 +5,7 @@ use super::edit::LaneEdit;
 use super::job::Job;
 use crate::ALL_DATABASES;
 use crate::files::{FileWriter, OpenFile, Style};
-use crate::manifest::{File, Kind, ObjectId};
+use crate::manifest::{File, Inherited, Kind, ObjectId};
 use crate::objects::Outcome;
 
 impl Job {
@@ -15,7 +15,10 @@ impl Job {
             let open = OpenFile::open(objects, self.shard, &old, false).await?;
             let style = if open.is_packed() { Style::Packed } else { Style::Plain };
             let id = self.lake.new_id();
-            let id = ObjectId { born: id.born.plus(self.time), ..id };
+            // The copy of an inherited file has the other shards' rows too.
+            let inherited =
+                old.id.inherited.and(Some(Inherited { folder: self.shard.number, heirs: 1 }));
+            let id = ObjectId { born: id.born.plus(self.time), inherited, ..id };
             let mut writer =
                 FileWriter::new(id, open.schema(), style, self.lake.options.group_rows);
             for group in 0..open.group_rows().count() {

@@ -46,7 +46,7 @@ impl Lake {
 
         let now = self.options.now();
         let forced = quiet.iter().chain(&fresh).any(|mixed| mixed.span.first <= forced_to);
-        let due = fresh.len() >= DUE_FILES - shard.0 as usize % DUE_SPREAD
+        let due = fresh.len() >= DUE_FILES - shard.number as usize % DUE_SPREAD
             || fresh.iter().map(|mixed| mixed.raw_bytes).sum::<u64>() >= DUE_BYTES
             || fresh
                 .first()
@@ -69,7 +69,7 @@ impl Lake {
     }
 
     async fn oldest_fresh(&self, head: &Head, shard: ShardId) -> Outcome<Vec<Mixed>> {
-        let pages = &head.shards[shard.0 as usize].pages;
+        let pages = &head.shard(shard)?.pages;
         let mut files = 0;
         let first_left_out = pages.iter().find(|page| {
             files += page.totals.files as usize;
@@ -121,7 +121,7 @@ impl Lake {
         let apps = self.objects.apps(&head).await?;
         let runs = lanes.into_iter().map(|(lane, rows)| self.write_run(&apps, shard, lane, rows));
         let runs = futures::stream::iter(runs.collect::<Vec<_>>()).buffered(LANES_AT_ONCE);
-        let taken_from = head.shards[shard.0 as usize].taken_to;
+        let taken_from = head.shard(shard)?.taken_to;
         Ok(Shredded {
             taken_from,
             taken_to: fresh.last().map_or(taken_from, |mixed| mixed.span.last),

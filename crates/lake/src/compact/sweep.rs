@@ -3,6 +3,9 @@
 //! An orphan is an object that `head` doesn't lead to and that was born before its fence. The
 //! committer takes nothing that old, so no stalled writer can bring an orphan into a snapshot.
 //! The bucket may be shared, so only an object with exactly one of the lake's own names is deleted.
+//!
+//! No shard deletes an object that it inherited with others. That becomes an orphan once the last of
+//! them has replaced it, and its grace there is over.
 
 use crate::manifest::{
     APPS_FOLDER, Head, Kind, ObjectId, Replaced, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE,
@@ -33,7 +36,12 @@ impl Lake {
         let left: Vec<_> = due().filter(|object| !deleted.contains(&object.id)).copied().collect();
         // What is left of a listing that has gone is the sweep's.
         let listed = self.listed_in(shard, &left).await?;
-        let paths = listed.iter().chain(&left).map(|it| it.id.path(Some(shard), it.kind));
+        let is_its_own = |it: &&Replaced| it.id.heirs() == 1 || planted("delete-a-shared-file");
+        let paths = listed
+            .iter()
+            .chain(&left)
+            .filter(is_its_own)
+            .map(|it| it.id.path(Some(shard), it.kind));
         let kept = self.objects.delete(paths.collect()).await?;
         let gone = due().filter(|it| !kept.contains(&it.id.path(Some(shard), it.kind)));
         *jobs.deleted.lock() = Arc::new(gone.map(|object| object.id).collect());
@@ -81,15 +89,27 @@ impl Lake {
         let listed = self.objects.list(&shard_folder(shard)).await?;
         let pinned = self.pinned_parts(shard).await?;
         let head = self.objects.newest().await?;
-        let mut used = self.used_in_shard(&head, shard).await?;
-        let manifest = self.manifest(&head, shard).await?;
-        let graced = self.listed_in(shard, &manifest.replaced).await?;
-        used.extend(graced.iter().chain(&manifest.replaced).map(|object| object.id).chain(pinned));
-        self.objects.delete(orphans(&head, Some(shard), listed, &used)).await.map(drop)
+        let mut unused = orphans(&head, Some(shard), listed, &pinned.into_iter().collect());
+        for user in [shard].into_iter().chain(head.sharing_folder_of(shard)) {
+            if !unused.is_empty() {
+                unused = orphans(&head, Some(shard), unused, &self.kept_by(&head, user).await?);
+            }
+        }
+        self.objects.delete(unused).await.map(drop)
+    }
+
+    /// What a shard uses, or has replaced and is still in its grace.
+    async fn kept_by(&self, head: &Head, shard: ShardId) -> Outcome<FxHashSet<ObjectId>> {
+        let (now, mut kept) = (self.options.now(), self.used_in_shard(head, shard).await?);
+        let mut graced = self.manifest(head, shard).await?.replaced.clone();
+        graced.retain(|object| now < object.due);
+        let listed = self.listed_in(shard, &graced).await?;
+        kept.extend(listed.iter().chain(&graced).map(|object| object.id.object()));
+        Ok(kept)
     }
 
     async fn used_in_shard(&self, head: &Head, shard: ShardId) -> Outcome<FxHashSet<ObjectId>> {
-        Ok(needed_in_shard(&self.objects, head, shard).await?.ids().collect())
+        Ok(needed_in_shard(&self.objects, head, shard).await?.ids().map(ObjectId::object).collect())
     }
 
     async fn used_by_all_shards(&self, head: &Head) -> Outcome<FxHashSet<ObjectId>> {
@@ -129,9 +149,14 @@ impl Lake {
     async fn is_needed(&self, path: &Path) -> Outcome<bool> {
         let head = self.objects.newest().await?;
         let is_in = |folder: &str| path.prefix_matches(&folder.into());
-        let mut shards = (0..head.shards.len() as u32).map(ShardId);
-        let used = match shards.find(|shard| is_in(&shard_folder(*shard))) {
-            Some(shard) => self.used_in_shard(&head, shard).await?,
+        let used = match head.shard_ids().find(|shard| is_in(&shard_folder(*shard))) {
+            Some(shard) => {
+                let mut used = self.used_in_shard(&head, shard).await?;
+                for other in head.sharing_folder_of(shard) {
+                    used.extend(self.used_in_shard(&head, other).await?);
+                }
+                used
+            }
             None if is_in(SHARED_FOLDER) => self.used_by_all_shards(&head).await?,
             None if is_in(STAMP_FOLDER) => return Ok(!is_expired_stamp_page(&head, path)),
             None => return Ok(is_in(APPS_FOLDER)),

@@ -1,6 +1,7 @@
 //! Where objects go, and how those other than Parquet files are framed.
 
 use super::{AppIndex, Directory, Head, LaneFiles, Mixed, STAMPS_IN_PAGE, ShardManifest, Stamp};
+use super::{Heritage, Inherited};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -21,6 +22,9 @@ pub const STAMP_FOLDER: &str = "stamps";
 pub struct ObjectId {
     pub born: Timestamp,
     pub nonce: u64,
+    /// Of such a file's rows, only those of the shard that names it count.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inherited: Option<Inherited>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,9 +36,21 @@ pub enum Kind {
 }
 
 impl ObjectId {
-    /// `shard` is `None` for an object of the whole lake.
+    pub fn new(born: Timestamp, nonce: u64) -> Self {
+        Self { born, nonce, ..Self::default() }
+    }
+
+    /// What is the same whichever shard names it, and what its path gives back.
+    pub fn object(self) -> Self {
+        Self::new(self.born, self.nonce)
+    }
+
+    /// `shard` is the one that names it, or `None` for an object of the whole lake.
     pub fn path(self, shard: Option<ShardId>, kind: Kind) -> Path {
-        let folder = shard.map_or(SHARED_FOLDER.into(), shard_folder);
+        let folder = match self.inherited {
+            Some(Inherited { folder, .. }) => format!("{SHARDS_FOLDER}/{folder}"),
+            None => shard.map_or(SHARED_FOLDER.into(), shard_folder),
+        };
         let ending = match kind {
             Kind::Parquet => "parquet",
             Kind::Manifest | Kind::Listing => "manifest",
@@ -45,7 +61,7 @@ impl ObjectId {
     pub fn from_path(path: &Path) -> Option<Self> {
         let (born, nonce) = path.filename()?.split_once('.')?.0.split_once('-')?;
         let hex = |text| u64::from_str_radix(text, 16).ok();
-        Some(Self { born: Timestamp(hex(born)? as i64), nonce: hex(nonce)? })
+        Some(Self::new(Timestamp(hex(born)? as i64), hex(nonce)?))
     }
 }
 
@@ -85,6 +101,9 @@ pub trait Stored: Serialize + DeserializeOwned + Send + Sync + 'static {
     fn decode_checked(framed: &[u8]) -> Result<Self, String> {
         Self::FORMAT.decode(framed).map_err(|error| error.to_string())
     }
+
+    /// Makes a shard's manifest that of an heir.
+    fn inherit(&mut self, _: Inherited) {}
 }
 
 /// A [`Stored`] object without its checksum, if that is right.
@@ -93,18 +112,22 @@ pub(crate) fn checked(bytes: &[u8]) -> Result<&[u8], &'static str> {
 }
 
 macro_rules! formats {
-    ($($object:ty => $format:ident),*) => {
+    ($($object:ty => $format:ident $(+ $heritage:ident)?),*) => {
         $(impl Stored for $object {
             const FORMAT: Format = stored::$format;
+
+            $(fn inherit(&mut self, to: Inherited) {
+                $heritage::pass_on(self, to);
+            })?
         })*
     };
 }
 
 formats!(
     Head => HEAD,
-    ShardManifest => SHARD,
-    LaneFiles => ARCHIVE,
-    Vec<Mixed> => FRESH_PAGE,
+    ShardManifest => SHARD + Heritage,
+    LaneFiles => ARCHIVE + Heritage,
+    Vec<Mixed> => FRESH_PAGE + Heritage,
     Vec<Stamp> => STAMPS,
     Directory => DIRECTORY,
     AppIndex => APP_INDEX,
@@ -131,8 +154,8 @@ mod tests {
 
     #[test]
     fn a_path_gives_back_its_id() {
-        let id = ObjectId { born: Timestamp(1_800_000_000_000_000), nonce: u64::MAX };
-        assert_eq!(ObjectId::from_path(&id.path(Some(ShardId(3)), Kind::Parquet)), Some(id));
+        let id = ObjectId::new(Timestamp(1_800_000_000_000_000), u64::MAX);
+        assert_eq!(ObjectId::from_path(&id.path(Some(ShardId::WHOLE), Kind::Parquet)), Some(id));
     }
 
     #[test]

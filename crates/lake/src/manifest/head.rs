@@ -1,6 +1,6 @@
 //! `head`: the newest snapshot, swapped whole by one conditional put.
 
-use super::{Lineage, Mixed, ObjectId, Span};
+use super::{Lineage, Mixed, ObjectId, Span, Split};
 use crate::Horizon;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -26,6 +26,9 @@ pub struct Head {
     /// Records up to this time may be those of 0.3.1 or earlier. Zero in a lake that had none.
     #[serde(default = "not_yet")]
     pub updated_at: Timestamp,
+    /// Each resharding, oldest first.
+    #[serde(default)]
+    pub splits: Vec<Split>,
 }
 
 fn not_yet() -> Timestamp {

@@ -6,6 +6,7 @@
 mod apps;
 mod format;
 mod head;
+mod heirs;
 mod lineage;
 mod shard;
 
@@ -17,6 +18,7 @@ pub use format::{
 };
 pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Totals};
+pub use heirs::{Heritage, Inherited, MOST_SHARDS, Split};
 pub use lineage::Lineage;
 pub use shard::{
     Archive, Defaults, File, Lane, LaneFiles, Mixed, Replaced, Run, ShardManifest, Span, Tail,

@@ -66,7 +66,7 @@ impl File {
     }
 
     pub fn totals(&self) -> Totals {
-        Totals { files: 1, bytes: self.bytes, base_bytes: 0 }
+        Totals { files: 1, bytes: self.bytes / self.id.heirs(), base_bytes: 0 }
     }
 }
 
@@ -159,12 +159,17 @@ impl Defaults {
 }
 
 impl Run {
+    /// Whether its files have other shards' rows too, so that its own size is only a guess.
+    pub fn is_inherited(&self) -> bool {
+        self.files.iter().any(|file| file.id.inherited.is_some())
+    }
+
     pub fn rows(&self) -> u64 {
-        self.files.iter().map(|file| file.rows).sum()
+        self.files.iter().map(|file| file.rows.div_ceil(file.id.heirs())).sum()
     }
 
     pub fn bytes(&self) -> u64 {
-        self.files.iter().map(|file| file.bytes).sum()
+        self.files.iter().map(|file| file.totals().bytes).sum()
     }
 }
 

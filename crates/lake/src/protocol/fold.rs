@@ -18,7 +18,7 @@ use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{AppId, GroupId, NodeId, ShardId, SnapshotId, TableId, Timestamp};
+use tidewater_model::{AppId, GroupId, NodeId, SnapshotId, TableId, Timestamp};
 
 /// How long a writer has from naming an object to committing it.
 pub const WRITER_TIME: Duration = Duration::from_secs(10 * 60);
@@ -34,6 +34,8 @@ pub struct Draft {
     apps: Arc<Apps>,
     stamp: Stamp,
     objects: Vec<(Path, Bytes)>,
+    /// These come last, so that the same commit's batches and rewrites still fit.
+    reshards: Vec<u32>,
 }
 
 impl Draft {
@@ -48,7 +50,8 @@ impl Draft {
         }
         head.snapshot = head.snapshot.next();
         head.fence = head.fence.max(stamp.time.minus(WRITER_TIME));
-        Self { head, previous: previous.clone(), apps: previous.apps.clone(), stamp, objects }
+        let (apps, reshards) = (previous.apps.clone(), Vec::new());
+        Self { head, previous: previous.clone(), apps, stamp, objects, reshards }
     }
 
     /// Names the lake's cluster if it has none, and gives a new lake its shards.
@@ -121,6 +124,7 @@ impl Draft {
         offer.noted.iter().for_each(|noted| self.add_held(*noted));
         offer.groups.iter().for_each(|(group, news)| self.add_news(*group, *news));
         offer.rewrite.iter().for_each(|rewrite| self.add_rewrite(rewrite));
+        self.reshards.extend(offer.reshard);
         if let Some(offered) = offer.horizon {
             let horizon = &mut self.head.horizon;
             horizon.snapshot = horizon.snapshot.max(offered.snapshot);
@@ -130,16 +134,17 @@ impl Draft {
 
     /// The new state, and the objects that must be stored before its `head` is.
     pub fn finish(mut self, rng: &mut impl Rng) -> (State, Vec<(Path, Bytes)>) {
-        let mut new_id = || ObjectId { born: self.stamp.time, nonce: rng.random() };
-        for (number, shard) in (0..).zip(&mut self.head.shards) {
+        let mut new_id = || ObjectId::new(self.stamp.time, rng.random());
+        for (owner, shard) in self.head.shard_ids().zip(&mut self.head.shards) {
             if shard.fresh.len() >= FRESH_IN_PAGE {
                 let (id, fresh) = (new_id(), std::mem::take(&mut shard.fresh));
                 let span = fresh.iter().map(|mixed| mixed.span).fold(fresh[0].span, Span::join);
                 let totals = fresh.iter().map(|mixed| mixed.file.totals()).sum();
                 shard.pages.push(FreshPage { id, span, totals });
-                self.objects.push((id.path(Some(ShardId(number)), Kind::Manifest), fresh.encode()));
+                self.objects.push((id.path(Some(owner), Kind::Manifest), fresh.encode()));
             }
         }
+        self.reshards.iter().for_each(|shards| self.head.split(*shards));
         if !Arc::ptr_eq(&self.apps, &self.previous.apps) {
             for (app, index) in &mut Arc::make_mut(&mut self.apps).0 {
                 if self.previous.apps.0.get(app).is_none_or(|old| !Arc::ptr_eq(old, index)) {
@@ -201,7 +206,10 @@ impl Draft {
 
     fn add_batch(&mut self, batch: &Batch) {
         let (snapshot, fence) = (self.head.snapshot, self.head.fence);
-        let Some(shard) = self.head.shards.get_mut(batch.shard.0 as usize) else { return };
+        let place = batch.shard.place_in(&self.head.shards);
+        let by_number = || planted("take-a-parents-batch").then_some(batch.shard.number as usize);
+        let Some(place) = place.or_else(by_number) else { return };
+        let shard = &mut self.head.shards[place];
         let id = batch.written.fresh.file.id;
         let stale = shard.mark != batch.built_on && !planted("take-stale-offer");
         if stale || (id.born < fence && !planted("ignore-the-fence")) {
@@ -261,7 +269,8 @@ impl Draft {
 
     fn add_rewrite(&mut self, rewrite: &Rewrite) {
         let fence = self.head.fence;
-        let Some(shard) = self.head.shards.get_mut(rewrite.shard.0 as usize) else { return };
+        let Some(place) = rewrite.shard.place_in(&self.head.shards) else { return };
+        let shard = &mut self.head.shards[place];
         if shard.manifest != rewrite.built_on || rewrite.born < fence {
             return;
         }

@@ -120,7 +120,8 @@ impl<Caller> Ingester<Caller> {
     /// Drops the shards that are no longer this node's or have moved on, and loads those it lacks.
     fn follow_bulletin(&mut self, out: &mut Vec<Output<Caller>>) {
         let Some(bulletin) = &self.bulletin else { return };
-        for (id, news) in (0..).map(ShardId).zip(&bulletin.shards) {
+        self.shards.retain(|id, _| bulletin.shard(*id).is_some());
+        for (id, news) in ShardId::all(bulletin.shards.len() as u32).zip(&bulletin.shards) {
             if let Some(Some(shard)) = self.shards.get(&id) {
                 let moved_on = shard.snapshot <= bulletin.snapshot && shard.mark != news.mark;
                 if moved_on || news.ingester != self.me {
@@ -165,7 +166,7 @@ impl<Caller> Ingester<Caller> {
                 shipments.push(next);
             }
             self.queued_bytes -= bytes;
-            let new_id = || ObjectId { born: now.wall.max(bulletin.time), nonce: rng.random() };
+            let new_id = || ObjectId::new(now.wall.max(bulletin.time), rng.random());
             round.fill(shipments, bulletin, &self.shards, new_id, out);
         }
         self.round = Some(round);

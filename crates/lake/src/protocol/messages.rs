@@ -37,6 +37,9 @@ pub struct Offer {
     pub horizon: Option<Horizon>,
     /// What a reader has found in rows that are in the lake already.
     pub noted: Vec<(AppId, TableId, Held, Since)>,
+    /// How many shards there are to be.
+    #[serde(default)]
+    pub reshard: Option<u32>,
 }
 
 impl Offer {
@@ -47,6 +50,7 @@ impl Offer {
             && self.rewrite.is_none()
             && self.horizon.is_none()
             && self.noted.is_empty()
+            && self.reshard.is_none()
     }
 }
 
@@ -92,6 +96,8 @@ pub struct Bulletin {
     /// The furthest that any group's history has been called complete.
     pub complete_to: Timestamp,
     pub lineage: Option<Arc<Lineage>>,
+    #[serde(default)]
+    pub founding_shards: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -125,7 +131,13 @@ impl Bulletin {
             versions: apps.0.keys().map(|app| (*app, apps.newest(*app))).collect(),
             complete_to: vouched.fold(head.stamp().complete_to, Timestamp::max),
             lineage: head.lineage.clone(),
+            founding_shards: head.founding_shards(),
         }
+    }
+
+    /// `None` if it has been split.
+    pub fn shard(&self, id: ShardId) -> Option<&ShardNews> {
+        Some(&self.shards[id.place_in(&self.shards)?])
     }
 }
 

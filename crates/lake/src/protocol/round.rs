@@ -114,8 +114,9 @@ impl<Caller> Round<Caller> {
             let advanced = last_of_each.map(|t| (t.record.db, (t.record.link(), t.name.clone())));
             let deletes = taken.iter().filter(|t| t.record.event == Event::Delete);
             let (advanced, deleted) = (advanced.collect(), deletes.map(|t| t.record.db).collect());
-            let parts =
-                taken.iter().flat_map(|t| StoredPart::files_of(&t.record)).flatten().collect();
+            let parts_of =
+                |t: &Taken| StoredPart::files_in(id, bulletin.founding_shards, &t.record);
+            let parts = taken.iter().flat_map(parts_of).collect();
             let links = taken.iter().map(|t| (t.record.db, t.record.link())).collect();
             let built_on = shard.mark;
             let flush = Flush { id: new_id(), built_on, advanced, taken: links, deleted, parts };
@@ -168,7 +169,7 @@ impl<Caller> Round<Caller> {
     ) {
         let mut taken = BTreeMap::new();
         for (id, flush) in self.flushes {
-            let committed = bulletin.shards[id.0 as usize].mark == Some(flush.id);
+            let committed = bulletin.shard(id).is_some_and(|news| news.mark == Some(flush.id));
             if let Some(Some(shard)) = shards.get_mut(&id)
                 && (committed || planted("confirm-without-commit"))
             {
@@ -287,7 +288,7 @@ fn take(
 impl Bulletin {
     pub(super) fn shard_of(&self, db: DbId) -> (ShardId, &ShardNews) {
         let shard = db.shard(self.shards.len() as u32);
-        (shard, &self.shards[shard.0 as usize])
+        (shard, &self.shards[shard.number as usize])
     }
 
     pub(super) fn rift(&self, sender: Option<&Sender>) -> Option<Rift> {

@@ -21,7 +21,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewater_model::planted::planted;
 use tidewater_model::record::Event;
 use tidewater_model::{
-    AppId, DbId, GroupId, Lsn, Moment, Result, ShardId, SnapshotId, TableId, Timestamp, Version,
+    AppId, DbId, GroupId, Lsn, Moment, Result, SnapshotId, TableId, Timestamp, Version,
 };
 
 pub(crate) type RowStream = BoxStream<'static, Result<Vec<StoredRow>>>;
@@ -122,7 +122,7 @@ impl Lake {
     ) -> Result<BTreeMap<DbId, Database>> {
         let (head, mut found) = (self.objects.newest().await?, BTreeMap::new());
         let cut = Cut::at(head.snapshot);
-        for shard in (0..head.shards.len() as u32).map(ShardId) {
+        for shard in head.shard_ids() {
             let (lane, rows, databases) = (Lane::Log, Rows::Live, ALL_DATABASES);
             let target = Target { shard, lane, cut, rows, databases };
             let want = Want::new(target, &Envelope::ALL, Values::Encoded);

@@ -1,6 +1,7 @@
 //! Reading the lake. Answers depend on the cut alone, never on which files hold it today.
 
 pub(crate) mod database;
+mod heirs;
 pub(crate) mod merge;
 mod newest;
 mod old_text;

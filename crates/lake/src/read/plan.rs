@@ -25,6 +25,8 @@ pub(crate) struct Source {
     pub files: Vec<File>,
     pub span: Span,
     pub form: Form,
+    /// If the target's shard has been split, the part of it whose rows count.
+    pub heir: Option<ShardId>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -41,11 +43,11 @@ pub(crate) enum Form {
 impl Source {
     pub fn run(run: &Run) -> Self {
         let form = Form::Run(run.defaults.clone());
-        Self { files: run.files.clone(), span: run.span, form }
+        Self { files: run.files.clone(), span: run.span, form, heir: None }
     }
 
     pub fn mixed(mixed: &Mixed, form: Form) -> Self {
-        Self { files: vec![mixed.file.clone()], span: mixed.span, form }
+        Self { files: vec![mixed.file.clone()], span: mixed.span, form, heir: None }
     }
 
     /// One for each fresh file, but parts are read one after another, so memory doesn't grow with them.
@@ -54,6 +56,7 @@ impl Source {
             files: run.iter().map(|mixed| mixed.file.clone()).collect(),
             span: run[0].span,
             form: if run[0].is_part() { Form::Parts } else { Form::Fresh },
+            heir: None,
         })
     }
 }
@@ -107,11 +110,22 @@ impl Target {
 
     pub async fn plan(&self, objects: &Objects, head: &Head) -> Outcome<Vec<Source>> {
         head.horizon.check(self.cut)?;
-        let shard = head.shards.get(self.shard.0 as usize);
-        let Some(shard) = shard.filter(|_| self.cut.snapshot <= head.snapshot) else {
+        if head.shards.is_empty() || self.cut.snapshot > head.snapshot {
             let message = format!("shard {} has no snapshot {}", self.shard, self.cut.snapshot);
             return Err(Code::NotYet.error(message).into());
-        };
+        }
+        match self.shard.of == head.shard_count() {
+            true => self.plan_in_shard(objects, head).await,
+            false => self.plan_in_heirs(objects, head).await,
+        }
+    }
+
+    pub(super) async fn plan_in_shard(
+        &self,
+        objects: &Objects,
+        head: &Head,
+    ) -> Outcome<Vec<Source>> {
+        let shard = head.shard(self.shard)?;
         let (manifest, fresh) = futures::try_join!(
             objects.manifest::<ShardManifest>(Some(self.shard), shard.manifest),
             fresh_files(objects, head, self.shard, |span| self.needs(span)),
@@ -173,7 +187,7 @@ pub(crate) async fn fresh_files(
     id: ShardId,
     mut wanted: impl FnMut(Span) -> bool,
 ) -> Outcome<Vec<Mixed>> {
-    let shard = &head.shards[id.0 as usize];
+    let shard = head.shard(id)?;
     let pages = shard.pages.iter().filter(|page| wanted(page.span));
     let pages: Vec<_> = pages.map(|page| objects.manifest(Some(id), Some(page.id))).collect();
     let pages: Vec<Arc<Vec<Mixed>>> =

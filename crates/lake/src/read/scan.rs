@@ -288,6 +288,8 @@ async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<P
     }
     let mut picked = Vec::new();
     for (source, file) in &files {
+        // Two heirs of the shard may name one file.
+        let Some(mut keep) = kept.remove(&file.id.nonce) else { continue };
         let open = OpenFile::open(objects, shard, file, true).await?;
         let (shredded, defaults) = match &source.form {
             Form::Run(defaults) => (!open.is_packed(), defaults.clone()),
@@ -297,13 +299,14 @@ async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<P
             shard,
             path: file.id.path(Some(shard), Kind::Parquet),
             bytes: file.bytes,
-            keep: kept.get_mut(&file.id.nonce).expect("a file of the plan").finish(),
+            keep: keep.finish(),
             row_groups: open.group_rows().collect(),
             shredded,
             source: Source {
                 files: vec![File::clone(file)],
                 span: source.span,
                 form: source.form.clone(),
+                heir: None,
             },
             defaults,
         });

@@ -18,7 +18,7 @@ use futures::{StreamExt, TryStreamExt};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
-use tidewater_model::{AppId, ColumnId, TableId};
+use tidewater_model::{AppId, ColumnId, DbId, TableId};
 
 /// How many of a source's row groups are fetched at a time.
 const READ_AHEAD: usize = 3;
@@ -122,6 +122,8 @@ pub(crate) struct SourceReader {
     source: Source,
     /// The defaults that the files lack.
     defaults: Vec<AddedDefault>,
+    /// Whether the files have rows of other shards.
+    filters_shard: bool,
 }
 
 impl SourceReader {
@@ -139,7 +141,9 @@ impl SourceReader {
                 .collect(),
             Values::Encoded => Vec::new(),
         };
-        Self { want, schema, source, defaults }
+        let filters_shard = source.files.iter().any(|file| file.id.inherited.is_some())
+            && !planted("read-a-siblings-rows");
+        Self { want, schema, source, defaults, filters_shard }
     }
 
     fn is_mixed(&self) -> bool {
@@ -323,14 +327,19 @@ impl SourceReader {
 
     /// `None` if all are.
     fn wanted_rows(&self, batch: &RecordBatch) -> Option<BooleanBuffer> {
-        let Target { lane, cut, rows, .. } = &self.want.target;
+        let Target { shard, lane, cut, rows, .. } = &self.want.target;
         let (after_snapshot, after_time) = rows.bounds();
         let between = |values: &[i64], after: i64, to: i64| {
             BooleanBuffer::collect_bool(values.len(), |row| {
                 after < values[row] && values[row] <= to
             })
         };
+        let counts = |db| shard.holds(db) && self.source.heir.is_none_or(|heir| heir.holds(db));
         let masks = [
+            self.filters_shard.then(|| {
+                let databases = batch.databases();
+                BooleanBuffer::collect_bool(databases.len(), |row| counts(DbId(databases[row])))
+            }),
             self.filters_lane().then(|| batch.lanes().map(|of| of == *lane).collect()),
             self.want.own_table.map(|table| batch.tables().iter().map(|t| *t == table.0).collect()),
             self.want.rowids.as_ref().map(|wanted| {

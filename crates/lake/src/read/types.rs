@@ -275,4 +275,6 @@ pub struct Status {
     pub damaged: Vec<String>,
     /// Why this node's last write to the store failed, if it did so within the last minute.
     pub write_error: Option<String>,
+    #[serde(default)]
+    pub shards: u32,
 }

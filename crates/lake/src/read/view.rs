@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{
-    AppId, Code, Error, GroupId, Moment, Result, ShardId, SnapshotId, Timestamp, Version,
+    AppId, Code, Error, GroupId, Moment, Result, SnapshotId, Timestamp, Version,
 };
 use tokio::time::Instant;
 
@@ -57,7 +57,7 @@ impl Lake {
         Ok(View {
             cut: Cut { snapshot, time: Some(time), lsn: None },
             time,
-            shards: head.shards.len() as u32,
+            shards: head.shards_at(snapshot),
         })
     }
 
@@ -135,7 +135,7 @@ impl Lake {
 
     /// It never falls from one `head` to the next.
     pub(crate) async fn shredded_snapshot(&self, head: &Head) -> Outcome<SnapshotId> {
-        let manifests = (0..).map(ShardId).zip(&head.shards);
+        let manifests = head.shard_ids().zip(&head.shards);
         let manifests =
             manifests.map(|(id, shard)| self.objects.manifest(Some(id), shard.manifest));
         let manifests: Vec<Arc<ShardManifest>> = futures::future::try_join_all(manifests).await?;
@@ -236,6 +236,7 @@ impl Lake {
             slowest_group: slowest.map(|(_, group)| group),
             damaged: self.objects.damage.all().into_keys().map(String::from).collect(),
             write_error: self.objects.put_error(),
+            shards: head.shard_count(),
         })
     }
 }
@@ -243,7 +244,7 @@ impl Lake {
 pub(super) async fn view_of(objects: &Objects, head: &Head, snapshot: SnapshotId) -> Outcome<View> {
     let cut = snapshot_cut(head, snapshot)?;
     let time = stamp_of(objects, head, snapshot).await?.time;
-    Ok(View { cut, time, shards: head.shards.len() as u32 })
+    Ok(View { cut, time, shards: head.shards_at(snapshot) })
 }
 
 pub(super) fn snapshot_cut(head: &Head, snapshot: SnapshotId) -> Result<Cut> {

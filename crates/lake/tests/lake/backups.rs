@@ -37,7 +37,7 @@ async fn work(node: &Node, world: &mut World, minutes: u32) {
 }
 
 /// The objects that are missing, and those that are damaged.
-async fn flaws(node: &Node, depth: Depth) -> [Vec<Path>; 2] {
+pub async fn flaws(node: &Node, depth: Depth) -> [Vec<Path>; 2] {
     let copy = check_copy(node.store.objects.clone(), depth).await.unwrap();
     [copy.missing, copy.damaged]
 }

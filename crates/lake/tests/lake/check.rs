@@ -144,7 +144,7 @@ pub async fn across_databases(lake: &Lake, world: &World, moment: Moment) -> Res
         assert_eq!(shreds, held(world, table, moment), "the classes of table {}", table.id);
         let changes = Rows::Changes { after_snapshot: Some(after), after_time: None };
         for (shard, rows) in
-            (0..view.shards).flat_map(|s| [(ShardId(s), Rows::Live), (ShardId(s), changes)])
+            ShardId::all(view.shards).flat_map(|shard| [(shard, Rows::Live), (shard, changes)])
         {
             let scan = Scan {
                 cut: view.cut,

@@ -22,7 +22,7 @@ use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
 use tidewater_model::{ColumnId, Moment, Result, ShardId, ValueRef, Version};
 
-const SHARD: ShardId = ShardId(0);
+const SHARD: ShardId = ShardId::WHOLE;
 
 async fn get(node: &Node, path: &Path) -> Bytes {
     node.store.objects.get(path).await.unwrap().bytes().await.unwrap()

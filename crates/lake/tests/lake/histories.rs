@@ -71,10 +71,11 @@ async fn any_snapshot(node: &Node, world: &mut World, newest: SnapshotId) -> Sna
 }
 
 pub async fn random_history(seed: u64) {
-    history_with(seed, false).await;
+    history_with(seed, false, &[]).await;
 }
 
-async fn history_with(seed: u64, large_upgrades: bool) {
+/// `reshards` has steps, each with the number of shards from then on.
+pub async fn history_with(seed: u64, large_upgrades: bool, reshards: &[(usize, u32)]) {
     let days = [2, 1000][seed as usize % 2];
     let (mut node, mut world) = start(seed, |options| {
         options.config.retention = jiff::Span::new().days(days);
@@ -86,6 +87,9 @@ async fn history_with(seed: u64, large_upgrades: bool) {
     for step in 0..80 {
         let actions = world.rng.random_range(0..60);
         world.act(actions);
+        for (_, shards) in reshards.iter().filter(|it| it.0 == step) {
+            node.lake.reshard(*shards).await.unwrap();
+        }
         let newest = world.ship(&node, step % 4 == 3).await.snapshot;
         let pauses = [Duration::from_secs(1), Duration::from_secs(40), HOUR, 6 * HOUR];
         world.clock.advance(*pauses.choose(&mut world.rng).unwrap());
@@ -136,7 +140,7 @@ fn p4_p5_p6_every_moment_equals_a_replay_of_the_logs() {
             seed + 1
         );
         crate::run(random_history(seed));
-        crate::run(history_with(seed, true));
+        crate::run(history_with(seed, true, &[]));
     }
 }
 
@@ -184,7 +188,8 @@ fn settled_changes_are_packed_and_outside_engines_are_given_none_of_them() {
         let databases: Vec<_> = (0..6).map(|_| world.create()).collect();
         let (mut shown, mut packed) = (Vec::new(), 0);
         let files_at = async |cut| {
-            let picks = [0, 1].map(|shard| Scan { shard: ShardId(shard), ..scan(cut, Rows::Live) });
+            let picks = [0, 1]
+                .map(|number| Scan { shard: ShardId { number, of: 2 }, ..scan(cut, Rows::Live) });
             let picks = futures::future::try_join_all(picks.iter().map(|it| node.lake.pick(it)));
             picks.await.unwrap().concat()
         };

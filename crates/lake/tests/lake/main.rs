@@ -9,6 +9,7 @@ mod histories;
 #[path = "../../../tidewater/tests/cluster/open_bug.rs"]
 mod open_bug;
 mod planted;
+mod reshard;
 mod retention;
 #[allow(dead_code, reason = "the benchmarks use the rest")]
 mod support;

@@ -1,6 +1,6 @@
 //! Each planted bug must make a test of the lake fail.
 
-use crate::{completeness, faults, histories, retention};
+use crate::{completeness, faults, histories, reshard, retention};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use tidewater_lake::protocol::WRITER_TIME;
 use tidewater_model::planted::plant;
@@ -36,4 +36,6 @@ planted! {
     apply_an_edit_twice: retention::stalled_after_a_base();
     skip_missing_file: retention::scan_across_compaction();
     guess_completeness: completeness::cut_off_group();
+    read_a_siblings_rows: reshard::one_heir_sleeps();
+    delete_a_shared_file: reshard::one_heir_sleeps();
 }

@@ -22,7 +22,7 @@ use tidewater_model::{Code, Moment, ShardId, Version};
 pub fn scan(cut: Cut, rows: Rows) -> Scan {
     let (envelope, shreds, defaults) =
         (vec![Envelope::DbId, Envelope::Lsn], Vec::new(), Vec::new());
-    let (shard, databases) = (ShardId(0), ALL_DATABASES);
+    let (shard, databases) = (ShardId::WHOLE, ALL_DATABASES);
     Scan { cut, shard, app: APP, table: TABLES[0], rows, databases, envelope, shreds, defaults }
 }
 
@@ -31,7 +31,7 @@ pub async fn manifest(node: &Node) -> ShardManifest {
     let Some(id) = node.store.peek().await.unwrap().shards[0].manifest else {
         return ShardManifest::default();
     };
-    let stored = node.store.objects.get(&id.path(Some(ShardId(0)), Kind::Manifest)).await;
+    let stored = node.store.objects.get(&id.path(Some(ShardId::WHOLE), Kind::Manifest)).await;
     ShardManifest::decode(&stored.unwrap().bytes().await.unwrap()).unwrap()
 }
 
@@ -261,8 +261,7 @@ fn the_store_ends_up_with_just_the_files_that_head_lists() {
             node.lake.compact().await.unwrap();
         }
         node.restart();
-        let stray =
-            ObjectId { born: world.clock.now(), nonce: 1 }.path(Some(ShardId(0)), Kind::Parquet);
+        let stray = ObjectId::new(world.clock.now(), 1).path(Some(ShardId::WHOLE), Kind::Parquet);
         for path in [stray, "iceberg/1.parquet".into()] {
             node.store.objects.put(&path, "".into()).await.unwrap();
         }

@@ -158,7 +158,14 @@ impl Ledger {
         if head.committer != before.committer && !before.shards.is_empty() {
             reached("lake: committer taken over");
         }
-        if before.shards.iter().zip(&head.shards).any(|(old, new)| old.ingester != new.ingester) {
+        if head.splits.len() > before.splits.len() {
+            reached("lake: resharded");
+        } else if before
+            .shards
+            .iter()
+            .zip(&head.shards)
+            .any(|(old, new)| old.ingester != new.ingester)
+        {
             reached("lake: ingester changed");
         }
         for record in added {

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 use tidewater_dev::Cluster;
-use tidewater_model::{DbId, ShardId};
+use tidewater_model::DbId;
 
 const OPTIONS: [&str; 6] = ["--regions", "2", "--latency", "0", "--retention", "1000y"];
 const MOMENTS: &str = "moments.json";
@@ -299,7 +299,7 @@ fn an_old_store_is_noticed_once_a_shard_that_was_damaged_at_the_upgrade_is_mende
     let client = cluster.client();
     let is_in_a_sound_shard = |name: &String| {
         let made = client.patiently(|it| it.create(name, REGIONS[0], Some("field"))).unwrap();
-        serde_json::from_value::<DbId>(made["id"].clone()).unwrap().shard(8) != ShardId(3)
+        serde_json::from_value::<DbId>(made["id"].clone()).unwrap().shard(8).number != 3
     };
     let name = (0..).map(|n| format!("new{n}")).find(is_in_a_sound_shard).unwrap();
     write_and_find_in_lake(&cluster, &name, 1);

@@ -1,6 +1,7 @@
 //! How far one queue of the buffer has been shipped, and how much more may be sent.
 
 use super::catch_up::CatchUp;
+use super::routes::Route;
 use crate::buffer::{Queue, Segment, Source, is_blank, weight};
 use crate::env::Env;
 use crate::lineage::Lineage;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::record::Record;
 use tidewater_model::shipping::Part;
-use tidewater_model::{DbId, Lsn, NodeId, Timestamp};
+use tidewater_model::{DbId, Lsn, Timestamp};
 
 /// How far a queue may run ahead of its receipts, in parcels.
 const WINDOW_PARCELS: u64 = 16;
@@ -42,7 +43,7 @@ pub struct Cursor {
     reading: bool,
     /// The rest of a spool file, from `next` on.
     unspooled: VecDeque<Record>,
-    ingester: Option<NodeId>,
+    route: Option<Route>,
 }
 
 /// A place in a queue, on one attempt to ship it.
@@ -57,17 +58,18 @@ impl Cursor {
         self.taken
     }
 
-    /// Begins a round of shipping to `ingester`, `gap` after the last, at the group's time `now`.
+    /// Begins a round of shipping by `route`, `gap` after the last, at the group's time `now`.
     pub fn begin_round(
         &mut self,
         env: &Env,
         queue: &Queue,
-        ingester: NodeId,
+        route: &Route,
         now: Timestamp,
         gap: Duration,
     ) {
         self.note_taken(0, queue.confirmed);
-        if self.ingester.replace(ingester) != Some(ingester) {
+        if self.route.as_ref() != Some(route) {
+            self.route = Some(route.clone());
             self.go_back();
         }
         let waited = now.since(queue.oldest().unwrap_or(now));
@@ -118,12 +120,12 @@ impl Cursor {
         }
     }
 
-    /// Keeps the records that were read from `mark` on, if they are still next, and gives their ingester.
-    pub fn end_read(&mut self, mark: Mark, records: Option<Vec<Record>>) -> Option<NodeId> {
+    /// Keeps the records that were read from `mark` on, if they are still next, and gives their route.
+    pub fn end_read(&mut self, mark: Mark, records: Option<Vec<Record>>) -> Option<Route> {
         self.reading = false;
-        let ingester = self.ingester.filter(|_| self.mark() == mark)?;
+        let route = self.route.clone().filter(|_| self.mark() == mark)?;
         self.unspooled = records?.into();
-        Some(ingester)
+        Some(route)
     }
 
     /// Moves past what the lake took of a span, or goes back. Says whether the lake took any.
@@ -231,7 +233,7 @@ impl Span {
     }
 }
 
-/// What is being gathered for one lake node.
+/// What is being gathered for one route.
 #[derive(Default)]
 pub struct Load {
     pub spans: Vec<Span>,

@@ -7,6 +7,7 @@
 mod backlog;
 mod catch_up;
 mod cursor;
+mod routes;
 
 pub use backlog::cost;
 
@@ -19,7 +20,7 @@ use crate::replica::Replica;
 use backlog::Backlog;
 use cursor::{Cursor, Load, Mark, Span};
 use rand::seq::IndexedRandom;
-use rustc_hash::FxHashMap;
+use routes::{Dealt, Route, Watermarks, ingester_of};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc, time::Duration};
 use tidewater_engine::Commit;
@@ -44,6 +45,9 @@ pub struct Shipper {
     flights: BTreeMap<u64, Flight>,
     /// The same for parts from the buffer.
     parts: BTreeMap<u64, Span>,
+    dealt: BTreeMap<u64, Dealt>,
+    /// The number of queues that this leader has last logged a split into.
+    split_into: u32,
     last_shipped: Duration,
     last_news: Duration,
     /// The lake node that gets the group's news, until it fails.
@@ -63,6 +67,8 @@ pub struct Shipper {
 /// A shipment that has had no receipt.
 pub struct Flight {
     spans: Vec<Span>,
+    /// Where its spans are instead, if other shipments have records of them too.
+    dealt: Option<u64>,
     /// How many of the group's versions the lake has once it takes this, and how many it carries.
     versions: u64,
     carried_versions: usize,
@@ -71,10 +77,16 @@ pub struct Flight {
     pub as_of: Timestamp,
 }
 
+impl Flight {
+    fn has_records(&self) -> bool {
+        !self.spans.is_empty() || self.dealt.is_some()
+    }
+}
+
 /// Records that are ready to ship, and those that must first be read off the core.
 #[derive(Default)]
 pub struct Gathered {
-    loads: BTreeMap<NodeId, Load>,
+    loads: BTreeMap<Route, Load>,
     reads: Vec<SpoolRead>,
 }
 
@@ -101,13 +113,6 @@ impl SpoolRead {
     }
 }
 
-fn ingester_of(env: &Env, replica: &Replica, queue: usize) -> Option<NodeId> {
-    let shards = env.ingesters.len() as u32;
-    let is_catalog = replica.id == GroupId::CATALOG;
-    let shard = if is_catalog { DbId::CATALOG.shard(shards).0 as usize } else { queue };
-    env.ingesters.get(shard).copied()
-}
-
 impl Shipper {
     pub fn has_told_retired(&self) -> bool {
         self.told_retired
@@ -128,6 +133,16 @@ impl Shipper {
         }
     }
 
+    /// Gives each of the lake's shards a queue of its own, once there are more of them.
+    pub fn log_split(&mut self, env: &mut Env, replica: &Replica, log: &mut Log) {
+        let shards = env.ingesters.len() as u32;
+        let has_queues = replica.state.registered && replica.id != GroupId::CATALOG;
+        if has_queues && shards > self.split_into && replica.buffer.can_split_into(shards) {
+            self.split_into = shards;
+            log.add(env, &Item::SplitQueues { shards });
+        }
+    }
+
     /// Each queue's next records, if a round of shipping is due.
     pub fn gather_if_due(&mut self, env: &Env, replica: &Replica) -> Gathered {
         let (gap, mut gathered) = (env.since(self.last_shipped), Gathered::default());
@@ -137,8 +152,13 @@ impl Shipper {
         self.last_shipped = env.now.steady;
         self.queues.resize_with(replica.buffer.queues.len(), Cursor::default);
         for (index, queue) in replica.buffer.queues.iter().enumerate() {
-            if let Some(to) = ingester_of(env, replica, index) {
-                self.queues[index].begin_round(env, queue, to, replica.state.time, gap);
+            // The lake would take none of a database's records before those in an older queue.
+            let is_drained =
+                |old: usize| self.queues[old].taken() >= replica.buffer.queues[old].end;
+            if replica.buffer.ancestors(index).all(is_drained)
+                && let Some(to) = Route::of(env, replica, index)
+            {
+                self.queues[index].begin_round(env, queue, &to, replica.state.time, gap);
                 self.queues[index].limit_widening(env, self.backlog.bytes_of(index));
                 self.gather(env, replica, index, to, &mut gathered);
             }
@@ -166,7 +186,7 @@ impl Shipper {
         env: &Env,
         replica: &Replica,
         queue: usize,
-        to: NodeId,
+        to: Route,
         into: &mut Gathered,
     ) {
         if self.flights.len() >= SHIPMENTS_IN_FLIGHT {
@@ -187,12 +207,43 @@ impl Shipper {
         for (to, mut load) in gathered.loads.into_iter().filter(|(_, it)| !it.records.is_empty()) {
             load.leave_out_void(&replica.state.lineage);
             for (span, part) in load.take_parts() {
+                let to = to.node_for(part.record.db);
                 self.parts.insert(Self::ship_part_to(env, replica, to, part), span);
             }
-            if !load.spans.is_empty() {
-                self.ship(env, replica, to, load, None);
+            match to {
+                _ if load.spans.is_empty() => {}
+                Route::One(to) => _ = self.ship(env, replica, to, load, None),
+                route => self.deal(env, replica, &route, load),
             }
         }
+    }
+
+    fn deal(&mut self, env: &mut Env, replica: &Replica, route: &Route, load: Load) {
+        metrics::counter!("tidewater_dealt_shipments_total").increment(1);
+        let (id, mut hands) = (env.next_serial(), route.deal(load.records));
+        if hands.is_empty() {
+            // Void records too are settled by a receipt.
+            hands.insert(route.node_for(DbId::CATALOG), Vec::new());
+        }
+        let (spans, watermarks) = (load.spans, Watermarks::default());
+        self.dealt.insert(id, Dealt { spans, watermarks, unanswered: hands.len() });
+        for (to, records) in hands {
+            self.ship(env, replica, to, Load { spans: Vec::new(), records }, None).dealt = Some(id);
+        }
+    }
+
+    /// The spans that a shipment's outcome settles, and all that the lake has said of their databases.
+    fn answered(&mut self, flight: &mut Flight, said: Watermarks) -> (Vec<Span>, Watermarks) {
+        let Some((id, mut dealt)) = flight.dealt.and_then(|id| self.dealt.remove_entry(&id)) else {
+            return (std::mem::take(&mut flight.spans), said);
+        };
+        dealt.watermarks.extend(said);
+        dealt.unanswered -= 1;
+        if dealt.unanswered > 0 {
+            self.dealt.insert(id, dealt);
+            return Default::default();
+        }
+        (dealt.spans, dealt.watermarks)
     }
 
     /// A planted bug.
@@ -207,7 +258,7 @@ impl Shipper {
         let mut record = replica.state.databases[&db].record(db, env.now.wall, Event::Write);
         (record.lsn, record.changes) = (at.lsn, commit.changes.clone());
         (record.writer, record.own_schema) = (commit.writer, commit.own_schema.clone());
-        if let Some(to) = ingester_of(env, replica, replica.buffer.queue_of(db)) {
+        if let Some(to) = ingester_of(&env.ingesters, db) {
             self.ship(env, replica, to, Load { spans: Vec::new(), records: vec![record] }, None);
         }
     }
@@ -236,7 +287,7 @@ impl Shipper {
         let versions_taken = self.versions_taken.max(replica.state.confirmed_versions);
         let has_versions = versions_taken < replica.state.versions.count() as u64;
         let is_lost = self.contact.is_none() || env.ingesters.is_empty();
-        let in_flight = self.flights.values().filter(|flight| flight.spans.is_empty()).count();
+        let in_flight = self.flights.values().filter(|flight| !flight.has_records()).count();
         let is_due = self.contact.is_none() && in_flight == 0
             || env.since(self.last_news) >= NEWS_EVERY && in_flight < NEWS_IN_FLIGHT;
         if !is_due || !(news.is_some() || has_versions || is_lost) {
@@ -255,19 +306,26 @@ impl Shipper {
         to: NodeId,
         load: Load,
         news: Option<GroupNews>,
-    ) {
+    ) -> &mut Flight {
         let (group, number) = (replica.id, env.next_serial());
         let state = &replica.state;
         let sender = Some(state.lineage.sender(group, state.time, state.retired));
         let (versions, count) = self.versions_to_carry(replica);
         let groups = news.map(|news| (group, news)).into_iter().collect();
         let (carried_versions, as_of) = (versions.len(), state.time);
-        let flight = Flight { spans: load.spans, versions: count, carried_versions, news, as_of };
-        self.flights.insert(number, flight);
+        let flight = Flight {
+            spans: load.spans,
+            dealt: None,
+            versions: count,
+            carried_versions,
+            news,
+            as_of,
+        };
         metrics::counter!("tidewater_shipped_records_total").increment(load.records.len() as u64);
         let shipment =
             Shipment { sender, records: load.records, versions, groups, ..Shipment::default() };
         env.outputs.push(Output::Ship(ShipmentId { group, number }, to, shipment));
+        self.flights.entry(number).or_insert(flight)
     }
 
     /// The oldest versions that the lake lacks, unless enough are on their way, and how many of the
@@ -292,7 +350,7 @@ impl Shipper {
 
     /// Returns the shipment's number, unless no lake node is known.
     pub fn ship_part(env: &mut Env, replica: &Replica, part: Part) -> Option<u64> {
-        let to = ingester_of(env, replica, replica.buffer.queue_of(part.record.db))?;
+        let to = ingester_of(&env.ingesters, part.record.db)?;
         Some(Self::ship_part_to(env, replica, to, part))
     }
 
@@ -322,13 +380,14 @@ impl Shipper {
         env: &mut Env,
         replica: &Replica,
         log: &mut Log,
-        flight: Flight,
+        mut flight: Flight,
         receipt: Option<Receipt>,
     ) {
-        let watermarks: FxHashMap<_, _> =
-            receipt.iter().flat_map(|receipt| receipt.watermarks.iter().copied()).collect();
+        let said = receipt.iter().flat_map(|receipt| receipt.watermarks.iter().copied()).collect();
+        let had_records = flight.has_records();
+        let (spans, watermarks) = self.answered(&mut flight, said);
         let mut took_records = false;
-        for span in &flight.spans {
+        for span in &spans {
             took_records |= self.queues[span.queue].settle(span, &watermarks, env.now.steady);
         }
         self.has_unlogged |= took_records;
@@ -341,7 +400,7 @@ impl Shipper {
         if took_records && !watermarks.is_empty() || flight.news.is_some() {
             self.backlog.note_lake_works();
         }
-        if !flight.spans.is_empty() {
+        if had_records {
             self.missing = receipt.missing_versions.into_iter().collect();
         }
         // A new group logs every version that there is, and the lake has nearly all of them.

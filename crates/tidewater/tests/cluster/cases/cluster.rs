@@ -13,6 +13,7 @@ cases! {
     promise_lake_node_out_of_edges_reach_keeps_its_shards,
     promise_lake_node_that_cannot_write_keeps_its_shards,
     promise_leader_cut_from_lake_keeps_leading,
+    promise_resharding_keeps_every_answer,
     promise_sigterm_drops_a_short_postgres_query,
     promise_sigterm_leaves_a_restores_outcome_unknown,
     promise_slow_puts_make_lake_nodes_oust_each_other,

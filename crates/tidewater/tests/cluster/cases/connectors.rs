@@ -6,6 +6,7 @@ cases! {
     loss_feed_skips_changes_as_current_setting_moves_the_snapshot,
     promise_bound_values_and_formats_agree,
     promise_feed_has_each_older_rows_update_once,
+    promise_iceberg_gives_a_shared_row_once,
     stop_asyncpg_cannot_bind_a_parameter_that_is_used_twice,
     stop_asyncpg_cannot_bind_dates_to_a_series_or_a_list,
     stop_asyncpg_cannot_bind_ordinary_parameters,
