@@ -150,6 +150,27 @@ impl Router {
         Ok(home)
     }
 
+    /// A group that was away during a release takes the new version for one that doesn't exist.
+    pub(crate) async fn explain(&self, db: DbId, call: &GroupCall, error: Error) -> Error {
+        let version =
+            if let GroupCall::Sql { request, .. } = call { request.version } else { None };
+        let Some(version) = version.filter(|_| error.code == Code::NotFound && error != absent())
+        else {
+            return self.unless_lost(db, error).await;
+        };
+        let sql = Sql::new(
+            "SELECT 1 FROM databases d JOIN apps ON apps.id = d.app
+             WHERE d.id = ? AND ? BETWEEN 1 AND apps.newest",
+        );
+        match self.catalog().read(sql.bind(db).bind(version), |_| ()).await {
+            Ok(published) if published.is_empty() => error,
+            Ok(_) => Code::Unavailable.error(format!(
+                "version {version} is published, but has yet to reach this database's home: try again"
+            )),
+            Err(failure) => failure,
+        }
+    }
+
     /// Corrects a home's `NOT_FOUND`. A delete reaches the catalog first, so a database that is
     /// still live there has not been deleted, but lost, unless it has only just arrived.
     pub async fn unless_lost(&self, db: DbId, error: Error) -> Error {

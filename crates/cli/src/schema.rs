@@ -84,7 +84,17 @@ impl Publish {
             }
             let body = self.body(migration, had, is_last);
             let reply = remote.put(&format!("/v1/apps/{app}/versions/{version}"), body);
-            newest = reply.with_context(|| file.to_string())?;
+            // The last file asks for the retirement again, and so waits for the groups that lack it.
+            let is_unknown =
+                reply.as_ref().is_err_and(|error| has_code(error, Code::OutcomeUnknown));
+            let can_go_on = is_unknown
+                && !is_last
+                && self
+                    .published(remote)
+                    .is_ok_and(|texts| texts.get(version as usize - 1) == Some(&migration.sql));
+            if !can_go_on {
+                newest = reply.with_context(|| file.to_string())?;
+            }
             if version > had {
                 remote.remark(&format!("Published {file} as version {version}."));
                 published.push(version);
@@ -96,19 +106,23 @@ impl Publish {
             "locked": newest["locked"],
             "oldest_live": newest["oldest_live"],
             "published": published,
+            "groups_behind": newest["groups_behind"],
         });
-        remote.show(&reply, |reply| headline(app, reply))
+        remote.show(&reply, |reply| match list(&reply["groups_behind"]) {
+            [] => headline(app, reply),
+            _ => format!(
+                "{}\nThese groups will get it when they answer: {}.",
+                headline(app, reply),
+                field(reply, "groups_behind")
+            ),
+        })
     }
 
     /// The text of each version that the app has.
     pub fn published(&self, remote: &Remote) -> Result<Vec<String>> {
         let text = |version: &Value| version["sql"].as_str().unwrap_or_default().into();
         match remote.get(&format!("/v1/apps/{}/versions", self.app)) {
-            Err(error)
-                if error.downcast_ref().is_some_and(|it: &Failure| it.is(Code::NotFound)) =>
-            {
-                Ok(Vec::new())
-            }
+            Err(error) if has_code(&error, Code::NotFound) => Ok(Vec::new()),
             reply => Ok(list(&reply?["versions"]).iter().map(text).collect()),
         }
     }
@@ -123,6 +137,10 @@ impl Publish {
             }),
         })
     }
+}
+
+fn has_code(error: &anyhow::Error, code: Code) -> bool {
+    error.downcast_ref().is_some_and(|it: &Failure| it.is(code))
 }
 
 fn headline(app: &str, reply: &Value) -> String {

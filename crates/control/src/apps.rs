@@ -5,7 +5,8 @@
 
 use crate::Control;
 use crate::layout::route_in;
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use crate::spreading::Release;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +14,6 @@ use tidewater_catalog::{Sql, Timeouts};
 use tidewater_engine::{Context, Engine, MemoryPages};
 use tidewater_formats::stored::DEFINITION;
 use tidewater_model::home::{GroupCall, GroupRoute};
-use tidewater_model::lineage::Rift;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{
     AppId, Code, Error, GroupId, Result, Timestamp, Version, check_name, limits,
@@ -99,7 +99,7 @@ impl Control {
         name: &str,
         number: Version,
         publication: Publication,
-    ) -> Result<Arc<AppVersion>> {
+    ) -> Result<Release> {
         if number == Version(0) {
             return Err(Code::BadRequest.error("versions are numbered from 1"));
         }
@@ -110,35 +110,40 @@ impl Control {
         self.dial_edges();
         self.check_unpublished(name, number).await?;
         for _ in 0..RACES {
-            let app = self.app(name).await?;
-            if let Some(version) = app.versions.get(number.0 as usize - 1).cloned() {
+            let mut app = self.app(name).await?;
+            let release = if let Some(version) = app.versions.get(number.0 as usize - 1).cloned() {
                 check_same(&version, &publication)?;
-                if app.everywhere < number {
-                    self.finish_publishing(name).await?;
-                }
-                return Ok(version);
-            }
-            let version = self.compile(name, &app, number, publication.clone()).await?;
-            if self.release(app, &version).await? {
-                return Ok(version);
+                let groups_behind = match app.everywhere < number {
+                    true => self.finish_publishing(name).await?,
+                    false => Vec::new(),
+                };
+                Some(Release { version, groups_behind })
+            } else {
+                let version = self.compile(name, &app, number, publication.clone()).await?;
+                self.release(&mut app, version).await?
+            };
+            if let Some(release) = release {
+                return release.check_in_force(&publication, &app.versions, app.everywhere);
             }
         }
         Err(Code::Unavailable.error("too many apps are being published at once: try again"))
     }
 
-    /// Gives an app its next version everywhere. Returns false if another publisher came first.
-    async fn release(&self, mut app: App, version: &Arc<AppVersion>) -> Result<bool> {
-        let Some(groups) = self.record(version).await? else { return Ok(false) };
+    /// Gives an app its next version. Returns nothing if another publisher came first.
+    async fn release(&self, app: &mut App, version: Arc<AppVersion>) -> Result<Option<Release>> {
+        let Some(groups) = self.record(&version).await? else { return Ok(None) };
         app.versions.push(version.clone());
         let mut known = self.0.versions.get(&version.app_name).unwrap_or_default();
         let news = app.versions.iter().skip(known.newest().0 as usize);
         news.for_each(|version| known.keep(version.clone()));
         self.0.versions.insert(version.app_name.clone(), known);
-        self.spread(&app.versions, &groups).await?;
-        // Nobody need wait for this: if it is lost, the driver does it.
-        let (control, published) = (self.clone(), version.clone());
-        tokio::spawn(async move { control.note_everywhere(&published).await });
-        Ok(true)
+        let groups_behind = self.spread(&app.versions, &groups).await;
+        if groups_behind.is_empty() {
+            // Nobody need wait for this: if it is lost, the driver does it.
+            let (control, published) = (self.clone(), version.clone());
+            tokio::spawn(async move { control.note_everywhere(&published).await });
+        }
+        Ok(Some(Release { version, groups_behind }))
     }
 
     pub(crate) async fn compile(
@@ -201,43 +206,20 @@ impl Control {
         Ok((!added.is_empty()).then(|| groups.iter_mut().map(route_in).collect()))
     }
 
-    pub(crate) async fn finish_publishing(&self, name: &str) -> Result<()> {
+    /// Names the groups that still lack the newest version.
+    pub(crate) async fn finish_publishing(&self, name: &str) -> Result<Vec<String>> {
         let versions = self.versions(name).await?;
         let groups = self.catalog().read(Sql::new(HOMES), route_in).await?;
-        self.spread(&versions, &groups).await?;
-        self.note_everywhere(&versions[versions.len() - 1]).await
+        let behind = self.spread(&versions, &groups).await;
+        if behind.is_empty() {
+            self.note_everywhere(&versions[versions.len() - 1]).await?;
+        }
+        Ok(behind)
     }
 
     async fn note_everywhere(&self, version: &AppVersion) -> Result<()> {
         let sql = Sql::new("UPDATE apps SET everywhere = max(everywhere, ?) WHERE id = ?");
         self.catalog().write([sql.bind(version.version).bind(version.app)]).await.map(drop)
-    }
-
-    async fn spread(&self, versions: &[Arc<AppVersion>], groups: &[GroupRoute]) -> Result<()> {
-        let newest = &versions[versions.len() - 1];
-        let give = async |route: &GroupRoute| {
-            let is_kept = self.give_newest(route, versions).await.is_ok()
-                && self.keeps_its_folders(route.group).await;
-            (!is_kept).then(|| format!("{} in {}", route.group, route.region))
-        };
-        let gives: Vec<_> = groups.iter().map(&give).collect();
-        let missing: Vec<_> = join_all(gives).await.into_iter().flatten().collect();
-        if missing.is_empty() {
-            return Ok(());
-        }
-        Err(Code::OutcomeUnknown.error(format!(
-            "version {} of {} is published, but these groups don't have it yet: {}. \
-             They get it when they answer; publish again to wait for that",
-            newest.version,
-            newest.app_name,
-            missing.join(", ")
-        )))
-    }
-
-    /// What a stopped old copy takes is gone once its newest folders are put back.
-    async fn keeps_its_folders(&self, group: GroupId) -> bool {
-        let report = self.group_status(group, Timeouts::COMMIT).await;
-        report.is_ok_and(|it| !it.status.rift.is_some_and(Rift::is_of_an_old_copy))
     }
 
     /// With those before it, if the group lacks them too.

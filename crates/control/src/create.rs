@@ -1,16 +1,20 @@
 //! Creates databases, by the batch: one catalog transaction and one call to each group.
 //!
 //! The transaction that takes a name also picks an open group. From then on the create always
-//! finishes, here or by the driver, and a group isn't closed until its creates have.
+//! finishes, here or by the driver, and a group isn't closed until its creates have. Only that
+//! transaction is shared by a whole batch, so a group that is down delays just its own creates.
 
 use crate::Control;
 use crate::apps::no_such_app;
 use crate::databases::{Described, Entry, State};
 use crate::ids::least_database;
 use crate::layout::Layout;
-use futures::{StreamExt, future::join_all, stream};
+use futures::future::{BoxFuture, Shared, join_all};
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 use tidewater_catalog::batch::Batches;
 use tidewater_catalog::{CATALOG_CLOCK, Sql, Timeouts, json};
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase};
@@ -21,6 +25,11 @@ const SMALL_BATCH: usize = 64;
 const BATCHES_AT_ONCE: usize = 4;
 /// For names that exist already, each of which is asked about at its own home.
 const DESCRIBES_AT_ONCE: usize = 128;
+
+/// The rest of one create, once its batch has taken the names.
+pub(crate) type Outcome = BoxFuture<'static, Result<Described>>;
+/// One call to a group. It leaves out those that were made earlier, and have moved or been deleted.
+type Making = Shared<BoxFuture<'static, Result<Arc<HashMap<DbId, Described>>>>>;
 
 /// A database to create.
 #[derive(Clone, Debug, Deserialize)]
@@ -67,17 +76,17 @@ const TAKE_NAMES: &str = "
     RETURNING id";
 
 impl Control {
-    pub(crate) fn serve_creates(&self, batches: Batches<Wanted, Result<Described>>) {
+    pub(crate) fn serve_creates(&self, batches: Batches<Wanted, Outcome>) {
         let control = self.clone();
         batches.serve(BATCH, BATCHES_AT_ONCE, move |wanted| {
             let control = control.clone();
-            async move { control.create_batch(&wanted).await }
+            async move { control.begin_batch(wanted).await }
         });
     }
 
     pub(crate) async fn create(&self, wanted: Wanted) -> Result<Described> {
         wanted.check()?;
-        self.0.creates.submit(wanted).await?
+        self.0.creates.submit(wanted).await?.await
     }
 
     /// One outcome for each, in order. Nothing is done unless all are well formed.
@@ -86,42 +95,61 @@ impl Control {
         let batch = |batch: &[Wanted]| {
             let (control, batch) = (self.clone(), batch.to_vec());
             async move {
-                let outcomes = control.create_batch(&batch).await;
-                outcomes.unwrap_or_else(|error| vec![Err(error); batch.len()])
+                let count = batch.len();
+                match control.begin_batch(batch).await {
+                    Ok(rest) => {
+                        stream::iter(rest).buffered(DESCRIBES_AT_ONCE).boxed().collect().await
+                    }
+                    Err(error) => vec![Err(error); count],
+                }
             }
         };
         let batches: Vec<_> = wanted.chunks(BATCH).map(batch).collect();
         Ok(stream::iter(batches).buffered(BATCHES_AT_ONCE).concat().await)
     }
 
-    async fn create_batch(&self, wanted: &[Wanted]) -> Result<Vec<Result<Described>>> {
-        let (_, entries) = self.take_names(wanted, false).await?;
+    async fn begin_batch(&self, wanted: Vec<Wanted>) -> Result<Vec<Outcome>> {
+        let (_, entries) = self.take_names(&wanted, false).await?;
         let pending = entries.values().filter(|e| e.state == State::Creating && !e.hidden);
-        let made = self.make_at_homes(pending.collect()).await;
-        // Nobody need wait for this: if it is lost, the driver does it.
-        let done: Vec<_> =
-            made.iter().filter(|(_, made)| made.is_ok()).map(|(db, _)| *db).collect();
-        let control = self.clone();
-        tokio::spawn(async move { control.advance(&done, State::Creating, State::Live).await });
+        let calls = self.calls_to_homes(pending);
+        let making = calls.iter().flat_map(|(ids, call)| ids.iter().map(|db| (*db, call.clone())));
+        let making: HashMap<_, _> = making.collect();
+        tokio::spawn(self.clone().note_as_made(calls));
 
         let all_named = wanted.iter().all(|wanted| entries.contains_key(&wanted.name));
         let choices = if all_named { None } else { self.choices().await.ok() };
-        let outcome = async |wanted: &Wanted| {
-            let Some(entry) = entries.get(&wanted.name) else {
-                return Err(why_not(wanted, choices.as_ref()));
-            };
-            check_same(wanted, entry)?;
-            match made.get(&entry.db) {
-                Some(Ok(Some(described))) => Ok(described.clone()),
-                Some(Err(error)) => Err(Code::OutcomeUnknown.error(format!(
-                    "{} has its name, and will be made once its group answers: {error}",
-                    entry.name
-                ))),
-                _ => self.describe_entry(entry).await,
+        let outcome = |wanted: &Wanted| {
+            let entry = entries.get(&wanted.name).ok_or_else(|| why_not(wanted, choices.as_ref()));
+            match entry.and_then(|entry| check_same(wanted, entry).map(|()| entry)) {
+                Ok(it) => self.clone().once_made(it.clone(), making.get(&it.db).cloned()).boxed(),
+                Err(error) => std::future::ready(Err(error)).boxed(),
             }
         };
-        let outcomes: Vec<_> = wanted.iter().map(&outcome).collect();
-        Ok(stream::iter(outcomes).buffered(DESCRIBES_AT_ONCE).collect().await)
+        Ok(wanted.iter().map(outcome).collect())
+    }
+
+    async fn once_made(self, entry: Entry, making: Option<Making>) -> Result<Described> {
+        if let Some(making) = making {
+            let made = making.await.map_err(|error| {
+                Code::OutcomeUnknown.error(format!(
+                    "{} has its name, and will be made once its group answers: {error}",
+                    entry.name
+                ))
+            })?;
+            if let Some(described) = made.get(&entry.db) {
+                return Ok(described.clone());
+            }
+        }
+        self.describe_entry(&entry).await
+    }
+
+    /// Nobody need wait for this: if it is lost, the driver does it.
+    async fn note_as_made(self, calls: Vec<(Vec<DbId>, Making)>) {
+        let mut made =
+            calls.into_iter().map(ids_made).collect::<FuturesUnordered<_>>().ready_chunks(BATCH);
+        while let Some(ids) = made.next().await {
+            let _ = self.advance(&ids.concat(), State::Creating, State::Live).await;
+        }
     }
 
     /// Returns the ids that this call took, and whoever has each name now.
@@ -154,31 +182,31 @@ impl Control {
         ))
     }
 
-    /// Makes each database in the group that it was dealt to. `None` means that it was made
-    /// earlier, and has since moved or been deleted.
-    pub(crate) async fn make_at_homes(
+    /// Makes each database in the group that it was dealt to.
+    pub(crate) async fn make_at_homes(&self, entries: &[&Entry]) -> Result<()> {
+        let (_, calls): (Vec<_>, Vec<_>) =
+            self.calls_to_homes(entries.iter().copied()).into_iter().unzip();
+        join_all(calls).await.into_iter().try_for_each(|made| made.map(drop))
+    }
+
+    fn calls_to_homes<'a>(
         &self,
-        entries: Vec<&Entry>,
-    ) -> HashMap<DbId, Result<Option<Described>>> {
+        entries: impl Iterator<Item = &'a Entry>,
+    ) -> Vec<(Vec<DbId>, Making)> {
         let mut by_group = BTreeMap::<_, Vec<_>>::new();
         for entry in entries {
             self.router().learn(&entry.home);
-            by_group.entry(entry.home.group).or_default().push(entry);
+            by_group.entry(entry.home.group).or_default().push(entry.clone());
         }
-        let make = |(group, entries): (GroupId, Vec<_>)| async move {
-            let mut made = self.make_in(group, &entries).await;
-            let mut outcome =
-                |db| made.as_mut().map(|made| made.remove(&db)).map_err(|e| e.clone());
-            entries.iter().map(|entry| (entry.db, outcome(entry.db))).collect::<Vec<_>>()
+        let call = |(group, entries): (GroupId, Vec<Entry>)| {
+            let (control, ids) = (self.clone(), entries.iter().map(|entry| entry.db).collect());
+            let make = async move { control.make_in(group, &entries).await.map(Arc::new) };
+            (ids, make.boxed().shared())
         };
-        join_all(by_group.into_iter().map(make)).await.into_iter().flatten().collect()
+        by_group.into_iter().map(call).collect()
     }
 
-    async fn make_in(
-        &self,
-        group: GroupId,
-        entries: &[&Entry],
-    ) -> Result<HashMap<DbId, Described>> {
+    async fn make_in(&self, group: GroupId, entries: &[Entry]) -> Result<HashMap<DbId, Described>> {
         let call = GroupCall::Create(entries.iter().map(|entry| entry.as_new()).collect());
         let mut reply = self.router().call_group(group, call.clone(), Timeouts::COMMIT).await;
         if reply.as_ref().is_err_and(|error| error.code == Code::Conflict) {
@@ -204,6 +232,10 @@ impl Control {
         let (layout, apps) = futures::try_join!(self.layout(), apps)?;
         Ok(Choices { layout, apps: apps.into_iter().collect() })
     }
+}
+
+async fn ids_made((ids, making): (Vec<DbId>, Making)) -> Vec<DbId> {
+    if making.await.is_ok() { ids } else { Vec::new() }
 }
 
 /// The regions and apps that there are.

@@ -308,10 +308,7 @@ impl Control {
                 self.finish_delete(copy).await?;
             }
         }
-        self.make_at_homes(entries.clone())
-            .await
-            .into_values()
-            .try_for_each(|made| made.map(drop))?;
+        self.make_at_homes(&entries).await?;
         let ids: Vec<_> = entries.iter().map(|entry| entry.db).collect();
         self.advance(&ids, State::Creating, State::Live).await.map(drop)
     }

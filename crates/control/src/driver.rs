@@ -314,7 +314,7 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift])
         Job::FinishDatabases(group) => control.finish_databases(group).await,
         Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
-        Job::Spread(app) => control.finish_publishing(&app).await,
+        Job::Spread(app) => control.spread_to_all(&app).await,
     }
 }
 

@@ -133,7 +133,10 @@ async fn publish(
     Segments((app, number)): Segments<(String, Version)>,
     Body(publication): Body<Publication>,
 ) -> Reply {
-    reply(control.publish(&app, number, publication).await.map(|version| published(&version)))
+    let release = control.publish(&app, number, publication).await?;
+    let mut body = published(&release.version);
+    body["groups_behind"] = release.groups_behind.into();
+    Ok(Json(body))
 }
 
 async fn versions(State(control): State<Control>, Segments(app): Name) -> Reply {

@@ -35,6 +35,7 @@ mod reseed;
 mod retired;
 mod rollout;
 mod settings;
+mod spreading;
 mod status;
 mod survey;
 mod targets;
@@ -53,7 +54,6 @@ pub use reseed::Listing;
 use std::sync::{Arc, OnceLock};
 use tidewater_catalog::batch::{Batcher, batcher};
 use tidewater_catalog::{Catalog, Router};
-use tidewater_model::Result;
 use tidewater_net::Net;
 
 /// How many apps' versions a node keeps in memory. Others are read from the catalog again.
@@ -65,7 +65,7 @@ pub struct Control(Arc<Shared>);
 
 struct Shared {
     router: Router,
-    creates: Batcher<Wanted, Result<Described>>,
+    creates: Batcher<Wanted, create::Outcome>,
     versions: quick_cache::sync::Cache<String, tidewater_schema::App>,
     driver: driver::Signals,
     read_lake: OnceLock<checkup::LakeReader>,

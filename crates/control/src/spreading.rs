@@ -1,0 +1,83 @@
+//! Gives a new version to every group, and decides whether those that miss it fail the release.
+//!
+//! The driver goes on giving it to them. Meanwhile they only lack something new, which is no reason
+//! to hold up the others. But they don't enforce a lock or a retirement that they lack.
+
+use crate::Control;
+use crate::apps::Publication;
+use futures::future::join_all;
+use std::sync::Arc;
+use tidewater_catalog::Timeouts;
+use tidewater_model::home::GroupRoute;
+use tidewater_model::lineage::Rift;
+use tidewater_model::schema::AppVersion;
+use tidewater_model::{Code, GroupId, Result, Version};
+
+/// A version that the catalog has.
+pub(crate) struct Release {
+    pub version: Arc<AppVersion>,
+    /// They get it when they answer.
+    pub groups_behind: Vec<String>,
+}
+
+impl Release {
+    /// Fails if a group may lack a lock, an unlock or a retirement that this version brings, or that
+    /// its publisher asks for again. Every group has those of the `versions` up to `everywhere`.
+    pub fn check_in_force(
+        self,
+        asked: &Publication,
+        versions: &[Arc<AppVersion>],
+        everywhere: Version,
+    ) -> Result<Self> {
+        let new = &self.version;
+        let mut held = versions.iter().filter(|it| (everywhere..new.version).contains(&it.version));
+        let previous = held.clone().next_back().unwrap_or(new);
+        let sets_lock = asked.locked.is_some() || previous.locked != new.locked;
+        let falls_short = |it: &Arc<AppVersion>| {
+            sets_lock && it.locked != new.locked || Some(it.oldest_live) < asked.retire_before
+        };
+        let is_strict = previous.oldest_live < new.oldest_live || held.any(falls_short);
+        if self.groups_behind.is_empty() || !is_strict {
+            return Ok(self);
+        }
+        Err(Code::OutcomeUnknown.error(format!(
+            "version {} of {} is published, but these groups don't have it yet: {}. Its lock or \
+             retirement holds there once they answer; publish again to wait for that",
+            new.version,
+            new.app_name,
+            self.groups_behind.join(", ")
+        )))
+    }
+}
+
+impl Control {
+    /// Names the groups that didn't take the newest of the `versions`.
+    pub(crate) async fn spread(
+        &self,
+        versions: &[Arc<AppVersion>],
+        groups: &[GroupRoute],
+    ) -> Vec<String> {
+        let give = async |route: &GroupRoute| {
+            let is_kept = self.give_newest(route, versions).await.is_ok()
+                && self.keeps_its_folders(route.group).await;
+            (!is_kept).then(|| format!("{} in {}", route.group, route.region))
+        };
+        let gives: Vec<_> = groups.iter().map(&give).collect();
+        join_all(gives).await.into_iter().flatten().collect()
+    }
+
+    /// What a stopped old copy takes is gone once its newest folders are put back.
+    async fn keeps_its_folders(&self, group: GroupId) -> bool {
+        let report = self.group_status(group, Timeouts::COMMIT).await;
+        report.is_ok_and(|it| !it.status.rift.is_some_and(Rift::is_of_an_old_copy))
+    }
+
+    /// The driver's job, which fails until no group is behind.
+    pub(crate) async fn spread_to_all(&self, app: &str) -> Result<()> {
+        match self.finish_publishing(app).await?.join(", ") {
+            behind if behind.is_empty() => Ok(()),
+            behind => Err(Code::Unavailable
+                .error(format!("these groups don't have its newest version yet: {behind}"))),
+        }
+    }
+}
