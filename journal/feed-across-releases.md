@@ -44,6 +44,16 @@ since a correlated subquery is planned with a second scan that reads few columns
 An upper bound is harmless only where the rows that fail it are dropped: under `NOT EXISTS` it is a lower bound. The difference of two
 positions, and a value that is only sorted by one, are no positions.
 
+## Leaving out earlier changes
+
+`NOT IN`, a count of zero and an outer join with `IS NULL` have three different plans, and each has many spellings. Matching those would miss the next one.
+So a column that comes from changes under an upper bound carries the value that it has if none is found: false for a mark, NULL under an outer join, 0 for a
+count. DataFusion's simplifier works out each expression over it. A condition that then comes out true keeps the rows that match no earlier change, and the
+upper bound counts as a lower one. `IN`, `count(*) > 0` and a count that is only selected come out otherwise, and are answered.
+
+Such a bound is judged at its constant, as `_time > T` is. To count it as from before every release would have refused "first seen this month" for good.
+If the kept side is bounded no later, the query asks how things stood by then, and nothing is noted.
+
 ## What it costs
 
 - Each such release makes one record for each database, idle or not, and a consumer gets every row of the table again.

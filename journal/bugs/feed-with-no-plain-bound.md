@@ -6,12 +6,9 @@
 - **Cause:** Only the conditions of filters and joins were judged, each by itself, and `>=` between two positions was exempt.
 - **Fix:** Three more forms count as lower bounds. One is an aggregate's `FILTER` on `_snapshot`. One is `>=` with a subquery's `min` or `max`
   to which something is added. One is an anti join that takes a table's changes up to a snapshot away from its own history.
-- **Left open,** as each has the plan of an ordinary query, and a false refusal lasts for good:
-  - `OFFSET` after an order by position is also how anybody pages through history.
-  - A correlated `count(*) = 0` over an upper bound is planned as a grouped count that is joined back, as a report of counts is.
-    Telling them apart takes reasoning about which counts pass the filter.
-  - A `FILTER` or an exclusion by `_time` is how a report compares two periods.
-  - An anti join with an upper bound on both sides also asks for each row's last change by then.
-- **Left open, with no fix tried:** `NOT IN` is planned as a mark join and not an anti join, as a harmless `IN` under an `OR` is. The judge would have to
-  follow the mark up to its condition, to see whether it is negated.
+- **Second fix:** `NOT IN`, counts, outer joins, `OFFSET` and the same on `_time` are [judged too](../feed-across-releases.md#leaving-out-earlier-changes).
+- **Left open** (`wrong_feed_that_turns_pages_or_adds_up_totals_is_not_checked`): `LIMIT 100 OFFSET 100` in the order of the changes, and
+  `sum(cost) FILTER (WHERE _time > T)`. Take a consumer that read the first page, or the sum up to T, before the release, and an analyst who
+  read it afterwards or never. They now send the same text, with the same token, to the same snapshot, and the analyst's answer is right. All that differs is what
+  the client has kept, which no request says. So whatever refuses the one refuses the other, and for pages it would do so for good.
 - **Data that it reached:** A consumer that passed such a release should load its copy again.

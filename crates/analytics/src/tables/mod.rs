@@ -18,7 +18,7 @@ pub use namesakes::Namesakes;
 pub use provider::{Kind, LakeTable};
 pub use pushdown::has_lower_bound;
 pub use reader::{Reader, SharedScan, compacted_away};
-pub use remade::Unseen;
+pub use remade::{Since, Unseen};
 pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};
 pub(crate) use slices::leaf_methods;
 pub use slices::{MOST_ROWS, Slice, leaf_properties};

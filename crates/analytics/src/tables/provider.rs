@@ -72,7 +72,7 @@ impl LakeTable {
             kind,
             columns,
             in_stored_order: false,
-            unseen: Unseen::None,
+            unseen: Unseen::new(),
         }
     }
 
@@ -251,7 +251,7 @@ impl LakeTable {
         if self.kind != Kind::History {
             return Ok(None);
         }
-        let follower = Follower::of(&self.reader.lake, &self.app, scan, self.unseen).await?;
+        let follower = Follower::of(&self.reader.lake, &self.app, scan, &self.unseen).await?;
         follower.check_names(&self.reader.lake, &self.app, &self.table, scan).await?;
         FeedKey::of(&self.app, &self.table, &follower, scan)
     }

@@ -3,23 +3,41 @@
 //! virtual column is now computed otherwise, or that a version from before 0.4.0 has given older
 //! rows a value in a new column.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
 use tidewater_lake::{App, Cut, Lake, Rows, Scan};
 use tidewater_model::schema::{AppVersion, Column, Generated, Table};
-use tidewater_model::{Code, ColumnId, Error, Result, Version};
+use tidewater_model::{Code, ColumnId, Error, Result, SnapshotId, Timestamp, Version};
 use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 
-/// A lower bound that a query may have on a table's changes, and that its scans aren't told.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Unseen {
-    #[default]
-    None,
-    TimeOrLsn,
-    Snapshot,
+/// The place after which a query may take a table's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Since {
+    Snapshot(SnapshotId),
+    Time(Timestamp),
+    AnySnapshot,
+    AnyTimeOrLsn,
+}
+
+/// The lower bounds that a query may have on a table's changes, and that its scans aren't told.
+pub type Unseen = BTreeSet<Since>;
+
+impl Since {
+    /// The app's newest version there, if the place is known and the app had one.
+    async fn version(self, lake: &Lake, app: &App, to: Cut) -> Result<Option<Arc<AppVersion>>> {
+        let cut = match self {
+            Self::Snapshot(it) => Cut { snapshot: it.min(to.snapshot), ..to },
+            Self::Time(it) => Cut { time: Some(to.time.map_or(it, |to| to.min(it))), ..to },
+            Self::AnySnapshot | Self::AnyTimeOrLsn => return Ok(None),
+        };
+        if cut.snapshot.0 == 0 {
+            return Ok(None);
+        }
+        Ok(lake.app(&app.version.app_name, cut).await?.map(|then| then.version))
+    }
 }
 
 /// Where a consumer that sends a scan of history may have left off.
@@ -33,34 +51,36 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub async fn of(lake: &Lake, app: &App, scan: &Scan, unseen: Unseen) -> Result<Self> {
+    pub async fn of(lake: &Lake, app: &App, scan: &Scan, unseen: &Unseen) -> Result<Self> {
         let (after_snapshot, after_time) = match scan.rows {
             Rows::Changes { after_snapshot, after_time } => (after_snapshot, after_time),
             Rows::Live => (None, None),
         };
-        let cuts = [
-            after_snapshot.map(|it| Cut { snapshot: it.min(scan.cut.snapshot), ..scan.cut }),
-            after_time.map(|it| Cut {
-                time: Some(scan.cut.time.map_or(it, |to| to.min(it))),
-                ..scan.cut
-            }),
-        ];
+        let seen = [after_snapshot.map(Since::Snapshot), after_time.map(Since::Time)];
         let (now, mut found) = (&app.version, Vec::new());
-        for cut in cuts.into_iter().flatten().filter(|cut| cut.snapshot.0 > 0) {
-            found.extend(lake.app(&now.app_name, cut).await?.map(|then| then.version));
+        for since in seen.into_iter().flatten() {
+            found.extend(since.version(lake, app, scan.cut).await?);
         }
         let at_bound = found.into_iter().max_by_key(|it| (it.app, it.version));
         let mut versions = Vec::new();
-        if unseen != Unseen::None {
+        if unseen.contains(&Since::AnySnapshot) || unseen.contains(&Since::AnyTimeOrLsn) {
             let passed = at_bound.as_ref().filter(|it| it.app == now.app);
             for version in (passed.map_or(0, |it| it.version.0) + 1..now.version.0).rev() {
                 versions.push(lake.version(now.app, Version(version)).await?);
             }
+        } else {
+            let rank = |it: &Arc<AppVersion>| (it.app, it.version);
+            let mut later = BTreeMap::new();
+            for since in unseen {
+                later.extend(since.version(lake, app, scan.cut).await?.map(|it| (rank(&it), it)));
+            }
+            later.retain(|at, _| Some(*at) > at_bound.as_ref().map(rank) && *at != rank(now));
+            versions.extend(later.into_values().rev());
         }
         versions
             .extend(at_bound.clone().filter(|it| (it.app, it.version) != (now.app, now.version)));
         let replays = after_snapshot.is_some()
-            || unseen == Unseen::Snapshot
+            || unseen.iter().any(|it| matches!(it, Since::Snapshot(_) | Since::AnySnapshot))
             || scan.envelope.contains(&Envelope::Sequence);
         Ok(Self { versions, replays, at_bound })
     }

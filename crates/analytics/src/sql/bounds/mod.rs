@@ -5,19 +5,24 @@
 //! plan, through all that is computed from it. A condition that it reaches is taken for a lower
 //! bound, unless it is one that the scan has as a constant, an upper bound, or a comparison with
 //! another position. But to exceed the `min` or `max` of a whole subquery is a lower bound too,
-//! and so is to leave out a table's own changes up to a snapshot.
+//! and so is [`skipping`] a table's earlier changes.
+
+mod origin;
+mod skipping;
 
 use crate::dialect::{implicit_cast, written_cast};
 use crate::tables::{Kind, LakeTable, Unseen, has_lower_bound};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchemaRef, Result};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, Filter, Join, JoinType, LogicalPlan, Operator, TableScan,
 };
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use origin::{Bound, Origin, Scope};
+use skipping::{aggregate_if_none, is_limited};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
 use tidewater_model::TableId;
@@ -31,6 +36,7 @@ type Operation<'a> = (&'a Expr, Operator, &'a Expr);
 pub fn note_unseen_bounds(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut finder = Finder::default();
     finder.columns_of(&plan)?;
+    finder.note(finder.skipped.clone());
     if finder.unseen.is_empty() {
         return Ok(plan);
     }
@@ -39,69 +45,11 @@ pub fn note_unseen_bounds(plan: LogicalPlan) -> Result<LogicalPlan> {
             && let Some(table) = LakeTable::of(scan).filter(|it| it.kind == Kind::History)
             && let Some(unseen) = finder.unseen.get(&table.id())
         {
-            scan.source = provider_as_source(Arc::new(table.with_unseen(*unseen)));
+            scan.source = provider_as_source(Arc::new(table.with_unseen(unseen.clone())));
         }
         Ok(Transformed::yes(node))
     };
     plan.transform_up_with_subqueries(note).data()
-}
-
-/// The positions that a value is made from. A live row's have no table.
-#[derive(Clone, Default)]
-struct Origin {
-    positions: BTreeSet<(Option<TableId>, Envelope)>,
-    /// Whether it may fall as they rise.
-    is_scrambled: bool,
-    /// Whether they differ from row to row, as they don't after an aggregate with no groups.
-    varies: bool,
-    /// Whether something was added, so that to reach it is to exceed them.
-    is_raised: bool,
-}
-
-impl Origin {
-    fn is_position(&self) -> bool {
-        !self.positions.is_empty()
-    }
-
-    /// The tables of history whose `_snapshot` is among them.
-    fn snapshots(&self) -> impl Iterator<Item = TableId> {
-        self.positions.iter().filter(|it| it.1 == Envelope::Snapshot).filter_map(|it| it.0)
-    }
-
-    fn join(mut self, other: Self) -> Self {
-        self.positions.extend(other.positions);
-        self.is_scrambled |= other.is_scrambled;
-        self.varies |= other.varies;
-        self.is_raised |= other.is_raised;
-        self
-    }
-
-    fn scrambled(self) -> Self {
-        Self { is_scrambled: self.is_position(), ..self }
-    }
-}
-
-/// The columns that a node's expressions can name.
-#[derive(Default)]
-struct Scope(Vec<(DFSchemaRef, Vec<Origin>)>);
-
-impl Scope {
-    fn find(&self, column: &Column) -> Option<Origin> {
-        self.0
-            .iter()
-            .find_map(|(schema, all)| all.get(schema.maybe_index_of_column(column)?))
-            .cloned()
-    }
-
-    fn everything(&self) -> Origin {
-        self.0.iter().flat_map(|it| it.1.clone()).fold(Origin::default(), Origin::join).scrambled()
-    }
-
-    /// Each column, joined with those in the same place of the other inputs.
-    fn stacked(self) -> Vec<Origin> {
-        let join = |a: Vec<Origin>, b| a.into_iter().zip(b).map(|(a, b)| a.join(b)).collect();
-        self.0.into_iter().map(|it| it.1).reduce(join).unwrap_or_default()
-    }
 }
 
 #[derive(Default)]
@@ -109,14 +57,19 @@ struct Finder {
     unseen: BTreeMap<TableId, Unseen>,
     /// The first term of each recursive query, by its name.
     recursions: HashMap<String, Vec<Origin>>,
-    /// The table of each upper bound on `_snapshot` so far.
-    capped: Vec<TableId>,
+    /// Each upper bound so far.
+    capped: Vec<Bound>,
+    /// The tables whose changes the last node gives in the order of a feed.
+    sorted: Vec<Bound>,
+    /// The tables whose first changes are counted off, with no `LIMIT` so far.
+    skipped: Vec<Bound>,
 }
 
 impl Finder {
     /// Judges all of a plan's conditions on the way.
     fn columns_of(&mut self, plan: &LogicalPlan) -> Result<Vec<Origin>> {
         let (mut scope, mut capped) = (Scope::default(), Vec::new());
+        let skipped_elsewhere = self.skipped.len();
         for input in plan.inputs() {
             let known = self.capped.len();
             scope.0.push((input.schema().clone(), self.columns_of(input)?));
@@ -125,6 +78,20 @@ impl Finder {
                 self.recursions.insert(query.name.clone(), scope.0[0].1.clone());
             }
         }
+        if !matches!(
+            plan,
+            LogicalPlan::Projection(_)
+                | LogicalPlan::SubqueryAlias(_)
+                | LogicalPlan::Filter(_)
+                | LogicalPlan::Limit(_)
+        ) {
+            self.sorted.clear();
+        }
+        if is_limited(plan)? {
+            self.skipped.truncate(skipped_elsewhere);
+            self.sorted.clear();
+        }
+        let mut mark = Origin::default();
         let computed: Vec<&Expr> = match plan {
             LogicalPlan::TableScan(scan) => return Ok(self.scanned(scan)),
             LogicalPlan::SubqueryAlias(_)
@@ -153,9 +120,17 @@ impl Finder {
                 self.judge_filter(filter, &scope).map(|()| Vec::new())?
             }
             LogicalPlan::Join(join) => {
-                self.judge_exclusion(join, &capped)?;
+                if join.join_type == JoinType::Inner {
+                    join.filter.iter().for_each(|it| self.judge_exclusion(it, &scope));
+                }
+                mark = self.look_up(join, &capped, &mut scope)?;
                 self.judge_join(join, &scope).map(|()| Vec::new())?
             }
+            LogicalPlan::Sort(sort) if sort.fetch.is_none() => {
+                self.sorted = self.feed_order(&sort.expr, &scope)?;
+                Vec::new()
+            }
+            LogicalPlan::Limit(limit) => self.judge_offset(limit).map(|()| Vec::new())?,
             _ => {
                 self.origins(plan.expressions().iter().collect(), &scope)?;
                 Vec::new()
@@ -164,7 +139,7 @@ impl Finder {
         let names = plan.schema().columns();
         let passed = names[..names.len() - computed.len()].iter().map(|name| match plan {
             // What else a join has is the mark of a subquery.
-            LogicalPlan::Join(_) => scope.find(name).unwrap_or_default(),
+            LogicalPlan::Join(_) => scope.find(name).unwrap_or_else(|| mark.clone()),
             _ => scope.find(name).unwrap_or_else(|| scope.everything()),
         });
         Ok(passed.chain(self.origins(computed, &scope)?).collect())
@@ -180,8 +155,15 @@ impl Finder {
             let position = table.envelope_named(name)?;
             let of = (table.kind == Kind::History).then(|| table.id());
             let positions = [(of, position)].into();
-            matches!(position, Envelope::Snapshot | Envelope::Time | Envelope::Lsn)
-                .then_some(Origin { positions, varies: true, ..Origin::default() })
+            match position {
+                Envelope::Snapshot | Envelope::Time | Envelope::Lsn => {
+                    Some(Origin { positions, varies: true, ..Origin::default() })
+                }
+                Envelope::DbId | Envelope::DbName => {
+                    Some(Origin { is_database: true, ..Origin::default() })
+                }
+                _ => None,
+            }
         };
         let fields = scan.projected_schema.fields().iter();
         fields.map(|field| of_name(field.name()).unwrap_or_default()).collect()
@@ -192,15 +174,28 @@ impl Finder {
     }
 
     fn origin(&mut self, expr: &Expr, scope: &Scope) -> Result<Origin> {
+        let origin = self.trace(expr, scope)?;
+        let bare = if let Expr::Alias(alias) = expr { &alias.expr } else { expr };
+        Ok(match bare {
+            _ if origin.looked_up.is_empty() => origin,
+            Expr::Column(_) | Expr::AggregateFunction(_) | Expr::WindowFunction(_) => origin,
+            _ => Origin { if_none: scope.if_none(bare), ..origin },
+        })
+    }
+
+    /// All of an origin but `if_none`, which is worked out once for a whole expression.
+    fn trace(&mut self, expr: &Expr, scope: &Scope) -> Result<Origin> {
         if let Some((operand, to)) = implicit_cast(expr).or_else(|| written_cast(expr))
             && (to.is_numeric() || to.is_temporal())
         {
-            return self.origin(operand, scope);
+            return self.trace(operand, scope).map(|it| it.cast(to));
         }
         let (function, arguments, filter) = match expr {
             Expr::Column(column) => return Ok(scope.find(column).unwrap_or_default()),
-            Expr::Alias(alias) => return self.origin(&alias.expr, scope),
-            Expr::Cast(cast) => return self.origin(&cast.expr, scope),
+            Expr::Alias(alias) => return self.trace(&alias.expr, scope),
+            Expr::Cast(cast) => {
+                return self.trace(&cast.expr, scope).map(|it| it.cast(cast.field.data_type()));
+            }
             Expr::ScalarSubquery(it) => return Ok(self.columns_of(&it.subquery)?.swap_remove(0)),
             Expr::BinaryExpr(it) => return self.combined((&it.left, it.op, &it.right), scope),
             Expr::ScalarFunction(call)
@@ -217,17 +212,49 @@ impl Finder {
             _ => {
                 let mut all = Origin::default();
                 expr.apply_children(|part| {
-                    all = std::mem::take(&mut all).join(self.origin(part, scope)?);
+                    all = std::mem::take(&mut all).join(self.trace(part, scope)?);
                     Ok(TreeNodeRecursion::Continue)
                 })?;
                 return Ok(all.scrambled());
             }
         };
-        filter.iter().try_for_each(|filter| self.judge_aggregated(filter, scope))?;
-        let arguments = self.origins(arguments.iter().collect(), scope)?;
-        let all = arguments.into_iter().fold(Origin::default(), Origin::join);
+        let mut origin = self.aggregated((expr, function), arguments, filter.as_deref(), scope)?;
+        if let Expr::WindowFunction(call) = expr {
+            origin.numbers.extend(self.numbered(call, scope)?);
+        }
+        Ok(origin)
+    }
+
+    fn aggregated(
+        &mut self,
+        (call, function): (&Expr, &str),
+        arguments: &[Expr],
+        filter: Option<&Expr>,
+        scope: &Scope,
+    ) -> Result<Origin> {
+        let origins = self.origins(arguments.iter().collect(), scope)?;
+        let mut of_each = origins.first().and_then(|it| it.if_none.clone());
+        let mut all = origins.into_iter().fold(Origin::default(), Origin::join);
+        if let Some(filter) = filter {
+            self.judge_listed((function, &all), filter, scope)?;
+            let caps = self.judge_aggregated(filter, scope)?;
+            of_each = caps.first().map(|_| ScalarValue::Null).or(of_each);
+            all.looked_up.extend(caps);
+        }
+        if let [Expr::Case(case), ..] = arguments
+            && case.else_expr.iter().all(|it| it.as_literal().is_some_and(ScalarValue::is_null))
+        {
+            for (when, then) in &case.when_then_expr {
+                let value = self.origin(then, scope)?;
+                self.judge_listed((function, &value), when, scope)?;
+            }
+        }
+        all.if_none = of_each.and_then(|it| aggregate_if_none((call, function), it, scope));
+        all.is_highest |= function == "max";
         Ok(match function {
-            "count" => Origin::default(),
+            "count" => {
+                Origin { looked_up: all.looked_up, if_none: all.if_none, ..Origin::default() }
+            }
             _ if PICKING.contains(&function) => all,
             _ => all.scrambled(),
         })
@@ -235,17 +262,21 @@ impl Finder {
 
     /// How one position compares with another says nothing of where either is.
     fn combined(&mut self, (left, operator, right): Operation, scope: &Scope) -> Result<Origin> {
-        let (left, right) = (self.origin(left, scope)?, self.origin(right, scope)?);
+        let limit = right.as_literal().or(left.as_literal());
+        let (left, right) = (self.trace(left, scope)?, self.trace(right, scope)?);
         let compares = operator == Operator::Minus || is_comparison(operator);
         Ok(match (operator, right.is_position()) {
             (_, true) if compares && left.is_position() => Origin::default(),
-            (Operator::Plus, _) => Origin { is_raised: true, ..left.join(right) },
-            (Operator::Minus, false) => Origin { is_raised: false, ..left.join(right) },
-            _ => left.join(right).scrambled(),
+            (Operator::Plus, _) => Origin { is_raised: true, ..left.join(right).shifted() },
+            (Operator::Minus, false) => Origin { is_raised: false, ..left.join(right).shifted() },
+            (_, false) => left.compared(Some(operator), limit).join(right).scrambled(),
+            (_, true) => right.compared(operator.swap(), limit).join(left).scrambled(),
         })
     }
 
     fn judge_filter(&mut self, filter: &Filter, scope: &Scope) -> Result<()> {
+        self.judge_exclusion(&filter.predicate, scope);
+        self.judge_numbers(&filter.predicate, scope)?;
         let mut below = &*filter.input;
         while let LogicalPlan::Projection(_) | LogicalPlan::Filter(_) = below {
             below = below.inputs()[0];
@@ -260,45 +291,13 @@ impl Finder {
         unseen.try_for_each(|condition| self.judge(condition, scope, true))
     }
 
-    /// An aggregate's `FILTER` counts only by `_snapshot`, as one by `_time` is how reports compare
-    /// periods.
-    fn judge_aggregated(&mut self, filter: &Expr, scope: &Scope) -> Result<()> {
-        for condition in split_conjunction(filter) {
-            let mut read = condition.column_refs().into_iter().filter_map(|it| scope.find(it));
-            if read.any(|it| it.snapshots().next().is_some()) {
-                self.judge(condition, scope, true)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// All of a table's changes but those up to a snapshot are those after it. With an upper bound
-    /// on both sides, the join may as well ask for each row's last change by then.
-    fn judge_exclusion(&mut self, join: &Join, capped: &[Vec<TableId>]) -> Result<()> {
-        let (kept, of_kept, of_excluded) = match join.join_type {
-            JoinType::LeftAnti => (&join.left, &capped[0], &capped[1]),
-            JoinType::RightAnti => (&join.right, &capped[1], &capped[0]),
-            _ => return Ok(()),
-        };
-        for table in of_excluded.iter().filter(|it| !of_kept.contains(it)) {
-            let is_its_history = |node: &LogicalPlan| {
-                let LogicalPlan::TableScan(scan) = node else { return Ok(false) };
-                Ok(LakeTable::of(scan)
-                    .is_some_and(|it| it.kind == Kind::History && it.id() == *table))
-            };
-            if kept.exists(is_its_history)? {
-                self.unseen.insert(*table, Unseen::Snapshot);
-            }
-        }
-        Ok(())
-    }
-
     fn judge_join(&mut self, join: &Join, scope: &Scope) -> Result<()> {
         use JoinType::{Inner, LeftSemi, RightSemi};
         let keeps_matches = matches!(join.join_type, Inner | LeftSemi | RightSemi);
         for (left, right) in &join.on {
             self.compare((left, Operator::Eq, right), scope, keeps_matches)?;
         }
+        join.filter.iter().try_for_each(|conditions| self.judge_numbers(conditions, scope))?;
         join.filter.iter().try_for_each(|condition| self.judge(condition, scope, keeps_matches))
     }
 
@@ -317,7 +316,7 @@ impl Finder {
             }
             other => self.origin(other, scope)?,
         };
-        self.note(&origin);
+        self.note(origin.anywhere());
         Ok(())
     }
 
@@ -327,34 +326,43 @@ impl Finder {
         scope: &Scope,
         keeps_matches: bool,
     ) -> Result<()> {
+        let limit = right.as_literal().or(left.as_literal());
         let (left, right) = (self.origin(left, scope)?, self.origin(right, scope)?);
         let (value, operator) = match (left.is_position(), right.is_position()) {
-            (true, true) => match (left.varies, operator, right.varies) {
-                (true, Operator::Gt, false) => (left, Some(Operator::Gt)),
-                (false, Operator::Lt, true) => (right, Some(Operator::Gt)),
-                (true, Operator::GtEq, false) if right.is_raised => (left, Some(Operator::Gt)),
-                (false, Operator::LtEq, true) if left.is_raised => (right, Some(Operator::Gt)),
-                _ => return Ok(()),
-            },
+            (true, true) => {
+                match operator {
+                    Operator::Gt => self.exceed(&left, right),
+                    Operator::Lt => self.exceed(&right, left),
+                    Operator::GtEq if right.is_raised => self.exceed(&left, right),
+                    Operator::LtEq if left.is_raised => self.exceed(&right, left),
+                    _ => {}
+                }
+                return Ok(());
+            }
             (true, false) => (left, Some(operator)),
             (false, _) => (right, operator.swap()),
         };
         let is_upper = matches!(operator, Some(Operator::Lt | Operator::LtEq));
         if !(is_upper && keeps_matches) || value.is_scrambled {
-            self.note(&value);
+            self.note(value.anywhere());
         } else {
-            self.capped.extend(value.snapshots());
+            self.capped.extend(value.bounds_at(limit, operator == Some(Operator::LtEq)));
         }
         Ok(())
     }
 
-    fn note(&mut self, bounded: &Origin) {
-        for (table, position) in &bounded.positions {
-            let Some(table) = table else { continue };
-            let is_snapshot = *position == Envelope::Snapshot;
-            let found = if is_snapshot { Unseen::Snapshot } else { Unseen::TimeOrLsn };
-            let known = self.unseen.entry(*table).or_default();
-            *known = found.max(*known);
+    /// Judges a condition that one position is past another.
+    fn exceed(&mut self, later: &Origin, earlier: Origin) {
+        if later.varies && !earlier.varies {
+            self.note(later.anywhere());
+        } else if earlier.is_highest {
+            self.note(earlier.looked_up);
+        }
+    }
+
+    fn note(&mut self, bounds: impl IntoIterator<Item = Bound>) {
+        for (table, since) in bounds {
+            self.unseen.entry(table).or_default().insert(since);
         }
     }
 }
