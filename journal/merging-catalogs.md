@@ -24,7 +24,10 @@ What can't be merged is refused before anything changes, whatever `--yes` says: 
 has ended and the cluster still uses, and a group that is in another region than the store has it in, if a database would be rebuilt there. A fresh start numbers groups by the names of
 their regions, so the last takes only a region that was added later. The old guess saw only the first, and only for a newcomer. The databases of a group that only the cluster has ended are rebuilt in other groups, of their region if it has any.
 
-**Left.** If it is the home's catalog that is replaced, its pages are merged from memory. A reseed that dies just then loses the entries that only it had, beyond the last 10,000 that each node keeps and hands over again.
+If it is the home's catalog that is replaced, its rows go to the store before it is dropped, and are deleted there once merged. They were first kept in memory, and a reseed that died
+or failed just then lost them (`loss_interrupted_reseed_forgets_the_homes_catalog`). The lake node's own disk would not do, as the next reseed may run on another.
+
+**Left.** A home's catalog whose pages can't be read in three tries is replaced without being merged.
 The list of an old write-off's losses is not merged.
 
 **Cost.** A reseed that replaces the lake's catalog rebuilds two of its tables, and makes one write for each 500 audit entries. One of a store that is behind lists every group's databases once more.

@@ -3,14 +3,14 @@
 //! Audit entries and databases have ids that are never given out twice, so both merge by union.
 
 use crate::Control;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tidewater_catalog::{Sql, json};
 use tidewater_model::{AppId, DbId, GroupId, Result, Timestamp};
 
 const WRITTEN_TOGETHER: usize = 1000;
 
 /// A row of the `audit` table.
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct AuditRow {
     pub id: String,
     pub action: String,
@@ -20,7 +20,7 @@ pub struct AuditRow {
 }
 
 /// What it takes to find a deleted database's past by its name.
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct DeletedDatabase {
     pub db: DbId,
     pub name: String,

@@ -5,7 +5,6 @@ use super::keys::with_keys;
 use super::rows::{Counts, Sides};
 use super::skip::skip_lost_records;
 use super::{ASKED_TOGETHER, Action, Reseeding, Step, WAITING};
-use crate::file::OpenFile;
 use crate::recover::Recovery;
 use crate::{Shared, wait};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -90,12 +89,12 @@ fn is_older(rift: Option<Rift>, held: Option<&DatabaseInfo>, last: &Database) ->
 
 impl Reseeding {
     /// A catalog that is behind the lake takes the lake's rows, since those name what the groups hold.
-    /// Its own are then returned, to be merged.
+    /// Its own are first saved, to be merged.
     pub(super) async fn reseed_catalog(
         &mut self,
         route: &GroupRoute,
         status: &GroupStatus,
-    ) -> Result<Option<OpenFile>> {
+    ) -> Result<()> {
         self.halt(route.group).await?;
         // Another reseed may have mended it since, and its rows would then be the newer.
         let rift = self.judge(route.group).await?.rift;
@@ -108,13 +107,13 @@ impl Reseeding {
         let is_same =
             |last: &Database| held.as_ref().is_some_and(|held| held.ends_with(last.last.link()));
         let Some(database) = last.filter(|last| is_behind(last) && !is_same(last)) else {
-            return self.reseed_group(route, status).await.map(|()| None);
+            return self.reseed_group(route, status).await;
         };
         self.note(Action::Recover, route.group, held.as_ref(), Some(&database));
         if self.is_preview {
-            return Ok(None);
+            return Ok(());
         }
-        let saved = self.save_catalog(held.clone()).await;
+        self.save_catalog(held.clone()).await?;
         let (link, target) = (database.last.link(), route.group);
         let epoch = link
             .position
@@ -130,7 +129,7 @@ impl Reseeding {
                 "Nothing else can be reseeded without it: remove the cause and run this again",
             )?;
         let kept = self.continuing(target, vec![(DbId::CATALOG, link)]).await?;
-        self.rejoin(target, kept).await.map(|()| saved)
+        self.rejoin(target, kept).await
     }
 
     pub(super) async fn reseed_group(

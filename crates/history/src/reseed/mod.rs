@@ -219,16 +219,16 @@ async fn reseed(
         hear_from_the_lake(run.control()).await?;
     }
     let (status, mut troubled) = (run.judge(catalog.group).await?, Vec::new());
-    let (mut replaced, mut merging) = (None, None);
+    let mut merging = None;
     if run.is_troubled(catalog.group, &status).await? {
         troubled.push(describe(&catalog, &status));
         *has_begun = !preview;
-        replaced = run.reseed_catalog(&catalog, &status).await?;
+        run.reseed_catalog(&catalog, &status).await?;
     }
     if !preview {
         // The lake's copy of it may be of an earlier release.
         run.control().prepare_catalog().await?;
-        merging = Some(run.merge_catalogs(replaced).await?);
+        merging = Some(run.merge_catalogs().await?);
     }
     // Only a catalog that is in step can say which groups are missing from every disk.
     let emptied = run.control().emptied_groups(&run.ended(&fenced).await, preview).await?;

@@ -3,6 +3,7 @@
 cases! {
     leak_token_made_in_a_lost_time_reads_all_the_past,
     loss_catalog_of_one_edge_founds_a_cluster,
+    loss_interrupted_reseed_forgets_the_homes_catalog,
     loss_interrupted_reseed_leaves_a_backups_catalog_unmerged,
     loss_member_from_a_time_of_fast_clocks_ousts_the_other_two,
     loss_member_from_a_time_of_fast_clocks_ousts_two_that_restart fails with "expected jobs 1 and 3 everywhere",
