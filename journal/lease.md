@@ -24,6 +24,15 @@ catalog a minute, and asks each lake node once, which looks up one object and re
 **What is left.** A lease from `cluster vouch` is recorded nowhere that a write-off can see, since the region is cut off. A
 pause that a hypervisor hides from its guest isn't counted. An edge that still runs 0.3.1 has no lease.
 
-An admin's token whose revocation a cut-off edge has missed can vouch there (`leak_revoked_admin_vouches_for_a_region_that_is_cut_off`).
-To that edge it looks just like the operator's. Asking for a newer token doesn't help, as the revoked one can make one there. Asking for
-one that is freshly signed with `--keys` would, but it locks out an operator who has only a token, in the outage that the command is for.
+**Who may vouch.** An admin's token whose revocation a cut-off edge had missed could renew its lease for ever
+(`leak_revoked_admin_vouches_for_a_region_that_is_cut_off`). So a lease now takes a proof: the region and the time, signed with a token key within 5 minutes.
+
+| Option | Verdict |
+| --- | --- |
+| Ask for a newer token | The revoked one can make one there |
+| Ask for a fresh token with no maker | One that was signed with `--keys` a minute ago can have been revoked since |
+| Take the call only from the node's own machine | A proxy on that machine would pass for the operator |
+| **A signature that no node ever makes** | Chosen. Whoever has the keys can sign any token anyway |
+
+It locks out an operator who has only a token, and can reach no node's keys. Without a proof the call still ends the wait of restarted groups, which
+then get their leases from the catalog. The edges are told which kind of call it is. To check their leases first would miss one that fell overdue in between.

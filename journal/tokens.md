@@ -51,6 +51,11 @@ made just before a revocation from one made just after, so ours carry microsecon
 node's clock may be 500 ms ahead of the revoking node's, so the cut-off is set that far in the
 future, and the wait outlasts it.
 
+Dates still let a token that fast clocks had dated ahead escape a revocation, and work once its date came
+(`leak_token_that_is_dated_ahead_outlives_its_revocation`). So a token now names the last revocation that it follows, and each revocation's time is
+above the last. The comparison stays, but no longer between two clocks. Noting each token's date instead would have cost a write for every token.
+A token of 0.3.1 or earlier names none. On a cluster that was updated, `revoke --db` voids those by a second revocation, which only the nodes and the bucket keep.
+
 ## Revoking one token
 
 Support's, an app's and an admin's tokens have no home to keep a time, and rotating the key to void

@@ -10,7 +10,8 @@ checked.
 **Fix.** Both come from the catalog's leader. SQLite gives its time in milliseconds, so the node's own time is used
 where it lies between that and the reply.
 
-**Data.** A token that 0.3.0 dated in the future is refused until that time, and then outlives an earlier `revoke --db`. Revoke it by its id.
+**Data.** A token that 0.3.0 dated in the future is refused until that time, and then outlives a `revoke --db` of 0.3.1 or earlier. Revoke again, since
+[dates no longer decide](../tokens.md#revoking).
 
 **Cost.** One more read of the catalog for each database's token and each such revocation.
 

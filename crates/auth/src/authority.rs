@@ -6,7 +6,7 @@
 use crate::keys::{TokenKey, read_token_keys, reread_token_keys};
 use crate::revoked::Revoked;
 use crate::{Grant, Revocation, Scope, TokenId};
-use jsonwebtoken::{Algorithm, Header, Validation};
+use jsonwebtoken::{Algorithm, Header};
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_model::config::ClusterConfig;
-use tidewater_model::{Code, Error, Moment, Result, Timestamp};
+use tidewater_model::{Code, DbId, Error, Moment, Result, Timestamp};
 
 /// The longest that a retired key's tokens go on working.
 const RESCAN_PERIOD: Duration = Duration::from_secs(1);
@@ -72,6 +72,9 @@ struct Claims {
     /// The maker's own makers. Tokens of 0.3.0 and earlier name no admin's token as a maker.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     earlier_makers: Vec<TokenId>,
+    /// Its database's last revocation, or zero. Tokens of 0.3.1 and earlier name none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    follows: Option<Timestamp>,
 }
 
 impl Authority {
@@ -149,6 +152,7 @@ impl Authority {
     ) -> (String, Grant) {
         let exp = life.map(|life| (now.plus(life).0 / MICROS_PER_SECOND).saturating_add(1));
         let claims = Claims {
+            follows: scope.database().map(|db| self.last_revocation(db)),
             scope,
             iat_us: now,
             exp,
@@ -166,6 +170,12 @@ impl Authority {
     /// Refuses these tokens from now on. Says whether that is news.
     pub fn revoke(&self, revocation: Revocation) -> bool {
         self.0.revoked.write().add(revocation)
+    }
+
+    /// The latest revocation of a database's tokens that this node knows of, or zero. A new token names
+    /// it, and any later one voids that token, so whoever makes one must first have learnt the last.
+    pub fn last_revocation(&self, db: DbId) -> Timestamp {
+        self.0.revoked.read().last_of(db)
     }
 
     /// Whether its token had expired by `time`, or a later revocation had replaced it.
@@ -204,7 +214,7 @@ impl Authority {
         self.0.clock.get_or_init(|| Box::new(clock));
     }
 
-    /// A database's tokens are revoked by their dates, so one that is dated ahead would outlive that.
+    /// Up to 0.3.1 a database's tokens were revoked by their dates, which one that is dated ahead outlives.
     fn check_date(&self, grant: &Grant) -> Result<()> {
         let now = self.0.clock.get().map_or_else(Timestamp::now, |clock| clock());
         if matches!(grant.scope, Scope::Database { .. }) && grant.issued_at > now.plus(MOST_AHEAD) {
@@ -260,11 +270,7 @@ impl Authority {
         let key = keyring.key(&id).ok_or_else(|| {
             refused("this token's key was retired, is not on this node, or is another cluster's")
         })?;
-        let mut validation = Validation::new(Algorithm::EdDSA);
-        validation.required_spec_claims.clear();
-        validation.validate_exp = false;
-        let decoded = jsonwebtoken::decode::<Claims>(token, &key.verifying, &validation);
-        let mut grant = Grant::from(decoded.map_err(|_| malformed())?.claims);
+        let mut grant = Grant::from(key.claims_of::<Claims>(token).ok_or_else(malformed)?);
         self.check_date(&grant)?;
         // Only the signed part counts, so no other spelling of a token has another id.
         let signed = blake3::hash(token.rsplit_once('.').unwrap_or_default().0.as_bytes());
@@ -300,9 +306,17 @@ impl Keyring {
 
 impl From<Claims> for Grant {
     fn from(claims: Claims) -> Self {
-        let Claims { scope, iat_us, exp, jti, name, maker, earlier_makers } = claims;
+        let Claims { scope, iat_us, exp, jti, name, maker, earlier_makers, follows } = claims;
         let makers = maker.map(|maker| earlier_makers.into_iter().chain([maker]).collect());
-        Self { id: jti, makers, name, scope, issued_at: iat_us, expires_at: exp.map(time_of) }
+        Self {
+            id: jti,
+            makers,
+            name,
+            scope,
+            issued_at: iat_us,
+            follows,
+            expires_at: exp.map(time_of),
+        }
     }
 }
 

@@ -40,6 +40,13 @@ pub enum Scope {
     Metrics,
 }
 
+impl Scope {
+    /// The database of a token that is for just one.
+    pub fn database(&self) -> Option<DbId> {
+        if let Self::Database { db, .. } = self { Some(*db) } else { None }
+    }
+}
+
 /// As the options of `tidewater token create` that make it, without their dashes.
 impl std::fmt::Display for Scope {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -68,6 +75,8 @@ pub struct Grant {
     pub name: Option<Arc<str>>,
     pub scope: Scope,
     pub issued_at: Timestamp,
+    /// For a database's token, the last revocation of that database before it was made.
+    pub follows: Option<Timestamp>,
     pub expires_at: Option<Timestamp>,
 }
 
@@ -79,6 +88,7 @@ impl Grant {
         name: None,
         scope: Scope::Admin,
         issued_at: Timestamp(0),
+        follows: None,
         expires_at: None,
     };
 
@@ -93,6 +103,11 @@ impl Grant {
         serde_json::json!({
             "token": token, "id": self.id, "name": self.name(), "scope": scope, "expires_at": end,
         })
+    }
+
+    /// A revocation of its database voids it, if that is later than this.
+    pub fn revocable_after(&self) -> Timestamp {
+        self.follows.unwrap_or(self.issued_at)
     }
 
     pub fn makers(&self) -> &[TokenId] {

@@ -5,9 +5,10 @@
 //! read it.
 
 use base64::prelude::*;
-use jsonwebtoken::{DecodingKey, EncodingKey};
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Validation};
 use ring::rand::SystemRandom;
 use ring::signature::{Ed25519KeyPair, KeyPair};
+use serde::de::DeserializeOwned;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -24,6 +25,16 @@ pub(crate) struct TokenKey {
     pub id: String,
     pub signing: EncodingKey,
     pub verifying: DecodingKey,
+}
+
+impl TokenKey {
+    /// `None` unless this key has signed them.
+    pub fn claims_of<T: DeserializeOwned>(&self, signed: &str) -> Option<T> {
+        let mut validation = Validation::new(Algorithm::EdDSA);
+        validation.required_spec_claims.clear();
+        validation.validate_exp = false;
+        Some(jsonwebtoken::decode(signed, &self.verifying, &validation).ok()?.claims)
+    }
 }
 
 /// Makes whichever of the token and baton keys are missing.

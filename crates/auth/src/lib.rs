@@ -8,6 +8,7 @@ mod grant;
 mod id;
 mod keys;
 mod life;
+mod proof;
 mod revoked;
 
 pub use authority::Authority;
@@ -15,4 +16,5 @@ pub use grant::{Grant, Scope};
 pub use id::TokenId;
 pub use keys::{baton_key, generate_keys, retire_old_keys, rotate_keys};
 pub use life::Life;
+pub use proof::{check_vouch, sign_vouch};
 pub use revoked::Revocation;

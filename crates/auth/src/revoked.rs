@@ -2,7 +2,7 @@
 //! copy of a disk, the catalog or the store can take one back.
 
 use crate::id::with_checksum;
-use crate::{Grant, Scope, TokenId};
+use crate::{Grant, TokenId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -14,8 +14,10 @@ pub enum Revocation {
     Token(TokenId),
     /// A token, but not those that it made.
     Alone(TokenId),
-    /// Every token of one database that was issued before a time.
+    /// Every token of one database that was made before this. Each has a later time than the last.
     Database(DbId, Timestamp),
+    /// Every token of one database that 0.3.1 or earlier made, whatever its date.
+    Earlier(DbId),
 }
 
 /// The spelling is stored, in a node's file and as a name in the store.
@@ -24,6 +26,7 @@ impl fmt::Display for Revocation {
         match self {
             Self::Token(id) => write!(f, "token-{id}"),
             Self::Alone(id) => write!(f, "alone-{id}"),
+            Self::Earlier(db) => f.write_str(&with_checksum(format!("earlier-{db}-"))),
             Self::Database(db, before) => {
                 f.write_str(&with_checksum(format!("db-{db}-{}-", before.0)))
             }
@@ -37,6 +40,7 @@ impl Revocation {
         let read = match text.split('-').collect::<Vec<_>>()[..] {
             ["token", id] => Self::Token(id.parse().ok()?),
             ["alone", id] => Self::Alone(id.parse().ok()?),
+            ["earlier", db, _] => Self::Earlier(DbId(db.parse().ok()?)),
             ["db", db, time, _] => {
                 Self::Database(DbId(db.parse().ok()?), Timestamp(time.parse().ok()?))
             }
@@ -56,6 +60,7 @@ pub(crate) struct Revoked {
     tokens: FxHashSet<TokenId>,
     alone: FxHashSet<TokenId>,
     databases: FxHashMap<DbId, Timestamp>,
+    earlier: FxHashSet<DbId>,
 }
 
 impl Revoked {
@@ -64,6 +69,7 @@ impl Revoked {
         match revocation {
             Revocation::Token(id) => self.tokens.insert(id),
             Revocation::Alone(id) => self.alone.insert(id),
+            Revocation::Earlier(db) => self.earlier.insert(db),
             Revocation::Database(db, before) => {
                 let known = self.databases.entry(db).or_default();
                 std::mem::replace(known, before.max(*known)) < before
@@ -75,7 +81,7 @@ impl Revoked {
     pub fn is_needless(&self, revocation: Revocation, time: Timestamp) -> bool {
         match revocation {
             // The tokens that were made through it may never expire.
-            Revocation::Token(_) => false,
+            Revocation::Token(_) | Revocation::Earlier(_) => false,
             Revocation::Alone(id) => id.is_over(time),
             Revocation::Database(db, before) => {
                 self.databases.get(&db).is_some_and(|latest| before < *latest && *latest < time)
@@ -83,10 +89,16 @@ impl Revoked {
         }
     }
 
+    pub fn last_of(&self, db: DbId) -> Timestamp {
+        self.databases.get(&db).copied().unwrap_or_default()
+    }
+
     pub fn voids(&self, grant: &Grant) -> bool {
         grant.id.iter().chain(grant.makers()).any(|id| self.tokens.contains(id))
             || grant.id.is_some_and(|id| self.alone.contains(&id))
-            || matches!(&grant.scope, Scope::Database { db, .. }
-                if self.databases.get(db).is_some_and(|before| grant.issued_at < *before))
+            || grant.scope.database().is_some_and(|db| {
+                grant.revocable_after() < self.last_of(db)
+                    || grant.follows.is_none() && self.earlier.contains(&db)
+            })
     }
 }

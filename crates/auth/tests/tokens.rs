@@ -7,7 +7,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 use tempfile::TempDir;
 use tidewater_auth::{
-    Authority, Grant, Life, Revocation, Scope, generate_keys, retire_old_keys, rotate_keys,
+    Authority, Grant, Life, Revocation, Scope, check_vouch, generate_keys, retire_old_keys,
+    rotate_keys, sign_vouch,
 };
 use tidewater_model::sql::Access;
 use tidewater_model::{AppId, Code, DbId, Timestamp};
@@ -58,6 +59,45 @@ fn a_databases_token_that_is_dated_ahead_of_the_clusters_time_is_refused() {
 }
 
 #[test]
+fn a_revocation_voids_the_tokens_that_were_made_before_it_whatever_their_dates() {
+    let (keys, authority) = cluster();
+    let (now, long_ago) = (Timestamp::now(), Timestamp(1));
+    let dated = |time| authority.issue_at(time, &Grant::UNCHECKED, None, acme(false), None).0;
+    let before = dated(now);
+    let key = pem::parse(std::fs::read(keys.path().join("token-1.pem")).unwrap()).unwrap();
+    let of_0_3_0 = jsonwebtoken::encode(
+        &jsonwebtoken::decode_header(&before).unwrap(),
+        &json!({"scope": acme(false), "iat_us": now}),
+        &jsonwebtoken::EncodingKey::from_ed_der(key.contents()),
+    );
+    let of_0_3_0 = of_0_3_0.unwrap();
+    assert!(!refuses(&authority, &before) && !refuses(&authority, &of_0_3_0));
+
+    authority.revoke(Revocation::Database(DbId(7), now.minus(Duration::from_hours(1))));
+    authority.revoke(Revocation::Earlier(DbId(7)));
+    assert!(refuses(&authority, &before) && refuses(&authority, &of_0_3_0));
+    assert!(!refuses(&authority, &dated(long_ago)));
+}
+
+#[test]
+fn a_proof_holds_only_for_its_own_keys_region_and_time_and_is_no_token() {
+    let ((keys, authority), (other_keys, _)) = (cluster(), cluster());
+    let (keys, now, south) = (keys.path(), Timestamp::now(), Some("ap-south"));
+    let proof = sign_vouch(keys, south, now).unwrap();
+    check_vouch(keys, south, now.plus(Duration::from_mins(4)), &proof).unwrap();
+    for refused in [
+        check_vouch(other_keys.path(), south, now, &proof),
+        check_vouch(keys, None, now, &proof),
+        check_vouch(keys, south, now.plus(Duration::from_mins(6)), &proof),
+        check_vouch(keys, south, now.minus(Duration::from_mins(6)), &proof),
+        check_vouch(keys, None, now, &authority.issue(Scope::Admin, None).0),
+    ] {
+        assert_eq!(refused.unwrap_err().code, Code::Forbidden);
+    }
+    assert!(refuses(&authority, &proof));
+}
+
+#[test]
 fn a_token_that_was_verified_before_still_expires() {
     let (_keys, authority) = cluster();
     let (token, grant) = authority.issue(Scope::Admin, Some(Duration::from_secs(1)));
@@ -89,6 +129,7 @@ fn a_token_of_an_earlier_release_works_without_the_earlier_past_and_can_be_revok
         revocation,
         Revocation::Alone(grant.id.unwrap()),
         Revocation::Database(DbId(7), Timestamp(7)),
+        Revocation::Earlier(DbId(7)),
     ] {
         let text = whole.to_string();
         assert_eq!(Revocation::parse(&text), Some(whole));

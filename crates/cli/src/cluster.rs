@@ -4,10 +4,11 @@ use crate::remote::{Remote, confirm, name};
 use crate::table::{count, field, list, records, text};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
+use std::path::PathBuf;
 use std::time::Duration;
 use tidewater_client::Failure;
-use tidewater_model::Code;
-use tidewater_model::lease::in_words;
+use tidewater_model::lease::{NEEDS_KEYS, in_words};
+use tidewater_model::{Code, Timestamp};
 
 const PATH: &str = "/v1/lake/write-off";
 /// How often the time that a write-off must still wait is asked for, and shown.
@@ -35,6 +36,9 @@ pub enum Command {
         /// Only this region's groups. Without it, all that are waiting, and the catalog
         #[arg(value_parser = name)]
         region: Option<String>,
+        /// The cluster's keys folder, or any node's. Granting a lease needs it, besides a token
+        #[arg(long, value_name = "FOLDER")]
+        keys: Option<PathBuf>,
     },
     /// Give up on the groups of which a majority has been declared dead
     ///
@@ -67,7 +71,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Add(node) => (node, "add", "has joined. Load evens out over the next minutes"),
         Command::Drain(node) => (node, "drain", "is in no group, and can be switched off"),
         Command::DeclareDead(node) => (node, "declare-dead", "is dead. Others will take its place"),
-        Command::Vouch { region } => return vouch(remote, region),
+        Command::Vouch { region, keys } => return vouch(remote, region, keys),
         Command::WriteOff { recover_to, yes, switched_off } => {
             return write_off(remote, &recover_to, yes, switched_off);
         }
@@ -76,14 +80,19 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
     remote.show(&reply, |_| format!("{node} {outcome}."))
 }
 
-fn vouch(remote: &Remote, region: Option<String>) -> Result<()> {
-    let reply = remote.post("/v1/cluster/vouch", json!({"region": region}))?;
+fn vouch(remote: &Remote, region: Option<String>, keys: Option<PathBuf>) -> Result<()> {
+    let sign = |keys| tidewater_auth::sign_vouch(keys, region.as_deref(), Timestamp::now());
+    let proof = keys.as_deref().map(sign).transpose()?;
+    let reply = remote.post("/v1/cluster/vouch", json!({"region": region, "proof": proof}))?;
     remote.show(&reply, |reply| {
         let mut said = format!("Vouched for {}.", count(list(&reply["groups"]).len(), "group"));
-        let [unreached, leased] = ["unreached", "leased"]
+        let [unreached, leased, unleased] = ["unreached", "leased", "unleased"]
             .map(|key| Vec::from_iter(list(&reply[key]).iter().map(text)).join(", "));
         if !unreached.is_empty() {
             said += &format!(" These edges did not answer: {unreached}.");
+        }
+        if !unleased.is_empty() {
+            said += &format!("\nUntil they reach the lake or the catalog, {unleased} get no lease, {NEEDS_KEYS}.");
         }
         if !leased.is_empty() {
             said += &format!(

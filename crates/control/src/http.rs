@@ -102,10 +102,14 @@ async fn cluster(State(control): State<Control>) -> Json<Value> {
 #[serde(deny_unknown_fields)]
 struct Vouch {
     region: Option<String>,
+    proof: Option<String>,
 }
 
-async fn vouch(State(control): State<Control>, Body(Vouch { region }): Body<Vouch>) -> Reply {
-    reply(control.vouch(region).await)
+async fn vouch(
+    State(control): State<Control>,
+    Body(Vouch { region, proof }): Body<Vouch>,
+) -> Reply {
+    reply(control.vouch(region, proof.as_deref()).await)
 }
 
 async fn status(State(control): State<Control>) -> Json<Value> {

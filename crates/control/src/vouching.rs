@@ -12,6 +12,7 @@ use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::home::{GroupReply, NodeCall};
+use tidewater_model::lease::{NEEDS_KEYS, is_overdue};
 use tidewater_model::mend::{Mend, Mended};
 use tidewater_model::{Code, GroupId, Result, Timestamp};
 
@@ -25,6 +26,8 @@ pub(crate) struct Vouched {
     leased: Vec<String>,
     /// How long the longest of those lasts. No write-off can know of them.
     lease_seconds: u64,
+    /// The edges whose leases are overdue, and that got none for want of a proof.
+    unleased: Vec<String>,
     /// The edges that did not answer. Groups that they lead still wait.
     unreached: Vec<String>,
 }
@@ -117,14 +120,28 @@ impl Control {
 
     /// Ends the wait of groups whose members have all restarted. It needs only their leaders. It also
     /// lets two members of a written-off group do without the third, and gives a lease to each edge
-    /// whose own is overdue.
-    pub(crate) async fn vouch(&self, region: Option<String>) -> Result<Vouched> {
+    /// whose own is overdue. Such an edge may have missed the revocation of the caller's token, so
+    /// that takes a `proof` that the caller has the cluster's keys.
+    pub(crate) async fn vouch(
+        &self,
+        region: Option<String>,
+        proof: Option<&str>,
+    ) -> Result<Vouched> {
         let config = self.net().config();
         let edges: Vec<_> = config.with_role(Role::Edge).collect();
         if let Some(region) = region.as_ref().filter(|it| edges.iter().all(|n| n.region != **it)) {
             return Err(Code::NotFound.error(format!("there is no region called {region}")));
         }
-        let call = NodeCall::Vouch(region);
+        if let Some(proof) = proof {
+            // By the machine's own clock, so that a command which runs here is always in time.
+            let (keys, now) = (tidewater_net::keys_folder(&config), Timestamp::now());
+            tidewater_auth::check_vouch(&keys, region.as_deref(), now, proof)?;
+        }
+        let may_lease = proof.is_some() || !config.needs_tokens();
+        let call = match may_lease {
+            true => NodeCall::Vouch(region.clone()),
+            false => NodeCall::VouchWithoutLease(region.clone()),
+        };
         let asks = edges.iter().map(|edge| self.call_node(edge.id, &call, Timeouts::STATUS));
         let mut vouched = Vouched::default();
         for (edge, reply) in edges.iter().zip(join_all(asks).await) {
@@ -134,10 +151,19 @@ impl Control {
                     if let Some(length) = status.granted_lease {
                         vouched.leased.push(edge.name.clone());
                         vouched.lease_seconds = vouched.lease_seconds.max(length.as_secs());
+                    } else if !may_lease
+                        && region.as_ref().is_none_or(|it| *it == edge.region)
+                        && status.lease.is_some_and(|(left, length)| is_overdue(left, length))
+                    {
+                        vouched.unleased.push(edge.name.clone());
                     }
                 }
                 Err(_) => vouched.unreached.push(edge.name.clone()),
             }
+        }
+        if vouched.groups.is_empty() && !vouched.unleased.is_empty() {
+            let edges = vouched.unleased.join(", ");
+            return Err(Code::Forbidden.error(format!("{edges} got no lease, {NEEDS_KEYS}")));
         }
         vouched.groups.sort();
         vouched.groups.dedup();

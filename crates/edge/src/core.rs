@@ -218,9 +218,11 @@ impl Core {
                 let now = self.env.now.steady;
                 self.env.marks.extend(marks.into_iter().map(|(group, mark)| (group, (now, mark))));
             }
-            NodeCall::Vouch(region) => {
+            NodeCall::Vouch(ref region) | NodeCall::VouchWithoutLease(ref region) => {
                 let mut status = self.status();
-                status.granted_lease = self.grant_lease(region.as_ref());
+                if matches!(call, NodeCall::Vouch(_)) {
+                    status.granted_lease = self.grant_lease(region.as_ref());
+                }
                 status.unvouched.retain(|(_, of)| region.as_ref().is_none_or(|it| it == of));
                 for (group, _) in &status.unvouched {
                     tracing::warn!(%group, "an operator has vouched for the group");

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_auth::{Authority, Revocation};
 use tidewater_model::config::{NodeConfig, Role};
-use tidewater_model::{Code, NodeId, Result};
+use tidewater_model::{Code, DbId, NodeId, Result, Timestamp};
 use tidewater_net::{Net, Service, read_what_is_left};
 
 const FILE: &str = "revoked-1";
@@ -105,6 +105,15 @@ impl Revocations {
         let (missed, kept) = futures::join!(told, self.take(vec![revocation]));
         let me = kept.is_err().then(|| self.0.net.my_config().clone());
         Ok(missed.into_iter().flatten().chain(me).collect())
+    }
+
+    /// Learns a database's last revocation, which its next token must name, if that missed this node.
+    pub(crate) async fn learn_last(&self, db: DbId, last: Timestamp) {
+        if last > self.0.authority.last_revocation(db)
+            && let Err(error) = self.take(vec![Revocation::Database(db, last)]).await
+        {
+            tracing::warn!(%error, "a revocation is not on this node's disk");
+        }
     }
 
     /// Those that this node has learnt since the first `count`.

@@ -44,7 +44,7 @@ async fn create(
     let wanted: NewToken = parse(&body)?;
     let life = wanted.expires.as_ref().map_or(Ok(Life::default()), |text| text.parse())?;
     wanted.name.as_deref().map_or(Ok(()), Grant::check_name)?;
-    let scope = wanted.scope(&router, &caller).await?;
+    let scope = wanted.scope(&router, &revocations, &caller).await?;
     caller.check_may_make(&scope)?;
     let now = match scope {
         Scope::Database { .. } => router.catalog().now().await?,
@@ -56,7 +56,12 @@ async fn create(
 }
 
 impl NewToken {
-    async fn scope(&self, router: &Router, caller: &Grant) -> Result<Scope> {
+    async fn scope(
+        &self,
+        router: &Router,
+        revocations: &Revocations,
+        caller: &Grant,
+    ) -> Result<Scope> {
         let Self { read_only, history, .. } = *self;
         if self.db.is_none() {
             caller.check_admin()?;
@@ -65,7 +70,9 @@ impl NewToken {
         Ok(match ((&self.db, &self.app, &self.lake), [self.admin, self.metrics, self.support]) {
             ((Some(name), None, None), [false, false, false]) => {
                 // A deleted database still has a past to read.
-                let db = router.incarnations(name).await?[0].db;
+                let newest = router.incarnations(name).await?.swap_remove(0);
+                let db = newest.db;
+                revocations.learn_last(db, newest.tokens_revoked_before).await;
                 if let Some(own) = caller.only_app() {
                     let sql = Sql::new("SELECT app FROM databases WHERE id = ?").bind(db);
                     let app = router.catalog().read(sql, |row| row.get::<Option<AppId>>()).await?;
@@ -149,7 +156,15 @@ async fn revoke_all(router: &Router, revocations: &Revocations, name: &str) -> R
     let known = router.incarnations(name).await?;
     // The catalog's last leader may have had a clock ahead of this one's.
     let before = router.catalog().now().await?.plus(CLOCK_SKEW);
-    let spread = known.iter().map(|one| revocations.revoke(Revocation::Database(one.db, before)));
+    let lasts = known
+        .iter()
+        .map(|one| one.tokens_revoked_before.max(revocations.authority().last_revocation(one.db)));
+    let before = lasts.map(|last| Timestamp(last.0 + 1)).fold(before, Ord::max);
+    let mut due = Vec::from_iter(known.iter().map(|one| Revocation::Database(one.db, before)));
+    if was_updated(router).await? {
+        due.extend(known.iter().map(|one| Revocation::Earlier(one.db)));
+    }
+    let spread = due.into_iter().map(|it| revocations.revoke(it));
     let spread = futures::future::try_join_all(spread.collect::<Vec<_>>());
     let at_home = async {
         router.revoke_tokens(name, before).await?;
@@ -164,6 +179,12 @@ async fn revoke_all(router: &Router, revocations: &Revocations, name: &str) -> R
         _ => Code::OutcomeUnknown
             .error(format!("some nodes may still take the tokens, so revoke again: {error}")),
     })
+}
+
+/// Whether the cluster has run 0.3.1 or earlier.
+async fn was_updated(router: &Router) -> Result<bool> {
+    let sql = Sql::new("SELECT 1 FROM updates LIMIT 1");
+    Ok(!router.catalog().read(sql, |_| ()).await?.is_empty())
 }
 
 /// It needs neither the catalog nor the store, so it works during any outage. A node that is stopped

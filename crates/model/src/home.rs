@@ -302,6 +302,8 @@ pub enum NodeCall {
     /// An operator's word for the groups that this node leads, or for those of one region. The
     /// reply lists as `unvouched` those whose wait it has ended.
     Vouch(Option<String>),
+    /// The same from a caller who has shown only a token, which grants no lease.
+    VouchWithoutLease(Option<String>),
 }
 
 /// The reply to every [`NodeCall`].

@@ -12,6 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub const DEFAULT_LENGTH: Duration = Duration::from_hours(1);
+/// Why an operator's word granted no lease, and what to do.
+pub const NEEDS_KEYS: &str = "since an edge that is cut off can't tell whether a token was revoked: run \
+     `tidewater cluster vouch` with `--keys FOLDER`, naming the cluster's keys folder or any node's";
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 

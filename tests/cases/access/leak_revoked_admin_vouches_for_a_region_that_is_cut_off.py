@@ -1,13 +1,13 @@
 """An admin's token that was revoked while a region was cut off renews its lease, and reads there."""
 
-# The edges can't tell that token from the operator's, which must go on working there. With
+# The edges can't tell that token from the operator's, who also has the cluster's keys. With
 # --control the token is revoked before the region is cut off.
 
 import time
 
 from admitted_kit import IS_CONTROL
 from harness import finish, until
-from ops_kit import JOBS, at, create, cut_off, ids, insert, post, regions, settle
+from ops_kit import JOBS, at, create, cut_off, ids, insert, post, regions, run, settle
 
 with regions(3, "--auth", "--lease", "10s") as c:
     c.publish("field", 1, JOBS)
@@ -33,8 +33,12 @@ with regions(3, "--auth", "--lease", "10s") as c:
 
     vouched = post(former, "cluster/vouch", {"region": "ap-south"})
     read = ids(former, "acme")
-    post(operator, "cluster/vouch", {"region": "ap-south"})
-    assert ids(operator, "acme") == [1], "the operator is locked out"
+    if not vouched.get("leased") and not IS_CONTROL:
+        assert "--keys FOLDER" in vouched["failure"], vouched
+        forged = post(former, "cluster/vouch", {"region": "ap-south", "proof": former.token})
+        assert "not a signature" in forged["failure"], forged
+    said = run(operator, "cluster", "vouch", "ap-south", "--keys", c.folder / "keys")
+    assert ids(operator, "acme") == [1], f"the operator is locked out: {said}"
     finish(
         not vouched.get("leased") and isinstance(read, str),
         f"expected the revoked token to grant no lease, got {vouched}, and it read {read}",

@@ -29,7 +29,7 @@ impl Findings<'_> {
                 ),
                 remedy: format!(
                     "let them reach either. Or, if no write-off of {region} has begun, run \
-                     `tidewater cluster vouch {region}` at one of them"
+                     `tidewater cluster vouch {region} --keys FOLDER` at one of them"
                 ),
             };
             if left < length / 2 { &mut self.problems } else { &mut self.warnings }.push(found);

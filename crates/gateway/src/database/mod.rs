@@ -64,7 +64,7 @@ impl Rights {
         Ok(Self {
             access,
             db,
-            issued_at: db.map(|_| grant.issued_at),
+            issued_at: db.map(|_| grant.revocable_after()),
             earliest: grant.earliest(),
             app: grant.only_app(),
             reader,
