@@ -44,6 +44,7 @@ bug, named after its symptom.
 - [What a stream of releases costs an edge](releases.md)
 - [Upgrading a database that doesn't fit in memory](large-upgrades.md)
 - [Older clients keep their collations, conflict targets and cascades](old-clients.md)
+- [A dropped foreign key with no action](dropped-keys.md)
 - [Comparing a column whose values were never converted](retyped-columns.md)
 - [One judge of a retype's orphans](retype-orphans.md)
 - [What a release reads and writes](release-records.md)

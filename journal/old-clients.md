@@ -24,7 +24,7 @@ release that drops it, while the version that the database is stuck on can't be 
 - A truly unique index in the old lens. The planner would stop at the first of two duplicates that a newer client stored, and a delete
   could take the wrong entry out of the index.
 - Making a dropped table's `NO ACTION` key cascade for newer clients. Their `REPLACE` of a parent, or a deferred delete and insert, would wipe
-  children that an old client still has a parent for. Such children stay behind instead, and can still be adopted if the id is used again.
+  children that an old client still has a parent for. Such children are [parted from their parent at the commit](dropped-keys.md) instead.
 - Giving back a key whose parent is dropped and whose column stays. The newest version may have pointed that column at another table, and an
   old client's delete would then cascade into strangers.
 - Giving back any trigger that names something dropped. Its successor may do the rest of its work, which would then be done twice.

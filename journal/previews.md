@@ -14,6 +14,7 @@ the snapshot. Nothing is logged. Three rules keep the answers true.
 **What the first version missed.** It went by the migration's statements and the read's compiled program alone. Neither shows a computed default that
 `ADD COLUMN` works out, the table that a full-text table takes its content from, a changed rowid or `sqlite_sequence`. Each gave a contradicted read, and is now refused.
 So is every read beside a new generated column or index on an expression: an older client's row could fail it after a preview had shown the new version.
+[Lists of words, checking pragmas and a database's own DDL](bugs/preview-is-contradicted.md) were found later.
 
 **Options that lost.** None was built.
 
@@ -26,7 +27,7 @@ So is every read beside a new generated column or index on an expression: an old
 **Cost.** A group makes four previews at once, each with up to 8 MiB of changes in memory, and keeps 16 MiB of them. A database that is written all the time
 can use half a core. Each such read goes to another thread.
 
-**Limits.** The manual lists the reads that are still refused. If the real upgrade later fails where the preview didn't, because it runs out of time or an
-older client has made an object that is in its way, clients that name no version go back to the stored version, as after any failed upgrade.
+**Limits.** The manual lists the reads that are still refused. If the real upgrade later fails where the preview didn't, because it runs out of time,
+clients that name no version go back to the stored version, as after any failed upgrade.
 
 **Tests.** The three that were marked, and the edge's scenarios in `previews.rs`.

@@ -9,7 +9,7 @@ use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
 use tidewater_model::planted::planted;
 use tidewater_model::schema::{Generated, Schema};
 use tidewater_model::{Error, TableId, ValueRef};
-use tidewater_schema::{Captured, Lens};
+use tidewater_schema::{Captured, Fate, Fates, Lens, LooseKey};
 
 /// Room for most rows, so that a buffer doesn't double its way up from nothing.
 const USUAL_ROW_BYTES: usize = 512;
@@ -24,6 +24,8 @@ pub struct Capture {
     pub now: Mark,
     /// A virtual table's settings changed. It may remember that even after a rollback.
     pub reconfigured: bool,
+    /// What the transaction has done to the parents of the lens's loose keys.
+    pub fates: Fates,
     /// At the start of the transaction.
     start: Mark,
     savepoints: Vec<Mark>,
@@ -54,6 +56,7 @@ pub enum Checks {
 #[derive(Clone)]
 pub struct Mark {
     bytes: usize,
+    fates: usize,
     pub shape: Arc<Shape>,
     /// Whether something has changed that a connection remembers, so the fingerprint is stale.
     pub reshaped: bool,
@@ -72,7 +75,7 @@ impl Default for Mark {
 
 impl Mark {
     fn at_start(shape: Arc<Shape>) -> Self {
-        Self { bytes: 0, shape, reshaped: false, breach: None, overwritten: Vec::new() }
+        Self { bytes: 0, fates: 0, shape, reshaped: false, breach: None, overwritten: Vec::new() }
     }
 }
 
@@ -115,6 +118,9 @@ impl Capture {
         if change.is_blob_write() {
             self.now.overwritten.push((table.id, change.old_rowid));
         }
+        for key in lens.iter().flat_map(|it| it.loose_keys()).filter(|it| it.parent == table.id) {
+            note_fate(&mut self.fates, key, table, change)?;
+        }
         let before = self.uncommitted.len();
         self.encoder.encode(table, change, &mut self.uncommitted)?;
         Some(self.uncommitted.len() - before)
@@ -136,7 +142,7 @@ impl Capture {
     }
 
     pub fn savepoint(&mut self, depth: usize) {
-        self.now.bytes = self.uncommitted.len();
+        (self.now.bytes, self.now.fates) = (self.uncommitted.len(), self.fates.len());
         self.savepoints.truncate(depth);
         // Any that are missing came before the transaction's first write.
         self.savepoints.resize(depth + 1, self.now.clone());
@@ -148,6 +154,7 @@ impl Capture {
         }
         self.now = depth.map_or(&self.start, |depth| &self.savepoints[depth]).clone();
         self.uncommitted.truncate(self.now.bytes);
+        self.fates.truncate(self.now.fates);
     }
 
     pub fn commit(&mut self) {
@@ -175,6 +182,32 @@ impl Capture {
     pub fn take_committed(&mut self) -> Changes {
         Changes(std::mem::take(&mut self.committed).into())
     }
+}
+
+fn note_fate(
+    fates: &mut Fates,
+    key: &LooseKey,
+    parent: &Captured,
+    change: &RowChange<'_>,
+) -> Option<()> {
+    if change.op == Op::Insert {
+        if key.is_rowid && !fates.is_empty() && change.has_picked_rowid() {
+            fates.note(key, Fate::Picked, &[ValueRef::Integer(change.new_rowid)]);
+        }
+    } else if change.has_foreign_keys_on() {
+        let old = key.places.iter().map(|&at| as_read(parent, at, change.old_value(at)));
+        let old: Vec<_> = old.collect::<Option<_>>()?;
+        let new = key.places.iter().map(|&at| as_read(parent, at, change.new_value(at)));
+        let new = if change.op == Op::Update { new.collect::<Option<_>>()? } else { Vec::new() };
+        let is_key = |values: &[_]| !values.is_empty() && !values.contains(&ValueRef::Null);
+        if is_key(&old) && old != new {
+            match is_key(&new) {
+                true => fates.note(key, Fate::Changed, &[old, new].concat()),
+                false => fates.note(key, Fate::Deleted, &old),
+            }
+        }
+    }
+    Some(())
 }
 
 fn first_breach(lens: &Lens, table: &Captured, change: &RowChange<'_>) -> Option<Error> {

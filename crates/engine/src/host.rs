@@ -82,7 +82,7 @@ impl<'a> Host<'a> {
 
     pub fn check_size(&self) -> Result<(), Halt> {
         let bytes = self.draft.borrow().bytes() + self.capture.borrow().bytes();
-        self.meter.footprint.change_bytes.set(bytes);
+        self.meter.footprint.change_bytes.set(bytes + self.capture.borrow().fates.bytes());
         if let Some(overflow) = self.overflow.get() {
             return overflow.spill_changes(self).map_err(|error| self.meter.stop(error.into()));
         }

@@ -135,6 +135,10 @@ fn rules(request: &SqlRequest, context: &Context<'_>) -> Rules {
         is_load(request) && context.app.is_some_and(|app| app.may_have_heirs(app.newest()));
     let sees_remnants = request.token_earliest.is_none();
     Rules {
+        awaited: context
+            .app
+            .filter(|_| matches!(writes, Writes::Beneath(_)) && !is_load(request))
+            .cloned(),
         writes,
         unsettled: context.unsettled.cloned(),
         sees_remnants,

@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use tidewater_model::changes::Changes;
 use tidewater_model::record::Event;
 use tidewater_model::{Code, Error, Result, Timestamp, Version, limits};
-use tidewater_schema::{Captured, Failure, Inputs, Lens, Partings, Recorder};
+use tidewater_schema::{Captured, Failure, Fates, Inputs, Lens, Partings, Recorder};
 
 /// A full database must be able to take an index, and to hold a table twice while it is copied.
 const UPGRADED_BYTES: u64 = 4 * limits::DATABASE_BYTES;
@@ -359,6 +359,10 @@ impl Recorder for &Host<'_> {
             _ => {}
         }
         Some(capture.take_uncommitted()).filter(|changes| !changes.0.is_empty())
+    }
+
+    fn take_fates(&mut self) -> Fates {
+        std::mem::take(&mut self.capture.borrow_mut().fates)
     }
 
     fn own_tables(&self) -> Vec<Captured> {

@@ -2,6 +2,7 @@
 
 use crate::effects::Effects;
 use crate::flaws::Flaws;
+use crate::keys::ForeignKey;
 use crate::lens::Lens;
 use crate::pack::{PACKED_VERSIONS, VersionPack};
 use crate::plan::Plan;
@@ -19,6 +20,7 @@ const CACHED_LENSES: usize = 256;
 
 /// By the version of the database, then of the client.
 type Lenses = BTreeMap<(Version, Version), Arc<Lens>>;
+type LastKeys = BTreeMap<Version, Arc<[ForeignKey]>>;
 
 /// Cheap to clone. A clone doesn't see versions that are added later.
 #[derive(Clone, Debug, Default)]
@@ -42,6 +44,9 @@ struct Versions {
     /// The answers of [`App::effects`].
     #[serde(skip)]
     effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
+    /// The foreign keys that each version is the last to have.
+    #[serde(skip)]
+    last_keys: Mutex<LastKeys>,
 }
 
 impl Versions {
@@ -50,7 +55,8 @@ impl Versions {
         let lenses = Mutex::new(self.lenses.lock().clone());
         let (tested, flaws) = (Mutex::default(), self.flaws.clone());
         let (last_change_of_data, effects) = (self.last_change_of_data, Mutex::default());
-        Self { packs, whole, last_change_of_data, lenses, tested, flaws, effects }
+        let last_keys = Mutex::default();
+        Self { packs, whole, last_change_of_data, lenses, tested, flaws, effects, last_keys }
     }
 
     fn packed(&self) -> usize {
@@ -190,6 +196,10 @@ impl App {
 
     pub(crate) fn known_effects(&self) -> MutexGuard<'_, BTreeMap<Version, Arc<Effects>>> {
         self.0.effects.lock()
+    }
+
+    pub(crate) fn known_last_keys(&self) -> MutexGuard<'_, LastKeys> {
+        self.0.last_keys.lock()
     }
 
     pub(crate) fn flaws(&self) -> &Flaws {

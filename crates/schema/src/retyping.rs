@@ -27,9 +27,13 @@ fn letter(affinity: Affinity) -> char {
 /// The type in the `CREATE TABLE` that `reader` is given.
 pub fn stored_type(table: &StoredTable, column: &StoredColumn, reader: Option<&Table>) -> String {
     let any = table.strict.then_some("ANY");
-    let keys = if is_unstamped(column) { Affinity::None } else { table.affinity(column, None) };
-    let [own, keys] = [table.affinity(column, reader), keys].map(letter);
+    let [own, keys] = [table.affinity(column, reader), key_affinity(table, column)].map(letter);
     format!("{HIDDEN}{own}{keys} {}", any.unwrap_or(column.type_in(reader)))
+}
+
+/// The type by which indexes compare a column.
+pub fn key_affinity(table: &StoredTable, column: &StoredColumn) -> Affinity {
+    if is_unstamped(column) { Affinity::None } else { table.affinity(column, None) }
 }
 
 /// In a plan of format 1, a retyped column's keys are ordered by its values as written.

@@ -29,6 +29,14 @@ pub fn shadow_names(table: &str, module: &str) -> Vec<String> {
     endings.iter().map(|ending| format!("{table}_{ending}")).collect()
 }
 
+/// If a `CREATE VIRTUAL TABLE` makes a list of a full-text table's words, that table's name.
+pub fn listed_by(definition: &str) -> Option<String> {
+    let tokens = Tokens::new(definition);
+    let module = tokens.all().find(|at| tokens.follows(*at, &["USING"]))?;
+    let lists = ["fts5vocab", "fts4aux"].iter().any(|it| tokens.names(module, it));
+    lists.then(|| tokens.name(module + 2))
+}
+
 impl<'a> VirtualTable<'a> {
     /// The one in `schema` that SQLite takes a table of this name to be behind.
     pub fn claiming(schema: &'a Schema, name: &str) -> Option<Self> {

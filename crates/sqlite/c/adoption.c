@@ -30,3 +30,8 @@ static void twRefuseAdoption(Parse *pParse, const FKey *pFKey){
       pFKey->zTo, pFKey->pFrom->zName), P4_DYNAMIC, 0);
   sqlite3VdbeJumpHere(v, addrOwed);
 }
+
+/* Only for the pre-update hook. */
+i64 tidewater_picked_rowid(sqlite3 *db){
+  return db->pPreUpdate->pCsr->twPickedRowid;
+}

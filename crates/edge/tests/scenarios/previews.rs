@@ -109,3 +109,48 @@ fn p9_full_disks_stop_no_read_of_a_new_column_or_index_and_log_nothing_for_it() 
         fleet.check_lake(A, LARGE);
     }
 }
+
+#[test]
+fn p9_no_list_of_words_or_check_of_keys_shows_what_a_read_may_not_see() {
+    let mut fleet = put_off(
+        "PRAGMA foreign_keys = OFF; CREATE TABLE owners(id INTEGER PRIMARY KEY);
+         ALTER TABLE t ADD owner REFERENCES owners; UPDATE t SET owner = nullif(random() % 2, 0);
+         CREATE VIRTUAL TABLE five USING fts5(word); INSERT INTO five VALUES (random());
+         CREATE VIRTUAL TABLE four USING fts4(word); INSERT INTO four VALUES (random());
+         CREATE VIRTUAL TABLE words USING fts5vocab('five', row);
+         CREATE VIRTUAL TABLE terms USING fts4aux(four);
+         CREATE VIEW listed AS SELECT term FROM words",
+    );
+    let mut answered = vec![
+        "SELECT term FROM words",
+        "SELECT count(*) FROM terms",
+        "SELECT * FROM listed",
+        "PRAGMA foreign_key_check",
+        "PRAGMA main.FOREIGN_KEY_CHECK(t)",
+        "SELECT count(*) FROM pragma_foreign_key_check",
+        "PRAGMA table_info(t)",
+        "PRAGMA foreign_keys",
+    ];
+    answered.retain(|sql| code(&newest(&mut fleet, sql)) != Some(Code::Unavailable));
+    assert_eq!(answered, ["PRAGMA table_info(t)", "PRAGMA foreign_keys"]);
+}
+
+#[test]
+fn p9_no_own_object_undoes_an_upgrade_that_reads_have_seen() {
+    let mut fleet = put_off(
+        "ALTER TABLE t ADD twice; UPDATE t SET twice = 2 * n; CREATE TABLE notes(text);
+         ALTER TABLE t RENAME body TO content",
+    );
+    let mut made = vec![
+        "CREATE TABLE own(a)",
+        "CREATE INDEX by_a ON own(a)",
+        "CREATE VIEW joined AS SELECT id FROM t JOIN (SELECT 1 AS body) USING (body)",
+        "CREATE TABLE child(id REFERENCES t)",
+        "CREATE TABLE Notes(a)",
+        "ALTER TABLE own RENAME TO notes",
+        "DROP TABLE own",
+    ];
+    made.retain(|sql| code(&as_version(&mut fleet, 2, sql)) != Some(Code::Unavailable));
+    assert_eq!(made, ["CREATE TABLE own(a)", "CREATE INDEX by_a ON own(a)", "DROP TABLE own"]);
+    end_outage(&mut fleet);
+}

@@ -26,9 +26,13 @@ impl Runner<'_, '_> {
             (None, Writes::Beneath(upgrade)) if statement.writes => upgrade,
             _ => return Ok(()),
         };
+        if statement.kind == Kind::Ddl && self.may_hinder_upgrade(sql)? {
+            return Err(Stop::Refused(upgrade.refusal.clone()).into());
+        }
         let lens = self.host.capture.borrow().lens.clone();
         let uses_rows = match statement.kind {
             Kind::Ddl => self.parsing(sql, || fills_a_table(sql))?,
+            Kind::Pragma => !statement.writes,
             kind => kind == Kind::Rows,
         };
         let Some(lens) = lens.filter(|_| uses_rows) else { return Ok(()) };
@@ -45,6 +49,15 @@ impl Runner<'_, '_> {
             true => Ok(()),
             false => Err(Stop::Refused(upgrade.refusal.clone()).into()),
         }
+    }
+
+    fn may_hinder_upgrade(&self, ddl: &str) -> Result<bool, Failure> {
+        let Some(app) = &self.rules.awaited else { return Ok(false) };
+        let (stored, shape) = (self.host.draft.borrow().header.version, self.shape());
+        self.parsing(ddl, || {
+            let is_own = |name: &str| shape.own.followed.schema.table_named(name).is_some();
+            Ok(app.may_hinder(stored, syntax::classify(ddl)?.1, is_own))
+        })?
     }
 }
 

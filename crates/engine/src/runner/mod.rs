@@ -18,7 +18,7 @@ use crate::pragmas::{self, Handling};
 use crate::sqlite::Row;
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
-use crate::{PutOff, Writes, arguments, codes, large, remnants};
+use crate::{App, PutOff, Writes, arguments, codes, large, remnants};
 use alter_column::AlterColumn;
 pub use doubts::IndexUse;
 use rusqlite::ffi;
@@ -60,6 +60,8 @@ pub struct Rules {
     pub writes: Writes,
     /// As [`Context::unsettled`](crate::Context::unsettled).
     pub unsettled: Option<Arc<PutOff>>,
+    /// The database's app, if its writes go [beneath](Writes::Beneath) an upgrade.
+    pub awaited: Option<App>,
     /// The pages are a snapshot for the open transaction alone, so nothing may run after it.
     pub on_snapshot: bool,
     /// The database must reach this version before it is written to.

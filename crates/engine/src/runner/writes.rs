@@ -153,7 +153,26 @@ impl Runner<'_, '_> {
                            applied: try again";
             return Err(Stop::from(Code::Unavailable.error(message)).into());
         }
+        if self.is_autocommit() {
+            self.settle_children()?;
+        }
         Ok(result?)
+    }
+
+    /// Has the children in dropped tables and columns follow what the transaction that has just
+    /// committed did to their parents. It is a part of the same record.
+    fn settle_children(&mut self) -> Result<(), Stop> {
+        while !self.host.capture.borrow().fates.is_empty() {
+            let fates = std::mem::take(&mut self.host.capture.borrow_mut().fates);
+            let lens = self.host.capture.borrow().lens.clone().expect("it has loose keys");
+            self.own_sql(&["BEGIN"])?;
+            self.start_writing(true)?;
+            let (handle, settings) = (&self.connection.handle, self.connection.key.settings);
+            settings.setting_aside(handle, || fates.settle(handle, lens.loose_keys()))?;
+            self.own_sql(&["COMMIT"])?;
+            self.end_transaction()?;
+        }
+        Ok(())
     }
 
     /// Some failures end the whole request, so that nothing of it is committed or remembered.

@@ -34,6 +34,25 @@ impl RowChange<'_> {
         self.op == Op::Delete && unsafe { ffi::sqlite3_preupdate_blobwrite(self.db) } >= 0
     }
 
+    /// Whether this inserts a row whose rowid was left to SQLite.
+    pub fn has_picked_rowid(&self) -> bool {
+        unsafe extern "C" {
+            fn tidewater_picked_rowid(db: *mut sqlite3) -> i64;
+        }
+        // SAFETY: a `RowChange` exists only during the hook.
+        let picked = || unsafe { tidewater_picked_rowid(self.db) };
+        self.op == Op::Insert && self.new_rowid != 0 && self.new_rowid == picked()
+    }
+
+    pub fn has_foreign_keys_on(&self) -> bool {
+        let mut is_on: c_int = 0;
+        // SAFETY: the connection is open, and a negative setting only asks.
+        unsafe {
+            ffi::sqlite3_db_config(self.db, ffi::SQLITE_DBCONFIG_ENABLE_FKEY, -1, &raw mut is_on)
+        };
+        is_on != 0
+    }
+
     /// How many triggers deep the change is made.
     pub fn depth(&self) -> i32 {
         // SAFETY: a `RowChange` exists only during the hook.

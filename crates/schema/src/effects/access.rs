@@ -7,6 +7,7 @@
 use crate::lens::Captured;
 use crate::sql::mentions;
 use crate::upgrade::may_read_clock;
+use crate::virtual_table::listed_by;
 use rusqlite::Connection;
 use rusqlite::hooks::{AuthAction, AuthContext};
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,9 @@ use tidewater_model::{ColumnId, TableId};
 pub const TEMPORARY: TableId = TableId(u32::MAX);
 /// Marks a `Delete` that is half of an update.
 const OPFLAG_ISUPDATE: i64 = 4;
+/// These may read any table, by statements of their own.
+const CHECKS: [&str; 3] =
+    ["pragma_foreign_key_check", "pragma_integrity_check", "pragma_quick_check"];
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Access {
@@ -64,6 +68,10 @@ impl Touch {
             }
             AuthAction::Insert { table_name } => (Verb::Insert, table_name, ""),
             AuthAction::Delete { table_name } => (Verb::Delete, table_name, ""),
+            AuthAction::Pragma { pragma_name, .. } => {
+                let table = Some(format!("pragma_{pragma_name}"));
+                return Some(Self { verb: Verb::Read, table, column: String::new() });
+            }
             _ => return None,
         };
         let table = (context.database_name != Some("temp")).then(|| table.to_owned());
@@ -78,6 +86,8 @@ pub struct Tables<'a> {
     roots: HashMap<i64, (TableId, bool)>,
     /// Whether any view or trigger [`joins_by_name`].
     has_join_by_name: bool,
+    /// The full-text table whose words each `fts5vocab` or `fts4aux` table lists, by lower-case name.
+    vocabularies: HashMap<String, String>,
 }
 
 impl<'a> Tables<'a> {
@@ -89,12 +99,20 @@ impl<'a> Tables<'a> {
         let ids = HashMap::<_, _>::from_iter(
             stored.iter().map(|it| (it.name.to_ascii_lowercase(), it.id)),
         );
-        let mut tables = Self { all: spoken, roots: HashMap::new(), has_join_by_name: false };
+        let mut tables = Self {
+            all: spoken,
+            roots: HashMap::new(),
+            vocabularies: HashMap::new(),
+            has_join_by_name: false,
+        };
         let select = "SELECT type, lower(tbl_name), rootpage, iif(rootpage, '', sql) FROM main.sqlite_schema";
         for row in connection.prepare(select)?.query_map([], |row| row.try_into())? {
             let (kind, table, root, sql): (String, String, i64, String) = row?;
             tables.roots.extend(ids.get(&table).map(|id| (root, (*id, kind == "table"))));
             tables.has_join_by_name |= kind != "table" && joins_by_name(&sql);
+            if kind == "table" {
+                tables.vocabularies.extend(listed_by(&sql).map(|listed| (table, listed)));
+            }
         }
         Ok(tables)
     }
@@ -102,6 +120,7 @@ impl<'a> Tables<'a> {
     /// A virtual table stands for the tables behind it.
     fn named(&self, name: &str) -> Vec<&Captured> {
         let all = self.all.iter().copied();
+        let name = self.vocabularies.get(&name.to_ascii_lowercase()).map_or(name, |it| it);
         let is_behind = |it: &&Captured| {
             let owner = it.name.rsplit_once('_').filter(|_| it.shadow);
             owner.is_some_and(|(owner, _)| owner.eq_ignore_ascii_case(name))
@@ -179,6 +198,9 @@ impl Access {
 
     fn note_touch(&mut self, touch: &Touch, tables: &Tables<'_>) {
         let Some(name) = &touch.table else { return self.note(touch.verb, TEMPORARY, &[]) };
+        if CHECKS.iter().any(|it| it.eq_ignore_ascii_case(name)) {
+            tables.all.iter().for_each(|table| self.read_whole(table));
+        }
         for table in tables.named(name) {
             let named = table.columns.iter().find(|it| it.name.eq_ignore_ascii_case(&touch.column));
             let all = || Vec::from_iter(table.columns.iter().map(|it| it.id));

@@ -4,9 +4,9 @@ use super::{Access, Effect};
 use crate::App;
 use crate::plan::Plan;
 use crate::sql::definition::is_constant;
-use crate::sql::mentions;
+use crate::sql::{Tokens, mentioned, mentions};
 use crate::storage::Storage;
-use tidewater_model::schema::{ObjectKind, Schema};
+use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
 use tidewater_model::{Code, ColumnId, Result, TableId, Version};
 
 impl App {
@@ -58,6 +58,47 @@ impl App {
         }
         Ok(unsettled)
     }
+
+    /// Whether a database's own DDL might make its upgrade from a version fail, after reads have been
+    /// answered from a preview of it. `is_own` tells the names of the tables that it has already.
+    pub fn may_hinder(&self, from: Version, ddl: &str, is_own: impl Fn(&str) -> bool) -> bool {
+        let tokens = Tokens::new(ddl);
+        if !tokens.is_any(0, &["CREATE", "ALTER"]) {
+            return false;
+        }
+        let names = mentioned([&ddl.to_owned()]);
+        let is_named = |name: &str| names.contains(&name.to_ascii_lowercase()) && !is_own(name);
+        let refers = is_named("REFERENCES");
+        // A plain table or index keeps no tie to what its statement reads.
+        let is_tied = refers || tokens.is_any(1, &["VIEW", "TRIGGER", "VIRTUAL"]);
+        let app = self.unpacked_from(from);
+        let pending = app.versions().windows(2).filter(|pair| pair[0].version >= from);
+        let mut pending = pending.map(|pair| [&pair[0].schema, &pair[1].schema]);
+        (refers && self.changes_data(from))
+            || pending.any(|[before, after]| {
+                let is_only_in = |one, other| {
+                    names_in(one)
+                        .any(|name| is_named(name) && !names_in(other).any(|it| it == name))
+                };
+                let mut used = before.tables.iter().filter(|it| is_named(&it.name));
+                is_only_in(after, before)
+                    || is_tied
+                        && (is_only_in(before, after) || used.any(|it| !keeps_names(it, after)))
+            })
+    }
+}
+
+fn names_in(schema: &Schema) -> impl Iterator<Item = &String> {
+    schema.tables.iter().map(|it| &it.name).chain(schema.objects.iter().map(|it| &it.name))
+}
+
+/// Whether a later schema has the table and each of its columns, under the same names.
+fn keeps_names(table: &Table, later: &Schema) -> bool {
+    later.table(table.id).is_some_and(|kept| {
+        let has =
+            |old: &Column| kept.columns.iter().any(|it| (it.id, &it.name) == (old.id, &old.name));
+        kept.name == table.name && table.columns.iter().all(has)
+    })
 }
 
 /// Whether a stored table gets a generated column, or an index that calls a function. An older client

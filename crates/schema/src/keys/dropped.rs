@@ -4,7 +4,10 @@ use super::ForeignKey;
 use crate::App;
 use crate::names::Names;
 use crate::plan::Plan;
-use tidewater_model::schema::{Schema, Table};
+use crate::storage::Storage;
+use std::cell::LazyCell;
+use std::sync::Arc;
+use tidewater_model::schema::{AppVersion, Schema, Table};
 use tidewater_model::{Result, Version};
 
 /// It goes by the names in storage.
@@ -18,35 +21,69 @@ pub struct DroppedKey {
     pub last_known: (Version, String),
 }
 
+/// A key that is dropped, and that a storage could still enforce.
+pub struct Dropped {
+    pub key: ForeignKey,
+    /// The last version that has it.
+    pub last_known: Version,
+    /// Whether the stored version lacks the child table, and not just the key's columns.
+    pub with_table: bool,
+}
+
 impl App {
     /// Those of a database at `stored` that a live version has, and whose parent is not dropped.
     pub fn dropped_keys(&self, stored: Version) -> Result<Vec<DroppedKey>> {
         let app = self.unpacked_from(self.oldest_live().min(stored));
         let Some(newest) = app.version(stored) else { return Ok(Vec::new()) };
         let (storage, names) = (Plan::of(newest)?.storage, Names::of(&newest.schema));
-        let span = (self.oldest_live().0..=stored.0).filter_map(|it| app.version(Version(it)));
-        let mut found = Vec::new();
-        for pair in Vec::from_iter(span).windows(2) {
-            let (last, next) = (pair[0], &pair[1].schema);
-            if !drops_a_column([&last.schema, next]) {
-                continue;
+        let named = |Dropped { key, last_known, .. }| {
+            newest.schema.table(key.parent)?;
+            let child = app.version(last_known)?.schema.table(key.child)?;
+            let from = key.columns.iter().map(|id| names.column(key.child, *id));
+            let to = key.parent_columns.iter().map(|id| names.column(key.parent, *id));
+            Some(DroppedKey {
+                child: names.table(key.child),
+                parent: names.table(key.parent),
+                columns: from.zip(to).collect(),
+                last_known: (last_known, child.name.clone()),
+            })
+        };
+        let dropped = self.dropped_since(self.oldest_live(), newest, &storage)?;
+        Ok(dropped.into_iter().filter_map(named).collect())
+    }
+
+    /// Those that a version from `oldest` on has, and `newest` lacks. `storage` is that of `newest`.
+    pub(crate) fn dropped_since(
+        &self,
+        oldest: Version,
+        newest: &AppVersion,
+        storage: &Storage,
+    ) -> Result<Vec<Dropped>> {
+        let (mut found, unpacked) = (Vec::new(), LazyCell::new(|| self.unpacked_from(oldest)));
+        for last_known in (oldest.0..newest.version.0).map(Version) {
+            let known = self.known_last_keys().get(&last_known).cloned();
+            let keys = known.map_or_else(|| unpacked.last_keys(last_known), Ok)?;
+            for key in keys.iter().filter(|key| key.fits(storage)).cloned() {
+                let with_table = newest.schema.table(key.child).is_none();
+                found.push(Dropped { key, last_known, with_table });
             }
-            let had = Plan::of(last)?.storage;
-            for key in ForeignKey::all(&had).filter(|it| it.is_dropped_in(next)) {
-                let child = last.schema.table(key.child);
-                let holds = key.fits(&storage) && newest.schema.table(key.parent).is_some();
-                let Some(child) = child.filter(|_| holds) else { continue };
-                let from = key.columns.iter().map(|id| names.column(key.child, *id));
-                let to = key.parent_columns.iter().map(|id| names.column(key.parent, *id));
-                found.push(DroppedKey {
-                    child: names.table(key.child),
-                    parent: names.table(key.parent),
-                    columns: from.zip(to).collect(),
-                    last_known: (last.version, child.name.clone()),
-                });
-            }
+            self.known_last_keys().insert(last_known, keys);
         }
         Ok(found)
+    }
+
+    /// The keys of a version that the next one drops.
+    fn last_keys(&self, version: Version) -> Result<Arc<[ForeignKey]>> {
+        match (self.version(version), self.version(version.next())) {
+            (Some(last), Some(next)) if drops_a_column([&last.schema, &next.schema]) => {
+                let had = Plan::of(last)?.storage;
+                let keys = ForeignKey::all(&had).filter(|it| it.is_dropped_in(&next.schema));
+                let keys = keys.collect();
+                crate::sql::effort::end_if_stopped();
+                Ok(keys)
+            }
+            _ => Ok(Arc::default()),
+        }
     }
 }
 

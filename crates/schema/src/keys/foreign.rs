@@ -92,6 +92,18 @@ impl ForeignKey {
                 .is_some_and(|key| UniqueKey::all(storage, parent).any(|(it, _)| it == key))
     }
 
+    /// Whether NULL always fits the child's columns.
+    pub fn takes_null(&self, child: &StoredTable) -> bool {
+        self.columns.iter().filter_map(|id| child.column(*id)).all(|column| {
+            let mark = column_mark(child.id, column.id);
+            let mut checks = child.clauses().filter(|(_, it)| it.kind == ClauseKind::Check);
+            column.generated.is_none()
+                && !column.has(ClauseKind::NotNull)
+                && !child.primary_key.contains(&column.id)
+                && !checks.any(|(_, check)| check.template.contains(&mark))
+        })
+    }
+
     pub fn on_delete(&self) -> OnDelete {
         let tokens = Tokens::new(&self.options);
         match tokens.all().rfind(|at| tokens.follows(*at, &["DELETE"])) {

@@ -2,17 +2,19 @@
 
 mod dropped;
 mod foreign;
+mod loose;
 mod unique;
 
-pub use dropped::DroppedKey;
+pub use dropped::{Dropped, DroppedKey};
 pub use foreign::{ForeignKey, OnDelete};
+pub use loose::{Fate, Fates, LooseKey};
 pub use unique::UniqueKey;
 
 use crate::names::column_mark;
 use crate::storage::{StoredColumn, StoredTable};
 
 /// The column that a token of a template stands for.
-fn marked<'a>(table: &'a StoredTable, word: &str) -> Option<&'a StoredColumn> {
+pub fn marked<'a>(table: &'a StoredTable, word: &str) -> Option<&'a StoredColumn> {
     word.starts_with('"').then_some(())?;
     table.columns.iter().find(|column| column_mark(table.id, column.id) == word)
 }

@@ -93,6 +93,15 @@ impl UniqueKey {
         format!("({}) {}", commas(&self.terms), self.filter).trim_end().to_owned()
     }
 
+    pub fn terms(&self) -> &[String] {
+        &self.terms
+    }
+
+    /// What a row must satisfy to have a partial key.
+    pub fn condition(&self) -> Option<&str> {
+        self.filter.strip_prefix("WHERE ")
+    }
+
     pub fn starts_with(&self, mark: &str) -> bool {
         self.terms[0].starts_with(mark)
     }

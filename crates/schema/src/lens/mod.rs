@@ -8,6 +8,7 @@ mod captured;
 mod entries;
 mod former_rules;
 mod listing;
+mod merged_keys;
 mod newer_keys;
 mod own_ddl;
 mod search;
@@ -16,6 +17,7 @@ pub(crate) mod trigger_views;
 
 pub use captured::{Captured, CapturedColumn};
 
+use crate::keys::LooseKey;
 use crate::names::{HIDDEN, Names, ORDERED};
 use crate::own::OwnRows;
 use crate::retyping::may_lack_marks;
@@ -61,6 +63,7 @@ pub struct Lens {
     /// Set if `table_info` might.
     declarations: Option<Declarations>,
     other_counters: Option<OtherCounters>,
+    pub(crate) loose_keys: Vec<LooseKey>,
 }
 
 impl Lens {
@@ -81,7 +84,11 @@ impl Lens {
         if let Some(others) = OtherCounters::new(storage, &client.schema) {
             others.hide_in_views(&mut entries, &client.schema);
         }
-        Ok(Self::with_entries(storage, [&newest.schema, &client.schema], client.version, entries))
+        let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
+        Ok(Self {
+            loose_keys: LooseKey::among(&dropped, storage, &client.schema),
+            ..Self::with_entries(storage, [&newest.schema, &client.schema], client.version, entries)
+        })
     }
 
     fn with_entries(
@@ -157,6 +164,10 @@ impl Lens {
 
     pub fn tables(&self) -> impl Iterator<Item = &Captured> {
         self.tables.values()
+    }
+
+    pub fn loose_keys(&self) -> &[LooseKey] {
+        &self.loose_keys
     }
 
     /// Whether the name is the app's in some live version, and so can't be a database's own.

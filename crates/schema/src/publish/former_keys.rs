@@ -5,7 +5,6 @@ use super::Mistake;
 use crate::keys::{ForeignKey, OnDelete, UniqueKey};
 use crate::names::{HIDDEN, Names, column_mark};
 use crate::retyping::{self, unstamped};
-use crate::sql::definition::ClauseKind;
 use crate::sql::{Tokens, commas};
 use crate::storage::{Storage, StoredIndex, StoredTable};
 use tidewater_model::Version;
@@ -63,16 +62,8 @@ pub fn keep_actions(published: &Storage, schema: &Schema, storage: &mut Storage)
 
 /// Whether NULL always fits the key's columns, and is all that a newer client's insert puts there.
 fn may_empty(child: &StoredTable, key: &ForeignKey, is_dropped: bool) -> bool {
-    key.columns.iter().filter_map(|id| child.column(*id)).all(|column| {
-        let mark = column_mark(child.id, column.id);
-        let mut checks = child.clauses().filter(|(_, it)| it.kind == ClauseKind::Check);
-        column.generated.is_none()
-            && !column.has(ClauseKind::NotNull)
-            && !child.primary_key.contains(&column.id)
-            && !checks.any(|(_, check)| check.template.contains(&mark))
-            && (is_dropped
-                || column.default.as_ref().is_none_or(|it| it.eq_ignore_ascii_case("NULL")))
-    })
+    let mut defaults = key.columns.iter().filter_map(|id| child.column(*id)?.default.as_ref());
+    key.takes_null(child) && (is_dropped || defaults.all(|it| it.eq_ignore_ascii_case("NULL")))
 }
 
 /// Without the index that it had, each delete of a parent would read all of the child. Being partial,

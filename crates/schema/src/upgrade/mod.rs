@@ -28,6 +28,7 @@ pub(crate) mod wording;
 mod written;
 
 use crate::App;
+use crate::keys::{Dropped, Fates, LooseKey};
 use crate::lens::{Captured, Lens};
 use crate::names::Names;
 use crate::plan::{Plan, Stage};
@@ -53,6 +54,7 @@ pub use stale_indexes::with_suspect_indexes;
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
+pub(crate) use steps::{STOP_DEFERRING, without_triggers};
 use tidewater_model::changes::{Change, Changes, Op};
 use tidewater_model::schema::Schema;
 use tidewater_model::{ColumnId, TableId, Version};
@@ -66,6 +68,10 @@ pub trait Recorder {
     fn take(&mut self) -> Option<Changes>;
     /// The tables that the database has made for itself.
     fn own_tables(&self) -> Vec<Captured>;
+    /// Hands over what has become of the parents of the watched lenses' loose keys.
+    fn take_fates(&mut self) -> Fates {
+        Fates::default()
+    }
 }
 
 /// For a copy whose changes nobody needs.
@@ -113,7 +119,13 @@ struct NamedStorage {
 
 impl NamedStorage {
     fn new(storage: Storage, schema: &Schema, version: Version) -> Self {
-        let lens = Arc::new(Lens::new(&storage, schema, version));
+        Self::with_keys(storage, schema, version, &[])
+    }
+
+    fn with_keys(storage: Storage, schema: &Schema, version: Version, dropped: &[Dropped]) -> Self {
+        let mut lens = Lens::new(&storage, schema, version);
+        lens.loose_keys = LooseKey::among(dropped, &storage, schema);
+        let lens = Arc::new(lens);
         let mut searches = Vec::new();
         for search in VirtualTable::all(schema) {
             let sources = search.places.iter().filter_map(|at| search.source(*at));
@@ -239,6 +251,8 @@ struct Upgrader<'a> {
     heirs: Vec<TableId>,
     /// While a migration runs whose retypes are judged: their notes, and the storage that it has come to.
     retyping: Option<(Partings, Storage)>,
+    /// The keys that the running migration keeps whole for older versions.
+    dropped_keys: Arc<[Dropped]>,
 }
 
 impl<'a> Upgrader<'a> {
@@ -260,6 +274,7 @@ impl<'a> Upgrader<'a> {
             unknowable: Columns::new(),
             heirs: Vec::new(),
             retyping: None,
+            dropped_keys: Arc::default(),
         }
     }
 
@@ -289,6 +304,8 @@ impl<'a> Upgrader<'a> {
             })
         };
         tidewater_sqlite::spill_rowids(self.connection);
+        // An attempt that failed may have left some.
+        self.recorder.take_fates();
         self.connection.execute_batch("SAVEPOINT __tw_upgrade")?;
         self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         let mut shape = shape_of(from)?;
@@ -330,7 +347,14 @@ impl<'a> Upgrader<'a> {
                         ChangeCounters::install(connection)?,
                     )),
                 };
-                let Plan { mut stages, secret, .. } = plan(version)?;
+                let Plan { mut stages, secret, effects, storage, .. } = plan(version)?;
+                // A replay must give the rows that 0.3.1 or earlier gave.
+                let running = published(version)?;
+                let oldest = if effects.is_some() { running.oldest_live } else { version };
+                self.dropped_keys = app
+                    .dropped_since(oldest, running, &storage)
+                    .map_err(|error| unavailable(error.message))?
+                    .into();
                 self.unknowable.clear();
                 if (inputs.is_home || secret.is_some()) && from > Version(0) {
                     let before = plan(Version(version.0 - 1))?;
@@ -365,6 +389,7 @@ impl<'a> Upgrader<'a> {
                 self.line = None;
                 self.restore_written(&shape, &|_, _| true)?;
                 steps::drop_temporary_tables(connection)?;
+                self.settle_children(&shape)?;
             }
             if self.retyping.is_some() {
                 self.note_partings(&shape, &plan(version)?.storage, false)?;
@@ -416,10 +441,10 @@ impl<'a> Upgrader<'a> {
         change_counters: &ChangeCounters,
     ) -> rusqlite::Result<NamedStorage> {
         let Stage { line, schema, storage, checks_keys, merge, awaited, steps } = stage;
-        let version = self.version;
+        let (version, dropped) = (self.version, self.dropped_keys.clone());
         let named = |storage| NamedStorage {
             awaited: awaited.clone(),
-            ..NamedStorage::new(storage, &schema, version)
+            ..NamedStorage::with_keys(storage, &schema, version, &dropped)
         };
         let mut shape = named(storage.clone());
         self.line = steps.is_empty().then_some(line);

@@ -96,6 +96,22 @@ impl Upgrader<'_> {
         }
     }
 
+    /// Comes at a file's end, so that parents which it deletes and copies back keep their children.
+    pub(super) fn settle_children(&mut self, shape: &NamedStorage) -> rusqlite::Result<()> {
+        loop {
+            let fates = self.recorder.take_fates();
+            if fates.is_empty() {
+                return Ok(());
+            }
+            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true)?;
+            self.recorded(shape, |connection| {
+                fates.settle(connection, shape.lens.loose_keys())?;
+                connection.execute_batch(FLUSH)
+            })?;
+            self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+        }
+    }
+
     /// Whether the transaction whose orphans were counted under this id could not commit now.
     fn breaks_a_key(&self, id: u32) -> rusqlite::Result<bool> {
         Ok(match self.count_is_unsure {

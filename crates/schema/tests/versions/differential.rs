@@ -1,6 +1,7 @@
 //! Two versions write mixed values to retyped columns, beside tables that were simply declared.
 //!
-//! Each write must end as it does on the newest version's table. Each query must find the rows that
+//! Each write must end as it does on the newest version's table, unless it is the older version's, and
+//! meets a row whose key is the same only by the newer type. Each query must find the rows that
 //! it finds on the reader's table, once the values have been copied there. Those tables are in stock
 //! SQLite. `TIDEWATER_SEEDS` says how many seeds to run, and `TIDEWATER_SEED` which comes first.
 
@@ -46,6 +47,18 @@ const KEYS: &[&str] = &[
     "id INT UNIQUE, a {a}, b {b}, n INT, PRIMARY KEY (b DESC, a)) WITHOUT ROWID",
     "id INTEGER PRIMARY KEY, a {a} NOT NULL DEFAULT 'x', b {b}, n INT, UNIQUE (a, b))",
     "id INTEGER PRIMARY KEY, a {a}, b {b}, n INT, g AS (n % 5 + (a > 8)) UNIQUE)",
+];
+/// For each unique key but `id`: a part of its definition, and when two rows have it alike. `a0` has
+/// the older type and `a1` the newer. Formulas and filters go by the newer for every version.
+const ALIKE: &[(&str, &str)] = &[
+    (" UNIQUE, b", "t.a$ = u.a$"),
+    ("NULL PRIMARY KEY", "t.a$ = u.a$"),
+    ("KEY (b DESC, a)", "t.a$ = u.a$ AND t.b$ = u.b$"),
+    ("UNIQUE (a, b)", "u.a$ = ifnull(t.a$, 'x') AND t.b$ = u.b$"),
+    ("INDEX u0", "t.b$ = u.b$ AND t.a1 > 8 AND u.a1 > 8"),
+    ("INDEX u1", "t.n % 7 = u.n % 7 AND (t.a1 < t.b1) = (u.a1 < u.b1)"),
+    ("INDEX u2", "t.n % 4 = u.n % 4 AND t.b1 = 7 AND u.b1 = 7"),
+    ("g AS", "t.n % 5 + (t.a1 > 8) = u.n % 5 + (u.a1 > 8)"),
 ];
 const INDEXES: &[&str] = &[
     "INDEX i0 ON t(a)",
@@ -168,6 +181,8 @@ struct Trial {
     /// The types of `a` and `b` in versions 1 and 2.
     types: [[&'static str; 2]; 2],
     newest: Stock,
+    /// The newest version's definitions.
+    schema: String,
 }
 
 impl Trial {
@@ -195,7 +210,7 @@ impl Trial {
              {again}",
             table("new", types[1], "n INT, hidden DEFAULT 0"),
         ));
-        Self { random, fleet, types, newest: Stock::new(&second) }
+        Self { random, fleet, types, newest: Stock::new(&second), schema: second }
     }
 
     /// A value as a version's column would store it.
@@ -205,6 +220,47 @@ impl Trial {
             Stock::new(&format!("CREATE TABLE t(c {declared}); INSERT INTO t VALUES ({value})"));
         let quoted = rows(&table, "SELECT quote(c) FROM t").unwrap();
         quoted[1..quoted.len() - 1].to_owned()
+    }
+
+    /// Whether `write` has this row conflict with another by the newer types, and in no key by the older.
+    fn meets_a_stranger(&self, id: i32, write: &str) -> bool {
+        let [[a0, b0], [a1, b1]] = self.types;
+        let declared = Stock::new(&format!(
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, a, b, n);
+             CREATE TABLE typed(id, n, a0 {a0}, b0 {b0}, a1 {a1}, b1 {b1})"
+        ));
+        let values = "SELECT concat_ws(',', id, quote(a), quote(b), n) FROM t";
+        let mut select = self.fleet.connection.prepare(values).unwrap();
+        for row in select.query_map([], |row| row.get::<_, String>(0)).unwrap() {
+            declared.run(&format!("INSERT INTO t VALUES ({})", row.unwrap())).unwrap();
+        }
+        declared
+            .run(&format!("{write}; INSERT INTO typed SELECT id, n, a, b, a, b FROM t"))
+            .unwrap();
+        let keys = ALIKE.iter().filter(|it| self.schema.contains(it.0)).map(|it| it.1);
+        let alike = Vec::from_iter(keys.chain(["0"])).join(" OR ");
+        let [older, newer] = ["0", "1"].map(|version| alike.replace('$', version));
+        let select = format!(
+            "SELECT 1 FROM typed t, typed u
+             WHERE t.id = {id} AND u.id <> {id} AND ({newer}) AND ({older}) IS NOT TRUE"
+        );
+        !declared.run(&select).unwrap().is_empty()
+    }
+
+    /// Whether the row that an upsert finds meets one as it gets this `b`.
+    fn upsert_meets_one(&self, row: &str, b: &str) -> bool {
+        self.newest.run("BEGIN").unwrap();
+        let found = rows(
+            &self.newest,
+            &format!("INSERT {row} ON CONFLICT DO UPDATE SET n = n RETURNING id"),
+        );
+        self.newest.run("ROLLBACK").unwrap();
+        found.is_ok_and(|id| {
+            self.meets_a_stranger(
+                id.parse().unwrap(),
+                &format!("UPDATE t SET b = {b} WHERE id = {id}"),
+            )
+        })
     }
 
     fn write(&mut self, serial: usize) {
@@ -226,7 +282,16 @@ impl Trial {
         let hidden = |trial: &Self| rows(&trial.newest, "SELECT hidden FROM t").unwrap();
         let before = hidden(self);
         let cause = |error: String| error.split(':').next().map(str::to_owned);
+        let row = format!("INTO t(id, a, b, n) VALUES ({id}, {}, {serial})", stored.join(", "));
+        let write = if kind < 2 { statement(&stored) } else { format!("REPLACE {row}") };
+        let meets_a_stranger = version == 0
+            && (self.meets_a_stranger(id, &write)
+                || kind == 2 && self.upsert_meets_one(&row, &stored[1]));
         let ours = self.fleet.try_sql(version as u32 + 1, &sql).map_err(cause);
+        if meets_a_stranger {
+            assert_eq!(ours, Err(Some("UNIQUE constraint failed".into())), "{sql}");
+            return;
+        }
         let theirs = rows(&self.newest, &statement(&stored)).map_err(cause);
         assert_eq!(ours, theirs, "{sql} in version {}", version + 1);
 

@@ -180,3 +180,56 @@ fn a_view_lists_its_versions_counters_and_a_trigger_still_finds_the_newest_name(
     fleet.try_publish("", Some(2)).unwrap();
     assert_eq!(fleet.sql(3, "SELECT * FROM counters"), "'tasks'|7");
 }
+
+#[test]
+fn an_old_write_takes_no_row_that_only_a_newer_type_matches() {
+    for table in [
+        "(id INTEGER PRIMARY KEY, code TEXT, n, UNIQUE (code))",
+        "(id INT UNIQUE, code TEXT, n, PRIMARY KEY (code)) WITHOUT ROWID",
+        "(id INT UNIQUE, code TEXT, n, UNIQUE (code) ON CONFLICT REPLACE)",
+        "(id INTEGER PRIMARY KEY, code TEXT, n INT); CREATE UNIQUE INDEX i ON t(code, sign(n)) WHERE n > '0'",
+    ] {
+        let mut fleet = Fleet::new(&format!("CREATE TABLE t{table}"));
+        fleet.sql(1, "INSERT INTO t VALUES (1, '007', 1), (2, '8', 1)");
+        fleet.publish("ALTER TABLE t ALTER COLUMN code TO code INT");
+        for sql in [
+            "REPLACE INTO t VALUES (3, '9', 2), (4, '7', 2)",
+            "INSERT INTO t VALUES (3, 7, 2)",
+            "INSERT OR IGNORE INTO t VALUES (3, '7', 2)",
+            "INSERT INTO t VALUES (3, '7', 2) ON CONFLICT DO UPDATE SET n = 2",
+            "UPDATE OR REPLACE t SET code = '7' WHERE id = 2",
+        ] {
+            assert!(fleet.try_sql(1, sql).is_err_and(|it| it.contains("UNIQUE")), "{table}: {sql}");
+            assert_eq!(fleet.sql(1, "SELECT * FROM t ORDER BY id"), "1|'007'|1 2|'8'|1");
+        }
+        fleet.sql(1, "REPLACE INTO t VALUES (3, '007', 2)");
+        fleet.sql(1, "REPLACE INTO t VALUES (3, '07', 3)");
+        fleet.sql(1, "UPDATE t SET id = 4, code = '7' WHERE id = 3");
+        fleet.sql(2, "REPLACE INTO t VALUES (5, '08', 4)");
+        fleet.sql(1, "INSERT INTO t VALUES (6, '8', 5) ON CONFLICT DO UPDATE SET n = 5");
+        assert_eq!(fleet.sql(1, "SELECT * FROM t ORDER BY id"), "4|'7'|3 5|8|5");
+    }
+}
+
+#[test]
+fn an_old_replace_takes_no_row_that_only_a_newer_type_matches_in_a_key_that_is_gone() {
+    let mut fleet = Fleet::new(USERS);
+    fleet.sql(1, "INSERT INTO users(email) VALUES ('007')");
+    fleet.publish("DROP INDEX one; ALTER TABLE users ALTER COLUMN email TO email INT");
+    assert!(fleet.try_sql(1, "REPLACE INTO users(email) VALUES ('7')").is_err());
+    fleet.sql(1, "REPLACE INTO users(email, seen) VALUES ('007', 1)");
+    assert_eq!(fleet.sql(1, "SELECT email, seen FROM users"), "'007'|1");
+}
+
+#[test]
+fn an_old_insert_seeks_its_retyped_key() {
+    for (old, new) in [("TEXT", "INT"), ("INT", "TEXT"), ("TEXT", "BLOB"), ("BLOB", "REAL")] {
+        let mut fleet = Fleet::new(&format!("CREATE TABLE t(code {old}, UNIQUE (code))"));
+        fleet.sql(1, "INSERT INTO t VALUES (1), (2), (3)");
+        fleet.publish(&format!("ALTER TABLE t ALTER COLUMN code TO code {new}"));
+        fleet.sql(1, "SELECT 1");
+        let mut insert = fleet.connection.prepare("INSERT INTO t VALUES ('4')").unwrap();
+        insert.execute([]).unwrap();
+        assert_eq!(insert.get_status(rusqlite::StatementStatus::FullscanStep), 0, "{old} to {new}");
+    }
+}

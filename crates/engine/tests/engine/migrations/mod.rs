@@ -4,6 +4,7 @@
 //! that the files didn't update or delete. The log's changes must add up to what both can read.
 
 mod cases;
+mod dropped_keys;
 mod files;
 mod old_clients;
 mod retypes;
