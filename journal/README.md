@@ -74,8 +74,10 @@ bug, named after its symptom.
 - [Committing from many writers](commit.md)
 - [Rows in Parquet](shredding.md)
 - [Bases and compaction](compaction.md)
+- [Jobs of bounded size](long-jobs.md)
 - [Packing settled changes](packing.md)
 - [Checksums in the lake](checksums.md)
+- [Scrubbing](scrubbing.md)
 - [Retention and deleting files](retention.md)
 - [Making a lake node's resources level off](lake-resources.md)
 - [The lake at 80 TB, on paper](lake-scale.md)

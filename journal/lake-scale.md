@@ -45,6 +45,5 @@ We assume 64 shards, three large tables and 1,000 groups.
 - The number of shards is fixed when the lake is made.
 - A table that keeps growing gets bases at ever longer intervals, and its settled history with them.
   Its shard's manifest then lists most of its files: up to 1.4 MB, rewritten every few seconds.
-- A long job that is interrupted starts again from nothing.
 - A backlog of fresh files adds 50 bytes to `head` for every 128. With a million, `head` was 380 to 480 KB
   and a commit took 10 to 11 ms of CPU, against 8 at the start.

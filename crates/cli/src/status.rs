@@ -69,9 +69,16 @@ fn report(status: &Value, with_groups: bool) -> String {
     }
     let [snapshot, oldest, lag, files] =
         ["snapshot", "oldest_snapshot", "lag_seconds", "files"].map(|k| field(&status["lake"], k));
+    let scrubbing = match status["lake"]["scrub_lag_seconds"].as_u64().unwrap_or(0) / 3600 {
+        0 => "on schedule".into(),
+        hours => format!("{hours} h late"),
+    };
     parts.push(match status["lake"] {
         Value::Null => "The lake didn't answer.".into(),
-        _ => format!("Lake: snapshots {oldest} to {snapshot}, {files} files, {lag} behind."),
+        _ => format!(
+            "Lake: snapshots {oldest} to {snapshot}, {files} files, {lag} behind. \
+             Scrubbing is {scrubbing}."
+        ),
     });
     parts.push(match status["time_uncertainty_seconds"].as_f64() {
         None => "Time: some edge can't measure the cluster's, and goes by its own clock.".into(),

@@ -1,6 +1,6 @@
 //! Whether a copy of the bucket has, undamaged, every object that its `head` leads to.
 
-use crate::files::{OpenFile, in_steps};
+use crate::files::OpenFile;
 use crate::manifest::{File, Head, Kind, SHARDS_FOLDER, STAMPS_IN_PAGE, version_path};
 use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Objects, Outcome};
@@ -121,23 +121,13 @@ impl CheckedCopy {
                 Some(_) => {}
             }
         }
-        let read = async |(file, path)| (read_file(objects, shard, &file).await, path);
+        let read = async |(file, path)| (OpenFile::check(objects, shard, &file).await, path);
         self.read_all(objects, to_read.into_iter().map(read)).await
     }
 }
 
-async fn read_file(objects: &Objects, shard: ShardId, file: &File) -> Outcome<()> {
-    let open = OpenFile::open(objects, shard, file, false).await?;
-    if open.whole_file().is_none() {
-        for pieces in in_steps(&open.pieces(file)) {
-            objects.pieces(open.path(), pieces).await?;
-        }
-    }
-    Ok(())
-}
-
 /// Those of the retained snapshots, newest first.
-fn stamp_pages(head: &Head) -> Vec<Path> {
+pub(crate) fn stamp_pages(head: &Head) -> Vec<Path> {
     let (mut pages, oldest) = (Vec::new(), head.horizon.snapshot.0.saturating_sub(1));
     let mut page = head.snapshot.0.saturating_sub(1) / STAMPS_IN_PAGE;
     while page > oldest / STAMPS_IN_PAGE

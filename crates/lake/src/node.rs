@@ -51,6 +51,8 @@ pub(crate) enum Call {
     Offer(Box<Offer>),
     /// Replies `Result<()>`.
     Compact(ShardId, crate::compact::Phase),
+    /// Replies `Result<Stepped>`.
+    Step(crate::compact::Errand),
 }
 
 pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
@@ -189,6 +191,12 @@ impl Lake {
             }
             Call::Held => {
                 call.reply(&idle.held());
+                None
+            }
+            Call::Step(errand) => {
+                let lake = self.clone();
+                let step = async move { lake.take_step(errand, false).await.map_err(Error::from) };
+                self.spawn(async move { call.reply(&step.await) });
                 None
             }
             Call::Compact(shard, phase) => {

@@ -31,7 +31,7 @@ pub struct Options {
     pub file_bytes: u64,
     /// The most rows in a row group.
     pub group_rows: usize,
-    /// A job over more rows than this runs beside its shard's other work.
+    /// A job over more rows than this runs beside its shard's other work, in steps of this many.
     pub long_job_rows: u64,
     /// A lane with this many settled runs and bases lists them in an archive.
     pub archive_runs: usize,

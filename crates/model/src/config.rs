@@ -122,6 +122,15 @@ pub struct LakeConfig {
     pub cache: ByteSize,
     /// The memory that all queries, reads of the past and replies on one node share.
     pub query_memory: ByteSize,
+    /// Every object is read and checked once in this time.
+    #[serde(skip_serializing_if = "is_default_scrub")]
+    pub scrub_seconds: NonZeroU32,
+}
+
+const DEFAULT_SCRUB_SECONDS: NonZeroU32 = NonZeroU32::new(7 * 24 * 60 * 60).expect("not zero");
+
+fn is_default_scrub(seconds: &NonZeroU32) -> bool {
+    *seconds == DEFAULT_SCRUB_SECONDS
 }
 
 /// What retention deletes is gone for good, so a spelling that may be a slip is refused.
@@ -177,6 +186,7 @@ impl Default for LakeConfig {
             grace_seconds: 90 * 60,
             cache: ByteSize::gib(1),
             query_memory: ByteSize::gib(2),
+            scrub_seconds: DEFAULT_SCRUB_SECONDS,
         }
     }
 }

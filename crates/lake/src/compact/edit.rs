@@ -3,9 +3,10 @@
 //! An edit names what it replaces. It is applied to the manifest of the moment, and is void if any
 //! of that has gone. So jobs of one shard may overlap, on one node or on several.
 
+use super::policy::Task;
 use crate::manifest::{
     Archive, File, Head, Kind, Lane, LaneFiles, Mixed, ObjectId, Replaced, Run, ShardHead,
-    ShardManifest,
+    ShardManifest, Underway,
 };
 use crate::objects::Outcome;
 use crate::protocol::{Offer, Rewrite};
@@ -37,6 +38,7 @@ pub(super) struct Shredded {
     pub quiet: Option<Mixed>,
 }
 
+#[derive(Clone)]
 pub(super) enum LaneEdit {
     Expire(SnapshotId),
     Thin(SnapshotId),
@@ -47,6 +49,17 @@ pub(super) enum LaneEdit {
     },
     /// Each file has the rows of the one with that id, and takes its place.
     Renew(Vec<(ObjectId, File)>),
+    Begin(Underway),
+    Step {
+        job: u64,
+        step: usize,
+        made: Vec<Run>,
+    },
+    /// Without an edit that fits, the job's files are given up.
+    End {
+        job: u64,
+        edit: Option<Box<Self>>,
+    },
 }
 
 impl LaneEdit {
@@ -95,6 +108,21 @@ impl LaneEdit {
                     *runs.flat_map(|run| &mut run.files).find(|it| it.id == *old)? = new.clone();
                 }
             }
+            Self::Begin(job) if lane.underway.is_some() || Task::of(job, lane).is_none() => {
+                return None;
+            }
+            Self::Begin(job) => lane.underway = Some(job.clone()),
+            Self::Step { job, step, made } => {
+                let step = &mut lane.underway.as_mut().filter(|it| it.id == *job)?.steps[*step];
+                step.made = step.made.is_empty().then(|| made.clone())?;
+            }
+            Self::End { job, edit } => {
+                lane.underway.take_if(|it| it.id == *job)?;
+                edit.as_ref().and_then(|edit| edit.apply(lane, horizon));
+            }
+        }
+        if lane.underway.as_ref().is_some_and(|job| Task::of(job, lane).is_none()) {
+            lane.underway = None;
         }
         Some(())
     }
@@ -109,7 +137,9 @@ impl Edit {
                 runs.iter().flat_map(|(_, run)| ids(run)).chain(quiet).collect()
             }
             Self::Lane(_, LaneEdit::Base(run)) => ids(run),
-            Self::Lane(_, LaneEdit::Replace { new, .. }) => new.iter().flat_map(ids).collect(),
+            Self::Lane(_, LaneEdit::Replace { new, .. } | LaneEdit::Step { made: new, .. }) => {
+                new.iter().flat_map(ids).collect()
+            }
             Self::Lane(_, LaneEdit::Renew(files)) => files.iter().map(|it| it.1.id).collect(),
             Self::Lane(..) => Vec::new(),
         }
@@ -154,6 +184,7 @@ impl Lake {
             runs: [&archive.runs[..], &recent.runs].concat(),
             expired: recent.expired,
             archive: None,
+            underway: recent.underway.clone(),
         })
     }
 

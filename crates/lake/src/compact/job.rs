@@ -3,8 +3,9 @@
 use super::edit::{Edit, LaneEdit};
 use super::ended::LeftOut;
 use super::lanes::TableNow;
+use super::memory::Pool;
 use super::policy::Task;
-use super::run_writer::RunWriter;
+use super::run_writer::{RunWriter, time_for};
 use crate::files::Style;
 use crate::layout::Envelope;
 use crate::manifest::{Head, Lane, Run, Span};
@@ -12,14 +13,14 @@ use crate::objects::{Fault, Outcome};
 use crate::read::merge::merge;
 use crate::read::plan::{Source, Target};
 use crate::read::source::{Purpose, Values, Want};
-use crate::{ALL_DATABASES, Cut, Lake, Rows};
+use crate::{Cut, Lake, Rows};
 use futures::TryStreamExt;
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::planted::planted;
-use tidewater_model::{Code, ColumnId, ShardId, SnapshotId};
-use tokio::sync::Semaphore;
+use tidewater_model::{Code, ColumnId, DbId, ShardId, SnapshotId};
 
 /// A job that seems to have taken longer than this has met a step of the clock.
 const MOST_WASTED_TIME: Duration = Duration::from_secs(24 * 60 * 60);
@@ -29,76 +30,98 @@ pub(super) struct Job {
     pub head: Arc<Head>,
     pub shard: ShardId,
     pub lane: Lane,
+    pub databases: RangeInclusive<DbId>,
     pub table: TableNow,
     pub style: Style,
     /// More than it should take.
     pub time: Duration,
 }
 
+impl Task {
+    /// What commits the runs that [`Job::make_runs`] has made for it.
+    pub fn edit_for(&self, mut made: Vec<Run>) -> Outcome<LaneEdit> {
+        if matches!(self, Self::Base { .. }) {
+            return Ok(LaneEdit::Base(made.remove(0)));
+        }
+        let (old, new) = (Vec::from_iter(self.inputs().cloned()), made);
+        let [before, after] = [&old, &new].map(|runs| runs.iter().map(Run::rows).sum::<u64>());
+        // Only damage to a file without checksums can hide a row from the rewrite.
+        if before != after && !old.iter().any(Run::is_inherited) {
+            let message = format!("a rewrite found {after} of {before} rows: a file is damaged");
+            return Err(Code::Unavailable.error(message).into());
+        }
+        Ok(LaneEdit::Replace { old, new })
+    }
+}
+
+impl Lake {
+    /// More than a task should take for these databases.
+    pub(super) fn time_for_job(
+        &self,
+        shard: ShardId,
+        lane: Lane,
+        task: &Task,
+        databases: &RangeInclusive<DbId>,
+    ) -> Duration {
+        let files = task.files().filter(|file| file.may_hold(databases));
+        let wasted = self.compactor.jobs_of(shard).wasted.lock().remove(&lane).unwrap_or_default();
+        files.map(|file| time_for(file.rows, file.bytes)).sum::<Duration>().max(2 * wasted)
+    }
+
+    pub(super) fn note_wasted(&self, shard: ShardId, lane: Lane, time: Duration) {
+        self.compactor.jobs_of(shard).wasted.lock().insert(lane, time.min(MOST_WASTED_TIME));
+    }
+}
+
 impl Job {
-    pub async fn finish(self, task: Task, threads: &Semaphore) -> Outcome<()> {
+    /// For a task that is done in one go.
+    pub async fn finish(self, task: Task) -> Outcome<()> {
         let (lake, shard, lane) = (self.lake.clone(), self.shard, self.lane);
-        let began = lake.options.now();
+        let (began, pool) = (lake.options.now(), &lake.compactor.mergers);
         let edit = match task {
             Task::Expire(snapshot) => LaneEdit::Expire(snapshot),
             Task::Thin(snapshot) => LaneEdit::Thin(snapshot),
-            Task::Merge(runs) => lake.on_one_of(threads, self.replace(runs, None)).await?,
-            Task::Split(run, at) => {
-                lake.on_one_of(threads, self.replace(vec![run], Some(at))).await?
-            }
-            Task::Renew(files) => lake.on_one_of(threads, self.renew(files)).await?,
-            Task::Base { .. } => {
-                // Asked here, as a bug is planted for a thread and the job gets a new one.
-                let cuts_in_time = planted("base-as-a-cut-in-time");
-                let base = self.base(task.inputs().cloned().collect(), cuts_in_time);
-                match lake.on_one_of(threads, base).await {
-                    // It looks up what had ended by the horizon, which has moved. The next try is at once.
-                    Err(Fault::Failed(error)) if error.code == Code::PastRetention => return Ok(()),
-                    base => base?,
-                }
+            Task::Renew(files) => lake.on_one_of((pool, 0), self.renew(files)).await?,
+            Task::Merge(_) | Task::Split(..) | Task::Base { .. } => {
+                let Some(made) = self.make_runs(&task, pool).await? else { return Ok(()) };
+                task.edit_for(made)?
             }
         };
         if !lake.commit_edit(shard, Edit::Lane(lane, edit)).await? {
-            let wasted = lake.options.now().since(began).min(MOST_WASTED_TIME);
-            lake.compactor.jobs_of(shard).wasted.lock().insert(lane, wasted);
+            lake.note_wasted(shard, lane, lake.options.now().since(began));
         }
         Ok(())
     }
 
-    /// A large base takes hours, and new runs must go on being merged meanwhile.
-    pub fn start_long(self, task: Task) {
-        let (lake, key) = (self.lake.clone(), (self.shard, self.lane));
-        let last = task.inputs().map(|run| run.span.last).max().unwrap_or_default();
-        lake.compactor.pinned.lock().insert(key, last);
-        lake.clone().spawn(async move {
-            if let Err(fault) = self.finish(task, &lake.compactor.long_mergers).await
-                && lake.objects.latest().shard(key.0).is_ok()
-            {
-                tracing::warn!(shard = %key.0, lane = ?key.1, %fault, "compaction will try again");
-                tokio::time::sleep(5 * super::LOOK_TIME).await;
-            }
-            lake.compactor.pinned.lock().remove(&key);
-        });
+    /// `None` if it should be tried again at once.
+    pub async fn make_runs(self, task: &Task, pool: &Pool) -> Outcome<Option<Vec<Run>>> {
+        let (lake, room) = (self.lake.clone(), (pool, task.memory_bytes()));
+        let inputs = task.inputs().cloned().collect();
+        if !matches!(task, Task::Base { .. }) {
+            let parting = if let Task::Split(_, at) = task { Some(*at) } else { None };
+            return lake.on_one_of(room, self.replace(inputs, parting)).await.map(Some);
+        }
+        // Asked here, as a bug is planted for a thread and the job gets a new one.
+        let cuts_in_time = planted("base-as-a-cut-in-time");
+        match lake.on_one_of(room, self.base(inputs, cuts_in_time)).await {
+            // It looks up what had ended by the horizon, which has moved.
+            Err(Fault::Failed(error)) if error.code == Code::PastRetention => Ok(None),
+            base => Ok(Some(vec![base?])),
+        }
     }
 
     /// Makes one run of `old`, or two that part after a snapshot.
-    async fn replace(self, old: Vec<Run>, parting: Option<SnapshotId>) -> Outcome<LaneEdit> {
+    async fn replace(self, old: Vec<Run>, parting: Option<SnapshotId>) -> Outcome<Vec<Run>> {
         let (mut new, mut after_snapshot) = (Vec::new(), None);
         for to in parting.into_iter().chain([self.head.snapshot]) {
             let rows = Rows::Changes { after_snapshot, after_time: None };
             new.push(self.rewrite(&old, rows, to, LeftOut::default()).await?);
             after_snapshot = Some(to);
         }
-        let [before, after] = [&old, &new].map(|runs| runs.iter().map(Run::rows).sum::<u64>());
-        // Only damage to a file without checksums can hide a row from the rewrite.
-        if before != after && !old.iter().any(Run::is_inherited) {
-            let message = format!("a rewrite found {after} of {before} rows: a file is damaged");
-            return Err(tidewater_model::Code::Unavailable.error(message).into());
-        }
-        Ok(LaneEdit::Replace { old, new })
+        Ok(new)
     }
 
-    async fn base(self, mut inputs: Vec<Run>, cuts_in_time: bool) -> Outcome<LaneEdit> {
+    async fn base(self, mut inputs: Vec<Run>, cuts_in_time: bool) -> Outcome<Run> {
         let mut span =
             inputs.iter().map(|run| run.span).reduce(Span::join).expect("a base has inputs");
         // What ended by the horizon has ended for every read that is still allowed.
@@ -122,7 +145,7 @@ impl Job {
         if cuts_in_time {
             span.latest = base.span.latest;
         }
-        Ok(LaneEdit::Base(Run { span, ..base }))
+        Ok(Run { span, ..base })
     }
 
     pub fn want(
@@ -133,7 +156,8 @@ impl Job {
         envelope: &[Envelope],
         values: Values,
     ) -> Want {
-        let target = Target { shard: self.shard, lane, cut, rows, databases: ALL_DATABASES };
+        let target =
+            Target { shard: self.shard, lane, cut, rows, databases: self.databases.clone() };
         Want { purpose: Purpose::Compact, ..Want::new(target, envelope, values) }
     }
 

@@ -1,12 +1,11 @@
 //! Asks the policy what each of a shard's lanes needs next, and starts a job for it.
 
+use super::edit::{Edit, LaneEdit};
 use super::job::Job;
-use super::policy::{Situation, Task, next_merge, next_task, settled_to};
-use super::run_writer::time_for;
-use crate::files::Style;
-use crate::manifest::{Apps, Lane, Run};
+use super::policy::{Situation, next_merge, next_task};
+use crate::manifest::{Apps, Lane, Run, Underway};
 use crate::objects::Outcome;
-use crate::{AddedDefault, Lake};
+use crate::{ALL_DATABASES, AddedDefault, Lake};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::{ColumnId, ShardId, SnapshotId, Version};
@@ -91,8 +90,6 @@ impl Lake {
         shown: SnapshotId,
         forced: bool,
     ) -> Outcome<bool> {
-        // A long job commits before it unpins, so `head` must be taken after this.
-        let pinned = self.compactor.pinned.lock().get(&(shard, lane)).copied();
         let head = self.objects.latest();
         let manifest = self.manifest(&head, shard).await?;
         let files = self.whole_lane(shard, &manifest.lanes[&lane]).await?;
@@ -123,26 +120,23 @@ impl Lake {
             },
             forced,
         };
-        let settled_to = settled_to(&files, shown);
+        let pinned = files.underway.as_ref().map(Underway::reach);
         let task = match pinned {
-            Some(pinned) => next_merge(files, pinned, &situation),
+            Some(_) if forced => return self.see_through(shard, lane, shown).await.map(|()| true),
+            Some(pinned) => {
+                self.keep_going(shard, lane, shown);
+                next_merge(files.clone(), pinned, &situation)
+            }
             None => next_task(&files, &situation),
         };
         let Some(task) = task else { return Ok(false) };
-        let rows = task.files().map(|file| file.rows).sum::<u64>();
-        let wasted = self.compactor.jobs_of(shard).wasted.lock().remove(&lane).unwrap_or_default();
-        let time = time_for(rows, task.files().map(|file| file.bytes).sum()).max(2 * wasted);
-        let is_settled = !matches!(task, Task::Base { .. })
-            && task.inputs().all(|run| run.span.last <= settled_to);
-        let style = if is_settled { Style::Packed } else { Style::Plain };
-        let job = Job { lake: self.clone(), head, shard, lane, table, style, time };
-        match pinned {
-            _ if rows <= self.options.long_job_rows || forced => {
-                job.finish(task, &self.compactor.mergers).await?
-            }
-            None => job.start_long(task),
-            Some(_) => return Ok(false),
+        if let Some(job) = task.in_steps(self.options.long_job_rows, rand::random()) {
+            let begin = Edit::Lane(lane, LaneEdit::Begin(job));
+            return Ok(pinned.is_none() && self.commit_edit(shard, begin).await.map(|_| true)?);
         }
-        Ok(true)
+        let (databases, style) = (ALL_DATABASES, task.style(&files, shown));
+        let time = self.time_for_job(shard, lane, &task, &databases);
+        let job = Job { lake: self.clone(), head, shard, lane, databases, table, style, time };
+        job.finish(task).await.map(|()| true)
     }
 }

@@ -8,19 +8,26 @@ mod edit;
 mod ended;
 mod job;
 mod lanes;
+mod long;
+mod memory;
 mod own_columns;
 mod policy;
 #[cfg(test)]
 mod policy_tests;
 mod renew;
 mod run_writer;
+mod scrub;
 mod shred;
+mod steps;
 mod sweep;
+
+pub(crate) use long::Errand;
 
 use crate::Lake;
 use crate::manifest::{Head, Lane, ObjectId, STAMPS_IN_PAGE};
 use crate::node::Call;
 use crate::objects::{Fault, Outcome};
+use memory::Pool;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -30,7 +37,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::{Code, Result, ShardId, SnapshotId, Timestamp};
 use tidewater_net::Service;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 /// When cores are short, compaction must not hold up ingest, or an
@@ -50,15 +56,15 @@ const COMPACT_PASSES: usize = 64;
 pub(crate) struct Compactor {
     shards: Mutex<BTreeMap<ShardId, Arc<ShardJobs>>>,
     /// Apart from each other, so that longer jobs never hold up shorter ones.
-    shredders: Semaphore,
-    mergers: Semaphore,
-    long_mergers: Semaphore,
-    /// The lanes that have a long job, and the last snapshot that it reads.
-    pinned: Mutex<BTreeMap<(ShardId, Lane), SnapshotId>>,
+    shredders: Pool,
+    mergers: Pool,
+    long_mergers: Pool,
     /// The snapshot that outside engines were being shown, and when.
     shown: Mutex<(SnapshotId, Timestamp)>,
     /// The objects of no shard that the last sweep found unused, and the end of their grace.
     unused: Mutex<BTreeMap<Path, Timestamp>>,
+    /// Set once this node has checked the objects that scrubbing had found unsound.
+    recalled: tokio::sync::OnceCell<()>,
 }
 
 /// Keeps one node's jobs in a shard from doing the same work twice.
@@ -67,25 +73,32 @@ struct ShardJobs {
     shred: tokio::sync::Mutex<()>,
     lanes: tokio::sync::Mutex<()>,
     edit: tokio::sync::Mutex<()>,
+    long: Mutex<BTreeMap<Lane, Arc<tokio::sync::Mutex<()>>>>,
     /// The replaced objects that are gone, and that the next manifest needn't list.
     deleted: Mutex<Arc<FxHashSet<ObjectId>>>,
     /// How long a lane's last job took, if it wasn't committed. The fence may have passed it.
     wasted: Mutex<BTreeMap<Lane, Duration>>,
 }
 
+impl ShardJobs {
+    fn long_turn(&self, lane: Lane) -> Arc<tokio::sync::Mutex<()>> {
+        self.long.lock().entry(lane).or_default().clone()
+    }
+}
+
 impl Default for Compactor {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let threads = || Semaphore::new((cores / 2).clamp(1, 4));
-        let (shards, pinned, shown, unused) = Default::default();
+        let threads = || Pool::new((cores / 2).clamp(1, 4));
+        let (shards, shown, unused, recalled) = Default::default();
         Self {
             shards,
             shredders: threads(),
             mergers: threads(),
             long_mergers: threads(),
-            pinned,
             shown,
             unused,
+            recalled,
         }
     }
 }
@@ -105,6 +118,7 @@ enum Chore {
     Horizon,
     SweepShared,
     RecheckDamage,
+    Scrub,
 }
 
 impl Chore {
@@ -153,7 +167,7 @@ pub(crate) async fn run(lake: Lake) {
         let shared =
             [Chore::Horizon, Chore::SweepShared].into_iter().filter(|_| head.committer == me);
         let mine = mine.flat_map(|(id, _)| Chore::of_shard(id));
-        for chore in mine.chain(shared).chain([Chore::RecheckDamage]) {
+        for chore in mine.chain(shared).chain([Chore::RecheckDamage, Chore::Scrub]) {
             let due = due.entry(chore).or_insert(Some(Instant::now()));
             if due.take_if(|due| *due <= Instant::now()).is_some() {
                 let (lake, shards) = (lake.clone(), head.shard_count());
@@ -177,18 +191,20 @@ pub(crate) async fn run(lake: Lake) {
 impl Lake {
     async fn on_one_of<T: Send + 'static>(
         &self,
-        threads: &Semaphore,
+        (pool, memory_bytes): (&Pool, u64),
         job: impl Future<Output = Outcome<T>> + Send + 'static,
     ) -> Outcome<T> {
-        let _permit = threads.acquire().await;
+        let _permit = pool.admit(memory_bytes).await;
         self.on_thread_of_niceness(NICENESS, job).await
     }
 
+    fn looks_after(&self, shard: ShardId) -> bool {
+        !self.options.automatic
+            || self.objects.latest().shard(shard).is_ok_and(|it| it.ingester == self.net.me())
+    }
+
     async fn perform(&self, chore: Chore) -> Outcome<()> {
-        let is_mine = |shard: ShardId| {
-            !self.options.automatic
-                || self.objects.latest().shard(shard).is_ok_and(|it| it.ingester == self.net.me())
-        };
+        let is_mine = |shard| self.looks_after(shard);
         match chore {
             Chore::Shred(shard) => {
                 while is_mine(shard) && self.shred_next(shard, SnapshotId(0)).await? {}
@@ -199,6 +215,7 @@ impl Lake {
             Chore::SweepShared => self.sweep_shared().await?,
             Chore::Delete(shard) => self.delete_due(shard).await?,
             Chore::RecheckDamage => self.recheck_damage().await,
+            Chore::Scrub => while self.scrub_next().await? {},
         }
         Ok(())
     }
@@ -216,6 +233,11 @@ impl Lake {
         };
         futures::future::try_join_all(ShardId::all(shards).map(of_shard)).await?;
         Ok(self.perform(Chore::SweepShared).await?)
+    }
+
+    /// Checks the objects whose turn has come. For use without [`Options::automatic`](crate::Options).
+    pub async fn scrub(&self) -> Result<()> {
+        Ok(self.perform(Chore::Scrub).await?)
     }
 
     /// Shreds all that is in the lake now, merges what can be merged and applies retention. Each

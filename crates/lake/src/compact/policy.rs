@@ -7,6 +7,8 @@
 //! An era is settled once outside engines are shown a snapshot at or after its end. They need
 //! none of its runs from then on, so those are packed, and merged so that a key's images meet.
 
+use super::memory::{POOL_BYTES, bytes_to_merge};
+use crate::files::Style;
 use crate::manifest::{File, LaneFiles, Run, Span};
 use crate::{AddedDefault, Cut, Horizon};
 use std::time::Duration;
@@ -14,7 +16,7 @@ use tidewater_model::{SnapshotId, Timestamp};
 
 /// This many runs of about one size are merged.
 const FAN_IN: usize = 8;
-/// A merge holds row groups of each of its runs in memory.
+/// A merge has requests out for each of its runs.
 const MOST_RUNS: usize = 32;
 /// Runs below this many rows count as one size.
 const SMALL_ROWS: u64 = 4096;
@@ -76,7 +78,7 @@ pub(super) enum Task {
 
 impl Task {
     /// The runs that it reads, in order.
-    pub fn inputs(&self) -> impl Iterator<Item = &Run> {
+    pub fn inputs(&self) -> impl Iterator<Item = &Run> + Clone {
         let (from, runs) = match self {
             Self::Expire(_) | Self::Thin(_) | Self::Renew(_) => (None, &[][..]),
             Self::Base { from, runs } => (from.as_ref(), &runs[..]),
@@ -90,6 +92,16 @@ impl Task {
     pub fn files(&self) -> impl Iterator<Item = &File> {
         let renewed = if let Self::Renew(files) = self { &files[..] } else { &[] };
         self.inputs().flat_map(|run| &run.files).chain(renewed)
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        bytes_to_merge(self.inputs())
+    }
+
+    pub fn style(&self, lane: &LaneFiles, shown: SnapshotId) -> Style {
+        let settled_to = snapshot_of(lane.bases.iter().rfind(|base| base.span.last <= shown));
+        let is_settled = self.inputs().all(|run| run.span.last <= settled_to);
+        if is_settled && !matches!(self, Self::Base { .. }) { Style::Packed } else { Style::Plain }
     }
 }
 
@@ -119,11 +131,6 @@ fn renewal(lane: &LaneFiles) -> Option<Task> {
 pub(super) fn next_merge(mut lane: LaneFiles, pinned: SnapshotId, at: &Situation) -> Option<Task> {
     lane.runs.retain(|run| run.span.first > pinned);
     merge(&lane, at)
-}
-
-/// The end of the last settled era.
-pub(super) fn settled_to(lane: &LaneFiles, shown: SnapshotId) -> SnapshotId {
-    snapshot_of(lane.bases.iter().rfind(|base| base.span.last <= shown))
 }
 
 fn snapshot_of(base: Option<&Run>) -> SnapshotId {
@@ -169,10 +176,10 @@ fn expiry(lane: &LaneFiles, at: &Situation) -> Option<Task> {
         past = &[];
     }
     let overdue = past.first().is_some_and(|run| at.forced || is_overdue(run));
-    let born = floor.and_then(|base| base.files.first()).map(|file| file.id.born);
+    let born = floor.and_then(|base| base.files.last()).map(|file| file.id.born);
     let purge = at.may_have_ended
         && born.is_some_and(|born| at.now.since(born) > at.slack.max(LEAST_PURGE_TIME));
-    (overdue || purge).then(|| Task::Base { from: floor.cloned(), runs: past.to_vec() })
+    (overdue || purge).then(|| base_of(floor, past))
 }
 
 fn thinning(lane: &LaneFiles, at: &Situation) -> Option<Task> {
@@ -206,10 +213,9 @@ fn base(lane: &LaneFiles, at: &Situation) -> Option<Task> {
 
     let lacks_defaults =
         from.into_iter().chain(runs).any(|run| at.defaults.iter().any(|it| run.defaults.lack(it)));
-    let born = from.and_then(|base| base.files.first()).map(|file| file.id.born);
+    let born = from.and_then(|base| base.files.last()).map(|file| file.id.born);
     let rested = at.forced || born.is_none_or(|born| at.now.since(born) >= DEFAULTS_TIME);
-    (worthwhile || (lacks_defaults && rested))
-        .then(|| Task::Base { from: from.cloned(), runs: runs.to_vec() })
+    (worthwhile || (lacks_defaults && rested)).then(|| base_of(from, runs))
 }
 
 fn merge(lane: &LaneFiles, at: &Situation) -> Option<Task> {
@@ -251,8 +257,20 @@ fn pays(runs: &[Run]) -> bool {
     2 * (rows(runs) - largest) >= largest
 }
 
+/// Of as many of the last runs as fit in memory.
 fn merge_of(runs: &[Run]) -> Task {
-    Task::Merge(runs[runs.len().saturating_sub(MOST_RUNS)..].to_vec())
+    let mut runs = &runs[runs.len().saturating_sub(MOST_RUNS)..];
+    while runs.len() > 2 && bytes_to_merge(runs.iter()) > POOL_BYTES {
+        runs = &runs[1..];
+    }
+    Task::Merge(runs.to_vec())
+}
+
+/// With as many of the first runs as fit in memory. The next base takes the rest.
+fn base_of(from: Option<&Run>, runs: &[Run]) -> Task {
+    let fits = |end: &usize| bytes_to_merge(from.into_iter().chain(&runs[..*end])) <= POOL_BYTES;
+    let end = Vec::from_iter(1..=runs.len()).partition_point(fits).max(1).min(runs.len());
+    Task::Base { from: from.cloned(), runs: runs[..end].to_vec() }
 }
 
 /// Splits runs into stretches that each span no more than `longest`, or are a single run.

@@ -28,6 +28,7 @@ pub(super) struct RunWriter<'a> {
     files: Vec<File>,
     span: Option<Span>,
     growth: i64,
+    group_bytes: u64,
     oldest: Version,
     used: BTreeSet<Shred>,
 }
@@ -53,6 +54,7 @@ impl<'a> RunWriter<'a> {
             files,
             span: None,
             growth: 0,
+            group_bytes: 0,
             oldest: Version(u32::MAX),
             used,
         }
@@ -90,6 +92,7 @@ impl<'a> RunWriter<'a> {
         };
         let open = self.open.get_or_insert_with(new_file);
         open.write(&batch);
+        self.group_bytes = self.group_bytes.max(open.largest_group_bytes());
         if open.bytes() >= self.lake.options.file_bytes || open.is_full() {
             self.close_file().await?;
         }
@@ -108,7 +111,8 @@ impl<'a> RunWriter<'a> {
         self.close_file().await?;
         let (span, shreds) = (self.span.unwrap_or_default(), self.used.into_iter().collect());
         let defaults = Defaults { oldest: self.oldest, written };
-        Ok(Run { span, files: self.files, growth: self.growth, shreds, defaults })
+        let Self { files, growth, group_bytes, .. } = self;
+        Ok(Run { span, files, growth, shreds, defaults, group_bytes })
     }
 }
 

@@ -58,8 +58,10 @@ impl Lake {
             return Ok(false);
         }
 
+        let raw_bytes = quiet.iter().chain(&fresh).map(|mixed| mixed.raw_bytes).sum::<u64>();
+        let room = (&self.compactor.shredders, raw_bytes.min(JOB_BYTES));
         let job = self.clone().shred_files(head, shard, quiet, fresh, forced);
-        let edit = self.on_one_of(&self.compactor.shredders, job).await?;
+        let edit = self.on_one_of(room, job).await?;
         self.commit_edit(shard, Edit::Shred(edit)).await.map(|_| true)
     }
 

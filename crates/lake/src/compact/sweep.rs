@@ -146,7 +146,7 @@ impl Lake {
         }
     }
 
-    async fn is_needed(&self, path: &Path) -> Outcome<bool> {
+    pub(super) async fn is_needed(&self, path: &Path) -> Outcome<bool> {
         let head = self.objects.newest().await?;
         let is_in = |folder: &str| path.prefix_matches(&folder.into());
         let used = match head.shard_ids().find(|shard| is_in(&shard_folder(*shard))) {

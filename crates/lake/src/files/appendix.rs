@@ -5,6 +5,7 @@
 //! column. So readers get the file's own bytes and then an appendix: those columns, and a footer
 //! that lists them with the rest. It has `_db` too, if a database is shown under another name.
 
+use super::encoder::Encoder;
 use super::shred::fill_defaults;
 use super::writer::{Style, properties};
 use super::{Columns, OpenFile, batch_of, conform, slices};
@@ -15,8 +16,6 @@ use crate::{ALL_DATABASES, AddedDefault, Lake, Picked};
 use arrow::array::{RecordBatch, StringViewArray};
 use arrow::datatypes::Schema;
 use bytes::Bytes;
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::*;
 use parquet::schema::types::{SchemaDescriptor, Type};
@@ -77,11 +76,7 @@ impl Lake {
         let unreadable = |error: ParquetError| Fault::unreadable(open.path(), error);
         let name = (!suffixes.is_empty()).then_some(Envelope::DbName);
         let schema = layout::schema(name.as_slice(), &lacking.shreds);
-        let options = ArrowWriterOptions::new()
-            .with_properties(properties(&schema, Style::Plain))
-            .with_skip_arrow_metadata(true);
-        let mut writer = ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options)
-            .expect("Parquet has every type of the layout");
+        let mut writer = Encoder::new(schema.clone(), &schema, properties(&schema, Style::Plain));
         let envelope = [Envelope::Version, Envelope::Op].into_iter().chain(name);
         let envelope = Vec::from_iter(envelope.map(Envelope::field_id));
         let is_needed = |id| {
@@ -100,14 +95,14 @@ impl Lake {
                 if !lacking.defaults.is_empty() {
                     piece = fill_defaults(&piece, &lacking.defaults);
                 }
-                writer.write(&conform(&piece, &schema)).map_err(unreadable)?;
+                writer.write(&conform(&piece, &schema));
             }
-            writer.flush().map_err(unreadable)?;
+            writer.flush();
             tokio::task::yield_now().await;
         }
-        let columns_end = writer.bytes_written();
-        let added = writer.finish().map_err(unreadable)?;
-        let mut bytes = writer.inner()[..columns_end].to_vec();
+        let columns_end = writer.file.bytes_written();
+        let added = writer.file.finish().map_err(unreadable)?;
+        let mut bytes = writer.file.inner()[..columns_end].to_vec();
         let footer = joined(open.metadata(), &added, file.bytes as i64).map_err(unreadable)?;
         ParquetMetaDataWriter::new(&mut bytes, &footer).finish().map_err(unreadable)?;
         Ok(bytes.into())

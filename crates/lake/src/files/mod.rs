@@ -1,6 +1,7 @@
 //! Parquet files: making fresh ones from records, shredding, writing and reading.
 
 mod appendix;
+mod encoder;
 mod fresh;
 pub(crate) mod log;
 mod pack;
@@ -16,7 +17,6 @@ pub use appendix::{Lacking, Suffixes};
 pub use fresh::is_wide;
 pub(crate) use fresh::{encode_fresh, encode_part};
 pub(crate) use reader::OpenFile;
-pub(crate) use served::in_steps;
 pub use unchecked::is_containing_panics;
 pub(crate) use writer::{FileWriter, Style};
 

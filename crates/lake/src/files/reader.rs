@@ -39,6 +39,8 @@ use tidewater_model::{DbId, ShardId, TableId};
 const UNCHECKED_BYTES: u64 = 64 << 10;
 /// About what Arrow keeps for each column of an open file.
 const COLUMN_BYTES: usize = 1024;
+/// The decoder of a column takes 100 KB or more, however little it holds.
+const COLUMNS_AT_ONCE: usize = 256;
 
 struct Footer {
     metadata: ArrowReaderMetadata,
@@ -96,6 +98,20 @@ impl OpenFile {
             None => Arc::new(load.await?.0),
         };
         Ok(Self { id: file.id, path: path.clone(), footer, fills_cache })
+    }
+
+    /// Reads and checks all of a file as the store has it now, whatever is cached.
+    pub async fn check(objects: &Objects, shard: ShardId, file: &File) -> Outcome<()> {
+        let is_cached = objects.cache.peek::<Footer>(&CacheKey::Footer(file.id)).is_some();
+        let open = Self::open(objects, shard, file, false).await?;
+        let unread = match open.whole_file() {
+            Some(_) => Vec::from_iter(is_cached.then(|| tail_of(file))),
+            None => open.pieces(file),
+        };
+        for pieces in super::served::in_steps(&unread) {
+            objects.pieces(open.path(), pieces).await?;
+        }
+        Ok(())
     }
 
     pub(super) fn metadata(&self) -> &ParquetMetaData {
@@ -366,6 +382,14 @@ impl Fetched {
     }
 
     fn decode_rows(&self, columns: &[usize], rows: Range<usize>) -> Outcome<RecordBatch> {
+        if columns.len() > COLUMNS_AT_ONCE {
+            let (left, right) = columns.split_at(columns.len() / 2);
+            let left = self.decode_rows(left, rows.clone())?;
+            let right = self.decode_rows(right, rows.clone())?;
+            let fields = [&left, &right].map(|it| it.schema_ref().fields().to_vec()).concat();
+            let columns = [left.columns(), right.columns()].concat();
+            return Ok(super::batch_of(Schema::new(fields).into(), columns, rows.len()));
+        }
         let metadata = self.file.footer.metadata.clone();
         let mask = ProjectionMask::roots(metadata.parquet_schema(), columns.iter().copied());
         let mut builder =

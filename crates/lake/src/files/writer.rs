@@ -4,15 +4,15 @@
 //! successive images lie side by side in a page, where zstd stores little more than what changed.
 
 use super::Columns;
+use super::encoder::{Encoder, raw_bytes};
 use super::pack::{pack, packed_schema};
 use super::signed::signed_schema;
 use super::words::WordWriter;
 use crate::layout::{self, Envelope};
 use crate::manifest::{File, ObjectId, Tail};
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use bytes::Bytes;
-use parquet::arrow::{ArrowSchemaConverter, ArrowWriter, arrow_writer::ArrowWriterOptions};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
@@ -56,7 +56,7 @@ pub(crate) enum Style {
 }
 
 pub(crate) struct FileWriter {
-    parquet: ArrowWriter<Vec<u8>>,
+    parquet: Encoder,
     style: Style,
     /// Only in a packed file.
     words: Option<WordWriter>,
@@ -65,6 +65,7 @@ pub(crate) struct FileWriter {
     columns: usize,
     group_rows: usize,
     group_raw_bytes: u64,
+    largest_group_bytes: u64,
 }
 
 impl FileWriter {
@@ -73,18 +74,11 @@ impl FileWriter {
     }
 
     pub fn new(id: ObjectId, schema: SchemaRef, style: Style, group_rows: usize) -> Self {
-        let mut options = ArrowWriterOptions::new()
-            .with_properties(properties(&schema, style))
-            .with_skip_arrow_metadata(true);
-        if style == Style::Plain {
-            let signed = ArrowSchemaConverter::new().convert(&signed_schema(&schema));
-            options = options.with_parquet_schema(signed.expect("Parquet has every type"));
-        }
+        let (columns, properties) = (schema.fields().len(), properties(&schema, style));
         let words = (style == Style::Packed).then(WordWriter::default);
-        let columns = schema.fields().len();
         let schema = if words.is_some() { packed_schema(&schema) } else { schema };
-        let parquet = ArrowWriter::try_new_with_options(Vec::new(), schema, options)
-            .expect("Parquet has every type of the layout");
+        let stored = if style == Style::Plain { signed_schema(&schema) } else { schema.clone() };
+        let parquet = Encoder::new(schema, &stored, properties);
         Self {
             parquet,
             style,
@@ -94,6 +88,7 @@ impl FileWriter {
             columns,
             group_rows,
             group_raw_bytes: 0,
+            largest_group_bytes: 0,
         }
     }
 
@@ -114,18 +109,20 @@ impl FileWriter {
         let mut done = 0;
         while done < batch.num_rows() {
             let room = (group_bytes - self.group_raw_bytes).div_ceil(row_bytes) as usize;
-            let room = room.min(self.group_rows - self.parquet.in_progress_rows());
+            let room = room.min(self.group_rows - self.parquet.held_rows());
             let rows = room.min(batch.num_rows() - done);
             let mut slice = batch.slice(done, rows);
+            let bytes = raw_bytes(&slice);
             if let Some(words) = &mut self.words {
                 slice = pack(&slice, words);
             }
-            self.parquet.write(&slice).expect("writing to memory can't fail");
+            self.parquet.write(&slice);
             done += rows;
-            self.raw_bytes += rows as u64 * row_bytes;
-            self.group_raw_bytes += rows as u64 * row_bytes;
-            if rows == room {
-                self.parquet.flush().expect("writing to memory can't fail");
+            self.raw_bytes += bytes;
+            self.group_raw_bytes += bytes;
+            self.largest_group_bytes = self.largest_group_bytes.max(self.group_raw_bytes);
+            if rows == room || self.group_raw_bytes >= group_bytes {
+                self.parquet.flush();
                 self.group_raw_bytes = 0;
             }
         }
@@ -133,20 +130,25 @@ impl FileWriter {
 
     /// The size of the finished row groups.
     pub fn bytes(&self) -> u64 {
-        self.parquet.bytes_written() as u64
+        self.parquet.file.bytes_written() as u64
     }
 
     /// Whether its metadata is as large as it should get.
     pub fn is_full(&self) -> bool {
-        self.parquet.flushed_row_groups().len() * self.columns >= MOST_CHUNKS
+        self.parquet.file.flushed_row_groups().len() * self.columns >= MOST_CHUNKS
     }
 
     pub fn raw_bytes(&self) -> u64 {
         self.raw_bytes
     }
 
+    /// How much memory its largest row group takes once it is decoded.
+    pub fn largest_group_bytes(&self) -> u64 {
+        self.largest_group_bytes
+    }
+
     pub fn finish(mut self) -> (File, Bytes) {
-        self.parquet.flush().expect("writing to memory can't fail");
+        self.parquet.flush();
         let tail_start = Some(self.bytes()).filter(|bytes| *bytes > WHOLE_FILE_BYTES);
         let checksums = tail_start.map(|_| (CHECKSUMS_KEY, self.chunk_checksums()));
         let format = match self.style {
@@ -157,9 +159,9 @@ impl FileWriter {
         let words = self.words.map(|words| (WORDS_KEY, words.into_list()));
         for (key, value) in words.into_iter().chain(checksums).chain([(FORMAT_KEY, format.into())])
         {
-            self.parquet.append_key_value_metadata(KeyValue::new(key.into(), value));
+            self.parquet.file.append_key_value_metadata(KeyValue::new(key.into(), value));
         }
-        let bytes = self.parquet.into_inner().expect("writing to memory can't fail");
+        let bytes = self.parquet.file.into_inner().expect("writing to memory can't fail");
         self.file.bytes = bytes.len() as u64;
         let tail = &bytes[tail_start.unwrap_or(0) as usize..];
         self.file.tail = Tail { bytes: tail.len() as u32, checksum: Some(crc32fast::hash(tail)) };
@@ -167,9 +169,10 @@ impl FileWriter {
     }
 
     fn chunk_checksums(&mut self) -> String {
-        self.parquet.sync().expect("writing to memory can't fail");
-        let (bytes, mut end) = (self.parquet.inner(), MAGIC.len());
-        let chunks = self.parquet.flushed_row_groups().iter().flat_map(|group| group.columns());
+        self.parquet.file.flush().expect("writing to memory can't fail");
+        let (bytes, mut end) = (self.parquet.file.inner(), MAGIC.len());
+        let chunks =
+            self.parquet.file.flushed_row_groups().iter().flat_map(|group| group.columns());
         let checksums = chunks.map(|chunk| {
             let (start, length) = chunk.byte_range();
             assert_eq!(start, end as u64, "no byte lies between two chunks");
@@ -231,16 +234,4 @@ pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
         properties = properties.set_column_compression(column.name().into(), quick);
     }
     properties.build()
-}
-
-/// About how much memory a batch's own values take, leaving out buffers that it only shares.
-fn raw_bytes(batch: &RecordBatch) -> u64 {
-    let column_bytes = |column: &arrow::array::ArrayRef| match column.data_type() {
-        DataType::Utf8View => 16 * column.len() + column.as_string_view().total_buffer_bytes_used(),
-        DataType::BinaryView => {
-            16 * column.len() + column.as_binary_view().total_buffer_bytes_used()
-        }
-        other => other.primitive_width().unwrap_or(8) * column.len(),
-    };
-    batch.columns().iter().map(column_bytes).sum::<usize>() as u64
 }

@@ -1,6 +1,6 @@
 //! `head`: the newest snapshot, swapped whole by one conditional put.
 
-use super::{Lineage, Mixed, ObjectId, Span, Split};
+use super::{Lineage, Mixed, ObjectId, Scrub, Span, Split};
 use crate::Horizon;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -29,6 +29,8 @@ pub struct Head {
     /// Each resharding, oldest first.
     #[serde(default)]
     pub splits: Vec<Split>,
+    #[serde(default)]
+    pub scrub: Scrub,
 }
 
 fn not_yet() -> Timestamp {

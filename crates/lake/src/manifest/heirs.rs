@@ -163,9 +163,10 @@ impl Heritage for ShardManifest {
 
 impl Heritage for LaneFiles {
     fn pass_on(&mut self, to: Inherited) {
-        let Self { bases, runs, archive, expired: _ } = self;
+        let Self { bases, runs, archive, underway, expired: _ } = self;
         bases.pass_on(to);
         runs.pass_on(to);
+        underway.iter_mut().flat_map(|job| &mut job.steps).for_each(|step| step.made.pass_on(to));
         if let Some(Archive { id, totals }) = archive {
             id.pass_on(to);
             totals.pass_on(to);
@@ -175,7 +176,7 @@ impl Heritage for LaneFiles {
 
 impl Heritage for Run {
     fn pass_on(&mut self, to: Inherited) {
-        let Self { files, growth, span: _, shreds: _, defaults: _ } = self;
+        let Self { files, growth, span: _, shreds: _, defaults: _, group_bytes: _ } = self;
         files.iter_mut().for_each(|file| file.id.pass_on(to));
         *growth /= i64::from(to.heirs);
     }

@@ -8,7 +8,9 @@ mod format;
 mod head;
 mod heirs;
 mod lineage;
+mod scrub;
 mod shard;
+mod underway;
 
 pub use apps::{AppIndex, Apps, Directory, Held, Since};
 pub(crate) use format::checked;
@@ -20,6 +22,8 @@ pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Totals};
 pub use heirs::{Heritage, Inherited, MOST_SHARDS, Split};
 pub use lineage::Lineage;
+pub use scrub::{Object, Scrub};
 pub use shard::{
     Archive, Defaults, File, Lane, LaneFiles, Mixed, Replaced, Run, ShardManifest, Span, Tail,
 };
+pub use underway::{Goal, Input, Step, Underway};

@@ -1,6 +1,6 @@
 //! A shard's manifest: for each table, its runs of changes and its bases.
 
-use super::{Kind, ObjectId, Totals};
+use super::{Kind, ObjectId, Totals, Underway};
 use crate::layout::Shred;
 use crate::{AddedDefault, Cut, Horizon};
 use serde::{Deserialize, Serialize};
@@ -141,6 +141,9 @@ pub struct Run {
     /// The typed columns that hold any value.
     pub shreds: Vec<Shred>,
     pub defaults: Defaults,
+    /// How much memory its largest row group takes once it is decoded. Zero in 0.3.1 and earlier.
+    #[serde(default)]
+    pub group_bytes: u64,
 }
 
 /// Which added defaults a run's rows show as they are stored.
@@ -183,6 +186,8 @@ pub struct LaneFiles {
     pub expired: Option<Horizon>,
     /// The bases before the first of `bases`, and the runs up to it.
     pub archive: Option<Archive>,
+    #[serde(default)]
+    pub underway: Option<Underway>,
 }
 
 /// Settled history, kept apart so that routine compaction neither reads nor rewrites its list.
@@ -194,7 +199,8 @@ pub struct Archive {
 
 impl LaneFiles {
     pub fn files(&self) -> impl Iterator<Item = &File> {
-        self.bases.iter().chain(&self.runs).flat_map(|run| &run.files)
+        let read = self.bases.iter().chain(&self.runs).flat_map(|run| &run.files);
+        read.chain(self.underway.iter().flat_map(Underway::files))
     }
 
     /// The runs after one snapshot, up to another.

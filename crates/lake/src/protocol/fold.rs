@@ -50,6 +50,9 @@ impl Draft {
         }
         head.snapshot = head.snapshot.next();
         head.fence = head.fence.max(stamp.time.minus(WRITER_TIME));
+        if head.scrub.to == Timestamp(0) {
+            head.scrub.to = stamp.time;
+        }
         let (apps, reshards) = (previous.apps.clone(), Vec::new());
         Self { head, previous: previous.clone(), apps, stamp, objects, reshards }
     }
@@ -125,6 +128,9 @@ impl Draft {
         offer.groups.iter().for_each(|(group, news)| self.add_news(*group, *news));
         offer.rewrite.iter().for_each(|rewrite| self.add_rewrite(rewrite));
         self.reshards.extend(offer.reshard);
+        if let Some(scrub) = offer.scrub.as_deref().filter(|it| it.to > self.head.scrub.to) {
+            self.head.scrub = scrub.clone();
+        }
         if let Some(offered) = offer.horizon {
             let horizon = &mut self.head.horizon;
             horizon.snapshot = horizon.snapshot.max(offered.snapshot);

@@ -1,7 +1,7 @@
 //! What lake nodes say to each other, and what they ask of the store.
 
 use crate::Horizon;
-use crate::manifest::{Apps, Group, Head, Held, Lineage, Mixed, ObjectId, Since, Totals};
+use crate::manifest::{Apps, Group, Head, Held, Lineage, Mixed, ObjectId, Scrub, Since, Totals};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,8 @@ pub struct Offer {
     /// How many shards there are to be.
     #[serde(default)]
     pub reshard: Option<u32>,
+    #[serde(default)]
+    pub scrub: Option<Box<Scrub>>,
 }
 
 impl Offer {
@@ -51,6 +53,7 @@ impl Offer {
             && self.horizon.is_none()
             && self.noted.is_empty()
             && self.reshard.is_none()
+            && self.scrub.is_none()
     }
 }
 

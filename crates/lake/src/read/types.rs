@@ -277,4 +277,7 @@ pub struct Status {
     pub write_error: Option<String>,
     #[serde(default)]
     pub shards: u32,
+    /// How far scrubbing is behind its schedule.
+    #[serde(default)]
+    pub scrub_lag_seconds: u64,
 }

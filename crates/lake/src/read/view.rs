@@ -237,6 +237,7 @@ impl Lake {
             damaged: self.objects.damage.all().into_keys().map(String::from).collect(),
             write_error: self.objects.put_error(),
             shards: head.shard_count(),
+            scrub_lag_seconds: self.scrub_lag(&head).as_secs(),
         })
     }
 }

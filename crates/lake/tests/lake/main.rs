@@ -6,11 +6,13 @@ mod completeness;
 mod damage;
 mod faults;
 mod histories;
+mod long_jobs;
 #[path = "../../../tidewater/tests/cluster/open_bug.rs"]
 mod open_bug;
 mod planted;
 mod reshard;
 mod retention;
+mod scrubbing;
 #[allow(dead_code, reason = "the benchmarks use the rest")]
 mod support;
 mod swaps;

@@ -24,4 +24,5 @@ cases! {
     stop_rewriting_outlives_every_limit,
     stop_unanswered_list_holds_up_lake_node,
     stop_unanswered_put_holds_up_lake_node,
+    stop_wide_table_fills_lake_memory,
 }
