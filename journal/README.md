@@ -22,6 +22,9 @@ bug, named after its symptom.
 - [Evacuating a region](evacuation.md)
 - [Balancing groups, leaders and databases](balancing.md)
 - [An edge whose disk hangs stands aside](hung-disks.md)
+- [An edge that loses packets stands aside](lost-packets.md)
+- [Stopping beside a member that is down](safe-stops.md)
+- [Zones, and which region is nearest](zones.md)
 
 ## One history, and recovery
 

@@ -54,7 +54,7 @@ that still refused to lead 90 s after the storm.
 
 Not covered: a node that is less than 50 ms late, a slow disk, and a slow node with only one living peer.
 
-### Lost packets are not noticed
+### Round trips don't show lost packets
 
 The seeded simulation makes each lost packet stall its link for 200 ms, and there the leader hands over. **Real TCP
 doesn't behave like that, and the target is missed.** We ran three edges with TLS and tokens in a network namespace, at 1,500
@@ -72,7 +72,7 @@ one edge sent. In two runs, of 14 and 17 s, it stayed ready and went on leading,
 A busy link has a next packet, which exposes the loss at once, so we believe that Raft's round trips were seldom 50 ms late. A
 reply to a client has none, and waits 200 ms for the probe. So the harm is where the rule doesn't look. The signal to
 try next is the kernel's count of retransmissions on each connection to a peer, from `TCP_INFO`. Even then, the edge has to
-fail `/ready` for its clients to gain.
+fail `/ready` for its clients to gain. [That has since been built](lost-packets.md).
 
 The longer run began with a kill, a return and a rolling restart. The kill failed the 38 requests that were in flight, the
 edge was ready and leading 1.7 s after its start, and the restart failed none. No answer was wrong. This was one

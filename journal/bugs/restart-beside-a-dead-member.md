@@ -26,3 +26,5 @@ that waits, as it is in the case. Dropping C from the voters while A and B run m
 stop is unsafe only because a node that was declared dead may still be running, which the manual allows for.
 
 **Test.** The case, marked as expected to fail.
+
+Since then, an edge that is told to stop [first has a spare brought in](../safe-stops.md). The bug stays open for a crash, and where there is no spare.

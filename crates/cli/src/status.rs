@@ -41,10 +41,11 @@ const LOAD: [(&str, &str); 4] = [
     ("Lag", "lag_seconds"),
 ];
 
-const NODES: [(&str, &str); 11] = [
+const NODES: [(&str, &str); 13] = [
     ("Node", "name"),
     ("Role", "role"),
     ("Region", "region"),
+    ("Zone", "zone"),
     ("Up", "up"),
     ("State", "state"),
     ("Groups", "groups"),
@@ -52,6 +53,7 @@ const NODES: [(&str, &str); 11] = [
     ("Buffer", "buffer_bytes"),
     ("Disk free", "disk_free_bytes"),
     ("Lease", "lease_seconds"),
+    ("May stop", "safe_to_stop"),
     ("URL", "url"),
 ];
 

@@ -5,6 +5,7 @@ use crate::settings::Profile;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tidewater_model::clock::Uncertainty;
 use tidewater_model::{Code, GroupId, NodeId, Result};
@@ -23,6 +24,8 @@ pub(crate) struct Checkup {
     pub lake: Option<Result<String>>,
     /// `None` if it doesn't know the cluster's time.
     pub clock: Option<Uncertainty>,
+    #[serde(default)]
+    pub loses_packets: bool,
 }
 
 /// The part of `GET /v1/lake` that bears on health.
@@ -62,6 +65,14 @@ impl Control {
         let profile = Some(self.own_profile());
         let crashes = self.0.crashes.get().copied().unwrap_or_default().to_vec();
         let unreached = unreached.into_iter().flatten().collect();
-        Checkup { unreached, profile, crashes, lake, clock: self.net().clock_uncertainty() }
+        let loses_packets = self.0.readiness.loses_packets.load(Relaxed);
+        Checkup {
+            loses_packets,
+            unreached,
+            profile,
+            crashes,
+            lake,
+            clock: self.net().clock_uncertainty(),
+        }
     }
 }

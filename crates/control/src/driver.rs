@@ -5,6 +5,7 @@
 //! safe beside a former driver's, because each write to the catalog names the state it builds on.
 
 use crate::balance::{self, Shift};
+use crate::distances::Distances;
 use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
 use crate::survey::Survey;
@@ -34,6 +35,8 @@ pub(crate) const ABANDONED_AFTER: Duration = Duration::from_secs(5);
 pub(crate) struct Signals {
     pub wake: Notify,
     pub troubles: Mutex<Vec<String>>,
+    /// Members whose groups are about to lose another.
+    pub missed: Mutex<BTreeSet<NodeId>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -91,6 +94,7 @@ struct Driver {
     down: TrueSince<NodeId>,
     wrongly_led: TrueSince<GroupId>,
     uneven: TrueSince<String>,
+    distances: Distances,
 }
 
 impl Control {
@@ -103,6 +107,7 @@ impl Control {
                 tokio::time::sleep(STANDBY).await;
             } else {
                 tracing::info!("this node now drives the cluster");
+                self.0.driver.missed.lock().clear();
                 Driver::new(self.clone()).run().await;
                 self.0.driver.troubles.lock().clear();
                 gauges::clear();
@@ -120,6 +125,7 @@ impl Driver {
             down: TrueSince(BTreeMap::new()),
             wrongly_led: TrueSince(BTreeMap::new()),
             uneven: TrueSince(BTreeMap::new()),
+            distances: Distances::default(),
         }
     }
 
@@ -150,7 +156,7 @@ impl Driver {
         let unlisted = held.find(|id| **id > layout.last_group);
         let is_whole = unlisted.is_none()
             && survey.groups.get(&GroupId::CATALOG).is_some_and(|led| led.status.is_checked);
-        for change in self.plan(&layout, &survey) {
+        for change in self.plan(&layout, &survey).await {
             if matches!(change, Change::Found(_)) && !is_whole {
                 let control = control.clone();
                 tokio::spawn(async move {
@@ -180,7 +186,7 @@ impl Driver {
         Ok(())
     }
 
-    fn plan(&mut self, layout: &Layout, survey: &Survey) -> Vec<Change> {
+    async fn plan(&mut self, layout: &Layout, survey: &Survey) -> Vec<Change> {
         let config = self.control.net().config();
         // A node that its groups can reach is up, even if the driver can't.
         let vouched = survey.groups.values().flat_map(|led| &led.status.healthy);
@@ -188,7 +194,10 @@ impl Driver {
         up.retain(|node| survey.nodes.get(node).is_none_or(|it| !it.has_hung_disk));
         let down = layout.active_edges().filter(|node| layout.is_needed(node.id));
         let down = down.map(|node| node.id).filter(|node| !up.contains(node));
-        let gone = self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));
+        let mut gone =
+            self.down.lasting(down, Duration::from_secs(config.edge.replace_after_seconds));
+        let missed = std::mem::take(&mut *self.control.0.driver.missed.lock());
+        gone.extend(missed.into_iter().filter(|node| self.down.0.contains_key(node)));
         // A written-off group stays on the disks that have its last writes.
         let led = survey.groups.iter().filter(|(id, _)| !layout.written_off.contains(id));
         let led = led.map(|(id, led)| (*id, led.status.members.clone())).collect();
@@ -197,7 +206,16 @@ impl Driver {
         let layout =
             &Layout { last_group: left.fold(layout.last_group, Ord::max), ..layout.clone() };
         let is_agreed = self.control.net().has_heard_all_settings();
-        Placement { layout, config: &config, is_agreed, up: &up, led: &led, gone: &gone }.changes()
+        let (config, up, led, gone) = (&config, &up, &led, &gone);
+        let plan = |distances: &Distances| {
+            Placement { layout, config, is_agreed, up, led, gone, distances }.changes()
+        };
+        let changes = plan(&self.distances);
+        if !changes.iter().any(|change| change.seats_abroad(layout)) {
+            return changes;
+        }
+        self.control.refresh(&mut self.distances, layout, survey).await;
+        plan(&self.distances)
     }
 
     /// Jobs for what the catalog calls settled, but the survey finds otherwise.

@@ -85,6 +85,7 @@ fn reply(outcome: Result<impl Serialize>) -> Reply {
 async fn ready(State(control): State<Control>, RawQuery(query): RawQuery) -> Reply {
     let verdict = match query.as_deref() {
         Some("cluster") => control.check_cluster_is_ready().await,
+        Some("stop") => control.check_safe_to_stop().await,
         _ => control.check_node_is_ready(),
     };
     reply(verdict.map(|()| json!({"ready": true})))

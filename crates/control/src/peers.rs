@@ -5,6 +5,7 @@ use crate::checkup::{Checkup, STORE_TIME};
 use crate::settings::Profile;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::{GroupId, NodeId, Timestamp};
@@ -26,6 +27,8 @@ enum PeerCall {
     Profile,
     /// Raises the catalog's mark, which the node keeps in memory, and asks for it.
     CatalogMark(Timestamp),
+    /// Tells the driver to replace those of these that are down, without its usual wait.
+    Replace(BTreeSet<NodeId>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -57,6 +60,10 @@ impl Control {
                 reply.catalog_mark = *known;
             }
             PeerCall::Nudge => self.0.driver.wake.notify_one(),
+            PeerCall::Replace(nodes) => {
+                self.0.driver.missed.lock().extend(nodes);
+                self.0.driver.wake.notify_one();
+            }
             PeerCall::Troubles => reply.troubles = self.0.driver.troubles.lock().clone(),
             PeerCall::CheckUp(peers) => reply.checkup = self.check_up(peers).await,
             PeerCall::Profile => reply.checkup.profile = Some(self.own_profile()),
@@ -156,6 +163,12 @@ impl Control {
     pub(crate) fn nudge_driver(&self) {
         if let Some(driver) = self.router().leader(GroupId::CATALOG) {
             self.net().send(driver, Service::Control, &PeerCall::Nudge);
+        }
+    }
+
+    pub(crate) fn ask_for_spares(&self, missed: &BTreeSet<NodeId>) {
+        if let Some(driver) = self.router().leader(GroupId::CATALOG) {
+            self.net().send(driver, Service::Control, &PeerCall::Replace(missed.clone()));
         }
     }
 

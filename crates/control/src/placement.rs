@@ -6,10 +6,14 @@
 //! Once the cluster has had three hosts, no edge is seated beside another member on its host, since
 //! those two could acknowledge a write alone. Members that already share one are moved apart.
 //!
+//! Among the edges that those rules allow, members are in as many zones as there are. An edge without
+//! a zone shares none.
+//!
 //! A spanning group's own region never gets a second seat while the cluster has two edges elsewhere,
 //! and borrowed members come from as many regions as there are. Members change one at a time, so
 //! that all this holds on the way too.
 
+use crate::distances::Distances;
 use crate::layout::{GroupEntry, GroupState, Layout, MEMBERS, Node, NodeState};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +28,22 @@ pub enum Change {
     Members { group: GroupId, from: Vec<NodeId>, to: Vec<NodeId> },
 }
 
+impl Change {
+    /// Whether it gives a seat to an edge outside a group's region, for which distances matter.
+    pub fn seats_abroad(&self, layout: &Layout) -> bool {
+        let is_abroad =
+            |route: &GroupRoute, id: &NodeId| layout.count_in(&route.region, &[*id]) == 0;
+        match self {
+            Self::Found(routes) => {
+                routes.iter().any(|it| it.members.iter().any(|id| is_abroad(it, id)))
+            }
+            Self::Members { group, from, to } => {
+                to.iter().any(|id| !from.contains(id) && is_abroad(&layout.groups[group].route, id))
+            }
+        }
+    }
+}
+
 pub struct Placement<'a> {
     pub layout: &'a Layout,
     pub config: &'a ClusterConfig,
@@ -34,6 +54,7 @@ pub struct Placement<'a> {
     pub led: &'a BTreeMap<GroupId, Vec<NodeId>>,
     /// Down for so long that they should be replaced.
     pub gone: &'a BTreeSet<NodeId>,
+    pub distances: &'a Distances,
 }
 
 /// How many groups each node is in.
@@ -102,6 +123,7 @@ impl Placement<'_> {
         let usable = nodes.filter(|node| self.may_stay(route, node));
         let regions: Vec<_> = usable.map(|node| &node.config.region).collect();
         regions.len() == MEMBERS
+            && self.zone_sharers(&route.members) == 0
             && self.hosts_of(&route.members) == hosts
             && (route.group == GroupId::CATALOG || *regions[0] == route.region)
             && BTreeSet::from_iter(regions).len() == if self.spans(route) { MEMBERS } else { 1 }
@@ -109,6 +131,13 @@ impl Placement<'_> {
 
     fn hosts_of(&self, members: &[NodeId]) -> usize {
         count_hosts(self.layout.configs(members))
+    }
+
+    /// How many pairs of them are in one zone.
+    fn zone_sharers(&self, members: &[NodeId]) -> usize {
+        let later = |seat| self.layout.configs(members).skip(seat + 1);
+        let seated = self.layout.configs(members).enumerate();
+        seated.map(|(seat, node)| later(seat).filter(|it| it.shares_zone(node)).count()).sum()
     }
 
     fn spans(&self, route: &GroupRoute) -> bool {
@@ -147,7 +176,7 @@ impl Placement<'_> {
             let spread = self
                 .spans(route)
                 .then(|| (self.layout.count_in(&route.region, to).max(1), Reverse(spread)));
-            (Reverse(self.hosts_of(to)), spread, *leaver_is_up)
+            (Reverse(self.hosts_of(to)), spread, *leaver_is_up, self.zone_sharers(to))
         };
         let best = steps.filter(|(to, _)| is_near(to)).min_by_key(rank);
         best.map_or_else(|| from.clone(), |(to, _)| to)
@@ -187,7 +216,7 @@ impl Placement<'_> {
             }
             _ => MEMBERS,
         };
-        let mut chosen: Vec<&NodeConfig> = Vec::new();
+        let (mut chosen, mut order) = (Vec::<&NodeConfig>::new(), BTreeMap::new());
         while chosen.len() < MEMBERS {
             let rank = |node: &&NodeConfig| {
                 let is_home = node.region == route.region;
@@ -200,12 +229,15 @@ impl Placement<'_> {
                     GroupId::CATALOG => chosen.first().map_or(&node.region, |first| &first.region),
                     _ => &route.region,
                 };
-                let distance = self.config.round_trip(distance, &node.region);
+                let distance = self.distances.between(distance, &node.region);
                 let shares = chosen.iter().any(|other| other.machine() == node.machine());
                 let seat = seat_now(node.id).unwrap_or(usize::MAX);
-                (shares, misplaced, seat, distance, counts.of(node.id))
+                let in_zone = chosen.iter().filter(|other| other.shares_zone(node)).count();
+                (shares, misplaced, in_zone, seat, distance, counts.of(node.id))
             };
             let Some(best) = candidates.iter().copied().min_by_key(rank) else { break };
+            let (shares, misplaced, _, seat, ..) = rank(&best);
+            order.insert(best.id, (shares, misplaced, seat));
             let taken = keeps_apart.then(|| best.machine());
             candidates.retain(|node| node.id != best.id && Some(node.machine()) != taken);
             chosen.push(best);
@@ -213,6 +245,8 @@ impl Placement<'_> {
                 candidates.retain(|node| node.region != route.region);
             }
         }
+        // Zones decide who is a member, and not who leads next.
+        chosen.sort_by_key(|node| order[&node.id]);
         let mut members: Vec<_> = chosen.iter().map(|node| node.id).collect();
         let mut lost: Vec<_> =
             route.members.iter().filter(|m| !members.contains(m)).copied().collect();
@@ -281,6 +315,7 @@ impl Placement<'_> {
         counts.take(routes.clone().flat_map(|route| &route.members));
         let is_apart = |(route, to): &(&GroupRoute, Vec<NodeId>)| {
             self.hosts_of(to) >= self.hosts_of(&route.members)
+                && self.zone_sharers(to) <= self.zone_sharers(&route.members)
         };
         let new_leaders = leads.uneven(&edges).into_iter().flat_map(|(most, fewest)| {
             let mut led: Vec<_> = routes.clone().filter(|r| r.members[0] == most).collect();

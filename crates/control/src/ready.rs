@@ -20,6 +20,7 @@ pub(crate) struct Readiness {
     has_joined: AtomicBool,
     is_stopping: AtomicBool,
     check: OnceLock<Check>,
+    pub loses_packets: AtomicBool,
 }
 
 impl Control {
@@ -66,8 +67,12 @@ impl Control {
         self.0.readiness.is_stopping.store(true, Relaxed);
     }
 
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.0.readiness.is_stopping.load(Relaxed)
+    }
+
     pub(crate) fn check_node_is_ready(&self) -> Result<()> {
-        let Readiness { has_joined, is_stopping, check } = &self.0.readiness;
+        let Readiness { has_joined, is_stopping, check, .. } = &self.0.readiness;
         if is_stopping.load(Relaxed) {
             return Err(Code::Unavailable.error("this node is stopping: use another"));
         }

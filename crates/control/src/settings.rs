@@ -21,11 +21,17 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct Profile {
     pub node: NodeConfig,
     pub file: OwnFile,
+    #[serde(default)]
+    pub is_stopping: bool,
 }
 
 impl Control {
     pub(crate) fn own_profile(&self) -> Profile {
-        Profile { node: self.net().my_config().clone(), file: self.net().own_file() }
+        Profile {
+            node: self.net().my_config().clone(),
+            file: self.net().own_file(),
+            is_stopping: self.is_stopping(),
+        }
     }
 
     pub(crate) async fn keep_comparing_settings(self) {
@@ -54,11 +60,12 @@ impl Control {
         profiles.into_iter().flatten().chain([self.own_profile()]).collect()
     }
 
-    /// Placement goes by the catalog's hosts, so they follow what the nodes were started with.
+    /// Placement goes by the catalog's hosts and zones, so they follow what the nodes were started with.
     pub(crate) async fn correct_hosts(&self, layout: &Layout, profiles: &[Profile]) -> Result<()> {
         for Profile { node, .. } in profiles {
             let listed = layout.nodes.get(&node.id).map(|listed| &listed.config);
-            if let Some(listed) = listed.filter(|listed| listed.machine() != node.machine()) {
+            let place = |node: &NodeConfig| (node.machine(), node.zone.clone());
+            if let Some(listed) = listed.filter(|listed| place(listed) != place(node)) {
                 let moved =
                     NodeConfig { role: listed.role, region: listed.region.clone(), ..node.clone() };
                 let sql = Sql::new("UPDATE nodes SET config = ? WHERE id = ?");
@@ -103,7 +110,7 @@ fn grouped<Texts: IntoIterator<Item = String>>(
     texts: impl Fn(&OwnFile) -> Texts,
 ) -> Vec<(String, String)> {
     let mut groups = BTreeMap::<_, Vec<&str>>::new();
-    for Profile { node, file } in profiles.values() {
+    for Profile { node, file, .. } in profiles.values() {
         texts(file).into_iter().for_each(|text| groups.entry(text).or_default().push(&node.name));
     }
     groups.into_iter().map(|(text, nodes)| (text, nodes.join(", "))).collect()

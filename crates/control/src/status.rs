@@ -151,6 +151,8 @@ impl Control {
         findings.check_seats();
         findings.check_moves(&stalled);
         findings.check_layout();
+        findings.check_zones();
+        findings.check_stopping();
         findings.check_settings();
         findings.check_clocks();
         findings.problems.append(&mut problems);
@@ -421,6 +423,12 @@ impl Findings<'_> {
                  `crashes` in its folder and restart it",
             );
         }
+        if self.checkups.get(&node.id).is_some_and(|it| it.loses_packets) {
+            self.problem(
+                format!("{name} loses packets to or from its neighbours, and takes no clients"),
+                "check its network and its MTU",
+            );
+        }
         let Some(status) = self.survey.nodes.get(&node.id).cloned() else { return };
         if !self.layout.nodes.is_empty() && !self.layout.nodes.contains_key(&node.id) {
             let remedy = format!("run `tidewater cluster add {name}`");
@@ -598,6 +606,9 @@ impl Findings<'_> {
         let nodes = self.config.nodes.iter().map(|node| {
             let mut report = brief(self.config, node, &self.up);
             report["state"] = json!(self.layout.nodes.get(&node.id).map(|node| node.state));
+            report["zone"] =
+                json!(self.layout.nodes.get(&node.id).map_or(node, |it| &it.config).zone);
+            report["safe_to_stop"] = json!(self.is_safe_to_stop(node));
             if let Some(status) = self.survey.nodes.get(&node.id) {
                 report["groups"] = json!(status.groups.len());
                 report["leading"] = json!(status.leading.len());
@@ -637,5 +648,7 @@ impl Findings<'_> {
 
 mod clocks;
 mod leases;
+mod stopping;
 #[cfg(test)]
 mod tests;
+mod zones;

@@ -36,6 +36,10 @@ impl Core {
         }
     }
 
+    pub fn note_lost_packets(&mut self) {
+        self.env.raft.note_lost_packets();
+    }
+
     /// Says that a serving thread is full, which makes the node late without making it unfit.
     pub fn note_busy(&mut self) {
         self.env.raft.note_busy();

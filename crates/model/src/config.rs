@@ -274,6 +274,9 @@ pub struct NodeConfig {
     /// Lake nodes only.
     pub postgres_port: Option<u16>,
     pub dir: PathBuf,
+    /// A part of its region that can fail as a whole. A group's members are kept in different ones.
+    #[serde(default)]
+    pub zone: Option<String>,
 }
 
 fn host<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
@@ -342,6 +345,7 @@ impl ClusterConfig {
         for node in &self.nodes {
             check_name("node", &node.name)?;
             check_name("region", &node.region)?;
+            node.zone.iter().try_for_each(|zone| check_name("zone", zone))?;
             node.check_addresses(self.dev.is_some())?;
             if !ids.insert(node.id) || !names.insert(&node.name) {
                 return Err(Code::BadRequest

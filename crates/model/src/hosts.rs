@@ -16,6 +16,15 @@ impl NodeConfig {
         machine(&self.host)
     }
 
+    /// With its region, since two regions may each have a zone of one name.
+    pub fn whole_zone(&self) -> Option<(&str, &str)> {
+        Some((&self.region, self.zone.as_ref()?))
+    }
+
+    pub fn shares_zone(&self, other: &Self) -> bool {
+        self.zone.is_some() && self.whole_zone() == other.whole_zone()
+    }
+
     pub(crate) fn check_addresses(&self, is_dev: bool) -> Result<()> {
         let scheme = if is_dev { "http" } else { "https" };
         let is_origin = |url: &str| {

@@ -4,6 +4,7 @@
 
 use crate::frame::{Frame, Head, Kind, Traffic};
 use crate::lease::Lease;
+use crate::segments::{Meter, Segments};
 use crate::upkeep::TICK;
 use crate::{CallError, Incoming, Net, Responder, Service, Shared};
 use bytes::{Bytes, BytesMut};
@@ -82,6 +83,7 @@ struct State {
     lease: Option<Lease>,
     /// Some of the waiters may be for a group's leader, which commits only under a lease.
     renews_lease: bool,
+    meter: Option<Meter>,
 }
 
 /// Why a frame was not queued.
@@ -206,6 +208,16 @@ impl Connection {
         state.waiters.drain().for_each(|(_, waiter)| drop(waiter.send(Err(CallError::NotSent))));
         drop(state);
         self.close();
+    }
+
+    pub fn set_meter(&self, net: &Net, meter: Option<Meter>) {
+        let meter = meter.filter(|_| net.meters(self.peer, self.traffic));
+        let mut state = self.state.lock();
+        state.meter = meter.filter(|_| !state.closed);
+    }
+
+    pub fn take_segments(&self) -> Segments {
+        self.state.lock().meter.as_mut().map(Meter::take).unwrap_or_default()
     }
 
     pub fn silence(&self) -> Duration {

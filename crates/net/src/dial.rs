@@ -2,6 +2,7 @@
 
 use crate::connection::Connection;
 use crate::frame::Traffic;
+use crate::segments::Meter;
 use crate::{Net, addresses, tls};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
@@ -79,11 +80,11 @@ async fn run(net: &Net, connection: &Arc<Connection>, from: Reader, to: Writer, 
     let (traffic, net, connection) = (connection.traffic, net.clone(), connection.clone());
     let running = async move { connection.run(&net, from, to, delay).await };
     match traffic {
-        Traffic::Copy | Traffic::Overflow | Traffic::Through(_) => {
+        Traffic::Copy | Traffic::Overflow | Traffic::Through(_) | Traffic::Probe => {
             drop(AbortOnDropHandle::new(COPIES.spawn(running)).await)
         }
         Traffic::Thread(thread) => tidewater_threads::run_on(thread.into(), running).await,
-        Traffic::Fast | Traffic::Bulk => running.await,
+        Traffic::Fast | Traffic::Bulk | Traffic::LossNotes => running.await,
     }
 }
 
@@ -98,6 +99,8 @@ fn one_way_delay(net: &Net, connection: &Connection, region: &str) -> Duration {
 async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)> {
     let (peer, hop, traffic) = (connection.peer, connection.next_hop(), connection.traffic);
     let socket = open_socket(net, hop).await?;
+    connection.set_meter(net, Meter::of(&socket));
+    let socket = Socket::new(socket);
     let handshakes = async {
         let (reader, writer) =
             greet(net, socket, hop, traffic, Some(peer).filter(|it| *it != hop)).await?;
@@ -109,7 +112,7 @@ async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)
     timeout(HANDSHAKE_TIME, handshakes).await?
 }
 
-async fn open_socket(net: &Net, node: NodeId) -> io::Result<Socket> {
+async fn open_socket(net: &Net, node: NodeId) -> io::Result<TcpStream> {
     let config = net.config();
     let node = config.node(node).ok_or_else(|| io::Error::other("unknown node"))?;
     if net.is_cut(node.id) {
@@ -118,7 +121,7 @@ async fn open_socket(net: &Net, node: NodeId) -> io::Result<Socket> {
     if net.0.closing.is_cancelled() {
         return Err(io::Error::other("this node is stopping"));
     }
-    Ok(Socket::new(timeout(HANDSHAKE_TIME, addresses::connect(&node.host, node.peer_port)).await??))
+    timeout(HANDSHAKE_TIME, addresses::connect(&node.host, node.peer_port)).await?
 }
 
 async fn greet(
@@ -152,7 +155,8 @@ async fn greet(
 
 /// Passes bytes both ways, until both ends have hung up.
 async fn put_through(net: Net, (reader, writer): (Reader, Writer), to: NodeId) -> io::Result<()> {
-    let (mut caller, mut callee) = (tokio::io::join(reader, writer), open_socket(&net, to).await?);
+    let (mut caller, mut callee) =
+        (tokio::io::join(reader, writer), Socket::new(open_socket(&net, to).await?));
     let passing = async move { tokio::io::copy_bidirectional(&mut caller, &mut callee).await };
     COPIES.spawn(passing).await?.map(drop)
 }
@@ -171,7 +175,7 @@ pub(crate) async fn accept(net: Net, listener: TcpListener) {
 
 /// Runs an accepted connection, and sends on it too unless there is one already.
 async fn adopt(net: Net, stream: TcpStream) {
-    let began = tokio::time::Instant::now();
+    let (began, meter) = (tokio::time::Instant::now(), Meter::of(&stream));
     let welcomed = timeout(HANDSHAKE_TIME, welcome(&net, stream)).await;
     let (greeting, reader, writer) = match welcomed.unwrap_or_else(|e| Err(e.into())) {
         Ok(welcomed) => welcomed,
@@ -182,6 +186,7 @@ async fn adopt(net: Net, stream: TcpStream) {
         return tracing::debug!(from = %greeting.from, %to, ?ended, "a detour has ended");
     }
     let connection = Connection::new(&net, greeting.from, greeting.traffic, began);
+    connection.set_meter(&net, meter);
     {
         let mut outgoing = net.0.outgoing.write();
         let current =

@@ -42,6 +42,10 @@ pub enum Service {
     Lease,
     /// Asks a node what its own clock reads.
     Clock,
+    /// Packets that are sent only to see how many are lost.
+    Probe,
+    /// What an edge tells its neighbours of lost packets.
+    LossNotes,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.
@@ -57,6 +61,10 @@ pub(crate) enum Traffic {
     Overflow,
     /// For the calls that take a [detour](crate::detours) through this node.
     Through(NodeId),
+    /// Apart, so that the probes that are lost hold up no commit.
+    Probe,
+    /// Only small packets, which get through where large ones don't.
+    LossNotes,
 }
 
 impl Service {
@@ -68,6 +76,8 @@ impl Service {
     pub(crate) fn traffic(self) -> Traffic {
         match self {
             Self::Copy => Traffic::Copy,
+            Self::Probe => Traffic::Probe,
+            Self::LossNotes => Traffic::LossNotes,
             Self::Ship | Self::Query => Traffic::Bulk,
             Self::Group | Self::Node => match tidewater_threads::current() {
                 Some(thread @ 1..) => Traffic::Thread(thread as u16),

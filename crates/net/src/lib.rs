@@ -20,6 +20,7 @@ mod lease;
 pub mod loopback;
 mod overflow;
 mod parting;
+mod segments;
 mod settings;
 pub mod tls;
 mod upkeep;
@@ -29,6 +30,7 @@ pub use files::{FileKind, make_folder, read_what_is_left, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};
 pub use lease::{LEASE, LEASE_HAS_ENDED};
+pub use segments::Segments;
 pub use settings::OwnFile;
 pub use upkeep::{Cuts, keys_folder, read_config};
 

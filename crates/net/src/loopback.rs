@@ -43,6 +43,7 @@ impl Ports {
             role,
             region: region.into(),
             host: Ipv4Addr::LOCALHOST.to_string(),
+            zone: None,
             bind: None,
             url: None,
             port: self.take()?,

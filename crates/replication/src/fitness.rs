@@ -119,6 +119,17 @@ impl Fitness {
         self.is_warm |= now >= self.behind_at + timing::WARM_UP;
     }
 
+    pub fn stand_aside(&mut self, now: Duration) {
+        if !self.is_slow(now) {
+            let is_relapse = now < self.slow_until + timing::RELAPSE;
+            let longer = if is_relapse { self.probation * 2 } else { Duration::ZERO };
+            self.probation = longer.clamp(timing::PROBATION, timing::LONGEST_PROBATION);
+            count("slow");
+            tracing::warn!("this node is slower than its peers, so it hands over its groups");
+        }
+        self.slow_until = now + self.probation;
+    }
+
     pub fn review_links(&mut self, peers: &mut Peers, now: Duration) {
         if now < self.window_ends {
             return;
@@ -128,14 +139,7 @@ impl Fitness {
         let (own, theirs) = peers.end_window(is_excused);
         let punctual = theirs.iter().filter(|late| **late <= PUNCTUAL_WINDOWS).count();
         if own >= SLOW_WINDOWS && punctual >= 2 && punctual > theirs.len() / 2 {
-            if !self.is_slow(now) {
-                let is_relapse = now < self.slow_until + timing::RELAPSE;
-                let longer = if is_relapse { self.probation * 2 } else { Duration::ZERO };
-                self.probation = longer.clamp(timing::PROBATION, timing::LONGEST_PROBATION);
-                count("slow");
-                tracing::warn!("this node is slower than its peers, so it hands over its groups");
-            }
-            self.slow_until = now + self.probation;
+            self.stand_aside(now);
         }
         // While one is set aside, no other in a group of three finds two punctual peers.
         peers.own_lateness = if self.is_slow(now) { u8::MAX } else { own };

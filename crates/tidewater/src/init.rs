@@ -20,8 +20,8 @@ const PORTS_PER_NODE: u16 = 3;
 pub struct InitCommand {
     /// The folder for cluster.toml and keys/. If it holds a cluster, the nodes are added to it
     folder: PathBuf,
-    /// A region, and the hosts of its edges
-    #[arg(long, value_name = "REGION=HOST,HOST")]
+    /// A region or one of its zones, and the hosts of its edges
+    #[arg(long, value_name = "REGION[/ZONE]=HOST,HOST")]
     edge: Vec<String>,
     /// The hosts of lake nodes
     #[arg(long, value_name = "HOST", value_delimiter = ',')]
@@ -156,12 +156,15 @@ impl InitCommand {
     fn add_nodes(&self, mut nodes: Vec<NodeConfig>, last_id: NodeId) -> Result<Vec<NodeConfig>> {
         for edges in &self.edge {
             let (region, hosts) = edges.split_once('=').context("write --edge REGION=HOST,HOST")?;
+            let (region, zone) =
+                region.split_once('/').map_or((region, None), |(it, zone)| (it, Some(zone)));
             ensure!(
                 ![LAKE_REGION, "lake", "store"].contains(&region),
                 "{region} is a reserved name"
             );
             for host in hosts.split(',') {
                 self.add_node(&mut nodes, last_id, Role::Edge, region, region, host)?;
+                nodes.last_mut().expect("it was just added").zone = zone.map(Into::into);
             }
         }
         for host in &self.lake {
@@ -203,6 +206,7 @@ impl InitCommand {
             role,
             region: region.into(),
             host: host.into(),
+            zone: None,
             bind: None,
             url: None,
             port,

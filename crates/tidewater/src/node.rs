@@ -103,6 +103,8 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     }
     let control = tidewater_control::Control::start(router.clone());
     if let Some(edge) = edge.clone() {
+        let lossy = edge.clone();
+        control.watch_for_lost_packets(move || lossy.note_lost_packets());
         crate::leases::start_on_edge(net.clone(), edge, control.clone(), revocations.clone());
     }
     let queries = tidewater_analytics::PostgresQueries::default();

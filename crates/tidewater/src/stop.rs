@@ -8,7 +8,11 @@ use tidewater_edge::Edge;
 use tidewater_gateway::Seats;
 use tidewater_model::limits::STATEMENT_TIME;
 use tidewater_net::Net;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+
+/// An edge that waits for a spare takes requests for this long, which leaves the last time to end.
+const SERVING_WHILE_NEEDED: Duration = Duration::from_secs(25);
 
 /// The parts of an edge or a lake node that owe anyone an answer.
 pub struct Running {
@@ -21,12 +25,20 @@ pub struct Running {
 
 impl Running {
     /// It serves as usual until balancers have had their notice, and follows its groups to the end.
+    /// If some would stop with it, it stays while a spare is brought in.
     pub async fn stop(&self) {
         tracing::info!("stopping");
         self.control.announce_stop();
         let notice = Duration::from_secs(self.net.config().stop_notice_seconds.into());
+        let relieved = Notify::new();
+        let duties = async {
+            if self.edge.is_some() {
+                self.control.wait_until_not_needed().await;
+            }
+            relieved.notify_one();
+        };
         let clients = async {
-            sleep(notice).await;
+            let _ = tokio::join!(sleep(notice), timeout(SERVING_WHILE_NEEDED, relieved.notified()));
             tokio::join!(self.seats.empty(), self.queries.finish());
         };
         let groups = async {
@@ -34,9 +46,9 @@ impl Running {
                 edge.hand_over().await;
             }
         };
-        if timeout(notice + STATEMENT_TIME, async { tokio::join!(clients, groups) }).await.is_err()
-        {
-            tracing::warn!("stopping with requests unanswered, since they take too long");
+        let all = async { tokio::join!(duties, clients, groups) };
+        if timeout(notice + STATEMENT_TIME, all).await.is_err() {
+            tracing::warn!("stopping, as the last requests or the spares take too long");
         }
         self.net.close().await;
     }

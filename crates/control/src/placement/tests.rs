@@ -7,6 +7,7 @@ struct World {
     config: ClusterConfig,
     gone: BTreeSet<NodeId>,
     is_agreed: bool,
+    distances: Distances,
 }
 
 impl World {
@@ -19,8 +20,13 @@ impl World {
     /// The same, with a letter for each edge that names its host.
     fn on_hosts(regions: &[impl AsRef<str>], spanning: &[&str]) -> Self {
         let config = ClusterConfig::of_nodes(Vec::new(), "keys".into(), None);
-        let mut world =
-            Self { layout: Layout::default(), config, gone: BTreeSet::new(), is_agreed: true };
+        let mut world = Self {
+            layout: Layout::default(),
+            config,
+            gone: BTreeSet::new(),
+            is_agreed: true,
+            distances: Distances::default(),
+        };
         for (region, hosts) in regions.iter().enumerate() {
             hosts.as_ref().chars().for_each(|host| world.add_on(&format!("r{region}"), host));
         }
@@ -51,6 +57,7 @@ impl World {
             peer_port: 0,
             postgres_port: None,
             dir: <_>::default(),
+            zone: None,
         };
         self.layout.nodes.insert(id, Node { config, state: NodeState::Active });
         self.layout.regions.entry(region.into()).or_default();
@@ -68,7 +75,7 @@ impl World {
         for _ in 0..100 {
             let up =
                 self.layout.nodes.keys().filter(|id| !self.gone.contains(id)).copied().collect();
-            let Self { layout, config, gone, .. } = &*self;
+            let Self { layout, config, gone, distances, .. } = &*self;
             let has_majority = |group: &&GroupEntry| {
                 let members = &group.route.members;
                 2 * members.iter().filter(|member| !gone.contains(member)).count() > members.len()
@@ -77,7 +84,8 @@ impl World {
             let led = led.map(|group| (group.route.group, group.route.members.clone())).collect();
             let is_agreed = self.is_agreed;
             let changes =
-                Placement { layout, config, is_agreed, up: &up, led: &led, gone }.changes();
+                Placement { layout, config, is_agreed, up: &up, led: &led, gone, distances }
+                    .changes();
             if changes.is_empty() {
                 return count;
             }
@@ -372,3 +380,5 @@ fn a_group_is_lost_by_the_deaths_of_its_voters_and_not_of_those_that_it_should_h
     assert!(!is_lost(before, &[1, 3], &[4]));
     assert!(is_lost(before, &[1, 2], &[3, 4]));
 }
+
+mod zones;

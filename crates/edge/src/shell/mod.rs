@@ -64,6 +64,11 @@ impl Edge {
         self.node.state.lock().core.take_revocations()
     }
 
+    /// Has this edge hand over its groups and turn clients away, as a slow one does.
+    pub fn note_lost_packets(&self) {
+        self.node.state.lock().core.note_lost_packets();
+    }
+
     /// Fails with the reason if clients would do better at another edge.
     pub fn check_fitness(&self) -> tidewater_model::Result<()> {
         self.node.state.lock().core.check_fitness()

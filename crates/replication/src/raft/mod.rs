@@ -229,6 +229,11 @@ impl Raft {
         self.cx.fitness.was_busy = true;
     }
 
+    /// Says that this node alone loses packets, which its round trips hardly show.
+    pub fn note_lost_packets(&mut self) {
+        self.cx.fitness.stand_aside(self.cx.now);
+    }
+
     /// Says whether a leader has work that would be lost with its term. A handover waits a little
     /// for such work.
     pub fn set_unfinished(&mut self, group: GroupId, has_unfinished: bool) {

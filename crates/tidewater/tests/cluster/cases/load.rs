@@ -7,6 +7,7 @@ cases! {
     promise_reads_stop_in_an_outage_while_an_upgrade_is_put_off,
     promise_release_that_fires_delete_triggers_outgrows_the_budget,
     stop_bound_portals_fill_lake_memory,
+    stop_copy_never_ends_under_writes,
     stop_cursors_of_errors_fill_edge_memory,
     stop_diffs_at_once_fill_lake_memory,
     stop_exports_at_once_fill_lake_memory,
