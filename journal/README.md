@@ -51,6 +51,7 @@ bug, named after its symptom.
 - [Comparing a column whose values were never converted](retyped-columns.md)
 - [One judge of a retype's orphans](retype-orphans.md)
 - [What a release reads and writes](release-records.md)
+- [Values that a release moves](moved-values.md)
 - [Reads under an upgrade that can't commit](previews.md)
 
 ## Requests

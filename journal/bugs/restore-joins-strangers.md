@@ -39,3 +39,7 @@ makes it one.
 It also read the keys of `--only-deleted` from the moment's schema, though today's stays
 (`promise_only_deleted_breaks_a_foreign_key_added_since` and
 `loss_only_deleted_leaves_all_children_out_once_their_parent_is_renamed`).
+
+A foreign key that only older clients have was checked when its parent went back, but not when its child did. So `--table` and `--only-deleted`
+brought back rows that those clients saw under a newer parent, if the key had no action. It now counts like any other, also if its parent is
+dropped too, unless the row has that reference already (`wrong_restore_of_children_breaks_a_dropped_columns_key`).

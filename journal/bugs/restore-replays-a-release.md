@@ -24,3 +24,5 @@ now need `--with-release`.
 
 The first fix took `random` anywhere in a migration for a draw on every table. The tester of fixes found that
 (`stop_restore_is_refused_if_a_release_mentions_random_elsewhere`).
+
+A release that damaged values as it moved them to another table or column was still replayed. [They are now looked for there](../moved-values.md).

@@ -19,6 +19,7 @@ mod file;
 mod find;
 mod gaps;
 mod load;
+mod moves;
 mod namesakes;
 mod pages;
 mod partial;

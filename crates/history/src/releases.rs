@@ -4,6 +4,7 @@
 
 use crate::counterparts::{Counterparts, rowid_of, shared_key};
 use crate::file::OpenFile;
+use crate::moves::{Move, Shortfall};
 use crate::namesakes::{Namesake, indexes_to_fill, name_in};
 use crate::rehearsals::Rehearsal;
 use crate::replays::Upgrades;
@@ -65,6 +66,9 @@ pub struct TableReport {
     /// It deletes a row, and doesn't just give it another key.
     #[serde(skip)]
     pub drops_rows: bool,
+    /// The dropped columns that were moved to it, and whose values can't all be found.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub lacks: BTreeSet<String>,
 }
 
 /// The rows at one version.
@@ -72,6 +76,16 @@ pub struct Stop {
     pub file: OpenFile,
     pub tables: Vec<Table>,
     pub version: Version,
+}
+
+impl Stop {
+    /// A table that isn't there has no rows.
+    pub fn count(&self, table: TableId) -> Result<u64> {
+        let Some(table) = self.tables.iter().find(|it| it.id == table) else { return Ok(0) };
+        let count = format!("SELECT count(*) FROM {}", quote(&table.name));
+        let rows = self.file.connection.query_row(&count, [], |row| row.get::<_, i64>(0));
+        Ok(rows.map_err(failed)? as u64)
+    }
 }
 
 /// The stops that are still needed, by version.
@@ -135,6 +149,10 @@ impl Carried {
                 dropped::between(&app, [version, to], &file_then.connection, &made_again)
                     .map_err(failed)?;
             stops.extend(dropped.keys());
+            let moves = Move::all_between(&app, [version, to], &made_again)?;
+            stops.extend(moves.iter().map(|it| it.dropped_in));
+            let start = |it: &Move| *stops.range(..it.copied_in).last().unwrap_or(&version);
+            let moves = Vec::from_iter(moves.into_iter().map(|it| (start(&it), it)));
             let app = app.without_changes_to_rows(without)?;
             let stored =
                 |version| tables::stored(Some(&app), &Database { version, ..past.clone() });
@@ -224,7 +242,16 @@ impl Carried {
                     release.differs = upgrades.differ(&app, [&earlier[&from], &after], &release)?;
                 }
                 release.dropped = dropped.remove(&stop).unwrap_or_default();
-                earlier.retain(|version, _| sources.contains(version) || *version == past.version);
+                for (start, moved) in moves.iter().filter(|(_, it)| it.dropped_in == stop) {
+                    if misfit.is_none() {
+                        release.note_shortfalls(moved.shortfalls([&earlier[start], &after])?);
+                    }
+                }
+                earlier.retain(|version, _| {
+                    sources.contains(version)
+                        || *version == past.version
+                        || moves.iter().any(|(start, it)| start == version && it.dropped_in > stop)
+                });
                 before = after;
                 if misfit.is_some() {
                     break;
@@ -295,6 +322,19 @@ impl ReleaseReport {
         }
     }
 
+    fn note_shortfalls(&mut self, shortfalls: Vec<Shortfall<'_>>) {
+        for Shortfall { column, heir, lacks_rows } in shortfalls {
+            let at = self.tables.iter().position(|it| it.id == heir.id).unwrap_or_else(|| {
+                self.tables.push(TableReport::new(heir));
+                self.tables.len() - 1
+            });
+            let effect = &mut self.tables[at];
+            effect.lacks.insert(column);
+            effect.drops_rows |= lacks_rows;
+            (effect.loses, self.loses) = (true, true);
+        }
+    }
+
     fn overwrites_any(&self, tables: &[TableId]) -> bool {
         self.tables.iter().any(|it| it.overwrites && tables.contains(&it.id))
     }
@@ -335,11 +375,7 @@ impl ReleaseReport {
     ) -> Result<()> {
         for (stored, new) in compared(after, touched).map_err(failed)? {
             let new = &new;
-            let mut effect =
-                TableReport { table: owner_name(new).into(), id: new.id, ..TableReport::default() };
-            let count = format!("SELECT count(*) FROM {}", quote(&new.name));
-            let rows: i64 =
-                after.file.connection.query_row(&count, [], |row| row.get(0)).map_err(failed)?;
+            let mut effect = TableReport::new(new);
             let mut kept = 0;
             let namesake = namesakes.iter().rfind(|it| it.tables[1] == new.id);
             let before = namesake.map_or(before, |it| &earlier[&it.last_in]);
@@ -355,7 +391,7 @@ impl ReleaseReport {
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
                 kept = effect.follow(sides, &pairs)?;
             }
-            effect.inserted = (rows as u64).saturating_sub(kept);
+            effect.inserted = after.count(new.id)?.saturating_sub(kept);
             // A row that gets a new key counts as both.
             effect.drops_rows |= effect.deleted > effect.inserted;
             effect.loses |= effect.drops_rows;
@@ -370,7 +406,7 @@ impl ReleaseReport {
 }
 
 /// A virtual table's name stands for the tables behind it.
-fn owner_name(table: &Table) -> &str {
+pub fn owner_name(table: &Table) -> &str {
     table.name.rsplit_once('_').filter(|_| table.shadow).map_or(&table.name, |(owner, _)| owner)
 }
 
@@ -419,6 +455,10 @@ fn as_tree(stop: &Stop, list: &Table) -> rusqlite::Result<Table> {
 }
 
 impl TableReport {
+    fn new(table: &Table) -> Self {
+        Self { table: owner_name(table).into(), id: table.id, ..Self::default() }
+    }
+
     /// A restore knows the table by its last name, which a later release may have given it.
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.last_names.iter().chain([&self.table]).map(String::as_str)
@@ -578,7 +618,7 @@ impl Overwritten {
     }
 }
 
-fn is_blank(value: ValueRef<'_>) -> bool {
+pub fn is_blank(value: ValueRef<'_>) -> bool {
     match value {
         ValueRef::Null
         | ValueRef::Integer(0)

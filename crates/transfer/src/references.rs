@@ -7,9 +7,9 @@ use crate::contents::{self, first_row};
 use crate::rows::{ComparedTable, Identity};
 use crate::{Restore, is_same, same_row, unreadable};
 use rusqlite::{Connection, OptionalExtension};
-use tidewater_model::{Code, Result, Value};
-use tidewater_schema::DroppedKey;
+use tidewater_model::{Code, Result, Value, Version};
 use tidewater_schema::sql::{commas, quote};
+use tidewater_schema::{DroppedKey, HIDDEN};
 
 /// The key's number, the parent, the child's column, and the parent's unless it is its primary key's.
 type KeyColumn = (i64, String, String, Option<String>);
@@ -25,6 +25,8 @@ pub struct Reference {
     now: Option<Parent>,
     /// The moment had no such key, or had it under other names. Each file is whole then.
     pub is_new: bool,
+    /// The last version that has it, if only older clients do.
+    last_in: Option<Version>,
 }
 
 pub struct Parent {
@@ -125,19 +127,39 @@ impl Restore<'_> {
             then: Parent::new(self.wanted, key)?,
             now: Parent::new(self.current, key)?,
             is_new: false,
+            last_in: None,
         })
+    }
+
+    /// As [`Self::references`], with the keys that only older clients have.
+    pub(crate) fn references_of_any_version(
+        &self,
+        (file, child): (&Connection, &str),
+        picked: impl Fn(&str) -> bool,
+    ) -> Result<Vec<Reference>> {
+        let mut references = self.references((file, child), &picked)?;
+        for key in self.since.dropped_keys.iter().filter(|it| it.child == child) {
+            if picked(&key.parent) {
+                references.push(self.dropped_reference(file, key)?);
+            }
+        }
+        Ok(references)
+    }
+
+    fn dropped_reference(&self, file: &Connection, key: &DroppedKey) -> Result<Reference> {
+        let column =
+            |(from, to): &(String, String)| (0, key.parent.clone(), from.clone(), Some(to.clone()));
+        let columns = Vec::from_iter(key.columns.iter().map(column));
+        let reference = self.reference((file, &key.child), &columns)?;
+        Ok(Reference { last_in: Some(key.last_known.0), ..reference })
     }
 
     /// For a parent that is put back, while older clients have children of it that newer ones don't see.
     pub(crate) fn check_dropped_children(&self, parent: &str) -> Result<()> {
         let keys = self.since.dropped_keys.iter();
         for key in keys.filter(|it| it.parent == parent && !self.scope.has(&it.child)) {
-            let DroppedKey { child, columns, last_known: (version, name), .. } = key;
-            let column = |(from, to): &(String, String)| {
-                (0, key.parent.clone(), from.clone(), Some(to.clone()))
-            };
-            let columns = Vec::from_iter(columns.iter().map(column));
-            self.reference((self.current, child), &columns)?.refuse_orphans(self, &|| {
+            let (version, name) = &key.last_known;
+            self.dropped_reference(self.current, key)?.refuse_orphans(self, &|| {
                 format!(
                     "in schema version {version}, some rows of {name} refer to rows that {parent} \
                      didn't have then, so nothing was changed: add --only-deleted, or restore the \
@@ -147,6 +169,11 @@ impl Restore<'_> {
         }
         Ok(())
     }
+}
+
+/// A table that only older versions have is stored under a name that nobody knows.
+pub fn shown(table: &str) -> &str {
+    if table.starts_with(HIDDEN) { "a dropped table" } else { table }
 }
 
 impl Reference {
@@ -185,14 +212,32 @@ impl Reference {
 
     /// For a row that is put back, while its parent's table stays as it is.
     pub fn check_parent(&self, restore: &Restore<'_>, child: &[Value]) -> Result<()> {
-        if !self.parents(restore, restore.wanted, child)?.is_gone() {
+        // Newer clients can't mend a dropped key that is broken already.
+        if !self.parents(restore, restore.wanted, child)?.is_gone()
+            || self.last_in.is_some() && self.is_as_then(restore, child)
+        {
             return Ok(());
         }
-        let (child, parent) = (&self.child.name, &self.parent);
+        let (child, parent) = (&self.child.name, shown(&self.parent));
+        let first = match parent == self.parent {
+            true => format!("{parent} first, or "),
+            false => String::new(),
+        };
+        let (within, retire) = self.last_in.map_or_else(Default::default, |version| {
+            (format!("in schema version {version}, "), ", or retire that version")
+        });
         Err(Code::Conflict.error(format!(
-            "some rows that {child} had then refer to rows of {parent} that are gone, so nothing \
-             was changed: restore {parent} first, or the whole database"
+            "{within}some rows that {child} had then refer to rows of {parent} that are gone, so \
+             nothing was changed: restore {first}the whole database{retire}"
         )))
+    }
+
+    /// Whether both files have this row of the child, and it refers by the same values.
+    fn is_as_then(&self, restore: &Restore<'_>, row: &[Value]) -> bool {
+        let [then, now] =
+            [restore.wanted, restore.current].map(|it| self.values(it, row).ok().flatten());
+        !restore.since.is_reused(&self.child, row)
+            && then.zip(now).is_some_and(|(then, now)| same_row(&then, &now))
     }
 
     /// For a parent that is put back, while the child's table stays as it is.
@@ -217,14 +262,9 @@ impl Reference {
         self.child.each(restore.current, None, |row| {
             let parents = self.parents(restore, restore.current, &row)?;
             // One that outlived its parent gets it back. Its table may have been another then.
-            let is_as_then = || {
-                let [then, now] = [restore.wanted, restore.current]
-                    .map(|it| self.values(it, &row).ok().flatten());
-                !restore.since.is_reused(&self.child, &row)
-                    && then.zip(now).is_some_and(|(then, now)| same_row(&then, &now))
-            };
             if parents.has_one_now
-                && (parents.then.is_none() || parents.is_stranger && !is_as_then())
+                && (parents.then.is_none()
+                    || parents.is_stranger && !self.is_as_then(restore, &row))
             {
                 return Err(Code::Conflict.error(cause()));
             }

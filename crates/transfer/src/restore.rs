@@ -5,6 +5,7 @@
 
 use crate::checks::has_new_check;
 use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
+use crate::references::shown;
 use crate::rows::ComparedTable;
 use crate::search::{check_contentless, is_followed, is_over, rebuild_indexes};
 use crate::{Keys, Since, Sink, Summary, TableSql, TableSummary, bare};
@@ -169,7 +170,8 @@ impl Restore<'_> {
         }
         for object in then.iter().filter(|object| self.has_rows_of(object, [now, then])) {
             let rows = ComparedTable::new(self.wanted, &object.name)?;
-            let parents = self.references((self.wanted, &rows.name), |it| !self.scope.has(it))?;
+            let parents = self
+                .references_of_any_version((self.wanted, &rows.name), |it| !self.scope.has(it))?;
             summary.tables.push(TableSummary { table: object.owner().into(), ..rows.summary() });
             if stays(object, [now, then]) {
                 self.mend_rows(&rows, &parents, summary, sink)?;
@@ -236,7 +238,8 @@ impl Restore<'_> {
         }
         let mut references = Vec::new();
         for rows in tables.iter().filter(|rows| self.scope.has(&rows.name)) {
-            references.extend(self.references((self.current, &rows.name), |_| true)?);
+            references
+                .extend(self.references_of_any_version((self.current, &rows.name), |_| true)?);
         }
         let deleted = self.find_deleted(&tables, &references, summary)?;
         let mut indexings = Vec::new();
@@ -256,6 +259,7 @@ impl Restore<'_> {
             }
         }
         if let Some([child, parent]) = deleted.waits_for.as_ref().filter(|_| !summary.writes) {
+            let parent = shown(parent);
             return Err(Code::Conflict.error(format!(
                 "the deleted rows of {child} refer to rows of {parent} that are still deleted, so \
                  nothing was changed: bring those back first, or the deleted rows of all tables"

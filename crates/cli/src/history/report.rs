@@ -108,10 +108,20 @@ pub fn restore(db: &str, reply: &Value, only: Option<&str>, only_deleted: bool) 
 fn releases(reply: &Value) -> Vec<String> {
     let sentence = |release: &Value| {
         let version = &release["version"];
-        let effect = |it: &Value| format!("{}: {}", table::text(&it["table"]), counts(it));
+        let effect = |it: &Value| match counts(it) {
+            counts if counts.is_empty() => table::text(&it["table"]),
+            counts => format!("{}: {counts}", table::text(&it["table"])),
+        };
         let effects = list(&release["tables"]).iter().map(effect).collect::<Vec<_>>().join("; ");
+        let lack = |it: &Value| {
+            let columns = Vec::from_iter(list(&it["lacks"]).iter().map(table::text)).join(", ");
+            let table = table::text(&it["table"]);
+            (!columns.is_empty())
+                .then(|| format!(" The values of {columns} can't all be found in {table}."))
+        };
+        let lacks = String::from_iter(list(&release["tables"]).iter().filter_map(lack));
         if release["left_out"] == true {
-            return format!("What release {version} did to rows is left out.");
+            return format!("What release {version} did to rows is left out.{lacks}");
         }
         let verb = if release["loses"] == true { "loses some of" } else { "changes" };
         let differs = match release["differs"] == true {
@@ -120,9 +130,12 @@ fn releases(reply: &Value) -> Vec<String> {
             }
             false => "",
         };
+        let ending = match lacks.is_empty() {
+            true => format!(" To leave that out, add --without-release {version}."),
+            false => lacks,
+        };
         format!(
-            "Release {version} {verb} the rows' values on their way ({effects}).{differs} \
-             To leave that out, add --without-release {version}."
+            "Release {version} {verb} the rows' values on their way ({effects}).{differs}{ending}"
         )
     };
     let mut lines = Vec::new();

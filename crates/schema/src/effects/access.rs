@@ -80,6 +80,7 @@ impl Touch {
 }
 
 /// A connection's tables. Any that is not among them is passed over.
+#[derive(Clone)]
 pub struct Tables<'a> {
     all: Vec<&'a Captured>,
     /// For each root page: its table, and whether it holds the rows themselves.
@@ -115,6 +116,12 @@ impl<'a> Tables<'a> {
             }
         }
         Ok(tables)
+    }
+
+    /// For a statement that fires no trigger and `may_use_view` or not, if that makes a difference.
+    pub(super) fn without_triggers(&self, may_use_view: impl FnOnce() -> bool) -> Option<Self> {
+        (self.has_join_by_name && !may_use_view())
+            .then(|| Self { has_join_by_name: false, ..self.clone() })
     }
 
     /// A virtual table stands for the tables behind it.

@@ -11,6 +11,7 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig::{SQLITE_DBCONFIG_ENABLE_FKEY, SQLITE_DBCONFIG_ENABLE_TRIGGER};
 use rusqlite::hooks::{AuthContext, Authorization};
 use std::sync::mpsc::{Receiver, channel};
+use tidewater_model::schema::ObjectKind;
 
 pub fn statements(stages: &[Stage]) -> Vec<Effect> {
     let (mut effects, mut temporary) = (Vec::new(), Vec::new());
@@ -78,6 +79,7 @@ fn follow_merge(effects: &mut [Effect], Merge { table, replacement, columns, .. 
 struct Bench<'a> {
     connection: Connection,
     tables: Tables<'a>,
+    views: Vec<String>,
     touches: Receiver<Touch>,
 }
 
@@ -101,15 +103,23 @@ impl<'a> Bench<'a> {
             Touch::of(&context).into_iter().for_each(|touch| _ = sender.send(touch));
             Authorization::Allow
         }))?;
-        Ok(Self { connection, tables, touches })
+        let views = stage.schema.objects.iter().filter(|it| it.kind == ObjectKind::View);
+        Ok(Self { connection, tables, views: views.map(|it| it.name.clone()).collect(), touches })
     }
 
     fn effect(&self, sql: &str, foreign_keys: bool) -> rusqlite::Result<Effect> {
+        let alone = self.tables.without_triggers(|| {
+            let tokens = Tokens::new(sql);
+            tokens
+                .all()
+                .any(|at| self.views.iter().any(|it| tokens.name(at).eq_ignore_ascii_case(it)))
+        });
         let access = |reacts: bool| {
+            let tables = alone.as_ref().filter(|_| !reacts).unwrap_or(&self.tables);
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_TRIGGER, reacts)?;
             self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, reacts && foreign_keys)?;
             self.touches.try_iter().for_each(drop);
-            Access::of(&self.connection, sql, &self.tables, || self.touches.try_iter().collect())
+            Access::of(&self.connection, sql, tables, || self.touches.try_iter().collect())
         };
         let all = access(true)?;
         // A view takes no write without its triggers.

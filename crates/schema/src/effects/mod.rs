@@ -5,11 +5,13 @@
 
 mod access;
 mod compiling;
+mod flow;
 mod rehearsal;
 mod rules;
 mod unsettled;
 
 pub use access::{Access, Tables, Touch};
+pub use flow::Flow;
 pub use rehearsal::{GivenRowids, rehearse};
 
 use crate::App;

@@ -31,13 +31,12 @@ pub struct Dropped {
 }
 
 impl App {
-    /// Those of a database at `stored` that a live version has, and whose parent is not dropped.
+    /// Those of a database at `stored` that a live version has.
     pub fn dropped_keys(&self, stored: Version) -> Result<Vec<DroppedKey>> {
         let app = self.unpacked_from(self.oldest_live().min(stored));
         let Some(newest) = app.version(stored) else { return Ok(Vec::new()) };
         let (storage, names) = (Plan::of(newest)?.storage, Names::of(&newest.schema));
         let named = |Dropped { key, last_known, .. }| {
-            newest.schema.table(key.parent)?;
             let child = app.version(last_known)?.schema.table(key.child)?;
             let from = key.columns.iter().map(|id| names.column(key.child, *id));
             let to = key.parent_columns.iter().map(|id| names.column(key.parent, *id));

@@ -19,7 +19,8 @@
 //! schema, and `{"table", "inserted", "updated", "deleted", "left_out"?}` for each table that changes.
 //! `columns` says in sentences what those statements drop, rename and bring back.
 //! `releases` has `{"version", "loses", "differs", "left_out", "tables"}` for each that changes the rows
-//! on their way. It `differs` if it gives them other values than it gave at the home.
+//! on their way. It `differs` if it gives them other values than it gave at the home. One of its
+//! tables `lacks` the dropped columns whose values didn't all arrive there.
 //! `lsn` and `moment` are the database's afterwards, and null in a preview.
 //!
 //! Writers are held back only once the statements are made. Those run while the lake catches up with

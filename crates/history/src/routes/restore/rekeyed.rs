@@ -7,6 +7,7 @@ use crate::replays::Upgrades;
 use crate::{failed, tables};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Lsn, Result, Version};
+use tidewater_schema::DroppedKey;
 use tidewater_transfer::Summary;
 
 pub fn check_keys_are_kept(source: Source<'_>, files: &Files, summary: &Summary) -> Result<()> {
@@ -16,11 +17,12 @@ pub fn check_keys_are_kept(source: Source<'_>, files: &Files, summary: &Summary)
         return Ok(());
     };
     let stored = tables::stored(Some(app), &files.state)?;
+    let dropped = app.dropped_keys(files.state.version)?;
     for &version in without_releases {
         let (effects, mut doubtful) = (app.effects(version)?, Vec::new());
         for table in stored.iter().filter(|it| !it.shadow && !it.primary_key.is_empty()) {
             if (effects.sets_key(table) || effects.copies(table.id))
-                && bears_on_inserts(files, summary, table)?
+                && bears_on_inserts((files, &dropped), summary, table)?
             {
                 doubtful.push(table);
             }
@@ -50,14 +52,21 @@ pub fn check_keys_are_kept(source: Source<'_>, files: &Files, summary: &Summary)
     Ok(())
 }
 
-/// Whether rows are to come back to the table, or to one that refers to it.
-fn bears_on_inserts(files: &Files, summary: &Summary, table: &Table) -> Result<bool> {
+/// Whether rows are to come back to the table, or to one that refers to it in any live version.
+fn bears_on_inserts(
+    (files, dropped): (&Files, &[DroppedKey]),
+    summary: &Summary,
+    table: &Table,
+) -> Result<bool> {
     let select =
         "SELECT 1 FROM temp.pragma_foreign_key_list(?1) WHERE \"table\" = ?2 COLLATE NOCASE";
     let mut refers = files.wanted.connection.prepare(select).map_err(failed)?;
     for written in summary.tables.iter().filter(|it| it.inserted > 0) {
         let names = [&written.table, &table.name];
-        if written.table == table.name || refers.exists(names).map_err(failed)? {
+        if written.table == table.name
+            || dropped.iter().any(|it| [&it.child, &it.parent] == names)
+            || refers.exists(names).map_err(failed)?
+        {
             return Ok(true);
         }
     }

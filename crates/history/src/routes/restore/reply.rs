@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tidewater_lake::Database;
 use tidewater_model::changes::Op;
 use tidewater_model::{Code, Error, Result, ValueRef, Version};
+use tidewater_schema::sql::commas;
 use tidewater_transfer::{Difference, TableSummary, is_same};
 
 /// How the stored names of dropped tables and columns begin.
@@ -96,6 +97,10 @@ fn value(row: &[tidewater_model::Value], place: usize) -> ValueRef<'_> {
 pub fn in_the_way(past: &Database, blocking: &[Version], all: &[ReleaseReport]) -> Error {
     let describe = |release: &ReleaseReport| {
         let tables = release.tables.iter().map(|it| {
+            if !it.lacks.is_empty() {
+                let dropped = commas(&it.lacks);
+                return format!("drops {dropped}, whose values can't all be found in {}", it.table);
+            }
             let counts =
                 [(it.inserted, "inserts"), (it.updated, "changes"), (it.deleted, "deletes")];
             let counts = counts.iter().filter(|(count, _)| *count > 0);
@@ -122,14 +127,27 @@ pub fn in_the_way(past: &Database, blocking: &[Version], all: &[ReleaseReport]) 
         Vec::from_iter(versions.iter().map(|it| format!("--{option}-release {it}"))).join(" ")
     };
     let mut applied = blocking.to_vec();
-    applied.retain(|version| all.iter().any(|it| it.version == *version && !it.left_out));
+    // Without its changes to rows, a move would bring none of the values.
+    let is_move = |it: &ReleaseReport| it.tables.iter().any(|it| !it.lacks.is_empty());
+    let may_help = |it: &ReleaseReport| !it.left_out && !is_move(it);
+    applied.retain(|version| all.iter().any(|it| it.version == *version && may_help(it)));
+    let export = match all.iter().any(|it| blocking.contains(&it.version) && is_move(it)) {
+        true => format!(
+            ". A copy has the dropped values only under a version that still has their columns, \
+             and `tidewater db export {}@{} FILE` always does",
+            past.name,
+            json::moment(past, past.position().lsn)
+        ),
+        false => String::new(),
+    };
     let leave_out = match applied[..] {
         [] => String::new(),
         _ => format!("`{}` to leave that out, or ", options("without", &applied)),
     };
     Code::Conflict.error(format!(
         "the rows would not come back as they were, so {} is unchanged. On their way from that \
-         moment, {}. Add {leave_out}`{}` to accept it. Or take the rows from a copy, made with {}",
+         moment, {}. Add {leave_out}`{}` to accept it. Or take the rows from a copy, made with \
+         {}{export}",
         past.name,
         effects.join("; "),
         options("with", blocking),

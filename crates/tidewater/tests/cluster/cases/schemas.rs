@@ -89,6 +89,7 @@ cases! {
     wrong_refilled_table_adopts_the_dropped_ones_children,
     wrong_release_leaves_a_ghost_row_for_a_minus_zero_key,
     wrong_replay_picks_other_rowids_than_the_home,
+    wrong_restore_of_children_breaks_a_dropped_columns_key,
     wrong_restore_of_one_table_leaves_a_dropped_columns_children_to_a_new_row,
     wrong_restore_of_one_table_leaves_a_dropped_tables_children_to_a_new_row,
     wrong_retype_orphans_a_child_that_is_there_already,

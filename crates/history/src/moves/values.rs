@@ -1,0 +1,82 @@
+//! The values of one column, without the blank ones, so that two columns can be compared whatever
+//! became of their rows' order.
+
+use crate::failed;
+use crate::releases::is_blank;
+use rusqlite::Connection;
+use std::hash::{DefaultHasher, Hasher};
+use tidewater_model::Result;
+use tidewater_model::schema::{Column, Table};
+use tidewater_schema::from_sqlite;
+use tidewater_schema::sql::{commas, quote};
+
+/// A hash for each row, in order.
+#[derive(Default)]
+pub struct Values(Vec<u64>);
+
+/// A conversion that loses nothing makes neither number smaller.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Spread {
+    distinct: usize,
+    pub rows: usize,
+}
+
+impl Spread {
+    pub fn covers(self, other: Self) -> bool {
+        self.distinct >= other.distinct && self.rows >= other.rows
+    }
+}
+
+impl Values {
+    /// Each value is taken together with what its row has in the columns `beside`.
+    pub fn read(
+        (file, table): (&Connection, &Table),
+        column: &Column,
+        beside: &[&Column],
+    ) -> Result<Self> {
+        let names = [column].into_iter().chain(beside.iter().copied()).map(|it| quote(&it.name));
+        let select = format!("SELECT {} FROM {}", commas(names), quote(&table.name));
+        let mut select = file.prepare(&select).map_err(failed)?;
+        let (mut rows, mut hashes, mut bytes) = (select.raw_query(), Vec::new(), Vec::new());
+        while let Some(row) = rows.next().map_err(failed)? {
+            let value = |at| from_sqlite(row.get_ref_unwrap(at));
+            if !is_blank(value(0)) {
+                bytes.clear();
+                (0..=beside.len()).for_each(|at| value(at).encode(&mut bytes));
+                let mut hasher = DefaultHasher::new();
+                hasher.write(&bytes);
+                hashes.push(hasher.finish());
+            }
+        }
+        hashes.sort_unstable();
+        Ok(Self(hashes))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn spread(&self) -> Spread {
+        Spread { distinct: self.0.chunk_by(u64::eq).count(), rows: self.0.len() }
+    }
+
+    pub fn add(&mut self, other: Self) {
+        self.0.extend(other.0);
+        self.0.sort_unstable();
+    }
+
+    /// Takes each value away as many times as `other` has it.
+    pub fn without(&self, other: &Self) -> Self {
+        let mut others = other.0.iter().peekable();
+        let stays = |hash: &&u64| {
+            while others.next_if(|it| it < hash).is_some() {}
+            others.next_if_eq(hash).is_none()
+        };
+        Self(self.0.iter().filter(stays).copied().collect())
+    }
+
+    /// Whether it has each of the other's values at least once.
+    pub fn lists(&self, other: &Self) -> bool {
+        other.0.iter().all(|hash| self.0.binary_search(hash).is_ok())
+    }
+}
