@@ -38,7 +38,7 @@ async fn pile_up(arguments: &Arguments) -> (Arc<InMemory>, Vec<Probe>) {
     let clock = Clock::at(Timestamp::now().minus(Duration::from_secs(arguments.files)));
     let (node, mut traffic) =
         (alone(clock.options(arguments.shards)).await, Traffic::new(arguments.databases, 3));
-    node.land(&common::opening(clock.now())).await;
+    node.land(&common::opening(clock.now(), 3)).await;
     let records = (0..arguments.databases).map(|db| traffic.create(db, clock.now())).collect();
     node.land(&Shipment { records, ..Shipment::default() }).await;
 

@@ -75,7 +75,7 @@ async fn main() {
     }
     let mut node = alone(options).await;
     let mut traffic = Traffic::new(databases, 100);
-    node.land(&common::opening(clock.now())).await;
+    node.land(&common::opening(clock.now(), 3)).await;
     for chunk in (0..databases).collect::<Vec<_>>().chunks(500) {
         let records = chunk.iter().map(|db| traffic.create(*db, clock.now())).collect();
         feed(&node, &Shipment { records, ..Shipment::default() }, &mut Costs::default()).await;

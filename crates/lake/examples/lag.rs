@@ -86,7 +86,7 @@ async fn main() {
             Fate::Slow(Duration::from_millis(millis))
         });
     }
-    nodes[0].land(&common::opening(Timestamp::now())).await;
+    nodes[0].land(&common::opening(Timestamp::now(), 3)).await;
     let (mut traffic, ingesters) = (Traffic::new(databases, 3), Arc::new(Mutex::new(vec![0])));
     let created = (0..databases).map(|db| traffic.create(db, Timestamp::now())).collect();
     deliver(nodes.clone(), ingesters.clone(), created).await;

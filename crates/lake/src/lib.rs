@@ -31,6 +31,7 @@ mod settings;
 mod write_off;
 
 pub use backup::{CheckedCopy, Depth, check_copy};
+pub use compact::imagined;
 pub use files::{Lacking, Suffixes, is_containing_panics, is_wide};
 pub use inherited::{FindGap, awaits_comparison};
 pub use options::Options;

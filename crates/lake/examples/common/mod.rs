@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_bench::fleet::{Answer, Fleet};
-use tidewater_bench::rows::{COLUMNS, Cell, TABLES};
+use tidewater_bench::rows::{COLUMNS, Cell, Place, TABLES};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
@@ -74,7 +74,11 @@ impl Traffic {
     pub fn write(&mut self, time: Timestamp) -> Record {
         let request = self.fleet.next(&mut self.random, true);
         self.fleet.settle(&request, &Ok(Answer { rows: Vec::new(), affected: 1 }));
-        let (place, revision, mut bytes) = (request.place, request.revisions[0], Vec::new());
+        self.change(request.place, request.revisions[0], time)
+    }
+
+    pub fn change(&mut self, place: Place, revision: u32, time: Timestamp) -> Record {
+        let mut bytes = Vec::new();
         let op = if revision == 1 { Op::Insert } else { Op::Update };
         encode(place.table, op, place.id, &self.fleet.rows.row(place, revision, 10), &mut bytes);
         self.changes += 1;
@@ -92,17 +96,22 @@ pub fn value_of<'a>(cell: &'a Cell) -> ValueRef<'a> {
     }
 }
 
-fn encode(table: usize, op: Op, id: u32, cells: &[Cell], out: &mut Vec<u8>) {
+pub fn encode_row(cells: &[Cell]) -> Vec<u8> {
     let mut row = Vec::with_capacity(300);
     for (column, cell) in (1..).zip(cells) {
         Row::push_field(&mut row, ColumnId(column), value_of(cell));
     }
+    row
+}
+
+fn encode(table: usize, op: Op, id: u32, cells: &[Cell], out: &mut Vec<u8>) {
+    let row = encode_row(cells);
     Change { table: TableId(table as u32 + 1), op, key: Key::Rowid(id.into()), row: Row(&row) }
         .encode(out);
 }
 
 /// Publishes the app, and registers its group.
-pub fn opening(time: Timestamp) -> Shipment {
+pub fn opening(time: Timestamp, tables: u32) -> Shipment {
     let column = |(id, name): (u32, &str)| Column {
         id: ColumnId(id),
         name: name.into(),
@@ -111,9 +120,9 @@ pub fn opening(time: Timestamp) -> Shipment {
         added_default: Value::Null,
         generated: None,
     };
-    let table = |(id, name): (u32, &str)| Table {
+    let table = |id: u32| Table {
         id: TableId(id),
-        name: name.into(),
+        name: format!("t{id}"),
         sql: String::new(),
         columns: (1..).zip(COLUMNS.split(", ")).map(column).collect(),
         primary_key: vec![ColumnId(1)],
@@ -128,7 +137,7 @@ pub fn opening(time: Timestamp) -> Shipment {
         sql: String::new(),
         locked: false,
         oldest_live: Version(1),
-        schema: Schema { tables: (1..).zip(TABLES).map(table).collect(), objects: Vec::new() },
+        schema: Schema { tables: (1..=tables).map(table).collect(), objects: Vec::new() },
         plan: Default::default(),
         restated: Vec::new(),
     };

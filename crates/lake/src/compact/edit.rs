@@ -3,6 +3,7 @@
 //! An edit names what it replaces. It is applied to the manifest of the moment, and is void if any
 //! of that has gone. So jobs of one shard may overlap, on one node or on several.
 
+use super::archive::split_off_archive;
 use super::policy::Task;
 use crate::manifest::{
     Archive, File, Head, Kind, Lane, LaneFiles, Mixed, ObjectId, Replaced, Run, ShardHead,
@@ -278,10 +279,10 @@ impl Lake {
         let after = files.files().map(|file| file.id).collect();
 
         let old = recent.archive.as_ref().map(|archive| archive.id);
-        if let Some(settled) = split_off_settled(&mut files, self.options.archive_runs) {
+        if let Some(settled) = split_off_archive(&mut files, self.options.archive_runs) {
             let unchanged = *self.objects.manifest::<LaneFiles>(Some(shard), old).await? == settled;
             let id = old.filter(|_| unchanged).unwrap_or_else(|| self.new_id());
-            files.archive = Some(Archive { id, totals: settled.totals() });
+            files.archive = Some(Archive::of(id, &settled));
             if !unchanged {
                 self.objects.put_manifest(shard, id, settled).await?;
                 revision.new_archive = Some(id);
@@ -334,15 +335,4 @@ impl Revision {
         self.discard(pages.map(|page| page.id), Kind::Manifest, self.grace);
         true
     }
-}
-
-/// Takes out what comes before the last base but one, if that is at least `least` entries.
-fn split_off_settled(files: &mut LaneFiles, least: usize) -> Option<LaneFiles> {
-    let bases = files.bases.len().checked_sub(2)?;
-    let runs = files.runs_between(SnapshotId(0), files.bases[bases].span.last).len();
-    (bases + runs >= least.max(1)).then(|| LaneFiles {
-        bases: files.bases.drain(..bases).collect(),
-        runs: files.runs.drain(..runs).collect(),
-        ..LaneFiles::default()
-    })
 }

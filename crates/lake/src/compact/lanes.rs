@@ -10,8 +10,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::{ColumnId, ShardId, SnapshotId, Version};
 
-/// Changes may outlast retention by this fraction of it.
-const SLACK_DIVISOR: u32 = 16;
 /// The least for a log that is kept for its keys, which would otherwise lie in thousands of runs.
 const KEYS_SLACK: Duration = Duration::from_secs(5 * 60);
 
@@ -94,18 +92,14 @@ impl Lake {
         let manifest = self.manifest(&head, shard).await?;
         let files = self.whole_lane(shard, &manifest.lanes[&lane]).await?;
         let table = self.table_now(&*self.objects.apps(&head).await?, lane).await?;
-        let now = self.options.now();
-        let slack = self.options.retention() / SLACK_DIVISOR;
+        let usual = Situation::usual(&self.options, self.options.now(), head.horizon, shown);
+        let slack = usual.slack;
         let held = (lane == Lane::Log).then(|| self.horizon_for_keys(&files, head.horizon));
         let (horizon, slack) =
             held.flatten().map_or((head.horizon, slack), |held| (held, slack.max(KEYS_SLACK)));
         let situation = Situation {
-            now,
             horizon,
-            shown,
             slack,
-            base_rows: self.options.base_rows,
-            era_bytes: self.options.file_bytes / 4,
             defaults: table.defaults.clone(),
             may_have_ended: match lane {
                 // This shard doesn't hear of what ends in the others that have rows there.
@@ -119,6 +113,7 @@ impl Lake {
                 }
             },
             forced,
+            ..usual
         };
         let pinned = files.underway.as_ref().map(Underway::reach);
         let task = match pinned {

@@ -3,9 +3,11 @@
 //! Each node looks after the shards that it ingests, and the committer's node after the rest. That
 //! only saves wasted work: any node may do any of it at any time, and no answer changes.
 
+mod archive;
 mod columns;
 mod edit;
 mod ended;
+pub mod imagined;
 mod job;
 mod lanes;
 mod long;

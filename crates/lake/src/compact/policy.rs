@@ -10,10 +10,12 @@
 use super::memory::{POOL_BYTES, bytes_to_merge};
 use crate::files::Style;
 use crate::manifest::{File, LaneFiles, Run, Span};
-use crate::{AddedDefault, Cut, Horizon};
+use crate::{AddedDefault, Cut, Horizon, Options};
 use std::time::Duration;
 use tidewater_model::{SnapshotId, Timestamp};
 
+/// Changes may outlast retention by this fraction of it.
+const SLACK_DIVISOR: u32 = 16;
 /// This many runs of about one size are merged.
 const FAN_IN: usize = 8;
 /// A merge has requests out for each of its runs.
@@ -53,6 +55,21 @@ pub(super) struct Situation {
 }
 
 impl Situation {
+    /// Of a lane in which nothing has ended, and no column has a default.
+    pub fn usual(options: &Options, now: Timestamp, horizon: Horizon, shown: SnapshotId) -> Self {
+        Self {
+            now,
+            horizon,
+            shown,
+            slack: options.retention() / SLACK_DIVISOR,
+            base_rows: options.base_rows,
+            era_bytes: options.file_bytes / 4,
+            defaults: Vec::new(),
+            may_have_ended: false,
+            forced: false,
+        }
+    }
+
     fn settled_span(&self) -> Duration {
         if self.slack < LEAST_SPLIT_TIME { self.slack } else { SETTLED_SLACKS * self.slack }
     }

@@ -55,6 +55,13 @@ pub(crate) enum Style {
     Packed,
 }
 
+impl Style {
+    /// A row group of a narrow table ends at this size, before it is encoded.
+    pub fn group_bytes(self) -> u64 {
+        if self == Self::Packed { PACKED_GROUP_RAW_BYTES } else { GROUP_RAW_BYTES }
+    }
+}
+
 pub(crate) struct FileWriter {
     parquet: Encoder,
     style: Style,
@@ -103,9 +110,7 @@ impl FileWriter {
         self.file.rows += batch.num_rows() as u64;
 
         let row_bytes = raw_bytes(batch).div_ceil(batch.num_rows() as u64);
-        let group_bytes =
-            if self.words.is_some() { PACKED_GROUP_RAW_BYTES } else { GROUP_RAW_BYTES };
-        let group_bytes = group_bytes.max(GROUP_BYTES_A_COLUMN * self.columns as u64);
+        let group_bytes = self.style.group_bytes().max(GROUP_BYTES_A_COLUMN * self.columns as u64);
         let mut done = 0;
         while done < batch.num_rows() {
             let room = (group_bytes - self.group_raw_bytes).div_ceil(row_bytes) as usize;

@@ -197,6 +197,12 @@ pub struct Archive {
     pub totals: Totals,
 }
 
+impl Archive {
+    pub fn of(id: ObjectId, files: &LaneFiles) -> Self {
+        Self { id, totals: files.totals() }
+    }
+}
+
 impl LaneFiles {
     pub fn files(&self) -> impl Iterator<Item = &File> {
         let read = self.bases.iter().chain(&self.runs).flat_map(|run| &run.files);
