@@ -63,6 +63,8 @@ pub struct Lake {
     /// If set, the latest mark of each group. One that has lost its own is turned away.
     pub marks: Option<BTreeMap<GroupId, Timestamp>>,
     pub takes_no_records: bool,
+    /// How often its two shards have been doubled.
+    pub splits: u32,
     /// How many records it has been sent, whether or not it took them.
     pub offered: usize,
     /// The most that one shipment has carried, and the numbers of all that it has taken.
@@ -117,7 +119,7 @@ impl Lake {
         if self.is_out_of_reach || self.down && !shipment.is_question {
             return None;
         }
-        let mut receipt = Receipt { ingesters: vec![LAKE; 2], ..Receipt::default() };
+        let mut receipt = Receipt { ingesters: vec![LAKE; 2 << self.splits], ..Receipt::default() };
         if let (Some(marks), Some(sender)) = (&mut self.marks, &shipment.sender) {
             let mark = marks.entry(sender.group).or_insert(sender.mark);
             if sender.has_lost(*mark) {

@@ -6,6 +6,7 @@ use crate::serving::{begin, with_app, within};
 use std::time::Duration;
 use tidewater_edge::Reply;
 use tidewater_model::home::{GroupCall, GroupReply, NodeCall, Refusal, Verdict};
+use tidewater_model::mend::{Mend, Mended};
 use tidewater_model::record::Event;
 use tidewater_model::sql::SqlRequest;
 use tidewater_model::{Code, DbId, Epoch, GroupId, Timestamp};
@@ -92,6 +93,33 @@ fn p2_the_target_has_every_unconfirmed_record_when_the_source_is_destroyed() {
     route(A).members.iter().for_each(|node| fleet.crash(*node));
     fleet.lake.down = false;
     fleet.check_lake(B, DB);
+}
+
+#[test]
+fn p2_a_move_takes_along_the_records_of_queues_that_have_been_split() {
+    // With the longer pauses, more of the queues are spooled.
+    for pause in [0.0, 0.4, 2.0] {
+        let mut fleet = Fleet::new();
+        fleet.lake.takes_no_records = true;
+        for splits in 0..3 {
+            fleet.lake.splits = splits;
+            fleet.until("the queues have split", |fleet| {
+                let queues = fleet.call(A, GroupCall::Mend(Mend::Shards));
+                matches!(queues, Ok(GroupReply::Mended(Mended::Shards(it))) if it == 2 << splits)
+            });
+            for _ in 0..3 {
+                fleet.fill(A, DB, 60);
+                fleet.wait(pause);
+            }
+        }
+        if pause > 1.0 {
+            fleet.restart_group(A);
+        }
+        result(fleet.call(A, move_to(B, DB))).unwrap();
+        route(A).members.iter().for_each(|node| fleet.crash(*node));
+        fleet.lake.takes_no_records = false;
+        fleet.check_lake(B, DB);
+    }
 }
 
 #[test]
