@@ -43,15 +43,18 @@ impl Workload {
     /// Doubles the lake's shards, about twice in a run.
     pub(super) fn reshard(&self, rng: &mut StdRng) {
         self.rest(rng, self.load.seconds * 700);
-        if !self.goes_on() {
-            return;
+        while self.goes_on() && self.double_shards(rng).is_err() {
+            self.rest(rng, 1_000);
         }
+    }
+
+    fn double_shards(&self, rng: &mut StdRng) -> Outcome {
         let call = Call::Manage { path: "/v1/lake/reshard".into() };
-        let _ = self.ask_any(rng, TIMEOUT_SECONDS, call, |client| {
+        self.ask_any(rng, TIMEOUT_SECONDS, call, |client| {
             let now = client.get("/v1/lake")?["shards"].as_u64().unwrap_or_default();
             let shards = if 2 * now <= MOST_SHARDS { 2 * now } else { now };
             client.post("/v1/lake/reshard", json!({"shards": shards})).map(|_| Answer::Done)
-        });
+        })
     }
 
     pub(super) fn evacuate_and_reopen(&self, rng: &mut StdRng) {
