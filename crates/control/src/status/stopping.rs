@@ -14,7 +14,7 @@ impl Findings<'_> {
         let status = self.survey.nodes.get(&node.id).filter(|_| !self.layout.groups.is_empty())?;
         let stays = |id: &NodeId| {
             let profile = self.checkups.get(id).and_then(|it| it.profile.as_ref());
-            profile.is_some_and(|it| !it.is_stopping)
+            self.up.contains(id) && profile.is_none_or(|it| !it.is_stopping)
         };
         Some(groups_needing(node.id, &status.groups, &self.survey.groups, stays).is_empty())
     }
