@@ -17,21 +17,21 @@ members panic, never rejoin, or lose an acknowledged write.
   that the incarnation had begun for good.
 - Every message names its sender's incarnation, and between different ones it lists where each ancestor ended. If only one side has
   committed anything after the fork, the other cuts its log back, as after any election. So an ordinary restart costs no copy.
-- If both have, the one that was vouched for last stays. The other leaves the group, keeps its folder under `parted/`, and is called in
+- If both have, the one that serves stays, or else [the later one](bugs/clocks-choose-between-two-histories.md). The other leaves the group, keeps its folder under `parted/`, and is called in
   again as an empty member. Floors, copies and repairs need no case of their own for it. It leaves only on an answer to its own question,
   since a late message may be from a log that is gone.
 - A group that has stopped as an old copy, or is written off, gives way to a member with more of the history that it was copied from.
   So the newest folders may come back one at a time, and a wrong `vouch` erases nothing of a written-off group.
 - A member that has restarted knows of no commit since its checkpoint, so it used to drop its last writes for old copies that only waited
   for a witness. Now it keeps such entries, and stays out, until the other incarnation is vouched for or refuted. If a majority has
-  them, the other gives way, which costs no write since it has served none. A lone member gives in after the others have asked for its
-  vote or floor for 5 s, since its entries may be a deposed leader's, and without a leader no witness is ever asked.
+  them, the other gives way, which costs no write since it has served none. A lone member's entries may be a deposed leader's, and without a
+  leader no witness is ever asked. So it [lets the others elect one](bugs/newest-folders-give-in-one-at-a-time.md), and they give way if they can't.
 
 **Not taken.**
 
 - An incarnation only from the moment of vouching. The entries before it, which include a whole reseed, would still share ids.
 - Ordering all logs by the time of vouching, ahead of the term. An uncommitted record of it would outrank a later leader's commits, so a
-  fast clock could lose writes with no put-back at all. The time decides only between logs that can't be of one history.
+  fast clock could lose writes with no put-back at all.
 - Storing the commit index. An idle group's last write would need a second sync, and would be unprotected until then.
 - Letting the majority decide. Two old disks would then overwrite the one member that has the reseeded history.
 - Preferring the member that is vouched for in memory. That word comes and goes, so two members could each give up for the other.
@@ -40,8 +40,7 @@ members panic, never rejoin, or lose an acknowledged write.
 **What it costs.** Each Raft message has about 25 more bytes. A restart of a whole group logs one more entry. A member that has missed
 over 16 incarnations and the log between them is copied whole, and leaves a folder in `parted/`.
 
-**Limits.** Of two vouched histories of which neither serves, [the leaders' clocks decide](bugs/clocks-choose-between-two-histories.md).
-A write that only two of the newest folders have is lost if one of them gives in before the other returns. `parted/` has
+**Limits.** Of two histories of which neither serves, an operator must choose if the lake can't. `parted/` has
 the last checkpoint, and not the log since, and a disk that is too full for the rename keeps nothing.
 Two histories that both ended before the update have the same id, 0, and are told apart only
 if 0.3.1 made one of them leap.
@@ -52,4 +51,4 @@ A lake node that answered from memory, or a member that never stopped, used to b
 word is enough only if a node has read `head` since the question, or every lake node has answered. The others count once the catalog has
 answered too. So a region that reaches neither waits for an operator after two members restart together. Refusing them even with the catalog
 would close the last gap, but would stop a group whenever two members restart during an outage of the lake.
-`a_paused_member_and_the_catalog_do_not_vouch_for_old_rows_while_the_lake_is_away` is marked as expected to fail.
+A member that knows that it was paused doesn't count at all. The test of [one that can't know](bugs/paused-member-vouches.md) is marked as expected to fail.

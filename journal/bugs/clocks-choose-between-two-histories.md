@@ -1,17 +1,22 @@
-# Clocks choose between two histories of which neither serves (open)
+# Clocks chose between two histories of which neither served
 
-**Test.** `loss_member_from_a_time_of_fast_clocks_ousts_two_that_restart`, which is marked as expected to fail.
-
-**Cause.** If two members have both committed since their fork, `History::rank` prefers the one that is serving, and then the later
-time of vouching. After a restart nobody serves, so a history that was vouched for under fast clocks ousts the one that replaced it.
-
-**A design, not yet tried.** Where both were vouched for after the fork and neither serves, neither gives up, and `tidewater status` names
-the members on each side. An operator chooses, by emptying a folder or by stopping the stranger and vouching. Better, the lake's head
-records each group's incarnation at a reseed, and a lake node says which side it has. Waiting is not enough by itself: a member that
-has restarted needs every other member's floor, so neither side can elect a leader, and only a leader asks a witness. Every ordinary
-return of a stranger during a restart would then stop the group. So the question must be open to a member that has no leader.
-
-**Two members can each give up, in theory.** This is from reading, and was not reproduced. Serving ends 10 s after the last contact with a leader,
-so a rank can fall. Say that A serves and B has the later time. A answers B's question, stops serving, and asks in turn. If B answers that before
-the first answer arrives, both give up. It needs a wrong clock and messages that overtake each other, and A's loss is the one above, since
-it would give up to B anyway. Under right clocks the serving side also has the later time, and the order never changes. The design above removes this too.
+- **How it showed:** After a restore to before a time of fast clocks, one folder from that time ousted the other two members if they
+  restarted with it. Their last writes were lost.
+- **Cause:** If two members had both committed since their fork and neither served, the later time of vouching won.
+- **Fix:** No time is compared. If only one side has begun again since the fork and been vouched for, it was started from a copy of the
+  other, and is the later. If both have, the logs are symmetrical and only a third party can know. So `head` lists each group's last four
+  incarnations in the order of their first shipments. Members in dispute ignore each other, and each asks a lake node, since they may have no
+  leader. The side with the last incarnation in a freshly read `head` wins. Otherwise both stay whole, and `status` names them.
+- **The lake alone is not enough** against a history that it has never heard of. That one may have been lost with the store, as here, or may have
+  begun on an operator's word during an outage. So the named side must then also hold a majority, or a member that never stopped.
+  A wrong choice now takes a lake that missed the later history and most members put back, together.
+- **Not taken:** Snapshot ids as a logical clock, since they jump by the wall clock after a restore. The majority alone, as two old disks
+  would erase the one that is right. The lake's marks, which are times, and which an idle group never moves. Always asking an
+  operator, which would stop a group at every return of a stranger during a restart.
+- **Data that it reached:** None is known. No published version had incarnations.
+- **Cost:** Up to 40 bytes for each group in `head`, 10 in each shipment, and one more shipment in each term of the catalog. While the store is out
+  of reach, or if the later history never shipped, such a group waits where right clocks used to settle it.
+- **Tests:** `loss_member_from_a_time_of_fast_clocks_ousts_two_that_restart`,
+  `the_lake_and_no_clock_chooses_between_two_histories_of_which_neither_serves` and
+  `a_lake_that_missed_the_later_history_leaves_the_choice_to_an_operator`. The simulation lives some lost histories an hour ahead, and
+  catches the planted bug `guess-the-later-history`.

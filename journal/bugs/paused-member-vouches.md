@@ -15,3 +15,25 @@
 - **Tests:** `a_paused_leader_serves_no_old_rows_beside_two_members_that_were_put_back`, and
   `a_paused_member_does_not_vouch_for_two_that_restarted`, which catches the planted bug `overlook-a-doubt`. A first test with
   real processes got right answers, as the paused node read the lost writes from its sockets.
+
+## While the lake is away
+
+The paused member still stood in once the catalog had answered, and the catalog hears only of writes that are late for the lake. But a node can
+tell that it stood still. After a gap of 2 s in either clock it now says so until it has kept up with a leader for 2 s, and a word that is
+doubted in that time stands in for nothing. The group then waits for a lake node or an operator, which takes a pause, two restarts and an outage at once.
+The tests are `a_member_that_was_paused_for_seconds_vouches_for_no_old_rows_while_the_lake_is_away` and
+`a_member_that_was_paused_vouches_again_only_once_it_has_kept_up`.
+
+## A member that was cut off (open, and no server can close it under P9)
+
+Take two runs in which the lake is out of reach at the end.
+
+1. A and B lose power at time t, and start again later on their own disks. C runs on and hears nothing.
+2. C is cut off at t. A and B take a write and ship it. They are put back to images from t, and start at the same moment as in the first run.
+
+A and B have the same disks in both, and C has heard the same silence. The catalog has the same marks, since the write was never late. So every node
+in reach acts alike in both. P9 says that the group serves in the first, and so it serves old rows in the second. A pause that a hypervisor hides from both
+clocks, or that is no longer than a busy machine's, is the same as a cut. Only a witness in reach of every acknowledged write could tell them apart. That means all three members or the catalog
+in each commit, so either one failure stops writes or each pays a round trip between regions. Leaving a mark with the catalog every 2 s in
+good times too would narrow the gap to the last few seconds, for a write to the catalog from every edge at that rate. That was not tried.
+The test is `a_paused_member_and_the_catalog_do_not_vouch_for_old_rows_while_the_lake_is_away`, whose pause lasts for one write and its shipment.

@@ -142,6 +142,7 @@ impl Control {
             warnings: Vec::new(),
         };
         findings.check_links(self.net().me(), &peers);
+        findings.check_disputes();
         findings.check_vouching();
         findings.check_leases();
         findings.check_lake();
@@ -434,7 +435,8 @@ impl Findings<'_> {
             let remedy = format!("run `tidewater cluster add {name}`");
             self.problem(format!("{name} is running, but has not joined"), remedy);
         }
-        let awaited: BTreeSet<_> = status.coming_back.iter().flat_map(|(_, nodes)| nodes).collect();
+        let mut awaited: BTreeSet<_> = status.coming_back.iter().flat_map(|it| &it.1).collect();
+        awaited.retain(|node| !status.disputes.iter().any(|it| it.rivals.contains(node)));
         if !awaited.is_empty() {
             let awaited = self.names(awaited).join(" and ");
             let what =
@@ -647,6 +649,7 @@ impl Findings<'_> {
 }
 
 mod clocks;
+mod disputes;
 mod leases;
 mod stopping;
 #[cfg(test)]

@@ -265,7 +265,10 @@ impl Core {
 
     /// Takes the outcome of an [`Output::Ship`]: `None` if the call failed.
     pub fn receipt(&mut self, id: ShipmentId, receipt: Option<Receipt>) {
-        if let Some(mut home) = self.groups.get_mut(&id.group).and_then(|g| g.home(&mut self.env)) {
+        if let Some(group) = self.groups.get_mut(&id.group)
+            && !group.inquiry.hear(&mut self.env, id, receipt.as_ref())
+            && let Some(mut home) = group.home(&mut self.env)
+        {
             home.take_receipt(id.number, receipt);
         }
     }
@@ -467,6 +470,7 @@ impl Core {
             groups: self.groups.keys().copied().collect(),
             leading: led.map(|(id, _)| *id).collect(),
             coming_back: self.groups.keys().filter_map(waiting).collect(),
+            disputes: self.groups.keys().filter_map(|id| self.env.raft.dispute(*id)).collect(),
             buffer_bytes: self.env.room.buffered,
             buffer_cap_bytes: self.env.config.buffer_bytes,
             disk_free_bytes: self.env.room.disk_free,

@@ -8,6 +8,7 @@ use crate::peer::{Body, PeerMessage};
 use crate::repair::Repairs;
 use crate::replica::{GroupKey, Replica};
 use crate::scrub::Scrub;
+use crate::testimony::Inquiry;
 use bytes::Bytes;
 use std::time::Duration;
 use tidewater_model::home::{LocalGroups, LocalView};
@@ -23,6 +24,7 @@ pub struct Group {
     pub copies: Copies,
     pub scrub: Scrub,
     pub audit: Option<Audit>,
+    pub inquiry: Inquiry,
     /// The region given when this node founded the group, if it did since it started.
     pub founded_in: Option<String>,
     leader: Option<Box<Leader>>,
@@ -42,6 +44,7 @@ impl Group {
             copies,
             scrub,
             audit: None,
+            inquiry: Inquiry::default(),
             founded_in: None,
             leader: None,
             orphans,
@@ -223,6 +226,7 @@ impl Group {
 
     pub fn upkeep(&mut self, env: &mut Env) {
         self.orphans.expire(env);
+        self.inquiry.upkeep(env, self.replica.id);
         self.tend_copies(env);
         self.audit_successors(env);
         self.repairs.ask(env, &self.replica);

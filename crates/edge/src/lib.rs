@@ -50,6 +50,7 @@ mod sealed;
 mod shell;
 mod staged;
 mod state;
+mod testimony;
 mod tracked;
 mod upgrade_memory;
 mod versions;

@@ -137,6 +137,7 @@ impl Lineage {
             taken_at: self.taken_at,
             is_inherited: self.is_inherited == Some(true),
             is_retired,
+            incarnation: None,
         }
     }
 }

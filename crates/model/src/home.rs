@@ -340,6 +340,17 @@ pub struct NodeStatus {
     /// It answers, but is of no more use to its groups than a node that is down.
     #[serde(default)]
     pub has_hung_disk: bool,
+    #[serde(default)]
+    pub disputes: Vec<Dispute>,
+}
+
+/// A group of which other members hold another history, while nothing shows which is the later.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Dispute {
+    pub group: GroupId,
+    pub rivals: Vec<NodeId>,
+    /// When this member's was last vouched for, by the clocks of that time.
+    pub vouched_at: Timestamp,
 }
 
 /// The sets of voters in each of which a member's log says that a leader needs a majority.

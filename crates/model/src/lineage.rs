@@ -17,6 +17,11 @@ impl fmt::Display for ClusterId {
     }
 }
 
+/// Names a stretch of a group's log, and tells it from the log's other histories. Zero stands for
+/// all that 0.3.1 and earlier wrote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IncarnationId(pub u64);
+
 /// Names one record of a database. Two histories may use the same position, but not in the same
 /// microsecond.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +68,9 @@ pub struct Sender {
     /// It was founded by 0.2.0 or earlier, and so may go with a lake that names no cluster.
     pub is_inherited: bool,
     pub is_retired: bool,
+    /// The incarnation of its log, once that has been vouched for.
+    #[serde(default)]
+    pub incarnation: Option<IncarnationId>,
 }
 
 impl Sender {

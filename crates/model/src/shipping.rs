@@ -3,7 +3,7 @@
 //! Any shipment may be lost, doubled or overtaken. The ingester takes a record only if it follows
 //! the last one that it has of the database, so none of that matters.
 
-use crate::lineage::{Heard, Rift, Sender, Standing};
+use crate::lineage::{Heard, IncarnationId, Rift, Sender, Standing};
 use crate::record::{Event, PartKey, Record};
 use crate::schema::AppVersion;
 use crate::{AppId, DbId, GroupId, Lsn, NodeId, SnapshotId, Timestamp, Version};
@@ -109,4 +109,7 @@ pub struct Receipt {
     /// For a question: this node has read `head` since it arrived, and so is not out of date.
     #[serde(default)]
     pub has_read_head: bool,
+    /// For a question: the group's last incarnations that have shipped to a sound lake, the oldest first.
+    #[serde(default)]
+    pub incarnations: Vec<IncarnationId>,
 }

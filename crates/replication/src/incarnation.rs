@@ -7,15 +7,19 @@
 //! Two members compare where their incarnations ended, and so find the fork, if there is one. If
 //! only one of them has committed anything after it, the other's entries there can never be, as in
 //! any Raft group. If both have, they are different histories. The group's is the one that is
-//! serving, or else the one that was vouched for last.
+//! serving, or else the only one that has begun again since the fork and been vouched for. If both
+//! have, nothing in the two logs says which came later, since the clocks of either time may have been
+//! wrong. They are then in dispute, and both stay as they are until the lake says.
 //!
 //! A member that has restarted can't tell which of its last entries were committed. An incarnation
-//! that nobody has vouched for may be an old copy's, so it gives way if a majority has such entries.
+//! that nobody has vouched for may be an old copy's, so it never makes a member drop such entries.
 
 use crate::log::Log;
 use crate::{Index, LogId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use tidewater_model::lineage::IncarnationId;
+use tidewater_model::planted::planted;
 use tidewater_model::{Term, Timestamp};
 
 /// A member that has missed more than this many, beyond the log that is kept, is copied afresh.
@@ -24,18 +28,14 @@ const REMEMBERED_FORKS: usize = 16;
 /// apart from its other histories by a leap of at least this.
 pub(crate) const LEAP: u64 = 1 << 16;
 
-/// Zero stands for all that 0.3.1 and earlier wrote.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct IncarnationId(pub(crate) u64);
-
 /// What the log says of its own descent. The default is that of 0.3.1 and earlier.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation {
     pub(crate) id: IncarnationId,
     /// The last entries of its latest ancestors, the oldest first.
     forks: Vec<LogId>,
-    /// When it, or else its nearest ancestor, was vouched for.
-    vouched_at: Timestamp,
+    /// When it, or else its nearest ancestor, was vouched for. It is only shown to operators.
+    pub(crate) vouched_at: Timestamp,
     /// What was committed then. A member that has restarted knows of no later commit.
     settled: LogId,
     /// Until it is vouched for: the last entry of the nearest ancestor that was.
@@ -58,8 +58,7 @@ impl Incarnation {
     }
 
     pub(crate) fn vouch(&mut self, now: Timestamp, committed: LogId) {
-        self.vouched_at = now.max(Timestamp(self.vouched_at.0 + 1));
-        (self.settled, self.served_to) = (committed, None);
+        (self.vouched_at, self.settled, self.served_to) = (now, committed, None);
     }
 }
 
@@ -69,7 +68,8 @@ pub(crate) struct History {
     /// The last entry of each incarnation, the oldest first.
     ends: Vec<LogId>,
     committed: LogId,
-    vouched_at: Timestamp,
+    /// What was committed when it was last vouched for.
+    settled: LogId,
     /// The last entry that may hold a client's write.
     pub served: LogId,
     /// The group has stopped as an old copy or is written off, so what it commits now is worth less
@@ -79,9 +79,21 @@ pub(crate) struct History {
     /// meanwhile, whatever the clocks said then.
     #[serde(default)]
     pub is_serving: bool,
-    /// How much of `served` a majority of the voters has now, if this member has restarted.
+    /// How much of `served` a member that has restarted upholds against one that has served nothing.
     #[serde(default)]
     pub held: LogId,
+    #[serde(default)]
+    pub testimony: Option<Testimony>,
+}
+
+/// What the lake has told a member that is in dispute.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    /// The last incarnations that shipped to it, the oldest first.
+    pub shipped: Vec<IncarnationId>,
+    /// Something else speaks for this log too. That is needed against a history that the lake has
+    /// not heard of, which may have begun during an outage, or after the store was copied.
+    pub is_backed: bool,
 }
 
 /// What a member must do about another's log.
@@ -95,6 +107,8 @@ pub(crate) enum Verdict {
     CutBack(LogId),
     /// This log is of a history that the group has left.
     GiveUp,
+    /// One of the two is, but nothing shows which. Neither counts for the other.
+    Dispute,
 }
 
 impl LogId {
@@ -123,15 +137,16 @@ impl History {
     pub fn of(log: &Log, committed: LogId, is_refuted: bool) -> Self {
         let known = log.members_from(log.start().index).flat_map(|it| &it.incarnation.forks);
         let ends: BTreeSet<_> = known.copied().chain([log.last()]).collect();
-        let Incarnation { vouched_at, settled, served_to, .. } = log.members().incarnation;
+        let Incarnation { settled, served_to, .. } = log.members().incarnation;
         Self {
             ends: ends.into_iter().collect(),
             committed: committed.max(settled),
-            vouched_at,
+            settled,
             served: served_to.unwrap_or(log.last()),
             is_refuted,
             is_serving: false,
             held: LogId::default(),
+            testimony: None,
         }
     }
 
@@ -141,6 +156,10 @@ impl History {
 
     fn end_of(&self, incarnation: IncarnationId) -> Option<LogId> {
         self.ends.iter().rev().find(|end| end.incarnation == incarnation).copied()
+    }
+
+    pub fn has(&self, incarnation: IncarnationId) -> bool {
+        self.end_of(incarnation).is_some()
     }
 
     /// Whether an entry that is committed somewhere comes before this log's end, or in its incarnation.
@@ -168,15 +187,35 @@ impl History {
             || other.served.is_within(fork) && !self.held.is_within(fork)
     }
 
-    /// Whether only this log may have clients' writes after the fork.
-    pub fn alone_has_served(&self, fork: LogId, other: &Self) -> bool {
-        !self.served.is_within(fork) && other.served.is_within(fork)
+    /// The fork, if only this log may have clients' writes after it.
+    pub fn alone_has_served_since(&self, other: &Self) -> Option<LogId> {
+        self.fork_from(other)
+            .filter(|it| !self.served.is_within(*it) && other.served.is_within(*it))
     }
 
-    /// Under right clocks, its order never changes while two members keep their logs, so they can't
-    /// give up in favour of each other.
-    fn rank(&self) -> impl Ord {
-        (self.is_serving, self.vouched_at, self.served, self.last())
+    /// Whether an incarnation that began after the fork has been vouched for.
+    fn has_begun_again(&self, fork: LogId, other: &Self) -> bool {
+        !self.settled.is_within(fork) && !other.has(self.settled.incarnation)
+    }
+
+    fn is_named_by_the_lake(&self, other: &Self) -> bool {
+        self.testimony.as_ref().is_some_and(|Testimony { shipped, is_backed }| {
+            shipped.last().is_some_and(|last| self.has(*last) && !other.has(*last))
+                && (*is_backed || shipped.contains(&other.settled.incarnation))
+        })
+    }
+
+    /// Whether this history has replaced the other, if anything shows which of them has.
+    fn is_later(&self, fork: LogId, other: &Self) -> Option<bool> {
+        let alone = |own: bool, others: bool| (own != others).then_some(own);
+        let begun = (self.has_begun_again(fork, other), other.has_begun_again(fork, self));
+        alone(self.is_serving, other.is_serving).or_else(|| match begun {
+            (true, false) | (false, true) => Some(begun.0),
+            (true, true) if !planted("guess-the-later-history") => {
+                alone(self.is_named_by_the_lake(other), other.is_named_by_the_lake(self))
+            }
+            _ => Some((self.served, self.last()) > (other.served, other.last())),
+        })
     }
 
     pub fn judge(&self, other: &Self) -> Verdict {
@@ -185,8 +224,11 @@ impl History {
             (false, false) => Verdict::Related,
             (true, false) => Verdict::Prevail,
             (false, true) => Verdict::CutBack(fork),
-            (true, true) if self.rank() > other.rank() => Verdict::Prevail,
-            (true, true) => Verdict::GiveUp,
+            (true, true) => match self.is_later(fork, other) {
+                Some(true) => Verdict::Prevail,
+                Some(false) => Verdict::GiveUp,
+                None => Verdict::Dispute,
+            },
         }
     }
 }

@@ -21,6 +21,8 @@ pub const QUORUM_SILENCE: Duration = ms(600);
 /// The most that one gap between ticks counts for. After a pause, a node has not yet read what its
 /// peers sent meanwhile, and must not take that for silence.
 pub const LONGEST_GAP: Duration = ms(200);
+/// A gap this long is more than a busy machine's. The node is current again once it has kept up for as long.
+pub const PAUSE: Duration = ms(2000);
 
 /// While a round is unanswered, later reads gather for this long before the next one starts.
 pub const ROUND_SPACING: Duration = ms(1);

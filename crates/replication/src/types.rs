@@ -44,7 +44,7 @@ impl Base {
 pub struct Now {
     /// Time since any fixed moment. It never goes back.
     pub steady: Duration,
-    /// Only compared with the peers' clocks.
+    /// Only compared with the peers' clocks, and with its last reading.
     pub wall: Timestamp,
 }
 

@@ -6,7 +6,9 @@ use crate::choices::ms;
 use crate::clients::{Client, succeeded};
 use crate::coverage::reached;
 use crate::operator::insist;
-use crate::put_back::{return_from_a_lost_history, return_to_the_newest};
+use crate::put_back::{
+    return_from_a_lost_history, return_to_copies_that_wait, return_to_the_newest,
+};
 use crate::sim::Sim;
 use crate::store::Store;
 use crate::waits::{lake_catches_up, until, within};
@@ -76,6 +78,7 @@ enum Parting {
     LostHistoryReturnsAfterAReseed,
     NewestReturnsAfterAPutBack,
     NewestReturnsAfterAFounding,
+    NewestReturnsToCopiesThatWait,
 }
 
 async fn part_a_log(sim: &Sim, db: DbId) {
@@ -88,6 +91,7 @@ async fn part_a_log(sim: &Sim, db: DbId) {
         LostHistoryReturnsAfterAReseed,
         NewestReturnsAfterAPutBack,
         NewestReturnsAfterAFounding,
+        NewestReturnsToCopiesThatWait,
     ]);
     reached(format!("ending: {parting:?}"));
     sim.world().store.ledger.allow_rivals();
@@ -98,6 +102,7 @@ async fn part_a_log(sim: &Sim, db: DbId) {
             LostHistoryReturnsAfterAReseed => return_from_a_lost_history(sim, db, true).await,
             NewestReturnsAfterAPutBack => return_to_the_newest(sim, db, false).await,
             NewestReturnsAfterAFounding => return_to_the_newest(sim, db, true).await,
+            NewestReturnsToCopiesThatWait => return_to_copies_that_wait(sim, db).await,
         }
     })
     .await;

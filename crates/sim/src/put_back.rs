@@ -32,6 +32,8 @@ struct Story<'a> {
     /// The rows that were acknowledged in the history that lasts, and those sent to the other.
     kept: BTreeSet<i64>,
     lost: BTreeSet<i64>,
+    /// Until the lake has heard of the history that lasts, only an operator can tell it from the other.
+    is_known_to_the_lake: bool,
 }
 
 impl World {
@@ -53,6 +55,10 @@ impl World {
         }
     }
 
+    fn set_edges_clocks(&mut self, error_ms: i64) {
+        self.live_edges().into_iter().for_each(|node| self.machine(node).clock_error_ms = error_ms);
+    }
+
     /// The end of one of the storm's faults must not start them meanwhile.
     fn switch_lakes(&mut self, on: bool) {
         for lake in self.plan.lakes.clone() {
@@ -69,14 +75,23 @@ pub async fn return_from_a_lost_history(sim: &Sim, db: DbId, reseeds: bool) {
     sim.world().switch_lakes(false);
     sim.sleep(ms(1000)).await;
     let images = sim.world().images();
+    // A mark from the future lies in no gap, so it would stop no group.
+    if !reseeds && sim.chance(0.5) {
+        reached("ending: a lost history under fast clocks");
+        story.restart_with_clocks(sim.with(|world| world.images()), 3_600_000).await;
+    }
     let mark = story.live_a_lost_history().await;
-    story.restart_on(images).await;
+    story.restart_with_clocks(images, 0).await;
     if reseeds {
         story.reseed(mark).await;
     }
     sim.world().switch_lakes(true);
     story.write().await;
-    for _ in 0..3 {
+    for turn in 0..3 {
+        if turn > 0 || sim.chance(0.5) {
+            crate::waits::lake_catches_up(sim).await;
+            story.is_known_to_the_lake = true;
+        }
         story.put_back_any_image().await;
     }
 }
@@ -111,9 +126,34 @@ pub async fn return_to_the_newest(sim: &Sim, db: DbId, is_emptied: bool) {
     story.check().await;
 }
 
+/// Every edge starts on an old image while the lake is away, so the groups only wait. The newest
+/// disks then come back one at a time, and one member's lacks the last write.
+pub async fn return_to_copies_that_wait(sim: &Sim, db: DbId) {
+    let mut story = Story::new(sim, db);
+    let absent = sim.pick(&story.members().await);
+    sim.world().switch_lakes(false);
+    sim.sleep(ms(1000)).await;
+    let old = sim.world().images();
+    sim.world().kill(absent);
+    story.write().await;
+    let mut newest = sim.world().images();
+    newest.shuffle(&mut sim.world().rng);
+    story.restart_on(old).await;
+    for image in newest {
+        sim.sleep(ms(sim.pick(&[10, 3000, 8000]))).await;
+        sim.world().kill(image.0);
+        sim.sleep(ms(sim.pick(&[10, 8000]))).await;
+        story.restart_on(vec![image]).await;
+    }
+    sim.sleep(ms(3000)).await;
+    sim.world().switch_lakes(true);
+    story.check().await;
+}
+
 impl<'a> Story<'a> {
     fn new(sim: &'a Sim, db: DbId) -> Self {
-        Self { sim, db, group: home_of(sim, db), kept: BTreeSet::new(), lost: BTreeSet::new() }
+        let (kept, lost) = Default::default();
+        Self { sim, db, group: home_of(sim, db), kept, lost, is_known_to_the_lake: false }
     }
 
     async fn members(&self) -> Vec<NodeId> {
@@ -130,6 +170,11 @@ impl<'a> Story<'a> {
         // Nothing that the last disks said may still be on its way.
         self.sim.sleep(ms(500)).await;
         nodes.into_iter().for_each(|node| self.sim.world().start(node));
+    }
+
+    async fn restart_with_clocks(&self, images: Images, error_ms: i64) {
+        self.sim.world().set_edges_clocks(error_ms);
+        self.restart_on(images).await;
     }
 
     /// Restarts, changes of members and writes, with images along the way. Returns a write's time.
@@ -221,7 +266,21 @@ impl<'a> Story<'a> {
                 world.start(node);
             });
         }
+        if !self.is_known_to_the_lake {
+            self.empty_if_disputed(node).await;
+        }
         self.check().await;
+    }
+
+    async fn empty_if_disputed(&self, node: NodeId) {
+        self.sim.sleep(ms(10_000)).await;
+        for edge in self.sim.with(|world| world.live_edges()) {
+            let status = self.sim.node_call(edge, NodeCall::Status).await;
+            if status.is_some_and(|it| it.disputes.iter().any(|it| it.rivals.contains(&node))) {
+                reached("ending: an operator settled a dispute");
+                return self.restart_on(vec![(node, SimDisk::default())]).await;
+            }
+        }
     }
 
     async fn check(&mut self) {

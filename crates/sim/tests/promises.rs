@@ -22,6 +22,7 @@ fn the_promises_hold_under_faults() {
         "counter: dealt_shipments",
         "counter: large_upgrades put off",
         "counter: raft_steps behind_the_floor",
+        "counter: raft_steps dispute",
         "counter: raft_steps hung_disk",
         "counter: raft_steps parted",
         "counter: raft_steps truncate",
@@ -32,11 +33,13 @@ fn the_promises_hold_under_faults() {
         "ending: LostHistoryReturnsAfterAReseed",
         "ending: NewestReturnsAfterAFounding",
         "ending: NewestReturnsAfterAPutBack",
+        "ending: NewestReturnsToCopiesThatWait",
         "ending: RivalRecord",
         "ending: StoreEmptied",
         "ending: StorePutBack",
         "ending: WrittenOff",
         "ending: WrittenOffWhileCutOff",
+        "ending: a lost history under fast clocks",
         "fault: copy interrupted",
         "fault: evacuated region destroyed",
         "fault: unsynced writes dropped or torn",
@@ -160,6 +163,7 @@ mod planted {
     #[test]
     fn a_member_of_another_history_counts_for_nothing() {
         is_caught("reuse-the-incarnation", &["one history"]);
+        is_caught("guess-the-later-history", &["one history"]);
     }
 
     #[test]

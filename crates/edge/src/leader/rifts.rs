@@ -73,7 +73,7 @@ impl Rifts {
         env.raft.resign(replica.id);
     }
 
-    /// Makes this incarnation of the log outrank the group's others. One that was founded from
+    /// Makes this incarnation of the log outrank those that it replaces. One that was founded from
     /// nothing may stand in for a group whose disks are only away, so it waits for the lake.
     pub fn record_vouching(&mut self, env: &mut Env, replica: &Replica, log: &Log) {
         let (group, state) = (replica.id, &replica.state);

@@ -3,7 +3,7 @@
 //! All lake nodes are asked, and one that knows of later writes outweighs the rest. Silence proves
 //! nothing, so the group waits for as long as it takes. The lake's word is sure if a node has just read
 //! `head`, or if all have answered. A node that answers from memory may be out of date, and a member
-//! that never stopped may have been paused, so their word counts only once the catalog has answered.
+//! that never stopped may have been cut off, so their word counts only once the catalog has answered.
 
 use crate::env::{Env, Output, ShipmentId};
 use crate::replica::Replica;
@@ -61,7 +61,8 @@ impl Vouching {
             |it: &mut Round| it.unanswered.is_empty() || env.since(it.asked) >= ANSWER_TIME;
         let has_stayed = env.raft.word(replica.id) == Word::Doubted;
         if let Some(round) = self.round.take_if(is_over) {
-            let stands_in = has_stayed && env.since(self.began) >= ANSWER_TIME;
+            let stands_in =
+                env.raft.has_been_watched(replica.id) && env.since(self.began) >= ANSWER_TIME;
             let is_judged = round.judged_by >= Some(round.heard);
             self.witnessed = (is_judged && round.unconvinced == 0).then_some(env.now.steady);
             self.is_half_witnessed = is_judged || stands_in;

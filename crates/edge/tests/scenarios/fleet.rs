@@ -62,6 +62,7 @@ pub struct Lake {
     pub cannot_vouch: bool,
     /// If set, the latest mark of each group. One that has lost its own is turned away.
     pub marks: Option<BTreeMap<GroupId, Timestamp>>,
+    pub incarnations: BTreeMap<GroupId, Vec<lineage::IncarnationId>>,
     pub takes_no_records: bool,
     /// How often its two shards have been doubled.
     pub splits: u32,
@@ -126,6 +127,11 @@ impl Lake {
                 return Some(Receipt { rift: Some(lineage::Rift::LakeAhead(*mark)), ..receipt });
             }
             *mark = sender.mark.max(*mark);
+        }
+        if let Some(sender) = &shipment.sender {
+            let known = self.incarnations.entry(sender.group).or_default();
+            known.extend(sender.incarnation.filter(|id| !known.contains(id)));
+            receipt.incarnations.clone_from(known);
         }
         self.versions.extend(shipment.versions.iter().map(|(it, _)| it.version));
         receipt.settled_versions.clone_from(&self.settled_versions);

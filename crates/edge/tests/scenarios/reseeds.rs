@@ -229,6 +229,123 @@ fn a_wrong_vouch_erases_no_write_of_a_written_off_group() {
     assert_eq!(position, expected);
 }
 
+fn vouch_and_write(fleet: &mut Fleet) {
+    let leader = fleet.leader(A);
+    fleet.core(leader).node_call(NodeCall::Vouch(None));
+    write(fleet, 1);
+    fleet.wait(1.0);
+}
+
+/// Gives the group two histories from one backup, the first under fast clocks, and returns that
+/// one's images. Each flag says whether the lake hears of one.
+fn two_histories(fleet: &mut Fleet, are_heard_of: [bool; 2]) -> Vec<(NodeId, SimDisk)> {
+    let backup = images(fleet, 3);
+    let [lost, _] = [(3600, are_heard_of[0]), (0, are_heard_of[1])].map(|(ahead, is_heard_of)| {
+        fleet.lake.is_out_of_reach = !is_heard_of;
+        for (node, image) in &backup {
+            fleet.ahead.insert(*node, std::time::Duration::from_secs(ahead));
+            put_in(fleet, *node, image.copy());
+        }
+        vouch_and_write(fleet);
+        images(fleet, 3)
+    });
+    write(fleet, 1);
+    lost
+}
+
+fn restart_with(fleet: &mut Fleet, images: &[(NodeId, SimDisk)]) {
+    fleet.restart_group(A);
+    images.iter().for_each(|(node, image)| put_in(fleet, *node, image.copy()));
+    fleet.lake.is_out_of_reach = false;
+}
+
+/// Checks that every member says that it has a rival, and that none has given up its log.
+fn check_disputed(fleet: &mut Fleet) {
+    fleet.wait(20.0);
+    for node in route(A).members {
+        let status = fleet.core(node).node_call(NodeCall::Status);
+        assert!(status.leading.is_empty() && status.disputes.len() == 1, "{status:?}");
+        assert!(parted(fleet, node).is_empty());
+    }
+}
+
+#[test]
+fn the_lake_and_no_clock_chooses_between_two_histories_of_which_neither_serves() {
+    for (is_lost_heard_of, put_back) in [(false, 1), (true, 1), (true, 2)] {
+        let mut fleet = fleet();
+        let lost = two_histories(&mut fleet, [is_lost_heard_of, true]);
+        let expected = fleet.contents(A, DB);
+        restart_with(&mut fleet, &lost[..put_back]);
+        fleet.lake.down = true;
+        check_disputed(&mut fleet);
+        fleet.lake.down = false;
+        fleet.wait(10.0);
+        assert!(fleet.contents(A, DB) == expected, "the group has other rows");
+        fleet.check_members(A, DB);
+    }
+}
+
+#[test]
+fn a_lake_that_missed_the_later_history_leaves_the_choice_to_an_operator() {
+    for is_lost_heard_of in [false, true] {
+        let mut fleet = fleet();
+        let lost = two_histories(&mut fleet, [is_lost_heard_of, false]);
+        let expected = fleet.contents(A, DB);
+        restart_with(&mut fleet, &lost[..1]);
+        check_disputed(&mut fleet);
+        put_in(&mut fleet, lost[0].0, SimDisk::default());
+        fleet.wait(10.0);
+        assert!(fleet.contents(A, DB) == expected, "the group has other rows");
+        fleet.check_members(A, DB);
+    }
+}
+
+/// Puts the group back while the lake is away. Returns the newest images, of which that of
+/// `absent` lacks the last write.
+fn wait_on_old_copies(fleet: &mut Fleet, absent: NodeId) -> Vec<(NodeId, SimDisk)> {
+    fleet.crash(absent);
+    let old = images(fleet, 3);
+    write(fleet, 1);
+    fleet.wait(1.0);
+    let newest = images(fleet, 3);
+    fleet.lake.is_out_of_reach = true;
+    old.into_iter().for_each(|(node, image)| put_in(fleet, node, image));
+    fleet.wait(3.0);
+    newest
+}
+
+#[test]
+fn a_write_that_two_of_the_newest_folders_have_outlasts_their_slow_return() {
+    for (absent, seconds_down) in route(A).members.into_iter().flat_map(|it| [(it, 0.0), (it, 8.0)])
+    {
+        let mut fleet = fleet();
+        for (node, image) in wait_on_old_copies(&mut fleet, absent) {
+            fleet.crash(node);
+            fleet.wait(seconds_down);
+            put_in(&mut fleet, node, image);
+            fleet.wait(8.0);
+        }
+        fleet.lake.is_out_of_reach = false;
+        assert_eq!(fleet.contents(A, DB).len(), 1, "{absent} lacked it, {seconds_down} s down");
+        fleet.check_members(A, DB);
+    }
+}
+
+#[test]
+fn old_copies_that_restart_beside_one_of_the_newest_folders_ask_the_lake_without_it() {
+    let mut fleet = fleet();
+    fleet.lake.marks = Some(Default::default());
+    let (node, image) = wait_on_old_copies(&mut fleet, route(A).members[2]).remove(0);
+    put_in(&mut fleet, node, image);
+    fleet.restart_group(A);
+    fleet.wait(20.0);
+    assert_ne!(fleet.leader(A), node);
+    assert!(route(A).members.iter().all(|node| parted(&fleet, *node).is_empty()));
+    fleet.lake.is_out_of_reach = false;
+    fleet.wait(10.0);
+    assert_eq!(fleet.contents(A, DB).len(), 1);
+}
+
 /// Checks that the group serves nothing until the catalog has said that it has no later mark.
 fn check_waits_for_the_catalog(fleet: &mut Fleet) {
     fleet.wait(30.0);
@@ -263,26 +380,62 @@ fn a_member_that_kept_running_vouches_only_with_the_catalog() {
     check_waits_for_the_catalog(&mut fleet);
 }
 
-/// The write reached the lake in time, so the catalog was never told of it.
+/// The write reaches the lake in time, so the catalog is never told of it.
+fn lose_a_delete_on_two_members(fleet: &mut Fleet) {
+    let old = images(fleet, 2);
+    fleet.sql(A, DB, "DELETE FROM t");
+    fleet.check_lake(A, DB);
+    fleet.lake.is_out_of_reach = true;
+    old.into_iter().for_each(|(node, image)| put_in(fleet, node, image));
+}
+
+fn is_served_on_the_catalogs_word(fleet: &mut Fleet) -> bool {
+    fleet.wait(10.0);
+    let leader = fleet.leader(A);
+    fleet.core(leader).node_call(NodeCall::Marks(vec![(A, Timestamp(0))]));
+    fleet.run(A, DB, request("SELECT * FROM t")).is_ok()
+}
+
 #[test]
 fn a_paused_member_and_the_catalog_do_not_vouch_for_old_rows_while_the_lake_is_away() {
     let mut fleet = Fleet::new();
     fleet.fill(A, DB, 1);
     fleet.wait(3.0);
-    fleet.while_paused(route(A).members[2], |fleet| {
-        let old = images(fleet, 2);
-        fleet.sql(A, DB, "DELETE FROM t");
-        fleet.check_lake(A, DB);
-        fleet.lake.is_out_of_reach = true;
-        old.into_iter().for_each(|(node, image)| put_in(fleet, node, image));
-    });
-    fleet.wait(10.0);
-    let leader = fleet.leader(A);
-    fleet.core(leader).node_call(NodeCall::Marks(vec![(A, Timestamp(0))]));
-    let read = fleet.run(A, DB, request("SELECT * FROM t"));
+    fleet.while_paused(route(A).members[2], lose_a_delete_on_two_members);
+    let is_served = is_served_on_the_catalogs_word(&mut fleet);
     crate::open_bug::fails_with("a deleted row was served", || {
-        assert!(read.is_err(), "a deleted row was served");
+        assert!(!is_served, "a deleted row was served");
     });
+}
+
+#[test]
+fn a_member_that_was_paused_for_seconds_vouches_for_no_old_rows_while_the_lake_is_away() {
+    for leader in route(A).members {
+        let mut fleet = Fleet::new();
+        fleet.fill(A, DB, 1);
+        fleet.lead_from(A, leader);
+        fleet.while_paused(route(A).members[2], |fleet| {
+            fleet.wait(3.0);
+            lose_a_delete_on_two_members(fleet);
+        });
+        assert!(!is_served_on_the_catalogs_word(&mut fleet), "a deleted row was served");
+    }
+}
+
+#[test]
+fn a_member_that_was_paused_vouches_again_only_once_it_has_kept_up() {
+    for (paused, has_kept_up) in
+        route(A).members.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut fleet = Fleet::new();
+        fleet.lake.is_out_of_reach = true;
+        fleet.while_paused(paused, |fleet| fleet.wait(5.0));
+        fleet.wait(if has_kept_up { 3.0 } else { 0.0 });
+        let others = route(A).members.into_iter().filter(|node| *node != paused);
+        others.clone().for_each(|node| fleet.crash(node));
+        others.for_each(|node| fleet.start(node));
+        assert_eq!(is_served_on_the_catalogs_word(&mut fleet), has_kept_up, "{paused} was paused");
+    }
 }
 
 #[test]

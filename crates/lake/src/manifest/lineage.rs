@@ -5,9 +5,12 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use tidewater_model::lineage::{ClusterId, Heard, Rift, Sender, Standing};
+use tidewater_model::lineage::{ClusterId, Heard, IncarnationId, Rift, Sender, Standing};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, GroupId, Result, SnapshotId, Timestamp};
+
+/// Each takes 9 bytes in every `head`.
+const REMEMBERED_INCARNATIONS: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -28,6 +31,10 @@ pub struct Lineage {
     /// Unfinished copies that 0.2.0 logged as databases. Each has no live rows from that snapshot on.
     #[serde(default)]
     pub given_up: BTreeMap<DbId, SnapshotId>,
+    /// Each group's last incarnations, in the order of their first shipments. Members that hold
+    /// different histories go by it.
+    #[serde(default)]
+    pub incarnations: BTreeMap<GroupId, Vec<IncarnationId>>,
 }
 
 impl Lineage {
@@ -52,6 +59,22 @@ impl Lineage {
 
     pub fn standing(&self, group: GroupId) -> Standing {
         self.standings.get(&group).copied().unwrap_or_default()
+    }
+
+    pub fn incarnations_of(&self, group: GroupId) -> &[IncarnationId] {
+        self.incarnations.get(&group).map_or(&[], Vec::as_slice)
+    }
+
+    pub(crate) fn lacks_incarnation_of(&self, sender: &Sender) -> bool {
+        sender.incarnation.is_some_and(|id| !self.incarnations_of(sender.group).contains(&id))
+    }
+
+    pub(crate) fn add_incarnation_of(&mut self, sender: &Sender) {
+        if self.lacks_incarnation_of(sender) {
+            let known = self.incarnations.entry(sender.group).or_default();
+            known.extend(sender.incarnation);
+            known.drain(..known.len().saturating_sub(REMEMBERED_INCARNATIONS));
+        }
     }
 
     /// Why nothing of this sender's may be taken. It stays true of that sender in every later `head`.

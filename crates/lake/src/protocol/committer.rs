@@ -134,7 +134,10 @@ impl<Caller> Committer<Caller> {
         let (callers, offers): (Vec<_>, Vec<_>) = self.waiting.drain(..taken).unzip();
         let has_senders = offers.iter().any(|offer| !offer.senders.is_empty());
         let naming = base.head.lineage.is_none() && (tag.is_none() || has_senders || jumping);
-        if !claiming && !naming && !moved && offers.iter().all(Offer::is_empty) {
+        let is_new = |sender| base.head.lineage.iter().any(|it| it.lacks_incarnation_of(sender));
+        let has_begun_again = offers.iter().flat_map(|offer| &offer.senders).any(is_new);
+        if !claiming && !naming && !moved && !has_begun_again && offers.iter().all(Offer::is_empty)
+        {
             let bulletin = Some(Bulletin::of(base).into());
             return out.extend(callers.into_iter().map(|to| Output::Answer(to, bulletin.clone())));
         }

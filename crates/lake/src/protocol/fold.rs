@@ -187,6 +187,7 @@ impl Draft {
         if let Some(lineage) = &mut self.head.lineage {
             let standing = Arc::make_mut(lineage).standings.entry(sender.group).or_default();
             (standing.mark, standing.taken_at) = (standing.mark.max(sender.mark), self.stamp.time);
+            Arc::make_mut(lineage).add_incarnation_of(sender);
         }
     }
 

@@ -67,7 +67,8 @@ impl<Caller> Ingester<Caller> {
             let sender = sent.sender.as_ref();
             let has_work = !sent.versions.is_empty()
                 || !sent.groups.is_empty()
-                || sender.is_some_and(|sender| !bulletin.knows(sender))
+                || sender
+                    .is_some_and(|it| !bulletin.knows(it) || bulletin.lacks_incarnation_of(it))
                 || sent.records.iter().any(|record| is_mine(record.db));
             if !has_work || bulletin.rift(sender).is_some() {
                 let receipt = bulletin.receipt(sender, Receipt::default());

@@ -295,6 +295,10 @@ impl Bulletin {
         self.lineage.as_ref()?.rift(sender?)
     }
 
+    pub(super) fn lacks_incarnation_of(&self, sender: &Sender) -> bool {
+        self.lineage.as_ref().is_some_and(|it| it.lacks_incarnation_of(sender))
+    }
+
     /// Whether the sender has heard of nothing that would need a look at a later `head`.
     pub(super) fn knows(&self, sender: &Sender) -> bool {
         sender.heard.snapshot <= self.snapshot

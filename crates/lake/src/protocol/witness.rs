@@ -100,7 +100,16 @@ impl<Caller> Witness<Caller> {
             let can_judge = is_sound && !lineage.is_some_and(|lineage| lineage.is_behind(&sender));
             let judged_by = self.newest.as_ref().filter(|_| can_judge).map(|(id, _)| *id);
             let rift = committed.or(shown);
-            let receipt = Receipt { heard, judged_by, rift, has_read_head, ..Receipt::default() };
+            let shipped = lineage.filter(|_| can_judge).map(|it| it.incarnations_of(sender.group));
+            let incarnations = shipped.unwrap_or_default().to_vec();
+            let receipt = Receipt {
+                heard,
+                judged_by,
+                rift,
+                has_read_head,
+                incarnations,
+                ..Receipt::default()
+            };
             out.push(Output::Receipt(caller, Ok(receipt)));
         }
     }

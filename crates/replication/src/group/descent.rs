@@ -5,11 +5,11 @@
 
 use super::{RaftGroup, Role, Word};
 use crate::context::Context;
-use crate::incarnation::{History, IncarnationId, LEAP, Verdict};
+use crate::incarnation::{History, LEAP, Verdict};
 use crate::log::Payload;
-use crate::message::{Message, Sender};
+use crate::message::{Floor, Message, Sender};
 use crate::steps::count;
-use crate::{LogId, Members};
+use crate::{IncarnationId, Index, LogId, Members};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -20,20 +20,20 @@ use tidewater_model::{NodeId, Term, Timestamp};
 /// Outlasts an election. A member that has been alone for longer can't say that its group serves.
 const IN_TOUCH_FOR: Duration = Duration::from_secs(10);
 /// A member that has no leader speaks several times within this.
-const FRESH_FOR: Duration = Duration::from_secs(2);
-/// How long a group may go without a leader for the sake of entries that only a minority has.
-const HOLD_OUT_FOR: Duration = Duration::from_secs(5);
+pub(super) const FRESH_FOR: Duration = Duration::from_secs(2);
+/// An incarnation that has served nothing gives way to a member that it has needed for this long.
+const INSIST_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Descent {
     /// The incarnation that each peer last spoke from.
-    peers: BTreeMap<NodeId, IncarnationId>,
+    pub peers: BTreeMap<NodeId, IncarnationId>,
     is_old_copy: bool,
     led_at: Duration,
     is_in_touch: bool,
     /// Each member's last entry that may hold a client's write, and when it said so.
     served: BTreeMap<NodeId, (LogId, Duration)>,
-    /// While this member holds out: since when the others have kept asking for its vote or floor.
+    /// While this member holds out: since when the others have kept asking for its vote.
     needed: Option<RangeInclusive<Duration>>,
 }
 
@@ -59,8 +59,11 @@ impl RaftGroup {
             && self.word() == Word::Vouched
             && self.log.members().incarnation.is_vouched();
         if self.word() == Word::None && !is_refuted {
-            history.held = self.held_by_most(history.served);
+            let needed = self.descent.needed.as_ref();
+            let insists = needed.is_some_and(|it| *it.end() >= *it.start() + INSIST_AFTER);
+            history.held = if insists { history.served } else { self.held_by_most(history.served) };
         }
+        history.testimony.clone_from(&self.rivals.testimony);
         history
     }
 
@@ -74,19 +77,28 @@ impl RaftGroup {
         ends.into_iter().nth_back(voters.len() / 2).unwrap_or_default()
     }
 
-    /// Whether to keep entries that an incarnation lacks until a witness has judged it. That takes
-    /// a leader, so a member stops holding out if the group can have none without it.
-    fn holds_out(&mut self, fork: LogId, other: &History, message: &Message, cx: &Context) -> bool {
-        if self.word() != Word::None || !self.history().alone_has_served(fork, other) {
-            return false;
+    /// The fork after which to keep entries that an incarnation lacks, until a witness has judged it.
+    fn holds_out_from(&self, sender: &Sender) -> Option<LogId> {
+        let other = sender.history.as_ref().filter(|_| self.word() == Word::None)?;
+        self.history().alone_has_served_since(other)
+    }
+
+    /// Only a leader asks a witness. So the others get the floor that this member would have without
+    /// those entries, and must give way to it if they can't elect one without its vote.
+    fn hold_out(&mut self, from: NodeId, fork: LogId, message: &Message, cx: &mut Context) {
+        match *message {
+            Message::AskFloor { nonce } => {
+                let last =
+                    self.log.id_at(self.last_shared(fork)).expect("it is not before the commit");
+                let floor = Floor { last, ..self.own_floor(nonce, cx) };
+                cx.peers.send(from, self.id, Sender::without_a_log(), Message::Floor(floor));
+            }
+            Message::Campaign(_) => {
+                let since = self.descent.needed.take().map_or(cx.now, |it| *it.start());
+                self.descent.needed = Some(since..=cx.now);
+            }
+            _ => {}
         }
-        if !matches!(message, Message::Campaign(_) | Message::AskFloor { .. }) {
-            return true;
-        }
-        let ongoing = self.descent.needed.take().filter(|it| cx.now < *it.end() + FRESH_FOR);
-        let since = ongoing.map_or(cx.now, |it| *it.start());
-        self.descent.needed = Some(since..=cx.now);
-        cx.now < since + HOLD_OUT_FOR
     }
 
     pub(super) fn review_touch(&mut self, cx: &Context) {
@@ -95,6 +107,8 @@ impl RaftGroup {
         }
         self.descent.is_in_touch = cx.now < self.called_at.max(self.descent.led_at) + IN_TOUCH_FOR;
         self.descent.served.retain(|_, (_, said_at)| cx.now < *said_at + FRESH_FOR);
+        self.descent.needed.take_if(|it| cx.now >= *it.end() + FRESH_FOR);
+        self.rivals.forget_the_silent(cx);
     }
 
     pub fn set_old_copy(&mut self, is_old_copy: bool) {
@@ -144,18 +158,25 @@ impl RaftGroup {
         };
         let run = if let Message::Parted { run } = message { *run } else { None };
         match verdict {
+            Verdict::Related | Verdict::CutBack(_)
+                if !matches!(message, Message::WrittenOff)
+                    && let Some(fork) = self.holds_out_from(sender) =>
+            {
+                self.hold_out(from, fork, message, cx)
+            }
             Verdict::Related => return Admission::Deliver,
             Verdict::Prevail => self.send(from, Message::Parted { run }, cx),
-            Verdict::CutBack(fork)
-                if sender
-                    .history
-                    .as_ref()
-                    .is_some_and(|it| self.holds_out(fork, it, message, cx)) => {}
             Verdict::CutBack(fork) => {
                 self.cut_back(fork, cx);
                 return Admission::Deliver;
             }
-            Verdict::GiveUp if self.write_off.shuts_out(from, cx) => {}
+            Verdict::GiveUp | Verdict::Dispute if self.write_off.shuts_out(from, cx) => {}
+            Verdict::Dispute => {
+                self.rivals.hear(from, cx);
+                if !matches!(message, Message::Parted { .. }) {
+                    self.send(from, Message::Parted { run: None }, cx);
+                }
+            }
             Verdict::GiveUp if run == Some(cx.peers.run()) => return Admission::GiveUp,
             Verdict::GiveUp => self.send(from, Message::Parted { run: Some(cx.peers.run()) }, cx),
         }
@@ -165,7 +186,11 @@ impl RaftGroup {
     fn cut_back(&mut self, fork: LogId, cx: &mut Context) {
         count("truncate");
         self.stand_down(self.term, cx);
-        self.truncate(self.log.last_up_to(fork.term, fork.index).max(self.commit));
+        self.truncate(self.last_shared(fork));
+    }
+
+    fn last_shared(&self, fork: LogId) -> Index {
+        self.log.last_up_to(fork.term, fork.index).max(self.commit)
     }
 
     /// The first entry of a term. Restating the members lets a node that starts from nothing learn

@@ -1,6 +1,7 @@
 //! One node's part in one Raft group. The protocol is split by topic over this module's files.
 
 mod descent;
+mod dispute;
 mod election;
 mod floor;
 mod follower;
@@ -22,6 +23,7 @@ use crate::message::Message;
 use crate::steps::count;
 use crate::{Base, Event, Index, LogId, Members, NotLeader, Status, timing};
 use descent::Descent;
+use dispute::Rivals;
 use election::Candidate;
 use floor::ComingBack;
 use follower::Follower;
@@ -64,6 +66,7 @@ pub(crate) struct RaftGroup {
     vouching: Vouching,
     write_off: WriteOff,
     descent: Descent,
+    rivals: Rivals,
     election_at: Duration,
     /// When a leader or a candidate last treated this node as a member, and where its log ended.
     called_at: Duration,
@@ -106,6 +109,7 @@ impl RaftGroup {
             vouching: Vouching::default(),
             write_off: WriteOff::default(),
             descent: Descent::default(),
+            rivals: Rivals::default(),
             election_at: cx.now,
             called_at: cx.now,
             called_from: LogId::default(),
@@ -150,6 +154,7 @@ impl RaftGroup {
     pub fn tick(&mut self, beat: bool, cx: &mut Context) {
         self.tell_of_write_off(cx);
         self.review_touch(cx);
+        self.review_pause(cx);
         if matches!(self.role, Role::Leader(_)) {
             if beat {
                 self.beat(cx);

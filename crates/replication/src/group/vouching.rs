@@ -3,14 +3,17 @@
 //! It comes from the owner, is kept in memory, and passes from member to member as they catch up. A
 //! member that was paused or cut off may have it still, though the others went on without it and were
 //! then put back. So a member that comes back doubts the word, unless all the others have it. Whoever
-//! got the word before hearing of that restart then needs it again.
+//! got the word before hearing of that restart then needs it again. A member can tell that it was
+//! paused, and says so until it has kept up with a leader again, since its word then shows nothing.
 //!
 //! A member may also know that its log is a copy. Members tell each other so until they get the word.
 
-use super::RaftGroup;
+use super::{RaftGroup, Role};
 use crate::context::Context;
+use crate::timing;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewater_model::NodeId;
 use tidewater_model::planted::planted;
 
@@ -40,6 +43,8 @@ pub(crate) struct Trust {
     /// Differs at each start of the node.
     pub run: u32,
     pub origin: Origin,
+    #[serde(default)]
+    pub was_paused: bool,
 }
 
 #[derive(Default)]
@@ -50,6 +55,9 @@ pub(super) struct Vouching {
     met: BTreeMap<NodeId, u32>,
     origin: Origin,
     origins: BTreeMap<NodeId, Origin>,
+    /// This member was, or one from which it may have got a doubted word.
+    was_paused: bool,
+    woke_at: Duration,
 }
 
 impl Vouching {
@@ -59,6 +67,9 @@ impl Vouching {
     }
 
     pub fn take(&mut self, word: Word) {
+        if word == Word::Vouched && self.word != word {
+            self.was_paused = false;
+        }
         self.word = self.word.max(word);
         if self.word == Word::Vouched {
             (self.doubts, self.origin) = (false, Origin::Own);
@@ -70,6 +81,7 @@ impl Vouching {
         if self.word != Word::Vouched {
             self.met.insert(node, trust.run);
             self.origins.insert(node, trust.origin);
+            self.was_paused |= trust.was_paused;
             // A member that begins empty beside a copy may fill its log from that.
             if (self.origin, trust.origin) == (Origin::Empty, Origin::Copied) {
                 self.origin = Origin::Copied;
@@ -103,6 +115,29 @@ impl RaftGroup {
         !self.is_written_off() && (self.vouching.doubts || self.vouching.word == Word::Doubted)
     }
 
+    /// Whether some member has run since the group was vouched for, and would have heard it go on.
+    pub fn has_been_watched(&self) -> bool {
+        self.word() == Word::Doubted && !self.vouching.was_paused
+    }
+
+    pub fn note_pause(&mut self, cx: &Context) {
+        self.vouching.was_paused |= self.vouching.word != Word::None;
+        self.vouching.woke_at = cx.now;
+    }
+
+    /// What a member reads just after a pause may have been sent before it.
+    pub(super) fn review_pause(&mut self, cx: &Context) {
+        let level_at = match &self.role {
+            Role::Leader(_) => cx.now,
+            Role::Follower(follower) if follower.is_level => follower.heard_at,
+            _ => return,
+        };
+        if self.vouching.word == Word::Vouched && level_at >= self.vouching.woke_at + timing::PAUSE
+        {
+            self.vouching.was_paused = false;
+        }
+    }
+
     pub fn note_copied(&mut self) {
         self.vouching.origin = Origin::Copied;
     }
@@ -123,7 +158,7 @@ impl RaftGroup {
     }
 
     pub(super) fn trust(&self, cx: &Context) -> Trust {
-        let Vouching { doubts, origin, .. } = self.vouching;
-        Trust { word: self.word(), doubts, run: cx.peers.run(), origin }
+        let Vouching { doubts, origin, was_paused, .. } = self.vouching;
+        Trust { word: self.word(), doubts, run: cx.peers.run(), origin, was_paused }
     }
 }

@@ -26,7 +26,9 @@ impl Raft {
         while let Some((group, sender, message)) = reader.take()? {
             let is_append = matches!(message, Message::Append(_));
             let entries = if is_append { reader.take_entries()? } else { Vec::new() };
-            self.review_leaving(from, group, &sender);
+            if self.review_leaving(from, group, &sender, &message) == Admission::Drop {
+                continue;
+            }
             match self.with(group, |it, cx| it.admit(from, &sender, &message, cx)) {
                 None | Some(Admission::Deliver) => self.deliver(from, group, message, entries),
                 Some(Admission::Drop) => {}
@@ -38,18 +40,32 @@ impl Raft {
     }
 
     /// A removal from a history that the group has left binds nobody.
-    fn review_leaving(&mut self, from: NodeId, id: GroupId, sender: &Sender) {
+    fn review_leaving(
+        &mut self,
+        from: NodeId,
+        id: GroupId,
+        sender: &Sender,
+        message: &Message,
+    ) -> Admission {
         let Some(base) = self.left.get(&id).filter(|it| !it.members.voters.is_empty()) else {
-            return;
+            return Admission::Deliver;
         };
         let then = || History::of(&Log::after(base.clone()), base.id, false);
-        match &sender.history {
-            Some(history) if then().judge(history) == Verdict::GiveUp => self.forget_leaving(id),
-            None if !self.groups.contains_key(&id) => {
-                self.cx.peers.send(from, id, Sender::without_a_log(), Message::Parted { run: None })
+        let (is_out, parted) = (!self.groups.contains_key(&id), Message::Parted { run: None });
+        match sender.history.as_ref().map(|history| then().judge(history)) {
+            Some(Verdict::GiveUp) => self.forget_leaving(id),
+            // A floor from the wrong history would bar every candidate of the right one.
+            Some(Verdict::Dispute) if is_out => {
+                if !matches!(message, Message::Parted { .. }) {
+                    let sender = Sender { incarnation: base.id.incarnation, history: Some(then()) };
+                    self.cx.peers.send(from, id, sender, parted);
+                }
+                return Admission::Drop;
             }
+            None if is_out => self.cx.peers.send(from, id, Sender::without_a_log(), parted),
             _ => {}
         }
+        Admission::Deliver
     }
 
     fn give_up(&mut self, group: GroupId) {

@@ -10,11 +10,14 @@ use crate::group::{RaftGroup, Word};
 use crate::log::{Log, Payload};
 use crate::peers::Peers;
 use crate::shared_log::{Job, Journal, LogWriter, recover};
-use crate::{Base, Config, Disk, Event, LogId, Members, NotLeader, Now, Round, Status, timing};
+use crate::{
+    Base, Config, Disk, Event, IncarnationId, LogId, Members, NotLeader, Now, Round, Status, timing,
+};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, sync::Arc, time::Duration};
+use tidewater_model::home::Dispute;
 use tidewater_model::{GroupId, NodeId, Term, Timestamp};
 
 pub struct Raft {
@@ -165,7 +168,12 @@ impl Raft {
 
     /// Sets the time and fires timers. Cheap: call it before each burst of input.
     pub fn tick(&mut self, now: Now) {
-        self.cx.now += now.steady.saturating_sub(self.time.steady).min(timing::LONGEST_GAP);
+        let gap = now.steady.saturating_sub(self.time.steady);
+        self.cx.now += gap.min(timing::LONGEST_GAP);
+        // The steady clock stands still while the machine is suspended.
+        if gap.max(now.wall.since(self.time.wall)) >= timing::PAUSE {
+            self.groups.values_mut().for_each(|slot| slot.group.note_pause(&self.cx));
+        }
         self.cx.peers.notice_step(self.time, now);
         self.time = now;
         if self.cx.now < self.cx.scan_at {
@@ -340,12 +348,29 @@ impl Raft {
     }
 
     /// Logs that the leader's incarnation has been vouched for, unless the log says so already. It
-    /// then outranks every history that was vouched for before `now`. Say it before the first write.
+    /// then outranks the history that it was copied from. Say it before the first write.
     pub fn record_vouching(&mut self, group: GroupId, now: Timestamp) {
         let _ = self.as_leader(group, |group, cx| {
             group.record_vouching(now, cx);
             Ok(())
         });
+    }
+
+    /// The log's incarnation, once that record is committed.
+    pub fn vouched_incarnation(&self, group: GroupId) -> Option<IncarnationId> {
+        let incarnation = &self.group(group)?.committed_members().incarnation;
+        incarnation.is_vouched().then_some(incarnation.id)
+    }
+
+    /// While there is one, keep asking the lake for [testimony](Self::take_testimony).
+    pub fn dispute(&self, group: GroupId) -> Option<Dispute> {
+        self.group(group)?.dispute()
+    }
+
+    /// Takes the group's last incarnations that shipped to the lake, the oldest first, from a `head`
+    /// that was read during the dispute.
+    pub fn take_testimony(&mut self, group: GroupId, shipped: Vec<IncarnationId>) {
+        self.with(group, |group, cx| group.take_testimony(shipped, cx));
     }
 
     /// Whether the log has no such record at all, as in a group that has just been founded.
@@ -470,6 +495,11 @@ impl Raft {
 
     pub fn word(&self, group: GroupId) -> Word {
         self.group(group).map(RaftGroup::word).unwrap_or_default()
+    }
+
+    /// Whether the word is doubted, and comes from members that have been neither stopped nor paused.
+    pub fn has_been_watched(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(RaftGroup::has_been_watched)
     }
 
     /// Whether the group seems to need vouching for. If only this node lacks the word, it doesn't.

@@ -24,6 +24,7 @@ use routes::{Dealt, Route, Watermarks, ingester_of};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{io, sync::Arc, time::Duration};
 use tidewater_engine::Commit;
+use tidewater_model::lineage::{IncarnationId, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::AppVersion;
@@ -60,6 +61,7 @@ pub struct Shipper {
     next_versions: (Vec<usize>, Vec<(Arc<AppVersion>, Timestamp)>),
     told_complete: Timestamp,
     told_retired: bool,
+    told_incarnation: Option<IncarnationId>,
     /// Whether the lake has confirmed more than the group has logged.
     has_unlogged: bool,
 }
@@ -73,6 +75,7 @@ pub struct Flight {
     versions: u64,
     carried_versions: usize,
     news: Option<GroupNews>,
+    incarnation: Option<IncarnationId>,
     /// The group's time when it left.
     pub as_of: Timestamp,
 }
@@ -290,7 +293,8 @@ impl Shipper {
         let in_flight = self.flights.values().filter(|flight| !flight.has_records()).count();
         let is_due = self.contact.is_none() && in_flight == 0
             || env.since(self.last_news) >= NEWS_EVERY && in_flight < NEWS_IN_FLIGHT;
-        if !is_due || !(news.is_some() || has_versions || is_lost) {
+        let has_begun_again = env.raft.vouched_incarnation(replica.id) != self.told_incarnation;
+        if !is_due || !(news.is_some() || has_versions || is_lost || has_begun_again) {
             return;
         }
         let any = || env.config.lakes.choose(&mut env.random).copied();
@@ -309,7 +313,9 @@ impl Shipper {
     ) -> &mut Flight {
         let (group, number) = (replica.id, env.next_serial());
         let state = &replica.state;
-        let sender = Some(state.lineage.sender(group, state.time, state.retired));
+        let incarnation = env.raft.vouched_incarnation(group);
+        let sender =
+            Some(Sender { incarnation, ..state.lineage.sender(group, state.time, state.retired) });
         let (versions, count) = self.versions_to_carry(replica);
         let groups = news.map(|news| (group, news)).into_iter().collect();
         let (carried_versions, as_of) = (versions.len(), state.time);
@@ -319,6 +325,7 @@ impl Shipper {
             versions: count,
             carried_versions,
             news,
+            incarnation,
             as_of,
         };
         metrics::counter!("tidewater_shipped_records_total").increment(load.records.len() as u64);
@@ -396,6 +403,7 @@ impl Shipper {
             self.contact = None;
             return self.backlog.note_failure(env.now.steady);
         };
+        self.told_incarnation = flight.incarnation.or(self.told_incarnation);
         // A lake node answers anything else without the store.
         if took_records && !watermarks.is_empty() || flight.news.is_some() {
             self.backlog.note_lake_works();

@@ -1,0 +1,60 @@
+//! Two members whose histories have both begun again since their fork, while neither serves.
+//!
+//! Each drops what the other says, so the group may have no leader. The owner of any such member
+//! therefore asks the lake which incarnations shipped last, and the answer goes with the member's
+//! history. If it settles nothing, both logs stay whole until an operator takes one away.
+
+use super::descent::FRESH_FOR;
+use super::{RaftGroup, Word};
+use crate::IncarnationId;
+use crate::context::Context;
+use crate::incarnation::{History, Testimony};
+use crate::steps::count;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_model::NodeId;
+use tidewater_model::home::Dispute;
+
+#[derive(Default)]
+pub(super) struct Rivals {
+    /// When each last spoke.
+    heard: BTreeMap<NodeId, Duration>,
+    pub testimony: Option<Testimony>,
+}
+
+impl Rivals {
+    pub fn hear(&mut self, rival: NodeId, cx: &Context) {
+        if self.heard.insert(rival, cx.now).is_none() {
+            count("dispute");
+        }
+    }
+
+    /// What the lake said in one dispute may be out of date by the next.
+    pub fn forget_the_silent(&mut self, cx: &Context) {
+        self.heard.retain(|_, heard_at| cx.now < *heard_at + FRESH_FOR);
+        self.testimony.take_if(|_| self.heard.is_empty());
+    }
+}
+
+impl RaftGroup {
+    pub fn dispute(&self) -> Option<Dispute> {
+        let rivals: Vec<_> = self.rivals.heard.keys().copied().collect();
+        let vouched_at = self.log.members().incarnation.vouched_at;
+        (!rivals.is_empty()).then_some(Dispute { group: self.id, rivals, vouched_at })
+    }
+
+    pub fn take_testimony(&mut self, shipped: Vec<IncarnationId>, cx: &Context) {
+        let is_backed = self.word() != Word::None || self.is_shared_by_most(&self.history(), cx);
+        self.rivals.testimony = Some(Testimony { shipped, is_backed });
+    }
+
+    /// An empty member speaks from incarnation zero, and is on neither side.
+    fn is_shared_by_most(&self, history: &History, cx: &Context) -> bool {
+        let is_own = |id: &IncarnationId| *id != IncarnationId::default() && history.has(*id);
+        self.log.members().is_majority(|voter| {
+            voter == cx.config.me
+                || !self.rivals.heard.contains_key(&voter)
+                    && self.descent.peers.get(&voter).is_some_and(is_own)
+        })
+    }
+}
