@@ -13,6 +13,8 @@
 //! and borrowed members come from as many regions as there are. Members change one at a time, so
 //! that all this holds on the way too.
 
+mod catalog;
+
 use crate::distances::Distances;
 use crate::layout::{GroupEntry, GroupState, Layout, MEMBERS, Node, NodeState};
 use std::cmp::Reverse;
@@ -89,10 +91,13 @@ impl Placement<'_> {
         for GroupEntry { route, state, .. } in self.layout.groups.values() {
             // Founders must agree on who they are, and only a leader can change members.
             let is_stuck = *state == GroupState::Founding || !self.led.contains_key(&route.group);
-            if is_stuck || self.is_sound(route, hosts) {
-                continue;
-            }
-            let mut to = self.step(route, self.fill(route, &counts));
+            let goal = match route.group {
+                _ if is_stuck => continue,
+                GroupId::CATALOG => self.fill_catalog(route, &counts),
+                _ if self.is_sound(route, hosts) => continue,
+                _ => self.fill(route, &counts),
+            };
+            let mut to = self.step(route, goal);
             // A group that was founded again without a dead member must not call it: the log that
             // it has is of another history.
             let voters = &self.led[&route.group];
@@ -125,7 +130,7 @@ impl Placement<'_> {
         regions.len() == MEMBERS
             && self.zone_sharers(&route.members) == 0
             && self.hosts_of(&route.members) == hosts
-            && (route.group == GroupId::CATALOG || *regions[0] == route.region)
+            && *regions[0] == route.region
             && BTreeSet::from_iter(regions).len() == if self.spans(route) { MEMBERS } else { 1 }
     }
 
@@ -167,7 +172,7 @@ impl Placement<'_> {
         let steps = swaps.map(|(leaver, joiner)| {
             let mut to: Vec<_> =
                 from.iter().map(|it| if it == leaver { *joiner } else { *it }).collect();
-            to.sort_by_key(|node| goal.iter().position(|it| it == node).unwrap_or(MEMBERS));
+            to.sort_by_key(|node| goal.iter().position(|it| it == node).unwrap_or(usize::MAX));
             (to, self.up.contains(leaver))
         });
         let rank = |(to, leaver_is_up): &(Vec<NodeId>, bool)| {
@@ -225,11 +230,7 @@ impl Placement<'_> {
                     true => (2, is_home),
                     false => (u8::from(!is_home), is_repeated && !is_home),
                 };
-                let distance = match route.group {
-                    GroupId::CATALOG => chosen.first().map_or(&node.region, |first| &first.region),
-                    _ => &route.region,
-                };
-                let distance = self.distances.between(distance, &node.region);
+                let distance = self.distances.between(&route.region, &node.region);
                 let shares = chosen.iter().any(|other| other.machine() == node.machine());
                 let seat = seat_now(node.id).unwrap_or(usize::MAX);
                 let in_zone = chosen.iter().filter(|other| other.shares_zone(node)).count();

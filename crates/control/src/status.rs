@@ -101,7 +101,7 @@ impl Control {
                     }
                     _ => (
                         error.message,
-                        "bring back two of its three members. Meanwhile, each region serves its own \
+                        "bring back most of its members. Meanwhile, each region serves its own \
                          databases, but nothing can be created, moved or published",
                     ),
                 };

@@ -1,7 +1,7 @@
 //! The one TOML file that describes a whole cluster. Relative paths start at the file's folder.
 
 use crate::hosts::bare_host;
-use crate::{Code, NodeId, Result, check_name, lease, limits};
+use crate::{Code, NodeId, Result, check_name, lease, limits, voters};
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeSet;
@@ -315,16 +315,8 @@ impl ClusterConfig {
             nodes,
         };
         config.store.endpoints = config.with_role(Role::Store).map(|n| config.url(n)).collect();
-        let mut edges: Vec<_> = config.with_role(Role::Edge).collect();
-        let mut seated: Vec<&NodeConfig> = Vec::new();
-        while seated.len() < 3 && !edges.is_empty() {
-            edges.sort_by_cached_key(|edge| {
-                let on_host = seated.iter().filter(|it| it.machine() == edge.machine()).count();
-                (on_host, seated.iter().filter(|it| it.region == edge.region).count(), edge.id)
-            });
-            seated.push(edges.remove(0));
-        }
-        config.catalog = seated.iter().map(|edge| edge.id).collect();
+        let ranked = voters::rank(config.with_role(Role::Edge).collect(), |edge, _| edge.id);
+        config.catalog = ranked.iter().take(voters::how_many(&ranked)).map(|it| it.id).collect();
         config
     }
 
@@ -353,7 +345,9 @@ impl ClusterConfig {
             }
         }
         if self.founders().is_empty() {
-            return Err(Code::BadRequest.error("`catalog` must list the ids of three edge nodes"));
+            return Err(
+                Code::BadRequest.error("`catalog` must list the ids of three or five edge nodes")
+            );
         }
         if self.store.endpoints.is_empty() || self.lake.shards == 0 {
             return Err(Code::BadRequest.error("the lake needs a store endpoint and a shard"));

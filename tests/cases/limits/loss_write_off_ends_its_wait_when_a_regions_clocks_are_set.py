@@ -22,8 +22,8 @@ with regions(3) as c, ExitStack() as stack:
         catalog = next(group for group in report(c)["groups"] if group["region"] is None)
         return sorted(find(c, name)[0]["region"] for name in catalog["members"])
 
-    assert until(lambda: len(it := catalogs_regions()) == 3 and "ap-south" not in it, 40)
-    most = catalogs_regions()[1]
+    assert until(lambda: len(it := catalogs_regions()) == 5 and "ap-south" not in it, 40)
+    most = catalogs_regions()[2]
     for node in find(c, most):
         stack.enter_context(wrong_clock(c, node, 0))
     body = {"recover_to": [most]}

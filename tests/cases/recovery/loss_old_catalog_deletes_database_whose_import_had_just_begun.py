@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import finish, until
 from operator_kit import CONTROL, JOBS, site
 
-REGIONS = ("us-east", "eu-west", "ap-south", "sa-east")
+REGIONS = ("us-east", "eu-west", "ap-south", "sa-east", "us-west", "eu-north")
 
 with site(dict.fromkeys(REGIONS, 3)) as s, ThreadPoolExecutor() as pool:
     s.start()

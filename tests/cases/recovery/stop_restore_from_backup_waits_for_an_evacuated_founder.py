@@ -1,7 +1,7 @@
 """Once a region that founded the catalog is gone, the manual's restore from a backup never starts."""
 
 # R8 and M2. recovery.md says to take edges that are gone for good "out of the configuration first".
-# The file's `catalog = [1, 4, 7]` then still names one of them. The control also replaces that id.
+# The file's `catalog = [1, 4, 7, 2, 5]` then still names one of them. The control replaces that id.
 
 import time
 
@@ -25,7 +25,7 @@ with site({"us-east": 3, "eu-west": 3, "ap-south": 3}) as s:
     s.file.write_text("[[node]]".join([head, *(n for n in nodes if '"ap-south"' not in n)]))
     s.read()
     if CONTROL:
-        s.edit("catalog = [1, 4, 7]", "catalog = [1, 4, 2]")
+        s.edit("catalog = [1, 4, 7, 2, 5]", "catalog = [1, 4, 3, 2, 5]")
     s.start()
     s.wait_for_problem("the catalog has stopped", 20)
     if s.cli("lake", "reseed", "--yes")[0]:

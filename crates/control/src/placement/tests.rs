@@ -93,13 +93,21 @@ impl World {
                 match change {
                     Change::Found(routes) => routes.into_iter().for_each(|r| self.found(r)),
                     Change::Members { group, from, to } => {
-                        assert!(to.len() >= from.len(), "a group never shrinks");
+                        let resizes = group == GroupId::CATALOG && to.len() != from.len();
+                        assert!(!resizes || [3, 5].contains(&to.len()) || from.len() < MEMBERS);
+                        assert!(to.len() >= from.len() || resizes, "only the catalog shrinks");
                         let hosts = |members| count_hosts(self.layout.configs(members));
                         let is_apart = self.layout.hosts_for_a_group() == MEMBERS;
-                        assert!(!is_apart || hosts(&to) >= hosts(&from), "{from:?} to {to:?}");
+                        assert!(
+                            !is_apart || hosts(&to) >= hosts(&from).min(to.len()),
+                            "{from:?} to {to:?}"
+                        );
                         assert_eq!(to.iter().collect::<BTreeSet<_>>().len(), to.len());
                         let joiners = to.iter().filter(|member| !from.contains(member)).count();
-                        assert!(joiners <= 1 || from.len() < MEMBERS, "{from:?} to {to:?}");
+                        assert!(
+                            joiners <= 1 || from.len() < to.len().max(MEMBERS),
+                            "{from:?} to {to:?}"
+                        );
                         let region = &self.layout.groups[&group].route.region;
                         if self.config.spanning_regions.contains(region) {
                             let at_home = |members| self.layout.count_in(region, members);
@@ -379,6 +387,75 @@ fn a_group_is_lost_by_the_deaths_of_its_voters_and_not_of_those_that_it_should_h
     assert!(!is_lost(swap, &[3, 4], &[]));
     assert!(!is_lost(before, &[1, 3], &[4]));
     assert!(is_lost(before, &[1, 2], &[3, 4]));
+}
+
+impl World {
+    /// How many of the catalog's voters each region has.
+    fn voters(&self) -> Vec<usize> {
+        let members = &self.layout.groups[&GroupId::CATALOG].route.members;
+        self.layout.regions.keys().map(|region| self.layout.count_in(region, members)).collect()
+    }
+}
+
+#[test]
+fn the_catalog_has_five_voters_where_they_outlast_more_than_three() {
+    let shapes: [(&[&str], &[usize]); 9] = [
+        (&["abc"], &[3]),
+        (&["abcd"], &[3]),
+        (&["abcdabcd"], &[3]),
+        (&["abcde"], &[5]),
+        (&["abc", "def"], &[3, 2]),
+        (&["abc", "def", "g"], &[2, 2, 1]),
+        (&["abcde", "f", "g"], &[1, 1, 1]),
+        (&["aaa", "aaa", "aaa"], &[2, 2, 1]),
+        (&["abc", "def", "ghi", "jkl", "mno", "pqr"], &[1, 1, 1, 1, 1, 0]),
+    ];
+    for (hosts, voters) in shapes {
+        let mut world = World::on_hosts(hosts, &[]);
+        assert_eq!(world.voters(), voters, "{hosts:?}");
+        let members = &mut world.layout.groups.get_mut(&GroupId::CATALOG).unwrap().route.members;
+        assert_eq!(*members, world.config.catalog, "a new cluster's voters stay");
+        members.truncate(3);
+        world.settle();
+        assert_eq!(world.voters().iter().max(), voters.iter().max(), "{hosts:?}, from three");
+        assert_eq!(
+            world.members("")[0].len(),
+            voters.iter().sum::<usize>(),
+            "{hosts:?}, from three"
+        );
+    }
+}
+
+#[test]
+fn the_catalog_shrinks_only_when_edges_are_let_go_and_keeps_those_that_are_up() {
+    let mut world = World::on_hosts(&["abcde"], &[]);
+    world.gone.insert(NodeId(2));
+    world.settle();
+    assert_eq!(world.voters(), [5]);
+    let set_state = |world: &mut World, state| {
+        world.layout.nodes.get_mut(&NodeId(3)).unwrap().state = state;
+        world.settle();
+    };
+    set_state(&mut world, NodeState::Draining);
+    assert_eq!(world.members(""), [[1, 4, 5]]);
+    set_state(&mut world, NodeState::Active);
+    assert_eq!(world.members(""), [[1, 4, 5]], "it never has four");
+    world.gone.clear();
+    world.settle();
+    assert_eq!(world.voters(), [5]);
+}
+
+#[test]
+fn the_catalog_outlasts_any_one_of_three_zones() {
+    for (zones, voters) in [("xxxxyyz", 5), ("xxxxxyz", 3)] {
+        let mut world = World::on_hosts(&["abcdefg"], &[]);
+        let nodes = world.layout.nodes.values_mut();
+        nodes.zip(zones.chars()).for_each(|(node, zone)| node.config.zone = Some(zone.into()));
+        world.settle();
+        let members = &world.members("")[0];
+        let in_x = members.iter().filter(|id| zones.as_bytes()[**id as usize - 1] == b'x').count();
+        assert_eq!((members.len(), in_x), (voters, voters / 2), "{zones}");
+    }
 }
 
 mod zones;

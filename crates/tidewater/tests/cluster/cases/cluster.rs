@@ -47,6 +47,7 @@ cases! {
     stop_spare_never_replaces_a_founder,
     stop_third_region_of_one_edge_blocks_write_off,
     stop_two_drains_at_once_are_accepted_and_never_end,
+    stop_two_machines_stop_sign_ins_everywhere,
     wrong_lake_follows_one_regions_fast_clocks_while_a_voter_is_down,
     wrong_lock_succeeds_while_a_region_lacks_it,
     wrong_read_at_a_time_has_later_write_without_earlier,
