@@ -217,7 +217,8 @@ impl Authority {
     /// Up to 0.3.1 a database's tokens were revoked by their dates, which one that is dated ahead outlives.
     fn check_date(&self, grant: &Grant) -> Result<()> {
         let now = self.0.clock.get().map_or_else(Timestamp::now, |clock| clock());
-        if matches!(grant.scope, Scope::Database { .. }) && grant.issued_at > now.plus(MOST_AHEAD) {
+        let goes_by_date = grant.scope.database().is_some() && grant.follows.is_none();
+        if goes_by_date && grant.issued_at > now.plus(MOST_AHEAD) {
             return Err(refused(&format!("this token is dated ahead, at {}", grant.issued_at)));
         }
         Ok(())

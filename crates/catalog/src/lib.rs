@@ -11,6 +11,7 @@ mod repeatable;
 mod router;
 mod sql;
 pub mod tables;
+mod tokens;
 
 pub use leader::Timeouts;
 pub use names::{Incarnation, no_such_database};

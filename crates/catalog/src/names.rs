@@ -82,26 +82,6 @@ impl Router {
         Ok(is_served)
     }
 
-    /// Once this returns, the database and its past refuse tokens that were issued before `before`.
-    pub async fn revoke_tokens(&self, name: &str, before: Timestamp) -> Result<()> {
-        self.incarnations(name).await?;
-        let sql = Sql::new(
-            "UPDATE databases SET tokens_revoked_before = max(tokens_revoked_before, ?)
-             WHERE name = ?",
-        );
-        self.catalog().write([sql.bind(before).bind(name)]).await?;
-        let at_home = async {
-            let mut home = self.find_fresh(name).await?;
-            let call = GroupCall::RevokeTokens { db: home.db, before };
-            self.call_home(&mut home, call, Timeouts::COMMIT).await
-        };
-        match at_home.await {
-            Err(error) if error.code != Code::NotFound => Err(Code::OutcomeUnknown
-                .error(format!("the home may still take the tokens, so revoke again: {error}"))),
-            _ => Ok(()),
-        }
-    }
-
     pub(crate) async fn find_expected(&self, name: &str, expect: Option<DbId>) -> Result<Home> {
         let mut home = self.find(name).await?;
         if check_expected(name, expect, &home).is_err() {

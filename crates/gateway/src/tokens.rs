@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tidewater_auth::{Grant, Life, Revocation, Scope};
 use tidewater_catalog::{Router, Sql, Timeouts};
+use tidewater_model::home::TokenTerms;
 use tidewater_model::limits::CLOCK_SKEW;
 use tidewater_model::{AppId, Code, Error, NodeId, Result, Timestamp, check_name};
 
@@ -44,61 +45,55 @@ async fn create(
     let wanted: NewToken = parse(&body)?;
     let life = wanted.expires.as_ref().map_or(Ok(Life::default()), |text| text.parse())?;
     wanted.name.as_deref().map_or(Ok(()), Grant::check_name)?;
-    let scope = wanted.scope(&router, &revocations, &caller).await?;
+    let (scope, now) = wanted.scope_and_date(&router, &revocations, &caller).await?;
     caller.check_may_make(&scope)?;
-    let now = match scope {
-        Scope::Database { .. } => router.catalog().now().await?,
-        _ => Timestamp::now(),
-    };
     let (authority, name) = (revocations.authority(), wanted.name.as_deref());
     let (token, grant) = authority.issue_at(now, &caller, name, scope, life.0);
     Ok(Json(grant.describe(&token)))
 }
 
 impl NewToken {
-    async fn scope(
+    async fn scope_and_date(
         &self,
         router: &Router,
         revocations: &Revocations,
         caller: &Grant,
-    ) -> Result<Scope> {
+    ) -> Result<(Scope, Timestamp)> {
         let Self { read_only, history, .. } = *self;
         if self.db.is_none() {
             caller.check_admin()?;
         }
         let is_plain = !read_only && !history;
-        Ok(match ((&self.db, &self.app, &self.lake), [self.admin, self.metrics, self.support]) {
-            ((Some(name), None, None), [false, false, false]) => {
-                // A deleted database still has a past to read.
-                let newest = router.incarnations(name).await?.swap_remove(0);
-                let db = newest.db;
-                revocations.learn_last(db, newest.tokens_revoked_before).await;
-                if let Some(own) = caller.only_app() {
-                    let sql = Sql::new("SELECT app FROM databases WHERE id = ?").bind(db);
-                    let app = router.catalog().read(sql, |row| row.get::<Option<AppId>>()).await?;
-                    if app != [Some(own)] {
+        let scope =
+            match ((&self.db, &self.app, &self.lake), [self.admin, self.metrics, self.support]) {
+                ((Some(name), None, None), [false, false, false]) => {
+                    let TokenTerms { db, app, cut_off, now } = router.token_terms(name).await?;
+                    if caller.only_app().is_some_and(|own| app != Some(own)) {
                         return Err(caller.forbidden("--admin"));
                     }
+                    revocations.learn_last(db, cut_off).await;
+                    let scope =
+                        Scope::Database { db, name: name.as_str().into(), read_only, history };
+                    return Ok((scope, now));
                 }
-                Scope::Database { db, name: name.as_str().into(), read_only, history }
-            }
-            ((None, Some(name), None), [false, false, false]) if is_plain => {
-                Scope::App { app: app_named(router, name).await?, name: name.as_str().into() }
-            }
-            ((None, None, Some(app)), [false, false, false]) if !history => {
-                check_name("app", app)?;
-                Scope::Lake { app: app.as_str().into() }
-            }
-            ((None, None, None), [true, false, false]) if is_plain => Scope::Admin,
-            ((None, None, None), [false, true, false]) if !history => Scope::Metrics,
-            ((None, None, None), [false, false, true]) if is_plain => Scope::Support,
-            _ => {
-                return Err(Code::BadRequest.error(
+                ((None, Some(name), None), [false, false, false]) if is_plain => {
+                    Scope::App { app: app_named(router, name).await?, name: name.as_str().into() }
+                }
+                ((None, None, Some(app)), [false, false, false]) if !history => {
+                    check_name("app", app)?;
+                    Scope::Lake { app: app.as_str().into() }
+                }
+                ((None, None, None), [true, false, false]) if is_plain => Scope::Admin,
+                ((None, None, None), [false, true, false]) if !history => Scope::Metrics,
+                ((None, None, None), [false, false, true]) if is_plain => Scope::Support,
+                _ => {
+                    return Err(Code::BadRequest.error(
                     "give exactly one of `db`, `app`, `lake`, `support`, `metrics` and `admin`; \
                      `read_only` and `history` go with `db`",
                 ));
-            }
-        })
+                }
+            };
+        Ok((scope, Timestamp::now()))
     }
 }
 
@@ -154,21 +149,30 @@ async fn revoke(
 /// node that is cut off. The nodes' copies are for when those two are put back.
 async fn revoke_all(router: &Router, revocations: &Revocations, name: &str) -> Result<Value> {
     let known = router.incarnations(name).await?;
-    // The catalog's last leader may have had a clock ahead of this one's.
-    let before = router.catalog().now().await?.plus(CLOCK_SKEW);
-    let lasts = known
-        .iter()
-        .map(|one| one.tokens_revoked_before.max(revocations.authority().last_revocation(one.db)));
-    let before = lasts.map(|last| Timestamp(last.0 + 1)).fold(before, Ord::max);
+    let catalog = router.catalog();
+    let (at_home, now, was_updated) =
+        futures::join!(router.token_terms_at_home(name), catalog.now(), was_updated(router));
+    // Tokens of 0.3.1 go by their dates, and the catalog's last leader may have had a fast clock.
+    let (dated, was_updated) = (now?.plus(CLOCK_SKEW), was_updated?);
+    // The catalog's cut-off is the highest, unless it has been put back.
+    let heard = known.iter().map(|one| revocations.authority().last_revocation(one.db));
+    let lasts = heard.chain(at_home.map(|terms| terms.cut_off));
+    let least = lasts.map(|last| Timestamp(last.0 + 1)).fold(dated, Ord::max);
+    let raised = router.raise_cut_off(name, least).await;
+    let before = *raised.as_ref().unwrap_or(&least);
     let mut due = Vec::from_iter(known.iter().map(|one| Revocation::Database(one.db, before)));
-    if was_updated(router).await? {
+    if was_updated {
         due.extend(known.iter().map(|one| Revocation::Earlier(one.db)));
     }
     let spread = due.into_iter().map(|it| revocations.revoke(it));
     let spread = futures::future::try_join_all(spread.collect::<Vec<_>>());
     let at_home = async {
-        router.revoke_tokens(name, before).await?;
-        tokio::time::sleep(REVOCATION_DELAY.max(2 * CLOCK_SKEW)).await;
+        raised?;
+        router.raise_cut_off_at_home(name, before).await.map_err(|error| {
+            Code::OutcomeUnknown
+                .error(format!("the home may still take the tokens, so revoke again: {error}"))
+        })?;
+        tokio::time::sleep(REVOCATION_DELAY).await;
         Ok(json!({"db": name, "revoked_before": before.to_string()}))
     };
     let (spread, reply) = futures::join!(spread, at_home);

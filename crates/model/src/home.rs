@@ -50,7 +50,7 @@ pub enum GroupCall {
         databases: Vec<(DbId, Epoch)>,
         target: GroupRoute,
     },
-    /// Replies `Done`. The database refuses tokens issued before the given time from now on.
+    /// Replies `Done`. The database refuses tokens that follow a lower cut-off from now on.
     RevokeTokens {
         db: DbId,
         before: Timestamp,
@@ -94,6 +94,19 @@ pub enum GroupCall {
     /// Deletes a copy and replies `Done`, unless it is complete. Then it replies `Databases`.
     Abandon(DbId),
     Mend(Mend),
+    /// Replies `TokenTerms`.
+    TokenTerms(DbId),
+}
+
+/// What a database's new token must say.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TokenTerms {
+    pub db: DbId,
+    pub app: Option<AppId>,
+    /// That of the last revocation. A token that follows a lower one is void.
+    pub cut_off: Timestamp,
+    /// The token opens the database's past from here.
+    pub now: Timestamp,
 }
 
 /// The rows of the app's tables in a copy, as the changes of the record that completes it.
@@ -115,6 +128,7 @@ pub enum GroupReply {
     Done,
     Trials(Vec<Result<Trial, Untried>>),
     Mended(Mended),
+    TokenTerms(TokenTerms),
 }
 
 /// What becomes of the copy of a database that was sealed for a group that is lost for good.

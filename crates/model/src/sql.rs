@@ -15,7 +15,7 @@ pub struct SqlRequest {
     pub version: Option<Version>,
     pub access: Access,
     pub idempotency_key: Option<String>,
-    /// When the caller's token was issued, so that the home can refuse a revoked one.
+    /// The cut-off that a database's token follows, so that the home can refuse a revoked one.
     pub token_issued_at: Option<crate::Timestamp>,
     /// The start of the past that the caller's token may read, if that is not all of it.
     pub token_earliest: Option<crate::Timestamp>,

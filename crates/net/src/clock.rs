@@ -67,7 +67,7 @@ impl Net {
         known.map_or(own, |known| known.correct(own))
     }
 
-    /// The time by which the catalog dates tokens, even if this node doesn't follow that.
+    /// The time by which 0.3.1's catalog dated tokens, even if this node doesn't follow that.
     pub fn now_at_the_catalog(&self) -> Timestamp {
         let (time, own) = (self.0.time.lock(), Timestamp::now());
         time.undoubted.map_or(own, |known| known.moved_to(time.zero.elapsed()).correct(own))

@@ -12,7 +12,8 @@ use rand::Rng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_engine::{Context, MemoryPages};
-use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal, Turn};
+use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal, TokenTerms, Turn};
+use tidewater_model::limits::CLOCK_SKEW;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Timestamp};
 use tidewater_replication::Disk;
@@ -84,6 +85,7 @@ impl Home<'_> {
                 (identity.tokens_revoked_before < before)
                     .then_some(Item::RevokeTokens { db, before })
             }),
+            GroupCall::TokenTerms(db) => self.token_terms(*db),
             GroupCall::SetClosed(closed) => self.set_closed(*closed),
             GroupCall::SetMembers(members, turn) => self.set_members(members, *turn),
             GroupCall::Adopted(asked) => Ok(Need::Reply(self.adopted(asked))),
@@ -239,6 +241,21 @@ impl Home<'_> {
             return Ok(Need::Queue(db));
         }
         missing(&database.identity).map_or(DONE, |item| Ok(Need::Log(item)))
+    }
+
+    /// A database that is sealed may have had a revocation at its new home.
+    fn token_terms(&self, db: DbId) -> Result<Need, Refusal> {
+        let database = self.find(db)?;
+        if database.sealed_for.is_some() {
+            return Ok(Need::Queue(db));
+        }
+        let identity = &database.identity;
+        // Its last record may have been dated by a leader whose clock was a little ahead.
+        let now = self.leader.log.trusted_time(self.env);
+        let now = Timestamp(identity.written_at.0 + 1).clamp(now, now.plus(CLOCK_SKEW));
+        let terms =
+            TokenTerms { db, app: identity.app, cut_off: identity.tokens_revoked_before, now };
+        Ok(Need::Reply(GroupReply::TokenTerms(terms)))
     }
 
     /// It is logged even if the state agrees, since the opposite may be in the log, not yet applied.

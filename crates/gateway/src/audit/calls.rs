@@ -87,12 +87,16 @@ impl Audited {
         if entry.action == "restore" && asked.get("preview") == Some(&true.into()) {
             entry.action = "read".into();
         }
-        if !["read", "export", "query"].contains(&&*entry.action) {
+        // These have no effect until their replies leave.
+        if !["read", "export", "query", "token"].contains(&&*entry.action) {
             return record_change(audit, entry, asked, call).await;
         }
-        let response = call.await?;
+        let mut response = call.await?;
         if response.status().is_success() {
             entry.note(asked);
+            if entry.action == "token" {
+                response = entry.note_reply(response).await?;
+            }
             audit.record(entry).await?;
         } else if entry.action == "query" && matches!(response.status().as_u16(), 400 | 413) {
             // Its error may quote any value that it read.
@@ -144,11 +148,7 @@ async fn record_change(
         entry.note(asked);
     }
     if entry.outcome == Outcome::Done {
-        let (head, body) = response?.into_parts();
-        let body = axum::body::to_bytes(body, usize::MAX).await;
-        let body = body.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))?;
-        entry.note(serde_json::from_slice::<Map<_, _>>(&body).unwrap_or_default());
-        response = Ok(Response::from_parts(head, body.into()));
+        response = Ok(entry.note_reply(response?).await?);
     }
     // The call has had its effect, and the first entry stands if this one is lost.
     if audit.record_outcome(entry).await.is_ok() && !is_refused {
@@ -189,6 +189,14 @@ fn kept(
 }
 
 impl Entry {
+    async fn note_reply(&mut self, response: Response) -> Result<Response> {
+        let (head, body) = response.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await;
+        let body = body.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))?;
+        self.note(serde_json::from_slice::<Map<_, _>>(&body).unwrap_or_default());
+        Ok(Response::from_parts(head, body.into()))
+    }
+
     /// Keeps the small fields. The first to name a database or an app stands.
     fn note(&mut self, fields: impl IntoIterator<Item = (String, Value)>) {
         for (key, value) in kept(fields) {

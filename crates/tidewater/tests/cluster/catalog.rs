@@ -112,10 +112,12 @@ fn a_region_serves_without_the_catalog_and_catches_up_on_what_it_missed() {
             threads.spawn(|| outside.delete("/v1/databases/doomed")),
             threads.spawn(|| restarted.sql("stranger", "SELECT 1")),
         ]
-        .map(|thread| unknown(thread.join().unwrap()).unwrap_err())
+        .map(|thread| unknown(thread.join().unwrap()))
     });
-    assert_eq!([&publish.0, &create.0, &delete.0], ["OUTCOME_UNKNOWN"; 3]);
-    assert!(publish.1.contains("in us-east") && !publish.1.contains("eu-west"), "{publish:?}");
+    let [create, delete, stranger] = [create, delete, stranger].map(Result::unwrap_err);
+    assert_eq!([&create.0, &delete.0], ["OUTCOME_UNKNOWN"; 2]);
+    let behind = publish.unwrap()["groups_behind"].to_string();
+    assert!(behind.contains("in us-east") && !behind.contains("eu-west"), "{behind}");
     assert_eq!(stranger.0, "UNAVAILABLE", "only the catalog can say that a name is unused");
 
     cluster.heal().unwrap();

@@ -27,5 +27,6 @@ cases! {
     promise_refused_write_off_is_applied_and_not_audited,
     stop_column_after_distinct_from_forbids_every_write,
     stop_column_named_like_an_index_table_forbids_every_write,
+    stop_region_that_is_cut_off_makes_no_tokens,
     wrong_flipped_bit_changes_an_audit_entry,
 }
