@@ -38,7 +38,7 @@ groups:
           summary: An edge's buffer is half full. Writes are refused as it fills.
 
       - alert: TidewaterDiskLow
-        expr: min(tidewater_least_disk_free_bytes > 0) < 20e9
+        expr: min(tidewater_least_disk_free_bytes) < 20e9
         for: 10m
         labels: { severity: ticket }
         annotations:

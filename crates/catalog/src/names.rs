@@ -8,12 +8,15 @@ use crate::group::canvass;
 use crate::{Home, Router, Row, Sql, Timeouts, json};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 use tidewater_model::config::Role;
 use tidewater_model::home::{GroupCall, NodeCall, absent};
 use tidewater_model::{Code, DbId, Error, GroupId, NodeId, Result, Timestamp, check_name};
 
 const NAMES_IN_A_BATCH: usize = 1000;
 const BATCHES_AT_ONCE: usize = 4;
+/// How long those who can do without the catalog leave it alone, once it has kept one waiting.
+const LEFT_ALONE: Duration = Duration::from_secs(5);
 
 /// One of the databases that have had a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +40,27 @@ impl Router {
 
     /// Every database that has had the name, newest first, deleted ones too. Never empty.
     pub async fn incarnations(&self, name: &str) -> Result<Vec<Incarnation>> {
+        self.incarnations_within(name, Timeouts::COMMIT).await
+    }
+
+    /// The same, for a caller that has somewhere else to ask if this is `UNAVAILABLE`.
+    pub async fn incarnations_promptly(&self, name: &str) -> Result<Vec<Incarnation>> {
+        check_name("database", name)?;
+        if self.0.catalog_missed.read().is_some_and(|at| at.elapsed() < LEFT_ALONE) {
+            return Err(Code::Unavailable.error("the catalog is not answering"));
+        }
+        let known = self.incarnations_within(name, Timeouts::STATUS).await;
+        if known.as_ref().is_err_and(|error| error.code == Code::Unavailable) {
+            *self.0.catalog_missed.write() = Some(Instant::now());
+        }
+        known
+    }
+
+    async fn incarnations_within(
+        &self,
+        name: &str,
+        timeouts: Timeouts,
+    ) -> Result<Vec<Incarnation>> {
         check_name("database", name)?;
         let sql = Sql::new(
             "SELECT id, tokens_revoked_before, hidden FROM databases
@@ -45,7 +69,7 @@ impl Router {
         let read = |row: &mut Row| {
             (Incarnation { db: row.get(), tokens_revoked_before: row.get() }, row.flag())
         };
-        let mut found = self.catalog().read(sql.bind(name), read).await?;
+        let mut found = self.catalog().within(timeouts).read(sql.bind(name), read).await?;
         if found.iter().any(|(_, is_hidden)| *is_hidden) && !self.finish_copy(name).await? {
             found.retain(|(_, is_hidden)| !is_hidden);
         }

@@ -36,6 +36,8 @@ pub(crate) struct Shared {
     groups: RwLock<FxHashMap<GroupId, Arc<Group>>>,
     pub ask_region: Batcher<String, Option<Home>>,
     pub ask_catalog: Batcher<String, Option<Home>>,
+    /// When the catalog last failed to give a prompt answer.
+    pub catalog_missed: RwLock<Option<Instant>>,
 }
 
 /// A database, and the group that it was last known to be in.
@@ -81,8 +83,16 @@ impl Router {
         let (ask_region, region_batches) = batcher();
         let (ask_catalog, catalog_batches) = batcher();
         let names = quick_cache::sync::Cache::new(CACHED_NAMES);
-        let groups = RwLock::default();
-        let router = Self(Arc::new(Shared { net, local, names, groups, ask_region, ask_catalog }));
+        let (groups, catalog_missed) = Default::default();
+        let router = Self(Arc::new(Shared {
+            net,
+            local,
+            names,
+            groups,
+            ask_region,
+            ask_catalog,
+            catalog_missed,
+        }));
         router.serve_lookups(region_batches, catalog_batches);
         router.group(GroupId::CATALOG, &router.net().config().catalog);
         router
@@ -309,6 +319,10 @@ impl Router {
     /// Whether this node believes that it leads a group.
     pub fn leads(&self, group: GroupId) -> bool {
         self.0.local.get(group).is_some_and(|view| view.leader == Some(self.net().me()))
+    }
+
+    pub fn votes_in(&self, group: GroupId) -> bool {
+        self.0.local.get(group).is_some()
     }
 
     /// The node that last led a group, as far as this one knows.

@@ -4,12 +4,12 @@
 //! called for. It remembers nothing that matters, so a new driver just carries on. Every job is
 //! safe beside a former driver's, because each write to the catalog names the state it builds on.
 
+use crate::Control;
 use crate::balance::{self, Shift};
 use crate::distances::Distances;
 use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
 use crate::survey::Survey;
-use crate::{Control, gauges};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -110,7 +110,6 @@ impl Control {
                 self.0.driver.missed.lock().clear();
                 Driver::new(self.clone()).run().await;
                 self.0.driver.troubles.lock().clear();
-                gauges::clear();
             }
         }
     }
@@ -149,7 +148,6 @@ impl Driver {
         let (survey, profiles) =
             futures::join!(control.survey_all(&layout), control.compare_settings(&layout));
         control.correct_hosts(&layout, &profiles).await?;
-        gauges::report(&layout, &survey);
         // A catalog that was put back would found groups under ids that are in use.
         // The lake can't tell if it has lost as much, but the edges still have those groups.
         let mut held = survey.nodes.values().flat_map(|node| &node.groups);

@@ -102,6 +102,8 @@ impl Control {
         tokio::spawn(control.clone().keep_leaving_marks());
         tokio::spawn(control.clone().keep_comparing_settings());
         tokio::spawn(control.clone().keep_removing_retired());
+        tokio::spawn(control.clone().keep_own_gauges());
+        tokio::spawn(control.clone().keep_counting_outages());
         control
     }
 

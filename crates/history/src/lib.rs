@@ -20,6 +20,7 @@ mod find;
 mod gaps;
 mod load;
 mod moves;
+mod names;
 mod namesakes;
 mod pages;
 mod partial;
@@ -72,6 +73,7 @@ struct Shared {
     apps: apps::Apps,
     copies: cache::Copies,
     deletions: find::Deletions,
+    names: names::Names,
     imports: routes::Imports,
     restores: routes::Restores,
     /// The lake's last reseed, when the caches were last used.
@@ -92,6 +94,7 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
     std::fs::create_dir_all(&folder)?;
     let cache_bytes = net.config().lake.cache.as_u64();
     let history = History(Arc::new(Shared {
+        names: names::Names::new(lake.clone()),
         lake,
         control,
         engine: Engine::new(),
@@ -133,12 +136,13 @@ impl History {
 
     /// After a reseed, a lost record's or version's number may name another.
     fn forget_lost_history(&self) {
-        let Shared { lake, apps, copies, deletions, reseeded_at, .. } = &*self.0;
+        let Shared { lake, apps, copies, deletions, names, reseeded_at, .. } = &*self.0;
         let (mut before, now) = (reseeded_at.lock(), lake.reseeded_at());
         if std::mem::replace(&mut *before, now) != now {
             apps.clear();
             copies.clear();
             deletions.clear();
+            names.clear();
         }
     }
 

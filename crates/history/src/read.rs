@@ -29,7 +29,10 @@ impl Drop for LeavesOnDrop {
 
 impl History {
     pub(crate) async fn read(self, past: PastRequest) -> Result<SqlReply> {
-        let PastRequest { name, candidates, moment, earliest, request } = past;
+        let PastRequest { name, mut candidates, moment, earliest, request } = past;
+        if candidates.is_empty() {
+            candidates = self.candidates_in_lake(&name, Some(moment)).await?;
+        }
         let database = self.find(&name, &candidates, Some(moment)).await?;
         request.check_app(database.app)?;
         if let Some(earliest) = earliest {

@@ -284,6 +284,7 @@ impl From<SqlError> for Error {
 pub struct PastRequest {
     pub name: String,
     /// Every database that has had this name, newest first. The oldest that existed is meant.
+    /// With none, the lake node finds them.
     pub candidates: Vec<crate::DbId>,
     pub moment: crate::Moment,
     /// The caller may see only the states that the database has been in since this time.

@@ -73,18 +73,39 @@ impl Past {
                 return early.take_output().flatten().expect("it has an outcome");
             }
         }
-        let asked = Instant::now();
-        let known: Arc<[_]> = tokio::select! {
+        let fresh = tokio::select! {
             never = early.as_mut().then(|()| std::future::pending()) => never,
-            known = self.router.incarnations(name) => known?.into(),
+            fresh = self.look_up(only, &call) => fresh?,
         };
-        self.names.insert(name.into(), (asked, known.clone()));
-        let fresh = candidates(&known, only, &call)?;
         if Some(&fresh) != guess.as_ref() {
             return ask(fresh).await;
         }
         early.as_mut().await;
         early.take_output().flatten().expect("there was a guess")
+    }
+
+    /// Without the catalog, the lake node finds a name's databases itself, and a database's home says
+    /// which of its tokens are revoked.
+    async fn look_up(&self, only: Option<DbId>, call: &PastRequest) -> Result<Vec<DbId>> {
+        let (name, asked) = (&call.name, Instant::now());
+        let known: Arc<[_]> = match self.router.incarnations_promptly(name).await {
+            Err(error) if error.code == Code::Unavailable => {
+                let Some(db) = only else { return Ok(Vec::new()) };
+                if let Ok(terms) = self.router.token_terms_at_home(name).await
+                    && terms.db == db
+                {
+                    return candidates(
+                        &[Incarnation { db, tokens_revoked_before: terms.cut_off }],
+                        only,
+                        call,
+                    );
+                }
+                self.router.incarnations(name).await?.into()
+            }
+            known => known?.into(),
+        };
+        self.names.insert(name.clone(), (asked, known.clone()));
+        candidates(&known, only, call)
     }
 
     async fn ask_lake(&self, call: PastRequest) -> Result<SqlReply> {

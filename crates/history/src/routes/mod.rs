@@ -85,8 +85,7 @@ impl History {
                 return at_least(&self.0.lake, home.id, home.lsn).await;
             }
         };
-        let known = self.0.control.router().incarnations(name).await?;
-        let candidates: Vec<_> = known.iter().map(|one| one.db).collect();
+        let candidates = self.candidates(name, moment).await?;
         tokio::select! {
             found = self.find(name, &candidates, moment) => found,
             Some(never) = self.lacks_record(name, moment) => Err(never),

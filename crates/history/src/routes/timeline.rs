@@ -138,7 +138,8 @@ async fn before_last(
 
 /// The last state of the name's newest database, if that has been deleted.
 async fn last_of_deleted(history: &History, name: &str) -> Result<Option<Database>> {
-    let (lake, db) = (&history.0.lake, history.0.control.router().incarnations(name).await?[0].db);
+    let (lake, known) = (&history.0.lake, history.candidates(name, None).await?);
+    let Some(&db) = known.first() else { return Ok(None) };
     let Some(deleted) = lake.database(db, None).await?.filter(Database::is_deleted) else {
         return Ok(None);
     };
