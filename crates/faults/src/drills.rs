@@ -3,6 +3,8 @@
 //! The record's checks assume that nothing is lost, so these come after the workload, on the cluster
 //! that it has aged. Each has an app and two databases of its own, and judges those itself.
 
+mod outages;
+
 use crate::nemesis::{disks, wait_for};
 use crate::workload::RECOVERY_TIME;
 use anyhow::{Context, Result, bail, ensure};
@@ -14,6 +16,8 @@ const ROWS: &str = "SELECT n FROM marks ORDER BY n";
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Drill {
+    /// A region is cut off, and then two of the catalog's voters die. It needs three regions.
+    Outages,
     /// A bit flips in each Parquet file of the embedded store, and later flips back.
     StoreDamaged,
     /// The second region, which must span, is destroyed while the lake lacks its last write.
@@ -64,7 +68,10 @@ impl Drill {
                 drilling.put_back_edges(&regions.iter().map(String::as_str).collect::<Vec<_>>())
             }
             Self::StorePutBack => drilling.put_back_store(),
-            Self::WriteOff if regions.len() < 3 => bail!("it needs three open regions"),
+            Self::WriteOff | Self::Outages if regions.len() < 3 => {
+                bail!("it needs three open regions")
+            }
+            Self::Outages => drilling.cut_off_region().and_then(|()| drilling.lose_voters()),
             Self::WriteOff => drilling.write_off(&regions[1]),
         }?;
         drilling.mark(9)?;

@@ -315,6 +315,8 @@ pub enum Answer {
         oldest_snapshot: u64,
         files: u64,
     },
+    /// A release that named groups which don't have it yet.
+    GroupsBehind,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -40,7 +40,7 @@ pub fn check(path: &Path) -> Result<Report> {
         report.count(&event);
         ledger.take(line, &event, &mut report);
         writes.take(line, &event, &mut report);
-        releases.take(&event);
+        releases.take(line, &event, &mut report);
         names.check(line, &event, &mut report);
         tokens.check(line, &event, &mut report);
         bulk.take(line, &event, &mut report);

@@ -1,6 +1,8 @@
 //! Which schema versions may have been in force, and when.
 
-use crate::record::{Call, Event, Micros};
+use super::{Promise, Report};
+use crate::app;
+use crate::record::{Answer, Call, Event, Micros};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -11,11 +13,18 @@ pub struct Releases {
 }
 
 impl Releases {
-    pub fn take(&mut self, event: &Event) {
+    pub fn take(&mut self, line: usize, event: &Event, report: &mut Report) {
         if let Call::Publish { version } = event.call {
             self.first_sent.entry(version).or_insert(event.sent);
-            if event.outcome.is_ok() {
-                self.returned.entry(version).or_insert(event.received);
+            let rules = |version: u32| (app::is_locked(version), app::oldest_live(version));
+            match event.outcome {
+                Ok(Answer::GroupsBehind) if rules(version) != rules(version - 1) => {
+                    let text =
+                        format!("version {version} locks or retires, and left groups behind");
+                    report.add(Promise::Locks, line, text);
+                }
+                Ok(Answer::GroupsBehind) | Err(_) => {}
+                Ok(_) => _ = self.returned.entry(version).or_insert(event.received),
             }
         }
     }

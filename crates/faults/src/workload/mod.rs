@@ -152,7 +152,9 @@ impl Workload {
             tokens: Mutex::default(),
         };
         let mut rng = workload.rng(0);
-        workload.persist(|| workload.publish_next(&mut rng).is_ok()).context("can't publish")?;
+        workload
+            .persist(|| matches!(workload.publish_next(&mut rng), Ok(crate::record::Answer::Done)))
+            .context("can't publish")?;
         let Header { app, databases, .. } = &workload.header;
         for (db, region) in databases.iter().zip(workload.regions.iter().cycle()) {
             client.persistently(|client| client.create(db, region, Some(app)))?;

@@ -21,7 +21,7 @@ impl Workload {
 
     pub(super) fn release(&self, rng: &mut StdRng) {
         self.rest(rng, 12_000);
-        while self.goes_on() && self.publish_next(rng).is_err() {
+        while self.goes_on() && !matches!(self.publish_next(rng), Ok(Answer::Done)) {
             self.rest(rng, 1_000);
         }
     }
@@ -30,9 +30,17 @@ impl Workload {
         let version = self.version.load(SeqCst) + 1;
         let path = format!("/v1/apps/{}/versions/{version}", self.header.app);
         let outcome = self.ask_any(rng, TIMEOUT_SECONDS, Call::Publish { version }, |client| {
-            client.put(&path, app::release(version)).map(|_| Answer::Done)
+            let reply = client.put(&path, app::release(version))?;
+            Ok(if reply["groups_behind"] == json!([]) {
+                Answer::Done
+            } else {
+                Answer::GroupsBehind
+            })
         });
-        outcome.inspect(|_| self.version.store(version, SeqCst))
+        if matches!(outcome, Ok(Answer::Done)) {
+            self.version.store(version, SeqCst);
+        }
+        outcome
     }
 
     pub(super) fn compact(&self, rng: &mut StdRng) {

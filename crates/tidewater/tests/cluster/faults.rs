@@ -341,6 +341,11 @@ fn the_drills_of_a_damaged_store_and_an_old_one_pass() {
 }
 
 #[test]
+fn the_drill_of_outages_passes() {
+    drill(&[Drill::Outages]);
+}
+
+#[test]
 fn the_drill_of_old_edges_passes() {
     drill(&[Drill::EdgesPutBack]);
 }
