@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: An edge has under 20 GB of disk left. Add a node to its region.
 
+      - alert: TidewaterRetentionWaiting
+        expr: tidewater_retention_waiting > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} expires no history until every node has answered it. Start those that are down, or declare them dead."
+
       - alert: TidewaterLeaseEnding
         # For the default lease of an hour.
         expr: tidewater_lease_seconds < 3000

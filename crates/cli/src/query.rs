@@ -63,9 +63,16 @@ impl Session<'_> {
         let format = format.to_possible_value().map(|value| value.get_name().to_owned());
         let at = self.moment.map(crate::moment::to_json);
         let body = json!({"app": self.app, "sql": sql, "at": at, "format": format});
-        let request = || self.remote.request(Method::POST, "/v1/lake/query").json(&body);
+        let send = || {
+            let reply = self
+                .remote
+                .send(self.remote.request(Method::POST, "/v1/lake/query").json(&body))?;
+            let stale = reply.headers().get("tidewater-stale-regions");
+            self.warn_of(stale.and_then(|regions| regions.to_str().ok()));
+            anyhow::Ok(reply)
+        };
         let Some(file) = file else {
-            return match io::copy(&mut self.remote.send(request())?, &mut io::stdout()) {
+            return match io::copy(&mut send()?, &mut io::stdout()) {
                 Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
                     Err(error).context(CUT_SHORT)
                 }
@@ -76,13 +83,19 @@ impl Session<'_> {
         let folder = file.parent().unwrap_or(Path::new("."));
         let partial = tempfile::Builder::new().make_in(folder, |path| File::create_new(path));
         let mut partial = partial.with_context(cannot_write)?;
-        let mut reply = self.remote.send(request())?;
+        let mut reply = send()?;
         let snapshot = reply.headers().get("tidewater-snapshot");
         let read = self.moment_read(snapshot.and_then(|id| id.to_str().ok()?.parse().ok()));
         io::copy(&mut reply, &mut partial).context(CUT_SHORT).with_context(cannot_write)?;
         partial.persist(file).with_context(cannot_write)?;
         self.remote.remark(&format!("Wrote {}, at {read}.", file.display()));
         Ok(())
+    }
+
+    fn warn_of(&self, stale_regions: Option<&str>) {
+        if let Some(regions) = stale_regions {
+            self.remote.remark(&format!("This may lack recent writes in {regions}."));
+        }
     }
 
     /// A read at a time has no snapshot.
@@ -107,6 +120,9 @@ impl Shell for Session<'_> {
         })?;
         let read = self.moment_read(reply["snapshot"].as_u64());
         self.remote.remark(&format!("{} at {read}.", count(rows.len(), "row")));
+        self.warn_of(
+            reply.get("stale_regions").map(|_| table::field(&reply, "stale_regions")).as_deref(),
+        );
         Ok(())
     }
 

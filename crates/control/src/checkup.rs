@@ -35,6 +35,8 @@ pub(crate) struct LakeHealth {
     pub slowest_group: Option<GroupId>,
     pub damaged: Vec<String>,
     pub write_error: Option<String>,
+    #[serde(default)]
+    pub retention_waits_for: Vec<String>,
 }
 
 impl Control {

@@ -214,6 +214,10 @@ pub fn route_in(row: &mut Row) -> GroupRoute {
 }
 
 impl Control {
+    pub fn region_of(&self, group: GroupId) -> Option<String> {
+        self.0.regions.lock().get(&group).cloned()
+    }
+
     pub(crate) async fn layout(&self) -> Result<Layout> {
         self.layout_within(Timeouts::COMMIT).await
     }
@@ -244,6 +248,7 @@ impl Control {
                 GroupEntry { route: route_in(&mut row), state: row.get(), settled: row.flag() };
             layout.written_off.extend(row.flag().then_some(group.route.group));
             self.router().learn(&group.route);
+            self.0.regions.lock().insert(group.route.group, group.route.region.clone());
             layout.groups.insert(group.route.group, group);
         }
         Ok(layout)

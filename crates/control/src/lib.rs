@@ -75,6 +75,8 @@ struct Shared {
     readiness: ready::Readiness,
     crashes: OnceLock<&'static [String]>,
     catalog_mark: parking_lot::Mutex<tidewater_model::Timestamp>,
+    /// Each group's, from the layouts that this node has read.
+    regions: parking_lot::Mutex<std::collections::BTreeMap<tidewater_model::GroupId, String>>,
 }
 
 impl Control {
@@ -91,6 +93,7 @@ impl Control {
             readiness,
             crashes,
             catalog_mark,
+            regions: Default::default(),
         }));
         control.serve_creates(batches);
         control.serve_peers();

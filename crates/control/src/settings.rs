@@ -38,6 +38,8 @@ impl Control {
         let mut layout = Layout::default();
         while self.net().my_config().role == Role::Lake {
             self.compare_settings(&layout).await;
+            metrics::gauge!("tidewater_retention_waiting")
+                .set(u8::from(!self.net().has_heard_all_settings()));
             let read = self.layout_within(Timeouts::STATUS);
             let (read, ()) = futures::join!(read, tokio::time::sleep(ASK_EVERY));
             layout = read.unwrap_or(layout);

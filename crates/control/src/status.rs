@@ -302,6 +302,16 @@ impl Findings<'_> {
                 "copy it back from a backup of the bucket. Meanwhile, reads that need it are refused",
             );
         }
+        let unheard = read.iter().flat_map(|lake| &lake.retention_waits_for).map(String::as_str);
+        let unheard = Vec::from_iter(unheard.collect::<BTreeSet<_>>()).join(", ");
+        if !unheard.is_empty() {
+            self.warnings.push(Problem {
+                what: format!(
+                    "a lake node expires no history until it has heard the retention of {unheard}"
+                ),
+                remedy: "start them, or declare them dead if they are gone for good".into(),
+            });
+        }
         let Ok(lake) = serde_json::from_value::<LakeHealth>(self.lake()) else { return };
         if lake.lag_seconds <= LAG_SECONDS {
             return;

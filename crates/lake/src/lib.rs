@@ -28,6 +28,7 @@ mod reseed;
 mod reshard;
 mod routes;
 mod settings;
+mod stale;
 mod write_off;
 
 pub use backup::{CheckedCopy, Depth, check_copy};
@@ -61,6 +62,7 @@ pub struct Lake {
     lost_parts: Arc<parts::LostParts>,
     inherited: Arc<inherited::Findings>,
     stands_aside: Arc<AtomicBool>,
+    region_of: Arc<std::sync::OnceLock<stale::RegionOf>>,
     /// How long to wait for the committer's answer, with the store as slow as it is now.
     offer_time: Arc<Mutex<Duration>>,
     stopped: CancellationToken,
@@ -85,6 +87,7 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
         lost_parts: Arc::default(),
         inherited: Arc::default(),
         stands_aside: Arc::default(),
+        region_of: Arc::default(),
         offer_time: Arc::new(Mutex::new(protocol::OFFER_TIME)),
         stopped: CancellationToken::new(),
     };

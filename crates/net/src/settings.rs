@@ -30,13 +30,14 @@ impl OwnFile {
 pub(crate) struct Files {
     own: OwnFile,
     others: BTreeMap<NodeId, Settings>,
-    has_heard_all: bool,
+    /// `None` until the others have been asked.
+    unheard: Option<Vec<NodeId>>,
 }
 
 impl Files {
     pub fn new(config: &ClusterConfig) -> Self {
         let own = OwnFile::new(config, Vec::new());
-        Self { own, others: BTreeMap::new(), has_heard_all: false }
+        Self { own, others: BTreeMap::new(), unheard: None }
     }
 }
 
@@ -49,17 +50,25 @@ impl Net {
     /// Whether the settings in [`Net::config`] are known to be as safe as every node's. Until they
     /// are, nothing may be given up on their word.
     pub fn has_heard_all_settings(&self) -> bool {
-        self.0.files.lock().has_heard_all
+        self.0.files.lock().unheard.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    /// The names of the nodes that have been asked for their settings, and have never answered.
+    pub fn unheard_settings(&self) -> Vec<String> {
+        let (config, unheard) = (self.config(), self.0.files.lock().unheard.clone());
+        unheard.iter().flatten().filter_map(|id| Some(config.node(*id)?.name.clone())).collect()
     }
 
     /// Takes the word of every node that counts. One that was silent keeps what it last said.
     pub fn hear_settings(&self, said: BTreeMap<NodeId, Option<Settings>>) {
         let mut files = self.0.files.lock();
-        let (asked, mut earlier) = (said.len(), std::mem::take(&mut files.others));
+        let asked = Vec::from_iter(said.keys().copied());
+        let mut earlier = std::mem::take(&mut files.others);
         let latest = |(node, said): (_, Option<_>)| Some((node, said.or(earlier.remove(&node))?));
         files.others = said.into_iter().filter_map(latest).collect();
         self.put_in_force(&files);
-        files.has_heard_all = files.others.len() == asked;
+        files.unheard =
+            Some(asked.into_iter().filter(|it| !files.others.contains_key(it)).collect());
     }
 
     pub(crate) fn reload(&self, read: std::io::Result<ClusterConfig>) {

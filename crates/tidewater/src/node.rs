@@ -135,6 +135,8 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
             let lake = checked.clone();
             async move { lake.status().await }
         });
+        let naming = control.clone();
+        lake.name_regions_with(move |group| naming.region_of(group));
         let yielding = lake.clone();
         control.stand_aside_with(move |stands_aside| yielding.stand_aside(stands_aside));
         routes = routes.merge(lake.routes());

@@ -47,12 +47,21 @@ pub enum Encoder {
 }
 
 impl Encoder {
-    pub fn new(format: Format, snapshot: Option<SnapshotId>, schema: &SchemaRef) -> Result<Self> {
+    pub fn new(
+        format: Format,
+        snapshot: Option<SnapshotId>,
+        stale: &[String],
+        schema: &SchemaRef,
+    ) -> Result<Self> {
         let names: Vec<_> = schema.fields().iter().map(|field| field.name()).collect();
         Ok(match format {
             Format::Json => {
                 let (snapshot, names) = (serde_json::json!(snapshot), serde_json::json!(names));
-                let out = format!(r#"{{"snapshot":{snapshot},"columns":{names},"rows":["#);
+                let stale = match stale {
+                    [] => String::new(),
+                    regions => format!(r#""stale_regions":{},"#, serde_json::json!(regions)),
+                };
+                let out = format!(r#"{{"snapshot":{snapshot},{stale}"columns":{names},"rows":["#);
                 Self::Json { out: out.into(), has_rows: false }
             }
             Format::Csv => {

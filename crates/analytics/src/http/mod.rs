@@ -64,14 +64,17 @@ async fn query(
     let answer = engine.query(&request.app, &request.sql, request.moment()?).await?;
     let snapshot = answer.snapshot.map(|id| [("tidewater-snapshot", id.to_string())]);
     let headers = [("content-type", request.format.content_type())];
+    let stale =
+        if request.at.is_null() { engine.reader().lake.stale_regions() } else { Vec::new() };
+    let warning = (!stale.is_empty()).then(|| [("tidewater-stale-regions", stale.join(", "))]);
 
-    let encoder = Encoder::new(request.format, answer.snapshot, &answer.schema)?;
+    let encoder = Encoder::new(request.format, answer.snapshot, &stale, &answer.schema)?;
     let mut chunks = Box::pin(encoded(engine, answer, encoder));
     let mut first = Vec::new();
     while first.len() < HELD_BACK_BYTES {
         match chunks.try_next().await? {
             Some(chunk) => first.extend(chunk),
-            None => return Ok((headers, snapshot, first).into_response()),
+            None => return Ok((headers, snapshot, warning, first).into_response()),
         }
     }
     let says_why = request.late_error && matches!(request.format, Format::Json);
@@ -79,7 +82,7 @@ async fn query(
         Err(error) if says_why => Ok(format!(r#"],"error":{}}}"#, error.to_json()).into()),
         chunk => chunk,
     });
-    Ok((headers, snapshot, Body::from_stream(stream::iter([Ok(first)]).chain(chunks)))
+    Ok((headers, snapshot, warning, Body::from_stream(stream::iter([Ok(first)]).chain(chunks)))
         .into_response())
 }
 

@@ -10,7 +10,7 @@ use super::results::{self, Sight};
 use super::settings::{Settings, is_command};
 use super::statements::Statements;
 use super::told::{Described, Query};
-use super::{Server, duckdb, error, failure, listing, noted, rows};
+use super::{Server, duckdb, error, error_info, failure, listing, noted, rows};
 use crate::sql::{AppAt, Planner};
 use crate::tables::{Kind, Room, Typing};
 use datafusion::arrow::array::{ArrayRef, RecordBatch, StringArray};
@@ -305,6 +305,7 @@ impl Connection {
                 let app = engine.with_computed_types(app, &exact.words).await?;
                 let planner = Planner::new(engine.session(), app.clone(), exact)?;
                 self.server.authority.record_query(&caller, &login.app, moment).await?;
+                self.settings.lock().has_read_newest |= moment.is_none();
                 Ok((planner, Some(app)))
             }
         }
@@ -428,6 +429,7 @@ impl Connection {
             _ if failed => self.settings.lock().transaction.status = TransactionStatus::Error,
             _ => {}
         }
+        self.warn_of_stale_regions(wire).await?;
         let changes = self.settings.lock().unreported();
         for (name, value) in changes {
             wire.feed(Message::ParameterStatus(ParameterStatus::new(name.into(), value))).await?;
@@ -435,6 +437,14 @@ impl Connection {
         let status = self.settings.lock().transaction.status;
         let _until_sent = self.in_cycle.lock().take();
         wire.send(Message::ReadyForQuery(ReadyForQuery::new(status))).await
+    }
+
+    async fn warn_of_stale_regions(&self, wire: &mut impl Wire) -> PgWireResult<()> {
+        let has_read_newest = std::mem::take(&mut self.settings.lock().has_read_newest);
+        let stale = has_read_newest.then(|| self.server.engine.reader().lake.stale_regions());
+        let Some(stale) = stale.filter(|regions| !regions.is_empty()) else { return Ok(()) };
+        let message = format!("the newest snapshot may lack recent writes in {}", stale.join(", "));
+        wire.feed(Message::NoticeResponse((*error_info("WARNING", "01000", message)).into())).await
     }
 
     pub fn close_cursor(&self, name: &str) {

@@ -50,6 +50,8 @@ pub struct Settings {
     pub transaction: Transaction,
     /// What the last query of the app's tables read. A read at a time has none.
     pub last_snapshot: Option<SnapshotId>,
+    /// Whether a query of this cycle named no moment.
+    pub has_read_newest: bool,
 }
 
 impl Settings {

@@ -280,4 +280,8 @@ pub struct Status {
     /// How far scrubbing is behind its schedule.
     #[serde(default)]
     pub scrub_lag_seconds: u64,
+    /// Those that the lake is over 30 s behind.
+    pub stale_regions: Vec<String>,
+    /// This node expires no history until it has heard these nodes' settings.
+    pub retention_waits_for: Vec<String>,
 }

@@ -50,7 +50,11 @@ impl Lake {
         }
         if head.stamp().complete_to < time {
             let late = head.completeness().filter(|(_, to)| *to < time).map(|(group, _)| group);
-            return Err(incomplete(head, time, late).into());
+            let (mut error, latest) = (incomplete(head, time, late), head.stamp().complete_to);
+            if latest > head.horizon.time && head.lost_until(latest).is_none() {
+                error.message += &format!(". The latest time that can be asked is {latest}");
+            }
+            return Err(error.into());
         }
         let snapshot =
             first_snapshot(&self.objects, head, |stamp| stamp.complete_to >= time).await?;
@@ -238,6 +242,8 @@ impl Lake {
             write_error: self.objects.put_error(),
             shards: head.shard_count(),
             scrub_lag_seconds: self.scrub_lag(&head).as_secs(),
+            stale_regions: self.stale_regions(),
+            retention_waits_for: self.net.unheard_settings(),
         })
     }
 }

@@ -51,6 +51,7 @@ cases! {
     stop_two_machines_stop_sign_ins_everywhere,
     wrong_lake_follows_one_regions_fast_clocks_while_a_voter_is_down,
     wrong_lock_succeeds_while_a_region_lacks_it,
+    wrong_newest_snapshot_hides_a_stale_region,
     wrong_read_at_a_time_has_later_write_without_earlier,
     wrong_read_at_a_time_reorders_writes_within_the_uncertainty fails with "expected no shipment without its order",
     wrong_read_at_the_present_lacks_writes_after_a_regions_clocks_were_fast,
