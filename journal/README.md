@@ -59,10 +59,12 @@ bug, named after its symptom.
 - [The cost of the front door](front-door.md)
 - [Batons that the server doesn't remember](batons.md)
 - [The catalog, and the route to a home](catalog-and-routing.md)
+- [When the catalog or a region is away](catalog-outages.md)
 - [Connections between nodes](network.md)
 - [Going round a cut link, a stalled log and slow name servers](detours.md)
 - [Tokens](tokens.md)
 - [The audit trail](audit.md)
+- [Tokens at the home](tokens-at-home.md)
 - [Using every core](threads.md)
 - [Working in turns](turns.md)
 - [Reading clients on a beat](beats.md)
