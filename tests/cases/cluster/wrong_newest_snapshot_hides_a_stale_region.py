@@ -1,6 +1,9 @@
 """With a region down, answers must say so, and so must `status` if retention waits for it."""
 
+import json
 import re
+import shutil
+import subprocess
 
 from harness import finish, now, until
 from nodes import find, kill, start
@@ -31,6 +34,10 @@ with regions(3, "--lakes", 1) as c:
     assert once(c, "POST", "lake/query", QUERY | {"at": latest[1]})["rows"] == [[0]]
     assert until(lambda: stale() == ["ap-south"], 60), stale()
     assert "ap-south" in c.cli("query", "field", QUERY["sql"]).stderr
+    if shutil.which("psql"):
+        url = json.loads((c.folder / "cluster.json").read_text())["postgres_url"]
+        line = ["psql", "-X", f"{url}/field", "-c", QUERY["sql"]]
+        assert "ap-south" in subprocess.run(line, capture_output=True, text=True, check=True).stderr
     start(c, down)
     is_whole = until(lambda: not stale() and not retention_waits(), 60)
     finish(is_whole, f"the region was named while it was down, and no longer: {is_whole}")
