@@ -26,7 +26,8 @@ pub(crate) async fn needed_in_shard(
     let state = head.shard(shard)?;
     let manifest: Arc<ShardManifest> = objects.manifest(Some(shard), state.manifest).await?;
     let fresh = fresh_files(objects, head, shard, |_| true).await?;
-    let mut files: Vec<_> = manifest.quiet.iter().chain(&fresh).map(|it| it.file.clone()).collect();
+    let mut files: Vec<_> =
+        manifest.shared_files().chain(&fresh).map(|it| it.file.clone()).collect();
     let mut manifests: Vec<_> =
         state.pages.iter().map(|page| page.id).chain(state.manifest).collect();
     for recent in manifest.lanes.values() {

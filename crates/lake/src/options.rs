@@ -25,6 +25,10 @@ pub struct Options {
     pub base_rows: u64,
     /// A table with fewer new rows than this waits a while for a file of its own.
     pub quiet_rows: u64,
+    /// Each shredding writes a layer of such tables again if its rows take no more memory than this.
+    pub small_layer_bytes: u64,
+    /// No run but a small one spans more, so that a read of some days' changes skips the rest.
+    pub longest_run: Duration,
     /// Shredding holds this many rows in memory at most, and streams the tables that have more.
     pub held_rows: u64,
     /// A run goes on in another file at this size.
@@ -33,7 +37,7 @@ pub struct Options {
     pub group_rows: usize,
     /// A job over more rows than this runs beside its shard's other work, in steps of this many.
     pub long_job_rows: u64,
-    /// A lane with this many settled runs and bases lists them in an archive.
+    /// A lane whose older runs and bases have this many files lists them in an archive.
     pub archive_runs: usize,
     /// How long a replaced file stays if Iceberg readers, who can't plan again, may have it.
     pub public_grace: Duration,
@@ -56,12 +60,14 @@ impl Options {
             patience: Duration::from_secs(10),
             automatic: true,
             base_rows: 100_000,
-            quiet_rows: 1000,
+            quiet_rows: 4096,
+            small_layer_bytes: 128 << 10,
+            longest_run: Duration::from_secs(7 * 24 * 60 * 60),
             held_rows: 1_000_000,
             file_bytes: 64 << 20,
             group_rows: 32_768,
             long_job_rows: 10_000_000,
-            archive_runs: 32,
+            archive_runs: 8,
             public_grace: Duration::from_secs(15 * 60),
         }
     }

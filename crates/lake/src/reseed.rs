@@ -132,7 +132,7 @@ impl Lake {
             heard.iter().copied().filter(|_| base.head.snapshot.0 > 0)
         {
             let is_later = |stamp: crate::manifest::Stamp| stamp.time > time;
-            let first = first_snapshot(&stored.objects, &base.head, is_later).await?;
+            let first = first_snapshot(&stored.objects, &base.head, time, is_later).await?;
             let ids = first..snapshot.min(base.head.snapshot).next();
             // What groups vouched for since the histories parted may span the times that they lost.
             if !ids.is_empty() || first <= base.head.snapshot && base.head.lacks(it) {

@@ -5,6 +5,7 @@
 //! them. Clients never get the store's keys. They read through [`files`], with their own token.
 
 mod appendices;
+mod copies;
 mod files;
 mod manifests;
 mod publish;

@@ -1,6 +1,6 @@
 //! Writes what makes one table at one snapshot an Iceberg table, into a new folder of the store.
 //!
-//! No data is stored again. The folder's index says which of the lake's files its data files are, and is
+//! Only [`copies`](super::copies) store rows again. The folder's index says which of the lake's files its data files are, and is
 //! the only way to reach them, so a path under one app can never lead to another's rows.
 
 use super::appendices::Appendix;
@@ -92,7 +92,7 @@ impl Folder {
     }
 
     /// The bucket is `iceberg`, so that a path-style request for it is one for `/iceberg/files/`.
-    fn url(&self, file: &str) -> String {
+    pub fn url(&self, file: &str) -> String {
         format!("s3://iceberg/files/{}/{file}", self.0)
     }
 }
@@ -113,6 +113,7 @@ pub fn is_public(file: &str) -> bool {
 impl Catalog {
     pub async fn publish(&self, app: &AppAt, table: &Table) -> Result<Published> {
         let (files, namesakes) = self.live_files(app, table).await?;
+        let (files, others): (Vec<_>, _) = files.into_iter().partition(|file| file.shredded);
         let fields = schema::fields(&app.app, table);
         let defaults = Vec::from_iter(table.columns.iter().filter_map(AddedDefault::of));
         let appendices =
@@ -125,6 +126,9 @@ impl Catalog {
         for (entry, appendix) in data.iter_mut().zip(&appendices) {
             entry.bytes += appendix.as_ref().map_or(0, |it| it.bytes);
         }
+        let shreds = schema::shreds(&fields);
+        let scan = Scan { shreds, defaults, ..live_rows(app, table, ShardId::WHOLE) };
+        data.extend(self.write_copies(&folder, &scan, others, &namesakes).await?);
         let mut listed = Vec::new();
         for (name, content, entries) in [
             ("data.avro", Content::Data, &data),
@@ -154,17 +158,7 @@ impl Catalog {
 
     async fn live_files(&self, app: &AppAt, table: &Table) -> Result<(Vec<Picked>, Namesakes)> {
         let (reader, shards) = (self.engine.reader(), app.view.shards);
-        let scan = |shard| Scan {
-            cut: app.view.cut,
-            shard,
-            app: app.app.version.app,
-            table: table.id,
-            rows: Rows::Live,
-            databases: ALL_DATABASES,
-            envelope: Vec::new(),
-            shreds: Vec::new(),
-            defaults: Vec::new(),
-        };
+        let scan = |shard| live_rows(app, table, shard);
         let pick = |scan: Scan| {
             let lake = reader.lake.clone();
             self.engine.on_own_threads(async move { lake.pick(&scan).await })
@@ -173,10 +167,7 @@ impl Catalog {
         let mut files: Vec<Picked> = picks.buffered(SHARDS_AT_ONCE).try_concat().await?;
         let namesakes = reader.namesakes(&scan(ShardId::WHOLE), shards).await?;
         files.retain(|file| file.keep.count_set_bits() > 0);
-        match files.iter().all(|file| file.shredded) {
-            true => Ok((files, namesakes)),
-            false => Err(being_rewritten()),
-        }
+        Ok((files, namesakes))
     }
 
     /// Gives the entries of the data files, and of the position deletes that it wrote for them.
@@ -207,13 +198,27 @@ impl Catalog {
         Ok((data, deletes?))
     }
 
-    async fn put(&self, folder: &Folder, file: &str, bytes: Vec<u8>) -> Result<()> {
+    pub(super) async fn put(&self, folder: &Folder, file: &str, bytes: Vec<u8>) -> Result<()> {
         self.put_object(folder, file, Wrapped(bytes.into())).await
     }
 
     async fn put_object(&self, folder: &Folder, file: &str, object: impl Stored) -> Result<()> {
         let put = self.store().put(&folder.path(file), object.encode().into()).await;
         put.map(drop).map_err(unreachable_store)
+    }
+}
+
+fn live_rows(app: &AppAt, table: &Table, shard: ShardId) -> Scan {
+    Scan {
+        cut: app.view.cut,
+        shard,
+        app: app.app.version.app,
+        table: table.id,
+        rows: Rows::Live,
+        databases: ALL_DATABASES,
+        envelope: Vec::new(),
+        shreds: Vec::new(),
+        defaults: Vec::new(),
     }
 }
 

@@ -151,9 +151,10 @@ impl ShardBuilder<'_> {
         lanes: &[(Lane, ImaginedLane<LaneModel>)],
     ) -> (ObjectId, Totals, Vec<(Path, Bytes)>) {
         let (mut manifest, mut archives) = (ShardManifest::default(), Vec::new());
+        let now = self.shape.time_of(self.shape.newest());
         for (lane, imagined) in lanes {
             let mut files = self.lane(*lane, imagined);
-            if let Some(archive) = archive_of(&mut files, &self.shape.options()) {
+            if let Some(archive) = archive_of(&mut files, &self.shape.options(), now) {
                 files.archive = Some(Archive::of(self.store(&archive), &archive));
                 archives.push(archive.encode().len());
             }
@@ -185,7 +186,7 @@ impl ShardBuilder<'_> {
         for (era, is_base, run) in bases.chain(
             files.runs.iter_mut().map(|it| (era(SnapshotId(it.span.first.0 - 1)), false, it)),
         ) {
-            let is_packed = imagined.is_packed(run);
+            let is_packed = !run.is_plain;
             run.files.iter_mut().for_each(|file| file.id.nonce = rand::random());
             let is_whole = lane == Lane::Log && era == ends.len();
             let is_probed = match lane {

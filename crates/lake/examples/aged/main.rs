@@ -10,6 +10,7 @@ mod measure;
 mod probes;
 mod shape;
 mod small;
+mod young;
 
 use clap::Parser;
 
@@ -24,6 +25,8 @@ enum Command {
     Full(full::Full),
     /// Take a few databases through all of those months with real files, and count bytes
     Small(small::Small),
+    /// Count the puts, files and bytes of the first minutes, with real files
+    Young(young::Young),
 }
 
 fn main() {
@@ -31,5 +34,6 @@ fn main() {
         Command::Shape(shape) => drop(shape.simulate()),
         Command::Full(full) => full.run(),
         Command::Small(small) => small.run(),
+        Command::Young(young) => young.run(),
     }
 }

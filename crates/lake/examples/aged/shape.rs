@@ -1,6 +1,7 @@
 //! The traffic of the full-size lake, and the files that the real policy makes of it.
 
 use crate::common::APP;
+use crate::common::support::DAY;
 use std::f64::consts::TAU;
 use std::ops::Range;
 use tidewater_lake::Options;
@@ -33,6 +34,9 @@ pub struct Shape {
     /// Changes a second
     #[arg(long, default_value_t = 30_000.0)]
     pub rate: f64,
+    /// Try another bound on the time that a run spans
+    #[arg(long)]
+    run_days: Option<u32>,
 }
 
 pub struct LaneModel(Shape, Lane);
@@ -46,7 +50,8 @@ pub fn table_shares(tables: u32) -> Vec<f64> {
 
 impl Shape {
     pub fn options(self) -> Options {
-        Options::new(LakeConfig { shards: self.shards, ..LakeConfig::default() })
+        let usual = Options::new(LakeConfig { shards: self.shards, ..LakeConfig::default() });
+        Options { longest_run: self.run_days.map_or(usual.longest_run, |days| days * DAY), ..usual }
     }
 
     pub fn newest(self) -> SnapshotId {

@@ -26,13 +26,18 @@ pub struct Small {
     /// 1 updates all rows alike. With 3, as in the benchmark's real app, half the updates are to the newest eighth
     #[arg(long, default_value_t = 3)]
     recency: i32,
+    /// Try another bound on the time that a run spans
+    #[arg(long)]
+    run_days: Option<u32>,
 }
 
 impl Small {
     #[tokio::main(flavor = "current_thread", start_paused = true)]
     pub async fn run(self) {
         let clock = Clock::default();
-        let node = alone(Options { public_grace: Duration::ZERO, ..clock.options(1) }).await;
+        let usual = clock.options(1);
+        let longest_run = self.run_days.map_or(usual.longest_run, |days| days * DAY);
+        let node = alone(Options { public_grace: Duration::ZERO, longest_run, ..usual }).await;
         let (mut traffic, began) = (Traffic::new(self.databases, 1), clock.now());
         node.land(&opening(began, 3)).await;
         let records = (0..self.databases).map(|db| traffic.create(db, began)).collect();
@@ -47,7 +52,7 @@ impl Small {
                 let gap =
                     (DAY / ROUNDS_A_DAY / writes).mul_f64(traffic.random.random_range(0.1..1.9));
                 let (place, revision) = self.next_change(&mut traffic.random, &mut revisions);
-                traffic.change(place, revision, clock.advance(gap))
+                traffic.change(&[(place, revision)], clock.advance(gap))
             };
             let records = (0..writes).map(write).collect();
             node.land(&Shipment { records, groups, ..Shipment::default() }).await;

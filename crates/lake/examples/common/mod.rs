@@ -74,15 +74,20 @@ impl Traffic {
     pub fn write(&mut self, time: Timestamp) -> Record {
         let request = self.fleet.next(&mut self.random, true);
         self.fleet.settle(&request, &Ok(Answer { rows: Vec::new(), affected: 1 }));
-        self.change(request.place, request.revisions[0], time)
+        self.change(&[(request.place, request.revisions[0])], time)
     }
 
-    pub fn change(&mut self, place: Place, revision: u32, time: Timestamp) -> Record {
+    /// Takes some rows of one database to these revisions. Tables past the benchmark's have its rows too.
+    pub fn change(&mut self, changes: &[(Place, u32)], time: Timestamp) -> Record {
         let mut bytes = Vec::new();
-        let op = if revision == 1 { Op::Insert } else { Op::Update };
-        encode(place.table, op, place.id, &self.fleet.rows.row(place, revision, 10), &mut bytes);
-        self.changes += 1;
-        self.record(place.db, time, Event::Write, bytes)
+        for &(place, revision) in changes {
+            let op = if revision == 1 { Op::Insert } else { Op::Update };
+            let (table, round) = (place.table % TABLES.len(), (place.table / TABLES.len()) as u32);
+            let like = Place { table, db: place.db + round * self.fleet.databases(), ..place };
+            encode(place.table, op, place.id, &self.fleet.rows.row(like, revision, 10), &mut bytes);
+            self.changes += 1;
+        }
+        self.record(changes[0].0.db, time, Event::Write, bytes)
     }
 }
 

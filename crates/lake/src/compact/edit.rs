@@ -12,6 +12,7 @@ use crate::manifest::{
 use crate::objects::Outcome;
 use crate::protocol::{Offer, Rewrite};
 use crate::{Horizon, Lake};
+use futures::future::try_join_all;
 use object_store::path::Path;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,17 +27,20 @@ const MOST_REPLACED: usize = 256;
 
 pub(super) enum Edit {
     Shred(Shredded),
-    Lane(Lane, LaneEdit),
+    /// Of different lanes. Each is applied if it still fits.
+    Lanes(Vec<(Lane, LaneEdit)>),
 }
 
-/// The quiet file and the next fresh files, rewritten as runs and a new quiet file.
+/// The newest layers and the next fresh files, rewritten as runs and a new layer.
 pub(super) struct Shredded {
     pub taken_from: SnapshotId,
     pub taken_to: SnapshotId,
-    pub replaced_quiet: Option<ObjectId>,
+    /// The files of all the layers that the job found, and how many of the layers it leaves.
+    pub shared: Vec<ObjectId>,
+    pub kept: usize,
     pub replaced_fresh: Vec<ObjectId>,
     pub runs: Vec<(Lane, Run)>,
-    pub quiet: Option<Mixed>,
+    pub layer: Vec<Mixed>,
 }
 
 #[derive(Clone)]
@@ -127,22 +131,29 @@ impl LaneEdit {
         }
         Some(())
     }
+
+    fn new_files(&self) -> Vec<&File> {
+        match self {
+            Self::Base(run) => run.files.iter().collect(),
+            Self::Replace { new, .. } | Self::Step { made: new, .. } => {
+                new.iter().flat_map(|run| &run.files).collect()
+            }
+            Self::Renew(files) => files.iter().map(|(_, new)| new).collect(),
+            Self::Expire(_) | Self::Thin(_) | Self::Begin(_) | Self::End { .. } => Vec::new(),
+        }
+    }
 }
 
 impl Edit {
     fn new_files(&self) -> Vec<ObjectId> {
-        let ids = |run: &Run| run.files.iter().map(|file| file.id).collect::<Vec<_>>();
         match self {
-            Self::Shred(Shredded { runs, quiet, .. }) => {
-                let quiet = quiet.iter().map(|quiet| quiet.file.id);
-                runs.iter().flat_map(|(_, run)| ids(run)).chain(quiet).collect()
+            Self::Shred(Shredded { runs, layer, .. }) => {
+                let shared = layer.iter().map(|mixed| &mixed.file);
+                runs.iter().flat_map(|(_, run)| &run.files).chain(shared).map(|it| it.id).collect()
             }
-            Self::Lane(_, LaneEdit::Base(run)) => ids(run),
-            Self::Lane(_, LaneEdit::Replace { new, .. } | LaneEdit::Step { made: new, .. }) => {
-                new.iter().flat_map(ids).collect()
+            Self::Lanes(edits) => {
+                edits.iter().flat_map(|(_, edit)| edit.new_files()).map(|it| it.id).collect()
             }
-            Self::Lane(_, LaneEdit::Renew(files)) => files.iter().map(|it| it.1.id).collect(),
-            Self::Lane(..) => Vec::new(),
         }
     }
 }
@@ -151,7 +162,7 @@ impl Edit {
 struct Revision {
     manifest: ShardManifest,
     taken_to: SnapshotId,
-    new_archive: Option<ObjectId>,
+    new_archives: Vec<(ObjectId, LaneFiles)>,
     now: Timestamp,
     /// Our own readers plan again when they miss a file, but a backup can't.
     grace: Duration,
@@ -198,7 +209,7 @@ impl Lake {
             let (id, built_on) = (self.new_id(), head.shard(shard)?.manifest);
             let born = edit.new_files().iter().map(|new| new.born).fold(id.born, Timestamp::min);
             let revision = self.revise(&head, shard, &edit).await?.filter(|_| born >= head.fence);
-            let Some(Revision { manifest, taken_to, new_archive, .. }) = revision else {
+            let Some(Revision { manifest, taken_to, new_archives, .. }) = revision else {
                 return Ok(false);
             };
             let rewrite = Rewrite {
@@ -209,10 +220,12 @@ impl Lake {
                 taken_to,
                 totals: manifest.totals(),
             };
-            self.objects.put_manifest(shard, id, manifest).await?;
+            let manifests = Vec::from_iter(new_archives.iter().map(|(id, _)| *id).chain([id]));
+            let put = |(id, archive)| self.objects.put_manifest(shard, id, archive);
+            let archives = try_join_all(new_archives.into_iter().map(put));
+            futures::try_join!(archives, self.objects.put_manifest(shard, id, manifest))?;
             let files = edit.new_files().into_iter().map(|id| id.path(Some(shard), Kind::Parquet));
-            let manifests = new_archive.into_iter().chain([id]);
-            let new = files.chain(manifests.map(|id| id.path(Some(shard), Kind::Manifest)));
+            let new = files.chain(manifests.iter().map(|id| id.path(Some(shard), Kind::Manifest)));
             if let Some(committed) = self.offer_rewrite(rewrite, new.collect()).await? {
                 return Ok(committed);
             }
@@ -251,12 +264,17 @@ impl Lake {
         let (now, grace) =
             (self.options.now(), Duration::from_secs(self.options.in_force().grace_seconds));
         let mut revision =
-            Revision { manifest, taken_to: state.taken_to, new_archive: None, now, grace };
+            Revision { manifest, taken_to: state.taken_to, new_archives: Vec::new(), now, grace };
         revision.discard_manifest(state.manifest);
         let applied = match edit {
             Edit::Shred(shredded) => revision.shred(state, shredded),
-            Edit::Lane(lane, edit) => {
-                self.revise_lane(head.horizon, shard, *lane, edit, &mut revision).await?
+            Edit::Lanes(edits) => {
+                let mut any = false;
+                for (lane, edit) in edits {
+                    any |=
+                        self.revise_lane(head.horizon, shard, *lane, edit, &mut revision).await?;
+                }
+                any
             }
         };
         Ok(applied.then_some(revision))
@@ -279,13 +297,14 @@ impl Lake {
         let after = files.files().map(|file| file.id).collect();
 
         let old = recent.archive.as_ref().map(|archive| archive.id);
-        if let Some(settled) = split_off_archive(&mut files, self.options.archive_runs) {
+        if let Some(settled) =
+            split_off_archive(&mut files, self.options.archive_runs, revision.now)
+        {
             let unchanged = *self.objects.manifest::<LaneFiles>(Some(shard), old).await? == settled;
             let id = old.filter(|_| unchanged).unwrap_or_else(|| self.new_id());
             files.archive = Some(Archive::of(id, &settled));
             if !unchanged {
-                self.objects.put_manifest(shard, id, settled).await?;
-                revision.new_archive = Some(id);
+                revision.new_archives.push((id, settled));
             }
         }
         let new = files.archive.as_ref().map(|archive| archive.id);
@@ -321,15 +340,18 @@ impl Revision {
     }
 
     fn shred(&mut self, state: &ShardHead, edit: &Shredded) -> bool {
-        let quiet = self.manifest.quiet.as_ref().map(|quiet| quiet.file.id);
-        if (state.taken_to, quiet) != (edit.taken_from, edit.replaced_quiet) {
+        let shared = Vec::from_iter(self.manifest.shared_files().map(|mixed| mixed.file.id));
+        if (state.taken_to, &shared) != (edit.taken_from, &edit.shared) {
             return false;
         }
         // An inherited file may have had no rows of this shard.
         for (lane, run) in edit.runs.iter().filter(|(_, run)| !run.files.is_empty()) {
             self.manifest.lanes.entry(*lane).or_default().runs.push(run.clone());
         }
-        (self.manifest.quiet, self.taken_to) = (edit.quiet.clone(), edit.taken_to);
+        let taken = self.manifest.layers.split_off(edit.kept).into_iter().flatten();
+        let quiet = taken.chain(self.manifest.quiet.take()).map(|mixed| mixed.file.id);
+        self.manifest.layers.extend((!edit.layer.is_empty()).then(|| edit.layer.clone()));
+        self.taken_to = edit.taken_to;
         self.discard(edit.replaced_fresh.iter().copied().chain(quiet), Kind::Parquet, self.grace);
         let pages = state.pages.iter().filter(|page| page.span.last <= edit.taken_to);
         self.discard(pages.map(|page| page.id), Kind::Manifest, self.grace);

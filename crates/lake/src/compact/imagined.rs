@@ -28,8 +28,6 @@ pub struct ImaginedLane<M> {
     pub files: LaneFiles,
     pub live_rows: u64,
     pub rewritten_rows: u64,
-    /// The first files of the packed runs.
-    packed: BTreeSet<ObjectId>,
     model: M,
     options: Options,
     now: Timestamp,
@@ -37,8 +35,8 @@ pub struct ImaginedLane<M> {
 
 impl<M: Model> ImaginedLane<M> {
     pub fn new(model: M, options: Options) -> Self {
-        let (files, live_rows, rewritten_rows, packed, now) = Default::default();
-        Self { files, live_rows, rewritten_rows, packed, model, options, now }
+        let (files, live_rows, rewritten_rows, now) = Default::default();
+        Self { files, live_rows, rewritten_rows, model, options, now }
     }
 
     /// Takes a run from shredding, of the snapshots after the last run's.
@@ -57,10 +55,6 @@ impl<M: Model> ImaginedLane<M> {
             let edit = self.carry_out(&task, task.style(&self.files, shown));
             edit.apply(&mut self.files, horizon).expect("a task fits the lane that it is for");
         }
-    }
-
-    pub fn is_packed(&self, run: &Run) -> bool {
-        run.files.first().is_some_and(|file| self.packed.contains(&file.id))
     }
 
     fn carry_out(&mut self, task: &Task, style: Style) -> LaneEdit {
@@ -108,16 +102,16 @@ impl<M: Model> ImaginedLane<M> {
             last_db: DbId(db(place + 1) - 1),
         };
         let files = Vec::from_iter((0..count).map(file));
-        self.packed.extend(files.first().filter(|_| style == Style::Packed).map(|file| file.id));
+        let is_plain = style == Style::Plain;
         let group = rows.min(self.options.group_rows as u64) * self.model.decoded_row_bytes();
         let (shreds, group_bytes) = (self.model.shreds(), group.min(style.group_bytes()));
-        Run { span, files, growth: inserts as i64, shreds, group_bytes, ..Run::default() }
+        Run { span, files, growth: inserts as i64, shreds, group_bytes, is_plain, ..Run::default() }
     }
 }
 
 /// Takes out of a lane what its manifest would leave to an archive.
-pub fn archive_of(lane: &mut LaneFiles, options: &Options) -> Option<LaneFiles> {
-    split_off_archive(lane, options.archive_runs)
+pub fn archive_of(lane: &mut LaneFiles, options: &Options, now: Timestamp) -> Option<LaneFiles> {
+    split_off_archive(lane, options.archive_runs, now)
 }
 
 /// A real file to put in the place of a name. `rows` are in order, with their values in the residual.

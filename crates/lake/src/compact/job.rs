@@ -1,6 +1,6 @@
 //! Carries out one of the policy's tasks: merges runs, or cuts a base.
 
-use super::edit::{Edit, LaneEdit};
+use super::edit::LaneEdit;
 use super::ended::LeftOut;
 use super::lanes::TableNow;
 use super::memory::Pool;
@@ -74,23 +74,18 @@ impl Lake {
 }
 
 impl Job {
-    /// For a task that is done in one go.
-    pub async fn finish(self, task: Task) -> Outcome<()> {
-        let (lake, shard, lane) = (self.lake.clone(), self.shard, self.lane);
-        let (began, pool) = (lake.options.now(), &lake.compactor.mergers);
-        let edit = match task {
-            Task::Expire(snapshot) => LaneEdit::Expire(snapshot),
-            Task::Thin(snapshot) => LaneEdit::Thin(snapshot),
-            Task::Renew(files) => lake.on_one_of((pool, 0), self.renew(files)).await?,
+    /// For a task that is done in one go. `None` if it should be tried again at once.
+    pub async fn finish(self, task: Task) -> Outcome<Option<LaneEdit>> {
+        let lake = self.lake.clone();
+        let pool = &lake.compactor.mergers;
+        match task {
+            Task::Expire(snapshot) => Ok(Some(LaneEdit::Expire(snapshot))),
+            Task::Thin(snapshot) => Ok(Some(LaneEdit::Thin(snapshot))),
+            Task::Renew(files) => lake.on_one_of((pool, 0), self.renew(files)).await.map(Some),
             Task::Merge(_) | Task::Split(..) | Task::Base { .. } => {
-                let Some(made) = self.make_runs(&task, pool).await? else { return Ok(()) };
-                task.edit_for(made)?
+                self.make_runs(&task, pool).await?.map(|made| task.edit_for(made)).transpose()
             }
-        };
-        if !lake.commit_edit(shard, Edit::Lane(lane, edit)).await? {
-            lake.note_wasted(shard, lane, lake.options.now().since(began));
         }
-        Ok(())
     }
 
     /// `None` if it should be tried again at once.

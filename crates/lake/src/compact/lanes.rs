@@ -8,12 +8,25 @@ use crate::objects::Outcome;
 use crate::{ALL_DATABASES, AddedDefault, Lake};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tidewater_model::{ColumnId, ShardId, SnapshotId, Version};
+use tidewater_model::{ColumnId, ShardId, SnapshotId, Timestamp, Version};
 
 /// The least for a log that is kept for its keys, which would otherwise lie in thousands of runs.
 const KEYS_SLACK: Duration = Duration::from_secs(5 * 60);
 
-const SHOWN_TIME: Duration = Duration::from_secs(30);
+/// Finished jobs wait about this long for others to share their commit.
+const COMMIT_TIME: Duration = Duration::from_secs(10);
+
+/// The edits that will share one manifest.
+struct Pass {
+    began: Timestamp,
+    edits: Vec<(Lane, LaneEdit)>,
+}
+
+impl Pass {
+    fn new(began: Timestamp) -> Self {
+        Self { began, edits: Vec::new() }
+    }
+}
 
 /// A lane's table under its app's newest version.
 #[derive(Default)]
@@ -53,32 +66,32 @@ impl Lake {
     pub(super) async fn tend_lanes(&self, shard: ShardId, forced: bool) -> Outcome<bool> {
         let jobs = self.compactor.jobs_of(shard);
         let _turn = jobs.lanes.lock().await;
-        let (mut any, shown) = (false, self.shown(shard, forced).await?);
+        let head = self.objects.latest();
+        let (shown, mut pass) = (head.shredded_snapshot(), Pass::new(self.now()));
         // A lane with a damaged file fails every time, and must not hold up those after it.
-        let mut failure = None;
-        for lane in self.manifest(&self.objects.latest(), shard).await?.lanes.keys() {
-            match self.tend_lane(shard, *lane, shown, forced).await {
+        let (mut any, mut failure) = (false, None);
+        for lane in self.manifest(&head, shard).await?.lanes.keys() {
+            match self.tend_lane(shard, *lane, shown, forced, &mut pass).await {
                 Ok(did) => any |= did,
                 Err(fault) => failure = failure.or(Some(fault)),
             }
+            if self.now().since(pass.began) >= COMMIT_TIME {
+                self.commit_pass(shard, &mut pass).await?;
+            }
         }
+        self.commit_pass(shard, &mut pass).await?;
         failure.map_or(Ok(any), Err)
     }
 
-    /// No later than the snapshot that outside engines are shown. Finding that out takes every
-    /// shard's manifest, so it is done seldom, and only while one of this shard's bases waits for it.
-    async fn shown(&self, shard: ShardId, forced: bool) -> Outcome<SnapshotId> {
-        let (head, now) = (self.objects.latest(), self.options.now());
-        let (shown, looked) = *self.compactor.shown.lock();
-        let manifest = self.manifest(&head, shard).await?;
-        let mut bases = manifest.lanes.values().filter_map(|lane| lane.bases.last());
-        let is_recent = (looked..looked.plus(SHOWN_TIME)).contains(&now);
-        if !forced && (is_recent || bases.all(|base| base.span.last <= shown)) {
-            return Ok(shown);
+    async fn commit_pass(&self, shard: ShardId, pass: &mut Pass) -> Outcome<()> {
+        let lanes = Vec::from_iter(pass.edits.iter().map(|(lane, _)| *lane));
+        let edit = Edit::Lanes(std::mem::take(&mut pass.edits));
+        if !lanes.is_empty() && !self.commit_edit(shard, edit).await? {
+            let time = self.now().since(pass.began);
+            lanes.into_iter().for_each(|lane| self.note_wasted(shard, lane, time));
         }
-        let shown = self.shredded_snapshot(&head).await?;
-        *self.compactor.shown.lock() = (shown, now);
-        Ok(shown)
+        pass.began = self.now();
+        Ok(())
     }
 
     async fn tend_lane(
@@ -87,6 +100,7 @@ impl Lake {
         lane: Lane,
         shown: SnapshotId,
         forced: bool,
+        pass: &mut Pass,
     ) -> Outcome<bool> {
         let head = self.objects.latest();
         let manifest = self.manifest(&head, shard).await?;
@@ -117,7 +131,10 @@ impl Lake {
         };
         let pinned = files.underway.as_ref().map(Underway::reach);
         let task = match pinned {
-            Some(_) if forced => return self.see_through(shard, lane, shown).await.map(|()| true),
+            Some(_) if forced => {
+                self.commit_pass(shard, pass).await?;
+                return self.see_through(shard, lane, shown).await.map(|()| true);
+            }
             Some(pinned) => {
                 self.keep_going(shard, lane, shown);
                 next_merge(files.clone(), pinned, &situation)
@@ -126,12 +143,13 @@ impl Lake {
         };
         let Some(task) = task else { return Ok(false) };
         if let Some(job) = task.in_steps(self.options.long_job_rows, rand::random()) {
-            let begin = Edit::Lane(lane, LaneEdit::Begin(job));
-            return Ok(pinned.is_none() && self.commit_edit(shard, begin).await.map(|_| true)?);
+            pass.edits.extend(pinned.is_none().then_some((lane, LaneEdit::Begin(job))));
+            return Ok(pinned.is_none());
         }
         let (databases, style) = (ALL_DATABASES, task.style(&files, shown));
         let time = self.time_for_job(shard, lane, &task, &databases);
         let job = Job { lake: self.clone(), head, shard, lane, databases, table, style, time };
-        job.finish(task).await.map(|()| true)
+        pass.edits.extend(job.finish(task).await?.map(|edit| (lane, edit)));
+        Ok(true)
     }
 }

@@ -104,7 +104,7 @@ impl Lake {
                 continue;
             };
             let Errand { shard, lane, job, step, time, .. } = errand;
-            let edit = Edit::Lane(lane, LaneEdit::Step { job, step, made });
+            let edit = Edit::Lanes(vec![(lane, LaneEdit::Step { job, step, made })]);
             if !self.commit_edit(shard, edit).await? {
                 self.note_wasted(shard, lane, time);
             }
@@ -143,7 +143,7 @@ impl Lake {
         let Some((job, task, _)) = done else { return Ok(()) };
         let edit = task.edit_for(job.made());
         let end = LaneEdit::End { job: job.id, edit: edit.clone().ok().map(Box::new) };
-        self.commit_edit(shard, Edit::Lane(lane, end)).await?;
+        self.commit_edit(shard, Edit::Lanes(vec![(lane, end)])).await?;
         edit.map(drop)
     }
 

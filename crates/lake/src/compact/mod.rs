@@ -10,6 +10,7 @@ mod ended;
 pub mod imagined;
 mod job;
 mod lanes;
+mod layers;
 mod long;
 mod memory;
 mod own_columns;
@@ -46,6 +47,8 @@ use tokio::time::Instant;
 const NICENESS: i32 = 5;
 /// How often a node looks for work.
 const LOOK_TIME: Duration = Duration::from_secs(1);
+/// The policy looks at every file, so it rests for longer the more there are.
+const POLICY_TIME_A_FILE: Duration = Duration::from_millis(1);
 /// A sweep lists every file, so it rests for longer the more there are, within these bounds.
 const SWEEP_TIME_A_FILE: Duration = Duration::from_millis(100);
 const SWEEP_TIME: Range<Duration> = Duration::from_secs(2 * 60)..Duration::from_secs(60 * 60);
@@ -61,8 +64,6 @@ pub(crate) struct Compactor {
     shredders: Pool,
     mergers: Pool,
     long_mergers: Pool,
-    /// The snapshot that outside engines were being shown, and when.
-    shown: Mutex<(SnapshotId, Timestamp)>,
     /// The objects of no shard that the last sweep found unused, and the end of their grace.
     unused: Mutex<BTreeMap<Path, Timestamp>>,
     /// Set once this node has checked the objects that scrubbing had found unsound.
@@ -92,13 +93,12 @@ impl Default for Compactor {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = || Pool::new((cores / 2).clamp(1, 4));
-        let (shards, shown, unused, recalled) = Default::default();
+        let (shards, unused, recalled) = Default::default();
         Self {
             shards,
             shredders: threads(),
             mergers: threads(),
             long_mergers: threads(),
-            shown,
             unused,
             recalled,
         }
@@ -136,7 +136,11 @@ impl Chore {
             Self::SweepShared => {
                 sweep((head.snapshot.0 - head.horizon.snapshot.0) / STAMPS_IN_PAGE)
             }
-            Self::Lanes(_) | Self::Delete(_) | Self::RecheckDamage => 3 * LOOK_TIME,
+            Self::Lanes(shard) => {
+                let files = head.shard(shard).map_or(0, |it| it.totals.files);
+                POLICY_TIME_A_FILE.mul_f64(files as f64).clamp(3 * LOOK_TIME, 30 * LOOK_TIME)
+            }
+            Self::Delete(_) | Self::RecheckDamage => 3 * LOOK_TIME,
             _ => LOOK_TIME,
         }
     }

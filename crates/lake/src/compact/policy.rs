@@ -26,6 +26,8 @@ const SMALL_ROWS: u64 = 4096;
 const BASE_SPACING: u64 = 4;
 /// A settled run may span this many times the slack. Its start is cut off as it expires.
 const SETTLED_SLACKS: u32 = 8;
+/// A run this small takes one request, so cutting it by time would save a reader nothing.
+const SMALL_BYTES: u64 = 1 << 20;
 /// With less slack than this, cutting a run would make more garbage than it frees.
 const LEAST_SPLIT_TIME: Duration = Duration::from_secs(10 * 60);
 /// New defaults are written into a lane at most this often.
@@ -42,6 +44,7 @@ pub(super) struct Situation {
     pub shown: SnapshotId,
     /// How far past retention changes may linger. Only settled runs span more.
     pub slack: Duration,
+    pub longest_run: Duration,
     pub base_rows: u64,
     /// The least between old bases, so that small tables too end up in large files.
     pub era_bytes: u64,
@@ -62,6 +65,7 @@ impl Situation {
             horizon,
             shown,
             slack: options.retention() / SLACK_DIVISOR,
+            longest_run: options.longest_run,
             base_rows: options.base_rows,
             era_bytes: options.file_bytes / 4,
             defaults: Vec::new(),
@@ -212,8 +216,8 @@ fn thinning(lane: &LaneFiles, at: &Situation) -> Option<Task> {
             // Unless all will be merged at once, the runs that join the era are packed first.
             let [all, joining] =
                 [kept, base.span.last].map(|start| mergeable(lane, start, next.span.last, at));
-            let unpacked = stretches(joining, at.settled_span()).find(|runs| runs.len() > 1);
-            let merged = stretches(all, at.settled_span()).last().is_some_and(pays);
+            let unpacked = stretches(joining, at.settled_span(), at).find(|runs| runs.len() > 1);
+            let merged = stretches(all, at.settled_span(), at).last().is_some_and(pays);
             return Some(unpacked.filter(|_| !merged).map_or(Task::Thin(base.span.last), merge_of));
         }
         kept = base.span.last;
@@ -245,10 +249,15 @@ fn merge(lane: &LaneFiles, at: &Situation) -> Option<Task> {
         let is_final = is_settled(era + 1) || at.forced;
         let all = mergeable(lane, start, ends[era], at);
         let longest = if is_settled(era) { at.settled_span() } else { at.slack };
-        let window = stretches(all, longest).find_map(|runs| {
+        let window = stretches(all, longest, at).find_map(|runs| {
             // No later run will ever join a stretch that another follows.
             let is_full = runs.as_ptr_range().end != all.as_ptr_range().end;
-            match runs.len() > 1 && (is_final || is_full || (is_settled(era) && pays(runs))) {
+            let awaits_packing = |run: &Run| run.is_plain && run.bytes() > SMALL_BYTES;
+            let is_due = match runs {
+                [run] => is_settled(era) && (is_final || is_full) && awaits_packing(run),
+                _ => is_final || is_full || (is_settled(era) && pays(runs)),
+            };
+            match is_due {
                 true => Some(runs),
                 false => tier(runs),
             }
@@ -291,12 +300,17 @@ fn base_of(from: Option<&Run>, runs: &[Run]) -> Task {
 }
 
 /// Splits runs into stretches that each span no more than `longest`, or are a single run.
-fn stretches(mut runs: &[Run], longest: Duration) -> impl Iterator<Item = &[Run]> {
+fn stretches<'a>(
+    mut runs: &'a [Run],
+    longest: Duration,
+    at: &Situation,
+) -> impl Iterator<Item = &'a [Run]> {
     std::iter::from_fn(move || {
-        let mut span: Span = runs.first()?.span;
+        let (mut span, mut bytes): (Span, _) = (runs.first()?.span, runs[0].bytes());
         let fits = runs[1..].iter().take_while(|run| {
-            span = span.join(run.span);
-            span.latest.since(span.earliest) <= longest
+            (span, bytes) = (span.join(run.span), bytes + run.bytes());
+            let length = span.latest.since(span.earliest);
+            length <= longest && (length <= at.longest_run || bytes <= SMALL_BYTES)
         });
         let length = 1 + fits.count();
         runs.split_off(..length)

@@ -111,8 +111,9 @@ impl<'a> RunWriter<'a> {
         self.close_file().await?;
         let (span, shreds) = (self.span.unwrap_or_default(), self.used.into_iter().collect());
         let defaults = Defaults { oldest: self.oldest, written };
+        let is_plain = self.style == Style::Plain;
         let Self { files, growth, group_bytes, .. } = self;
-        Ok(Run { span, files, growth, shreds, defaults, group_bytes })
+        Ok(Run { span, files, growth, shreds, defaults, group_bytes, is_plain })
     }
 }
 

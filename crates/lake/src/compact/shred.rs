@@ -1,14 +1,15 @@
 //! The first compaction: a shard's oldest fresh files become one shredded run for each lane.
 //!
-//! Lanes with few new rows go on together in the shard's quiet file, until they have enough or have
+//! Lanes with few new rows go on together in [layers](super::layers), until they have enough or have
 //! waited long enough. So the number of puts follows the rows, not the number of tables.
 
 use super::edit::{Edit, Shredded};
-use super::run_writer::{RunWriter, span_of, time_for};
+use super::layers::worth_keeping;
+use super::run_writer::{RunWriter, time_for};
 use crate::files::shred::shreds_for;
-use crate::files::{Columns, FileWriter, Style};
+use crate::files::{Columns, Style};
 use crate::layout::Envelope;
-use crate::manifest::{Apps, Head, Held, Kind, Lane, Mixed, Run, Span};
+use crate::manifest::{Apps, Head, Held, Lane, Mixed, Run, ShardManifest};
 use crate::objects::Outcome;
 use crate::read::merge::merge;
 use crate::read::plan::{Form, Source, Target, fresh_files};
@@ -31,8 +32,6 @@ const DUE_TIME: Duration = Duration::from_secs(30);
 /// One job holds its rows in memory, so it stops taking files here.
 const JOB_FILES: usize = 4096;
 const JOB_BYTES: u64 = 128 << 20;
-const QUIET_TIME: Duration = Duration::from_secs(2 * 60);
-const QUIET_FILE_ROWS: u64 = 50_000;
 const LANES_AT_ONCE: usize = 8;
 
 impl Lake {
@@ -41,32 +40,41 @@ impl Lake {
         let jobs = self.compactor.jobs_of(shard);
         let _turn = jobs.shred.lock().await;
         let head = self.objects.latest();
-        let quiet = self.manifest(&head, shard).await?.quiet.clone();
+        let manifest = self.manifest(&head, shard).await?;
         let fresh = self.oldest_fresh(&head, shard).await?;
 
         let now = self.options.now();
-        let forced = quiet.iter().chain(&fresh).any(|mixed| mixed.span.first <= forced_to);
+        let forced =
+            manifest.shared_files().chain(&fresh).any(|mixed| mixed.span.first <= forced_to);
+        let is_overdue =
+            manifest.shared_files().any(|it| now.since(it.span.earliest) >= self.longest_wait());
         let due = fresh.len() >= DUE_FILES - shard.number as usize % DUE_SPREAD
             || fresh.iter().map(|mixed| mixed.raw_bytes).sum::<u64>() >= DUE_BYTES
             || fresh
                 .first()
                 .is_some_and(|mixed| now.since(mixed.file.id.born) >= self.at_most(DUE_TIME))
-            || quiet
-                .as_ref()
-                .is_some_and(|mixed| now.since(mixed.span.earliest) >= self.at_most(QUIET_TIME));
+            || is_overdue;
         if !forced && !due {
             return Ok(false);
         }
 
-        let raw_bytes = quiet.iter().chain(&fresh).map(|mixed| mixed.raw_bytes).sum::<u64>();
+        let all = || manifest.shared_files().chain(&fresh);
+        // A lane that is streamed always gets a run.
+        let may_stream = fresh.iter().any(Mixed::is_part)
+            || all().map(|mixed| mixed.file.rows).sum::<u64>() > self.options.held_rows;
+        let kept = match forced || is_overdue || may_stream || manifest.quiet.is_some() {
+            true => 0,
+            false => worth_keeping(&manifest.layers, &fresh, self.options.small_layer_bytes),
+        };
+        let raw_bytes = all().map(|mixed| mixed.raw_bytes).sum::<u64>();
         let room = (&self.compactor.shredders, raw_bytes.min(JOB_BYTES));
-        let job = self.clone().shred_files(head, shard, quiet, fresh, forced);
+        let job = self.clone().shred_files(head, shard, (manifest, kept), fresh, forced);
         let edit = self.on_one_of(room, job).await?;
         self.commit_edit(shard, Edit::Shred(edit)).await.map(|_| true)
     }
 
     /// Under a very short retention, the newest shredded snapshot must still be a retained one.
-    fn at_most(&self, wait: Duration) -> Duration {
+    pub(super) fn at_most(&self, wait: Duration) -> Duration {
         wait.min(self.options.retention() / 4)
     }
 
@@ -96,10 +104,12 @@ impl Lake {
         self,
         head: Arc<Head>,
         shard: ShardId,
-        quiet: Option<Mixed>,
+        (manifest, kept): (Arc<ShardManifest>, usize),
         fresh: Vec<Mixed>,
         forced: bool,
     ) -> Outcome<Shredded> {
+        let left = manifest.layers[..kept].concat();
+        let quiet = Vec::from_iter(manifest.shared_files().skip(left.len()).cloned());
         let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
         let all: Vec<_> = sources.chain(Source::fresh(&fresh)).collect();
         let sources = all.iter().filter(|source| source.form != Form::Parts).cloned();
@@ -118,8 +128,10 @@ impl Lake {
         for lane in streamed {
             large.push((lane, self.shred_large(&head, shard, lane, &quiet, &fresh).await?));
         }
-        let waiting = if forced { BTreeSet::new() } else { self.quiet_lanes(&lanes) };
-        lanes.retain(|lane, _| !waiting.contains(lane));
+        let layer = if forced { Vec::new() } else { self.plan_layer(&lanes, &left) };
+        lanes.retain(|lane, _| !layer.iter().any(|file| file.contains(lane)));
+        let layer = layer.into_iter().map(|lanes| self.write_shared(shard, &batches, lanes));
+        let layer = futures::stream::iter(layer.collect::<Vec<_>>()).buffered(LANES_AT_ONCE);
         let apps = self.objects.apps(&head).await?;
         let runs = lanes.into_iter().map(|(lane, rows)| self.write_run(&apps, shard, lane, rows));
         let runs = futures::stream::iter(runs.collect::<Vec<_>>()).buffered(LANES_AT_ONCE);
@@ -127,10 +139,11 @@ impl Lake {
         Ok(Shredded {
             taken_from,
             taken_to: fresh.last().map_or(taken_from, |mixed| mixed.span.last),
-            replaced_quiet: quiet.map(|mixed| mixed.file.id),
+            shared: manifest.shared_files().map(|mixed| mixed.file.id).collect(),
+            kept,
             replaced_fresh: fresh.iter().map(|mixed| mixed.file.id).collect(),
             runs: [large, runs.try_collect().await?].concat(),
-            quiet: self.write_quiet(shard, &batches, waiting).await?,
+            layer: layer.try_collect().await?,
         })
     }
 
@@ -140,7 +153,7 @@ impl Lake {
         head: &Head,
         shard: ShardId,
         lane: Lane,
-        quiet: &Option<Mixed>,
+        quiet: &[Mixed],
         fresh: &[Mixed],
     ) -> Outcome<Run> {
         let apps = self.objects.apps(head).await?;
@@ -175,19 +188,6 @@ impl Lake {
         writer.finish(table.defaulted_columns().collect()).await
     }
 
-    fn quiet_lanes(&self, lanes: &BTreeMap<Lane, Vec<RecordBatch>>) -> BTreeSet<Lane> {
-        let (now, wait, mut room) = (self.options.now(), self.at_most(QUIET_TIME), QUIET_FILE_ROWS);
-        let quiet = lanes.iter().filter(|(_, batches)| {
-            let rows = batches.iter().map(|batch| batch.num_rows() as u64).sum::<u64>();
-            let mut spans = batches.iter().filter_map(span_of);
-            let waits = rows < self.options.quiet_rows.min(room)
-                && spans.all(|span| now.since(span.earliest) < wait);
-            room -= if waits { rows } else { 0 };
-            waits
-        });
-        quiet.map(|(lane, _)| *lane).collect()
-    }
-
     async fn write_run(
         &self,
         apps: &Apps,
@@ -207,30 +207,6 @@ impl Lake {
             }
         }
         Ok((lane, writer.finish(table.defaulted_columns().collect()).await?))
-    }
-
-    async fn write_quiet(
-        &self,
-        shard: ShardId,
-        batches: &[RecordBatch],
-        lanes: BTreeSet<Lane>,
-    ) -> Outcome<Option<Mixed>> {
-        if lanes.is_empty() {
-            return Ok(None);
-        }
-        let (mut writer, mut spans) = (FileWriter::mixed(self.new_id()), Vec::new());
-        for batch in batches {
-            let keep = BooleanArray::from_iter(batch.lanes().map(|lane| lanes.contains(&lane)));
-            let batch =
-                arrow::compute::filter_record_batch(batch, &keep).expect("a flag for each row");
-            spans.extend(span_of(&batch));
-            writer.write(&batch);
-        }
-        let span = spans.into_iter().reduce(Span::join).expect("a quiet lane has rows");
-        let raw_bytes = writer.raw_bytes();
-        let (file, bytes) = writer.finish();
-        self.objects.put(&file.id.path(Some(shard), Kind::Parquet), bytes).await?;
-        Ok(Some(Mixed::new(file, span, lanes, raw_bytes)))
     }
 }
 

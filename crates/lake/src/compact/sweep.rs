@@ -76,7 +76,8 @@ impl Lake {
             return Ok(());
         }
         // The snapshot that was the newest at that time stays.
-        let first_later = first_snapshot(&self.objects, &head, |stamp| stamp.time > time).await?;
+        let first_later =
+            first_snapshot(&self.objects, &head, time, |stamp| stamp.time > time).await?;
         let snapshot = head.at_or_before(SnapshotId(first_later.0.saturating_sub(1)));
         let offer = Offer { horizon: Some(Horizon { snapshot, time }), ..Offer::default() };
         let unanswered =

@@ -109,7 +109,7 @@ impl Lake {
     }
 }
 
-fn renamed(batch: &RecordBatch, suffixes: &Suffixes) -> RecordBatch {
+pub(super) fn renamed(batch: &RecordBatch, suffixes: &Suffixes) -> RecordBatch {
     let shown = |(row, db): (usize, &u64)| {
         [batch.names().value(row), suffixes.get(&DbId(*db)).map_or("", String::as_str)].concat()
     };

@@ -5,6 +5,7 @@ mod encoder;
 mod fresh;
 pub(crate) mod log;
 mod pack;
+mod plain_copy;
 mod reader;
 mod served;
 pub(crate) mod shred;
@@ -14,6 +15,7 @@ mod words;
 mod writer;
 
 pub use appendix::{Lacking, Suffixes};
+pub(crate) use encoder::raw_bytes;
 pub use fresh::is_wide;
 pub(crate) use fresh::{encode_fresh, encode_part};
 pub(crate) use reader::OpenFile;

@@ -48,6 +48,8 @@ pub(super) const SIGNED_FORMAT: &str = "3";
 pub(crate) enum Style {
     /// It lives for seconds, so speed counts for more than size.
     Mixed,
+    /// The same, for quiet lanes, which may wait in it for weeks.
+    Shared,
     /// Iceberg shows it, so it has only what Trino, Spark and Polars read: no LZ4, no unsigned
     /// columns, and no delta encoding of text.
     Plain,
@@ -78,6 +80,10 @@ pub(crate) struct FileWriter {
 impl FileWriter {
     pub fn mixed(id: ObjectId) -> Self {
         Self::new(id, layout::schema(&Envelope::ALL, &[]), Style::Mixed, MIXED_GROUP_ROWS)
+    }
+
+    pub fn shared(id: ObjectId) -> Self {
+        Self::new(id, layout::schema(&Envelope::ALL, &[]), Style::Shared, MIXED_GROUP_ROWS)
     }
 
     pub fn new(id: ObjectId, schema: SchemaRef, style: Style, group_rows: usize) -> Self {
@@ -157,7 +163,7 @@ impl FileWriter {
         let tail_start = Some(self.bytes()).filter(|bytes| *bytes > WHOLE_FILE_BYTES);
         let checksums = tail_start.map(|_| (CHECKSUMS_KEY, self.chunk_checksums()));
         let format = match self.style {
-            Style::Mixed => PLAIN_FORMAT,
+            Style::Mixed | Style::Shared => PLAIN_FORMAT,
             Style::Plain => SIGNED_FORMAT,
             Style::Packed => PACKED_FORMAT,
         };

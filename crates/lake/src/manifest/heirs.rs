@@ -154,9 +154,10 @@ impl Heritage for ShardHead {
 
 impl Heritage for ShardManifest {
     fn pass_on(&mut self, to: Inherited) {
-        let Self { lanes, quiet, replaced } = self;
+        let Self { lanes, quiet, replaced, layers } = self;
         lanes.values_mut().for_each(|lane| lane.pass_on(to));
         quiet.pass_on(to);
+        layers.pass_on(to);
         replaced.iter_mut().for_each(|object| object.id.pass_on(to));
     }
 }
@@ -167,7 +168,7 @@ impl Heritage for LaneFiles {
         bases.pass_on(to);
         runs.pass_on(to);
         underway.iter_mut().flat_map(|job| &mut job.steps).for_each(|step| step.made.pass_on(to));
-        if let Some(Archive { id, totals }) = archive {
+        if let Some(Archive { id, totals, span: _ }) = archive {
             id.pass_on(to);
             totals.pass_on(to);
         }
@@ -176,7 +177,8 @@ impl Heritage for LaneFiles {
 
 impl Heritage for Run {
     fn pass_on(&mut self, to: Inherited) {
-        let Self { files, growth, span: _, shreds: _, defaults: _, group_bytes: _ } = self;
+        let Self { files, growth, span: _, shreds: _, defaults: _, group_bytes: _, is_plain: _ } =
+            self;
         files.iter_mut().for_each(|file| file.id.pass_on(to));
         *growth /= i64::from(to.heirs);
     }

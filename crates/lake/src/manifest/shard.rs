@@ -144,6 +144,9 @@ pub struct Run {
     /// How much memory its largest row group takes once it is decoded. Zero in 0.3.1 and earlier.
     #[serde(default)]
     pub group_bytes: u64,
+    /// Whether it is known to have files that aren't packed.
+    #[serde(default)]
+    pub is_plain: bool,
 }
 
 /// Which added defaults a run's rows show as they are stored.
@@ -184,22 +187,26 @@ pub struct LaneFiles {
     pub runs: Vec<Run>,
     /// Changes up to this snapshot and time may have been dropped by retention.
     pub expired: Option<Horizon>,
-    /// The bases before the first of `bases`, and the runs up to it.
+    /// The bases and runs before these. None of it is later than the first of `bases`.
     pub archive: Option<Archive>,
     #[serde(default)]
     pub underway: Option<Underway>,
 }
 
-/// Settled history, kept apart so that routine compaction neither reads nor rewrites its list.
+/// Older history, kept apart so that shredding doesn't rewrite its list.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Archive {
     pub id: ObjectId,
     pub totals: Totals,
+    /// Of all that it lists. In 0.3.1 and earlier, which lack it, that ends with the first recent base.
+    #[serde(default)]
+    pub span: Option<Span>,
 }
 
 impl Archive {
     pub fn of(id: ObjectId, files: &LaneFiles) -> Self {
-        Self { id, totals: files.totals() }
+        let span = files.bases.iter().chain(&files.runs).map(|run| run.span).reduce(Span::join);
+        Self { id, totals: files.totals(), span }
     }
 }
 
@@ -226,10 +233,14 @@ impl LaneFiles {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShardManifest {
     pub lanes: BTreeMap<Lane, LaneFiles>,
-    /// The newest rows of lanes too quiet to be worth a file each. They follow those lanes' runs.
+    /// The only layer of 0.3.1 and earlier. It may not list its lanes.
     pub quiet: Option<Mixed>,
     /// Whichever node has the shard deletes these, so a crash leaves none behind.
     pub replaced: Vec<Replaced>,
+    /// The newest rows of lanes too quiet to be worth a file each, oldest first. They follow those
+    /// lanes' runs. The files of one layer have no lane in common.
+    #[serde(default)]
+    pub layers: Vec<Vec<Mixed>>,
 }
 
 /// An object that no later manifest will need, and the end of its grace.
@@ -241,13 +252,17 @@ pub struct Replaced {
 }
 
 impl ShardManifest {
+    pub fn shared_files(&self) -> impl Iterator<Item = &Mixed> {
+        self.layers.iter().flatten().chain(&self.quiet)
+    }
+
     /// The replaced objects that a [`Kind::Listing`] of this manifest stands for.
     pub fn listed(&self) -> impl Iterator<Item = &Replaced> {
         self.replaced.iter().filter(|object| object.kind != Kind::Listing)
     }
 
     pub fn totals(&self) -> Totals {
-        let quiet = self.quiet.iter().map(|mixed| mixed.file.totals());
+        let quiet = self.shared_files().map(|mixed| mixed.file.totals());
         self.lanes.values().map(LaneFiles::totals).chain(quiet).sum()
     }
 }

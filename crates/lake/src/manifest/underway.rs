@@ -92,5 +92,6 @@ fn joined(mut run: Run, later: Run) -> Run {
         shreds: Vec::from_iter(BTreeSet::from_iter([run.shreds, later.shreds].concat())),
         defaults: Defaults { oldest, written: run.defaults.written },
         group_bytes: run.group_bytes.max(later.group_bytes),
+        is_plain: run.is_plain || later.is_plain,
     }
 }

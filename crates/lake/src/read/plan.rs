@@ -139,7 +139,7 @@ impl Target {
                 && self.needs(mixed.span)
                 && mixed.file.may_hold(&self.databases)
         };
-        let quiet = manifest.quiet.iter().filter(|mixed| is_needed(mixed));
+        let quiet = manifest.shared_files().filter(|mixed| is_needed(mixed));
         sources.extend(quiet.map(|mixed| Source::mixed(mixed, Form::Quiet)));
         sources.extend(Source::fresh(&Vec::from_iter(fresh.into_iter().filter(is_needed))));
         for source in &mut sources {
@@ -160,10 +160,12 @@ impl Target {
         {
             return Err(horizon.refusal_of_changes().into());
         }
-        let needs_archive = files.bases.first().is_some_and(|first| match self.rows {
-            Rows::Live => !first.span.within(self.cut),
-            Rows::Changes { .. } => self.rows.reach_back_to(first.span.last, first.span.latest),
-        });
+        let first = files.bases.first().map(|base| base.span);
+        let needs_archive = match self.rows {
+            Rows::Live => first.is_none_or(|first| !first.within(self.cut)),
+            Rows::Changes { .. } => (files.archive.as_ref().and_then(|it| it.span).or(first))
+                .is_some_and(|span| self.rows.reach_back_to(span.last, span.latest)),
+        };
         let archive = files.archive.as_ref().filter(|_| needs_archive).map(|archive| archive.id);
         let archive: Arc<LaneFiles> = objects.manifest(Some(self.shard), archive).await?;
 

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use tidewater_model::{Code, DbId, Result, ShardId};
 
 impl Scan {
-    pub(super) fn want(&self) -> Want {
+    pub(crate) fn want(&self) -> Want {
         let Self { shard, cut, rows, .. } = *self;
         let (lane, databases) = (Lane::of(Some(self.app), self.table), self.databases.clone());
         let values = Values::Typed(self.shreds.clone(), self.defaults.clone());

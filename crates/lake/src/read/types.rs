@@ -142,6 +142,11 @@ impl Picked {
         &self.source.files[0]
     }
 
+    /// Whether it is one of the files that quiet tables share.
+    pub fn is_shared(&self) -> bool {
+        self.source.form == super::plan::Form::Quiet
+    }
+
     /// About how much memory it takes. For a small file that is far more than its bits.
     pub fn memory_bytes(&self) -> usize {
         const SMALL_PARTS: usize = 256;

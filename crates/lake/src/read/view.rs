@@ -6,7 +6,7 @@
 use super::{AddedDefault, App, Cut, Status, View};
 use crate::Lake;
 use crate::files::is_wide;
-use crate::manifest::{Head, Held, STAMPS_IN_PAGE, ShardManifest, Stamp, version_path};
+use crate::manifest::{Head, Held, STAMPS_IN_PAGE, Stamp, version_path};
 use crate::objects::{Fault, Objects, Outcome};
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +57,7 @@ impl Lake {
             return Err(error.into());
         }
         let snapshot =
-            first_snapshot(&self.objects, head, |stamp| stamp.complete_to >= time).await?;
+            first_snapshot(&self.objects, head, time, |stamp| stamp.complete_to >= time).await?;
         Ok(View {
             cut: Cut { snapshot, time: Some(time), lsn: None },
             time,
@@ -129,28 +129,12 @@ impl Lake {
         }
     }
 
-    /// The newest snapshot whose rows are all in shredded files.
+    /// The newest snapshot that has no rows in fresh files.
     pub async fn shredded_view(&self) -> Result<View> {
         let resolve = |head: Arc<Head>| async move {
-            view_of(&self.objects, &head, self.shredded_snapshot(&head).await?).await
+            view_of(&self.objects, &head, head.shredded_snapshot()).await
         };
         self.once_complete(None, resolve).await
-    }
-
-    /// It never falls from one `head` to the next.
-    pub(crate) async fn shredded_snapshot(&self, head: &Head) -> Outcome<SnapshotId> {
-        let manifests = head.shard_ids().zip(&head.shards);
-        let manifests =
-            manifests.map(|(id, shard)| self.objects.manifest(Some(id), shard.manifest));
-        let manifests: Vec<Arc<ShardManifest>> = futures::future::try_join_all(manifests).await?;
-        let mut unshredded = head.snapshot.next();
-        for (shard, manifest) in head.shards.iter().zip(manifests) {
-            let paged = shard.pages.first().map(|page| page.span.first.max(shard.taken_to.next()));
-            let mixed = manifest.quiet.iter().chain(shard.fresh.first());
-            unshredded =
-                mixed.map(|mixed| mixed.span.first).chain(paged).fold(unshredded, Ord::min);
-        }
-        Ok(head.at_or_before(SnapshotId(unshredded.0 - 1)))
     }
 
     /// The names of the apps that have a version at the cut.
@@ -248,6 +232,17 @@ impl Lake {
     }
 }
 
+impl Head {
+    /// It never falls from one `head` to the next.
+    pub(crate) fn shredded_snapshot(&self) -> SnapshotId {
+        let firsts = self.shards.iter().flat_map(|shard| {
+            let paged = shard.pages.first().map(|page| page.span.first.max(shard.taken_to.next()));
+            paged.into_iter().chain(shard.fresh.first().map(|mixed| mixed.span.first))
+        });
+        self.at_or_before(SnapshotId(firsts.fold(self.snapshot.next(), Ord::min).0 - 1))
+    }
+}
+
 pub(super) async fn view_of(objects: &Objects, head: &Head, snapshot: SnapshotId) -> Outcome<View> {
     let cut = snapshot_cut(head, snapshot)?;
     let time = stamp_of(objects, head, snapshot).await?.time;
@@ -306,20 +301,39 @@ pub(crate) async fn stamp_of(
 }
 
 /// The first retained snapshot whose stamp has `reached` a point, or else the one after `head`.
+/// That is expected `near` some time, which only guides the search.
 pub(crate) async fn first_snapshot(
     objects: &Objects,
     head: &Head,
+    near: Timestamp,
     reached: impl Fn(Stamp) -> bool,
 ) -> Outcome<SnapshotId> {
     let (mut low, mut high) = (head.horizon.snapshot.0, head.snapshot.0 + 1);
     // Most reads are of the last few minutes, whose stamps are in `head` itself.
-    let mut probe = (high - head.stamps.len() as u64).max(low);
+    let mut probes = vec![(high - head.stamps.len() as u64).max(low)];
+    let mut seen = vec![(head.snapshot.0, head.stamp().time)];
     while low < high {
-        match reached(stamp_of(objects, head, SnapshotId(probe)).await?) {
-            true => high = probe,
-            false => low = probe + 1,
+        let stamps =
+            Vec::from_iter(probes.iter().map(|id| stamp_of(objects, head, SnapshotId(*id))));
+        for (id, stamp) in probes.into_iter().zip(futures::future::try_join_all(stamps).await?) {
+            match reached(stamp) {
+                true => high = high.min(id),
+                false => low = low.max(id + 1),
+            }
+            seen.push((id, stamp.time));
         }
-        probe = low.midpoint(high);
+        seen.sort_by_key(|(_, time)| time.0.abs_diff(near.0));
+        // Commits come at a fairly even pace. The midpoint bounds the search where they don't.
+        probes = Vec::from_iter(guesses(seen[0], seen[1], near).chain([low.midpoint(high)]));
+        probes.retain(|id| (low..high).contains(id));
     }
     Ok(SnapshotId(low))
+}
+
+/// The id that a line through two snapshots gives for a time, and one to either side.
+fn guesses(a: (u64, Timestamp), b: (u64, Timestamp), time: Timestamp) -> impl Iterator<Item = u64> {
+    let pace = (b.0 as f64 - a.0 as f64) / (b.1.0 as f64 - a.1.0 as f64);
+    let distance = pace * (time.0 as f64 - a.1.0 as f64);
+    let margin = distance.abs() / 10.0 + 16.0;
+    [-margin, 0.0, margin].into_iter().map(move |off| (a.0 as f64 + distance + off) as u64)
 }

@@ -25,6 +25,7 @@ pub fn tiny(clock: &Clock) -> Options {
     Options {
         base_rows: 20,
         quiet_rows: 10,
+        small_layer_bytes: 0,
         file_bytes: 1,
         group_rows: 16,
         archive_runs: 2,
@@ -195,17 +196,20 @@ fn settled_changes_are_packed_and_outside_engines_are_given_none_of_them() {
         };
         for _ in 0..16 {
             (0..15).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
-            // A quiet table holds back the snapshot that is shown, behind the newest bases.
             world.create();
             world.settle(&node).await;
             world.clock.advance(Duration::from_secs(40));
             node.lake.maintain().await.unwrap();
             let cut = node.lake.shredded_view().await.unwrap().cut;
-            assert!(files_at(cut).await.iter().all(|file| file.shredded));
+            assert!(files_at(cut).await.iter().all(|file| file.shredded || file.is_shared()));
             shown.push(cut);
         }
         for cut in shown {
-            packed += files_at(cut).await.iter().filter(|file| !file.shredded).count();
+            packed += files_at(cut)
+                .await
+                .iter()
+                .filter(|file| !file.shredded && !file.is_shared())
+                .count();
             check::moment(&node.lake, &world, Moment::Snapshot(cut.snapshot)).await.unwrap();
         }
         assert!(packed > 0);

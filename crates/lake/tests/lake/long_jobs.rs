@@ -17,6 +17,7 @@ use tidewater_model::{DbId, Moment};
 
 fn in_small_steps(options: &mut Options) {
     (options.config.shards, options.long_job_rows, options.file_bytes) = (1, 60, 1 << 20);
+    options.archive_runs = usize::MAX;
 }
 
 fn write_everywhere(world: &mut World) {
@@ -24,11 +25,24 @@ fn write_everywhere(world: &mut World) {
     (0..30).for_each(|_| databases.iter().for_each(|db| world.log(*db, Event::Write)));
 }
 
-async fn manifest(node: &Node) -> ShardManifest {
+pub async fn manifest(node: &Node) -> ShardManifest {
     let id = node.store.peek().await.unwrap().shards[0].manifest.unwrap();
     let path = id.path(Some(DbId(0).shard(1)), Kind::Manifest);
     let bytes = node.store.objects.get(&path).await.unwrap().bytes().await.unwrap();
     ShardManifest::decode(&bytes).unwrap()
+}
+
+/// The files of any stored manifest's runs and bases. The newest may have replaced some already.
+async fn ever_readable(node: &Node) -> BTreeSet<ObjectId> {
+    let mut files = BTreeSet::new();
+    for object in node.store.list_all().await {
+        let bytes = node.store.objects.get(&object.location).await.unwrap().bytes().await.unwrap();
+        for lane in ShardManifest::decode(&bytes).unwrap_or_default().lanes.into_values() {
+            let runs = lane.bases.into_iter().chain(lane.runs);
+            files.extend(runs.flat_map(|run| run.files).map(|file| file.id));
+        }
+    }
+    files
 }
 
 fn jobs(manifest: &ShardManifest) -> impl Iterator<Item = &Underway> {
@@ -68,9 +82,7 @@ fn a_long_job_goes_on_after_a_restart_with_the_steps_that_it_had_done() {
         while jobs(&manifest(&node).await).next().is_some() {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        let lanes = manifest(&node).await.lanes;
-        let read = lanes.values().flat_map(|lane| lane.files()).map(|file| file.id).collect();
-        assert!(done.is_subset(&read), "a step was done twice");
+        assert!(done.is_subset(&ever_readable(&node).await), "a step was done twice");
         for moment in [before, Moment::Snapshot(world.settle(&node).await.snapshot)] {
             check::moment(&node.lake, &world, moment).await.unwrap();
         }

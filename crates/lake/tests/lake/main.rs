@@ -6,6 +6,7 @@ mod completeness;
 mod damage;
 mod faults;
 mod histories;
+mod layers;
 mod long_jobs;
 #[path = "../../../tidewater/tests/cluster/open_bug.rs"]
 mod open_bug;

@@ -516,7 +516,7 @@ fn p5_settled_history_is_read_and_expired_through_the_archive() {
         }
         let manifest = manifest(&node).await;
         let lane = &manifest.lanes[&Lane::Table(APP, TABLES[0])];
-        assert!(lane.archive.is_some() && lane.expired.is_some() && lane.bases.len() == 2);
+        assert!(lane.archive.is_some() && lane.expired.is_some() && lane.bases.len() == 1);
         node.restart();
         for day in [10, 15, 25, 39] {
             check::moment(&node.lake, &world, Moment::Snapshot(snapshots[day])).await.unwrap();

@@ -1,0 +1,96 @@
+//! Lanes with few rows share files, which lie in layers. Each layer is under half the size of the one before.
+//!
+//! Shredding takes the newest layers in with the fresh files, and leaves one new layer. So a row is
+//! written a few times, however long it waits. A lane's runs must come before its shared rows, so it
+//! gets a run only from a job that has taken every layer that holds it.
+
+use super::run_writer::span_of;
+use crate::Lake;
+use crate::files::{Columns, FileWriter, raw_bytes};
+use crate::manifest::{Kind, Lane, Mixed, Span};
+use crate::objects::Outcome;
+use arrow::array::{BooleanArray, RecordBatch};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tidewater_model::ShardId;
+
+/// A read of one lane decodes all of its file, so a layer goes on in another at this size in memory.
+const FILE_BYTES: u64 = 2 << 20;
+/// Past this much in one layer, the largest lanes get runs although they are small.
+const LAYER_BYTES: u64 = 32 << 20;
+/// Only runs expire, so rows wait for no more than this fraction of the retention.
+const WAIT_DIVISOR: u32 = 32;
+const LEAST_WAIT: Duration = Duration::from_secs(2 * 60);
+
+fn bytes_of(files: &[Mixed]) -> u64 {
+    files.iter().map(|mixed| mixed.raw_bytes).sum()
+}
+
+/// How many of the oldest layers are too large to be worth writing again for these fresh files.
+pub(super) fn worth_keeping(layers: &[Vec<Mixed>], fresh: &[Mixed], small_bytes: u64) -> usize {
+    let (mut kept, mut taken) = (layers.len(), bytes_of(fresh));
+    while kept > 0 && bytes_of(&layers[kept - 1]) <= small_bytes.max(2 * taken) {
+        kept -= 1;
+        taken += bytes_of(&layers[kept]);
+    }
+    kept
+}
+
+impl Lake {
+    pub(super) fn longest_wait(&self) -> Duration {
+        self.at_most(LEAST_WAIT).max(self.options.retention() / WAIT_DIVISOR)
+    }
+
+    /// The lanes of each file of the new layer.
+    pub(super) fn plan_layer(
+        &self,
+        lanes: &BTreeMap<Lane, Vec<RecordBatch>>,
+        kept: &[Mixed],
+    ) -> Vec<BTreeSet<Lane>> {
+        let tied = BTreeSet::from_iter(kept.iter().flat_map(|mixed| &mixed.lanes));
+        // Or the layer would soon be overdue again, for the next lane.
+        let oldest = self.now().minus(self.longest_wait() / 2);
+        let may_wait = |batches: &[RecordBatch]| {
+            batches.iter().map(|it| it.num_rows() as u64).sum::<u64>() < self.options.quiet_rows
+                && batches.iter().filter_map(span_of).all(|span| span.earliest > oldest)
+        };
+        let sized = lanes.iter().map(|(lane, it)| (it.iter().map(raw_bytes).sum::<u64>(), *lane));
+        let (mut files, mut in_file, mut in_layer) = (Vec::<BTreeSet<_>>::new(), 0, 0);
+        for (bytes, lane) in BTreeSet::from_iter(sized) {
+            let fits = bytes <= FILE_BYTES && in_layer + bytes <= LAYER_BYTES;
+            if tied.contains(&lane) || (fits && may_wait(&lanes[&lane])) {
+                match files.last_mut().filter(|_| in_file + bytes <= FILE_BYTES) {
+                    Some(file) => _ = file.insert(lane),
+                    None => {
+                        files.push([lane].into());
+                        in_file = 0;
+                    }
+                }
+                (in_file, in_layer) = (in_file + bytes, in_layer + bytes);
+            }
+        }
+        files
+    }
+
+    pub(super) async fn write_shared(
+        &self,
+        shard: ShardId,
+        batches: &[RecordBatch],
+        lanes: BTreeSet<Lane>,
+    ) -> Outcome<Mixed> {
+        let (mut writer, mut spans) = (FileWriter::shared(self.new_id()), Vec::new());
+        for batch in batches {
+            let keep = BooleanArray::from_iter(batch.lanes().map(|lane| lanes.contains(&lane)));
+            let batch =
+                arrow::compute::filter_record_batch(batch, &keep).expect("a flag for each row");
+            spans.extend(span_of(&batch));
+            writer.write(&batch);
+        }
+        let span = spans.into_iter().reduce(Span::join).expect("a quiet lane has rows");
+        let raw_bytes = writer.raw_bytes();
+        let (file, bytes) = writer.finish();
+        self.objects.put(&file.id.path(Some(shard), Kind::Parquet), bytes).await?;
+        // However many they are, as they say which lanes must stay.
+        Ok(Mixed { lanes: Vec::from_iter(lanes), ..Mixed::new(file, span, [].into(), raw_bytes) })
+    }
+}

@@ -1,0 +1,43 @@
+//! Copies a table's rows out of files that outside engines can't read, into one that they can.
+
+use super::appendix::renamed;
+use super::served::unless_gone;
+use super::shred::{fill_defaults, shred};
+use super::{FileWriter, Style, Suffixes, conform, slices};
+use crate::layout::{self, Envelope};
+use crate::read::source::{SourceReader, Values, Want};
+use crate::{Lake, Picked, Scan};
+use bytes::Bytes;
+use std::sync::Arc;
+use tidewater_model::Result;
+
+impl Lake {
+    /// The picked rows, with the scan's typed columns and defaults. `None` if a file has been deleted.
+    pub async fn plain_copy(
+        &self,
+        scan: &Scan,
+        files: &[Picked],
+        suffixes: &Suffixes,
+    ) -> Result<Option<Bytes>> {
+        let want = Want { envelope: Envelope::ALL.into(), values: Values::Encoded, ..scan.want() };
+        let (encoded, want) = (want.schema_with(&[]), Arc::new(want));
+        let schema = layout::schema(&Envelope::ALL, &scan.shreds);
+        let mut writer =
+            FileWriter::new(self.new_id(), schema.clone(), Style::Plain, self.options.group_rows);
+        for file in files {
+            let reader = SourceReader::new(want.clone(), encoded.clone(), file.source.clone());
+            for (group, rows) in file.row_groups.iter().enumerate() {
+                let keep = file.keep.slice(rows.start, rows.len());
+                let Some(batch) = unless_gone(reader.picked(&self.objects, group, keep).await)?
+                else {
+                    return Ok(None);
+                };
+                for piece in batch.into_iter().flat_map(|it| slices(it, schema.fields().len())) {
+                    let typed = shred(&renamed(&piece, suffixes), Some(&scan.shreds));
+                    writer.write(&conform(&fill_defaults(&typed, &scan.defaults), &schema));
+                }
+            }
+        }
+        Ok(Some(writer.finish().1))
+    }
+}
