@@ -4,9 +4,11 @@
 //! broken pipe instead of the refusal, and couldn't tell that nothing ran.
 
 use crate::admission::Held;
+use crate::http2::StreamBody;
+use axum::BoxError;
 use bytes::Bytes;
 use futures::FutureExt;
-use http_body_util::{BodyExt, Limited};
+use http_body_util::{BodyExt, Either, Limited};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -26,14 +28,18 @@ const OPENING_TIME: Duration = Duration::from_secs(1);
 
 pub struct RequestBody {
     /// `None` once it has ended.
-    rest: Option<Incoming>,
+    rest: Option<Either<Incoming, StreamBody>>,
     /// All of it once it has been read, or else its start.
     seen: Bytes,
 }
 
 impl RequestBody {
     pub fn new(body: Incoming) -> Self {
-        Self { rest: Some(body), seen: Bytes::new() }
+        Self { rest: Some(Either::Left(body)), seen: Bytes::new() }
+    }
+
+    pub fn of_stream(body: StreamBody) -> Self {
+        Self { rest: Some(Either::Right(body)), seen: Bytes::new() }
     }
 
     /// All of it, counted against `held`.
@@ -102,12 +108,12 @@ impl RequestBody {
 
 impl Body for RequestBody {
     type Data = Bytes;
-    type Error = hyper::Error;
+    type Error = BoxError;
 
     fn poll_frame(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
-    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+    ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
         let Some(body) = &mut self.rest else { return Poll::Ready(None) };
         let frame = ready!(Pin::new(body).poll_frame(cx));
         self.rest.take_if(|_| !matches!(frame, Some(Ok(_))));
@@ -115,11 +121,11 @@ impl Body for RequestBody {
     }
 
     fn is_end_stream(&self) -> bool {
-        self.rest.as_ref().is_none_or(Incoming::is_end_stream)
+        self.rest.as_ref().is_none_or(Body::is_end_stream)
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.rest.as_ref().map_or(SizeHint::with_exact(0), Incoming::size_hint)
+        self.rest.as_ref().map_or(SizeHint::with_exact(0), Body::size_hint)
     }
 }
 

@@ -3,8 +3,8 @@
 use crate::alarm::Alarm;
 use crate::body::RequestBody;
 use crate::door::Door;
-use crate::seats::{Seat, Seats, connection_limit, refusal_limit};
-use crate::{respond, short};
+use crate::seats::{Seat, Seats, none_is_free, refusal_limit};
+use crate::{http2, respond, short};
 use hyper::Version;
 use hyper::body::Body as _;
 use hyper::server::conn::http1;
@@ -15,7 +15,6 @@ use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::Code;
 use tidewater_threads::{AbruptEnd, ClientSocket, Intake, spawn_movable};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,15 +23,21 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
-const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// For the next request's headers. It outlasts the usual clients' pools, so that they close first
 /// and never send a write into a connection that is closing.
 pub const IDLE_TIME: Duration = Duration::from_secs(120);
 /// How long a client may leave its reply unread.
-const WRITE_STALL_TIME: Duration = Duration::from_secs(60);
+pub const WRITE_STALL_TIME: Duration = Duration::from_secs(60);
 /// Also the limit on a request's headers.
-const BUFFER_BYTES: usize = 64 << 10;
+pub const BUFFER_BYTES: usize = 64 << 10;
 const REFUSAL_TIME: Duration = Duration::from_secs(1);
+
+pub fn offering_http2(tls: &TlsAcceptor) -> TlsAcceptor {
+    let mut config = Arc::unwrap_or_clone(tls.config().clone());
+    config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
+    Arc::new(config).into()
+}
 
 pub async fn accept(
     listener: TcpListener,
@@ -102,10 +107,15 @@ async fn converse(
         None => Ok(Some(Vec::new())),
     };
     match unread {
-        Ok(Some(unread)) => {
+        Ok(Some(mut unread)) => {
+            let is_http2 = Box::pin(http2::is_spoken(&mut socket, &mut unread)).await;
             let (reader, writer) = tokio::io::split(socket);
             let socket = tokio::io::join(std::io::Cursor::new(unread).chain(reader), writer);
-            Box::pin(converse_by_hyper(socket, end, door, seat)).await;
+            if !is_http2 {
+                Box::pin(converse_by_hyper(socket, end, door, seat)).await;
+            } else if let Err(error) = Box::pin(http2::serve(socket, door, seat)).await {
+                tracing::debug!(%error, "a client's connection failed");
+            }
         }
         Ok(None) => drop(socket.shutdown().await),
         Err(error) => tracing::debug!(%error, "a client's connection failed"),
@@ -150,10 +160,7 @@ async fn converse_by_hyper(
             }
         }
         None => {
-            let full = Code::Unavailable.error(format!(
-                "this node has its limit of {} connections: reuse yours, or try another",
-                connection_limit()
-            ));
+            let full = none_is_free();
             let service = service_fn(|_| ready(Ok::<_, Infallible>(respond::error(&full))));
             http.keep_alive(false).serve_connection(socket, service).await
         }

@@ -4,6 +4,8 @@ use axum::body::Body;
 use axum::response::Response;
 use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderValue, WWW_AUTHENTICATE};
 use hyper::{Method, StatusCode};
+use std::cell::RefCell;
+use std::time::{SystemTime, UNIX_EPOCH};
 use tidewater_model::{Code, Error, Result};
 
 /// Some clients compare it exactly, so it has no charset.
@@ -24,6 +26,18 @@ pub fn error(error: &Error) -> Response {
         response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }
     response
+}
+
+/// The `Date` header, which each thread writes out once a second.
+pub fn with_date<T>(read: impl FnOnce(&HeaderValue) -> T) -> T {
+    thread_local!(static DATE: RefCell<Option<(u64, HeaderValue)>> = const { RefCell::new(None) });
+    let now = SystemTime::now();
+    let second = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+    DATE.with_borrow_mut(|date| {
+        date.take_if(|(written_in, _)| *written_in != second);
+        let write = || (second, httpdate::fmt_http_date(now).try_into().expect("plain text"));
+        read(&date.get_or_insert_with(write).1)
+    })
 }
 
 /// Tells the client to send nothing more on this connection.

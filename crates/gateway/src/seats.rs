@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tidewater_model::limits::CONNECTIONS;
+use tidewater_model::{Code, Error};
 use tidewater_net::client_files;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
@@ -39,6 +40,13 @@ pub fn connection_limit() -> usize {
 /// too, out of the quarter that is left.
 pub fn refusal_limit() -> usize {
     (connection_limit() / 32).clamp(1, 256)
+}
+
+pub fn none_is_free() -> Error {
+    Code::Unavailable.error(format!(
+        "this node has its limit of {} connections: reuse yours, or try another",
+        connection_limit()
+    ))
 }
 
 impl Seats {

@@ -11,7 +11,7 @@ use tidewater_model::Error;
 use tidewater_model::memory::{Claim, MEMORY, claimed};
 use tidewater_model::sql::{Output, SqlError, SqlReply, rows_in};
 
-/// A connection may hold one smaller reply uncounted.
+/// A connection may hold one smaller reply uncounted, or over HTTP/2 as many as fit in twice this.
 pub const COUNTED_BYTES: usize = 32 << 10;
 /// About what one statement's result takes, besides its rows and texts.
 const RESULT_BYTES: usize = 256;

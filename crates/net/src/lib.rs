@@ -14,6 +14,7 @@ mod detours;
 mod dial;
 mod files;
 mod frame;
+pub mod gathering;
 mod identity;
 mod incoming;
 mod lease;

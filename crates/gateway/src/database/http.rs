@@ -18,9 +18,10 @@ use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
 use tidewater_hrana::refuse_stray;
 use tidewater_model::sql::{Output, SqlError, SqlRequest};
-use tidewater_model::{Code, Error, Position, Result};
+use tidewater_model::{Code, Error, NodeId, Position, Result};
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
+const LEADER: HeaderName = HeaderName::from_static("tidewater-leader");
 const IDEMPOTENCY_KEY_BYTES: usize = 255;
 
 pub enum Posted<'a> {
@@ -32,16 +33,19 @@ pub enum Posted<'a> {
 pub struct Reply {
     pub status: StatusCode,
     pub position: Option<Position>,
+    /// The node that ran the request, to which a client may send its next one.
+    pub leader: Option<NodeId>,
     pub json: Encoded,
     /// Where a redirect leads.
     pub location: Option<String>,
 }
 
 impl From<Reply> for Response {
-    fn from(Reply { status, position, json, location }: Reply) -> Self {
+    fn from(Reply { status, position, leader, json, location }: Reply) -> Self {
         let mut response = respond::json(status, json);
         let value = |it: Position| HeaderValue::try_from(it.to_string()).expect("digits and a dot");
         response.headers_mut().extend(position.map(|position| (POSITION, value(position))));
+        response.headers_mut().extend(leader.map(|node| (LEADER, node.0.into())));
         let location = location.and_then(|url| HeaderValue::try_from(url).ok());
         response.headers_mut().extend(location.map(|url| (LOCATION, url)));
         response
@@ -89,7 +93,7 @@ impl Call<'_> {
         self.rights.db = self.rights.db.or(exchange.database());
 
         if let Some(results) = headers.client.and_then(|client| refuse_stray(client, &request)) {
-            return Ok(self.reply(databases, exchange, results, None));
+            return Ok(self.reply(databases, exchange, results));
         }
         if self.is_version_3 {
             exchange.note_drivers_batch(&request);
@@ -101,18 +105,18 @@ impl Call<'_> {
                 (Some(Root::Guessed(url)), Some(tried)) if root::checksum(&url) == *tried => {}
                 _ => {
                     let results = exchange.decline(root::unknown());
-                    return Ok(self.reply(databases, exchange, results, None));
+                    return Ok(self.reply(databases, exchange, results));
                 }
             }
         }
 
-        let mut position = None;
+        let (mut position, mut leader) = (None, None);
         let results = if exchange.needs_no_database() {
             Vec::new()
         } else {
             match databases.run(&admitted, self.target, &self.rights, self.forward, request).await {
-                Ok(Answer { reply, db }) => {
-                    position = Some(reply.position);
+                Ok(Answer { reply, db, ran_on }) => {
+                    (position, leader) = (Some(reply.position), ran_on);
                     exchange.answered(db, reply.results, reply.session)
                 }
                 Err(error) => exchange.refused(error, headers.idempotency_key.is_some())?,
@@ -120,7 +124,7 @@ impl Call<'_> {
         };
         let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.was_sent_here();
         exchange.steer(|| self.root(databases, headers).filter(is_sure).map(Root::into_url));
-        Ok(self.reply(databases, exchange, results, position))
+        Ok(Reply { position, leader, ..self.reply(databases, exchange, results) })
     }
 
     fn was_sent_here(&self) -> bool {
@@ -140,7 +144,7 @@ impl Call<'_> {
         // empty user the URL is the same to `fetch`, and no longer has that prefix.
         let location = location.replacen("://", "://@", 1);
         let (status, json) = (StatusCode::TEMPORARY_REDIRECT, Encoded::Whole("{}".into()));
-        Reply { status, position: None, json, location: Some(location) }
+        Reply { status, position: None, leader: None, json, location: Some(location) }
     }
 
     async fn read<'d>(
@@ -183,7 +187,7 @@ impl Call<'_> {
             if bytes < HEAVY_BYTES { read() } else { parsing::on_worker(bytes, read).await };
         let Some(mut exchange) = exchange else { return Err(error) };
         let results = exchange.refused(error, headers.idempotency_key.is_some())?;
-        Ok(self.reply(databases, exchange, results, None))
+        Ok(self.reply(databases, exchange, results))
     }
 
     fn reply(
@@ -191,7 +195,6 @@ impl Call<'_> {
         databases: &Databases,
         exchange: Exchange,
         mut results: Vec<Result<Output, SqlError>>,
-        position: Option<Position>,
     ) -> Reply {
         let unsent = is_worth_counting(&mut results).then(|| Unsent::new(&self.target.name));
         unsent.as_ref().inspect(|unsent| unsent.count(&mut results));
@@ -199,7 +202,7 @@ impl Call<'_> {
             Ok(reply) => (StatusCode::OK, encode(reply, &self.target.name, unsent)),
             Err(error) => (StatusCode::BAD_REQUEST, statement_error(&error)),
         };
-        Reply { status, position, json, location: None }
+        Reply { status, position: None, leader: None, json, location: None }
     }
 
     async fn parse(&self, databases: &Databases, body: Bytes) -> Result<(SqlRequest, Exchange)> {

@@ -21,6 +21,7 @@ use crate::seats::Seat;
 use crate::top::Top;
 use axum::response::Response;
 use hyper::{Method, Request, StatusCode};
+use serde_json::json;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
@@ -28,8 +29,9 @@ use target::{Resource, Target};
 use tidewater_auth::{Authority, Grant};
 use tidewater_catalog::{Forward, Router};
 use tidewater_hrana::Batons;
+use tidewater_model::config::Role;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
-use tidewater_model::{AppId, Code, DbId, Moment, Result, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Moment, NodeId, Result, Timestamp};
 
 pub struct Databases {
     router: Router,
@@ -74,8 +76,9 @@ impl Rights {
 
 struct Answer {
     reply: SqlReply,
-    /// `None` for the past.
+    /// Both are `None` for the past.
     db: Option<DbId>,
+    ran_on: Option<NodeId>,
 }
 
 fn forward(headers: &Headers<'_>) -> Result<Forward> {
@@ -128,8 +131,19 @@ impl Databases {
         Rights::of(&self.authority.verify(headers.bearer())?, &target)?;
         match (resource, &head.method) {
             (Resource::Probe, &Method::GET) => Ok(respond::json(StatusCode::OK, "{}")),
+            (Resource::Edges, &Method::GET) => Ok(respond::json(StatusCode::OK, self.edges())),
             _ => Err(target::no_such_path()),
         }
+    }
+
+    /// Where clients find each edge. Replies name their database's leader by these ids.
+    fn edges(&self) -> String {
+        let config = self.router.net().config();
+        let edges = config.with_role(Role::Edge);
+        let edges =
+            edges.map(|it| json!({"id": it.id.0, "region": it.region, "url": config.url(it)}));
+        json!({"region": self.router.net().my_config().region, "edges": Vec::from_iter(edges)})
+            .to_string()
     }
 
     pub async fn post(&self, path: &str, headers: &Headers<'_>, body: Posted<'_>) -> Result<Reply> {
@@ -200,11 +214,11 @@ impl Databases {
             let read = self.read_past(&target.name, moment, rights.db, reader, request);
             let reply = Box::pin(read).await;
             self.past_seconds.record(start.elapsed());
-            Answer { reply: reply?, db: None }
+            Answer { reply: reply?, db: None, ran_on: None }
         } else {
             let routed =
                 self.send_home(admitted, &target.name, rights.db, request, forward, start).await;
-            routed.map(|r| Answer { reply: r.reply, db: Some(r.db) })?
+            routed.map(|r| Answer { reply: r.reply, db: Some(r.db), ran_on: Some(r.leader) })?
         };
         // Only a stored reply can differ, and a client must not be able to stop the node with one.
         if answer.reply.results.len() != commands {

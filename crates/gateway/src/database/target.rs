@@ -26,6 +26,8 @@ pub enum Resource {
     Root,
     /// Asks whether a version of Hrana is spoken.
     Probe,
+    /// Lists the cluster's edges, for a client that picks among them.
+    Edges,
     Call(Endpoint),
 }
 
@@ -59,6 +61,7 @@ impl<'a> Target<'a> {
             [Some("v1"), Some("execute"), None] => Resource::Call(Endpoint::Execute),
             [Some("v1"), Some("batch"), None] => Resource::Call(Endpoint::Batch),
             [Some("v1" | "v2" | "v3"), None, _] => Resource::Probe,
+            [Some("edges"), None, _] => Resource::Edges,
             [None, ..] => Resource::Root,
             _ => return Err(no_such_path()),
         };

@@ -6,9 +6,7 @@ use axum::response::Response;
 use http_body_util::BodyExt;
 use hyper::StatusCode;
 use hyper::body::Body;
-use std::cell::RefCell;
 use std::io::{self, Write};
-use std::time::{SystemTime, UNIX_EPOCH};
 use tidewater_model::Result;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
@@ -17,9 +15,9 @@ const COPIED_BYTES: usize = 32 << 10;
 
 pub async fn send(socket: &mut (impl AsyncWrite + Unpin), reply: Result<Reply>) -> io::Result<()> {
     match reply {
-        Ok(Reply { status: StatusCode::OK, position, json: Encoded::Whole(json), .. })
-            if json.len() < COPIED_BYTES =>
-        {
+        Ok(Reply {
+            status: StatusCode::OK, position, leader, json: Encoded::Whole(json), ..
+        }) if json.len() < COPIED_BYTES => {
             let (mut out, mut number) = (Vec::with_capacity(192 + json.len()), itoa::Buffer::new());
             out.extend_from_slice(b"HTTP/1.1 200 OK\r\ncontent-type: application/json");
             if let Some(position) = position {
@@ -27,6 +25,10 @@ pub async fn send(socket: &mut (impl AsyncWrite + Unpin), reply: Result<Reply>) 
                 out.extend_from_slice(number.format(position.epoch.0).as_bytes());
                 out.push(b'.');
                 out.extend_from_slice(number.format(position.lsn.0).as_bytes());
+            }
+            if let Some(leader) = leader {
+                out.extend_from_slice(b"\r\ntidewater-leader: ");
+                out.extend_from_slice(number.format(leader.0).as_bytes());
             }
             out.extend_from_slice(b"\r\ncontent-length: ");
             out.extend_from_slice(number.format(json.len()).as_bytes());
@@ -81,14 +83,7 @@ async fn send_any(socket: &mut (impl AsyncWrite + Unpin), response: Response) ->
 }
 
 fn end_headers(out: &mut Vec<u8>) {
-    thread_local!(static DATE: RefCell<(u64, String)> = const { RefCell::new((0, String::new())) });
-    let now = SystemTime::now();
-    let second = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    DATE.with_borrow_mut(|date| {
-        if date.0 != second {
-            *date = (second, format!("\r\ndate: {}", httpdate::fmt_http_date(now)));
-        }
-        out.extend_from_slice(date.1.as_bytes());
-    });
+    out.extend_from_slice(b"\r\ndate: ");
+    crate::respond::with_date(|date| out.extend_from_slice(date.as_bytes()));
     out.extend_from_slice(b"\r\n\r\n");
 }
