@@ -9,6 +9,7 @@ use rustls::pki_types::ServerName;
 use std::cell::RefCell;
 use std::io::Write;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
@@ -24,6 +25,9 @@ const IDLE_TIME: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct Endpoint {
     pub url: String,
+    /// The id by which replies name it, or 0.
+    pub node: u64,
+    pub authorization: Option<http::HeaderValue>,
     host: String,
     port: u16,
     tls: Option<TlsConnector>,
@@ -40,6 +44,8 @@ impl Endpoint {
         headers.extend(token.map(|token| format!("authorization: Bearer {token}\r\n")));
         Ok(Self {
             url: url.into(),
+            node: 0,
+            authorization: token.map(|token| format!("Bearer {token}").try_into()).transpose()?,
             host: tidewater_model::hosts::bare_host(&host),
             port,
             tls,
@@ -49,6 +55,19 @@ impl Endpoint {
 
     pub fn with_header(&self, name: &str, value: &str) -> Self {
         Self { headers: format!("{}{name}: {value}\r\n", self.headers), ..self.clone() }
+    }
+
+    pub fn of_node(self, node: u64) -> Self {
+        Self { node, ..self }
+    }
+
+    pub fn speaking_http2(&self) -> Self {
+        let tls = self.tls.as_ref().map(|tls| {
+            let mut config = Arc::unwrap_or_clone(tls.config().clone());
+            config.alpn_protocols = vec!["h2".into()];
+            Arc::new(config).into()
+        });
+        Self { tls, ..self.clone() }
     }
 
     async fn connect(&self) -> Result<Connection> {
@@ -241,7 +260,7 @@ impl Pool {
     }
 }
 
-async fn within_time<T>(step: impl Future<Output = Result<T>>) -> Result<T, String> {
+pub async fn within_time<T>(step: impl Future<Output = Result<T>>) -> Result<T, String> {
     let outcome = tokio::time::timeout(REPLY_TIME, step).await;
     outcome.unwrap_or_else(|elapsed| Err(elapsed.into())).map_err(|error| format!("{error:#}"))
 }

@@ -4,6 +4,7 @@
 //! Each kind of traffic is frozen: figures are compared across versions.
 
 mod app;
+mod app_server;
 mod cores;
 mod cpu;
 mod distant_store;
@@ -66,6 +67,9 @@ pub struct Options {
     /// The kind of statements to send [default: app, or plain with --url, --regions, --scenario or --evacuate]
     #[arg(long, value_enum)]
     traffic: Option<Traffic>,
+    /// Send the app's traffic as stock clients do: over HTTP/1.1, to any edge. Builds up to 0.3.1 need it
+    #[arg(long)]
+    stock_clients: bool,
     /// The cores that each system's servers get for the app's traffic [default: half, up to 12]
     #[arg(long, conflicts_with = "url", value_name = "N", value_parser = value_parser!(u16).range(1..))]
     cores: Option<u16>,

@@ -7,6 +7,7 @@ pub mod scenario;
 mod support;
 
 use crate::app::{self, releases};
+use crate::app_server::{APP_SERVERS_IN_A_REGION, AppServer, Leaders, needs_key};
 use crate::fleet::{Answer, Failure, Fleet, Request, Totals};
 use crate::http::{Endpoint, Pool};
 use crate::nodes::{Nodes, Setup};
@@ -18,6 +19,7 @@ use crate::{Options, cpu, hrana};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -44,6 +46,26 @@ pub struct Tidewater {
     admin: Client,
     app: String,
     layout: Arc<Layout>,
+    /// `None` if the traffic comes from stock clients.
+    app_servers: Option<AppServers>,
+}
+
+/// What the app servers have learned, which they keep from one run to the next.
+struct AppServers {
+    databases: u32,
+    leaders: parking_lot::Mutex<Vec<Leaders>>,
+}
+
+impl AppServers {
+    /// The memory of one that isn't running.
+    fn take(&self) -> Leaders {
+        let mut all = self.leaders.lock();
+        let stopped = all.iter().find(|leaders| Arc::strong_count(leaders) == 1).cloned();
+        stopped.unwrap_or_else(|| {
+            all.push((0..self.databases).map(|_| 0.into()).collect());
+            all[all.len() - 1].clone()
+        })
+    }
 }
 
 struct Layout {
@@ -106,6 +128,9 @@ impl Tidewater {
             token => token,
         };
 
+        let app_servers = (is_app && !options.stock_clients)
+            .then(|| AppServers { databases: options.size().0, leaders: Default::default() });
+        let ids = if app_servers.is_some() { edge_ids(&admin)? } else { HashMap::new() };
         let mut regions = std::collections::BTreeMap::<String, Vec<_>>::new();
         let cluster = admin.patiently(|admin| admin.get("/v1/cluster"))?;
         for node in cluster["nodes"].as_array().context("a list of nodes")? {
@@ -113,7 +138,8 @@ impl Tidewater {
             let wanted = options.only.is_empty() || options.only.contains(&text("region"));
             if node["role"] == "edge" && wanted {
                 let endpoint = Endpoint::new(&text("url"), token.as_deref(), ca.as_deref())?;
-                regions.entry(text("region")).or_default().push(endpoint);
+                let id = ids.get(&text("url")).copied().unwrap_or_default();
+                regions.entry(text("region")).or_default().push(endpoint.of_node(id));
             }
         }
         ensure!(!regions.is_empty(), "the cluster has no edges in those regions");
@@ -124,7 +150,8 @@ impl Tidewater {
             has_keys: is_app,
             shunned: Default::default(),
         };
-        Ok(Self { own, secure, admin, app: options.app.clone(), layout: Arc::new(layout) })
+        let (app, layout) = (options.app.clone(), Arc::new(layout));
+        Ok(Self { own, secure, admin, app, layout, app_servers })
     }
 
     pub fn load(&self, fleet: &Fleet, threads: usize) -> Result<()> {
@@ -273,7 +300,16 @@ impl Tidewater {
         let warming =
             pools.iter().flatten().map(|pool| pool.warm(WARM_CONNECTIONS.div_ceil(threads)));
         futures::future::join_all(warming).await;
-        Edges { layout: self.layout.clone(), pools }
+        Edges { layout: self.layout.clone(), pools, app_servers: Vec::new() }
+    }
+
+    /// One thread's share of each region's app servers.
+    async fn start_app_servers(&self, all: &AppServers, threads: usize) -> Edges {
+        let regions = &self.layout.regions;
+        let start = |_| AppServer::connect(regions.iter().flat_map(|it| &it.1), all.take());
+        let count = regions.len() * APP_SERVERS_IN_A_REGION.div_ceil(threads);
+        let app_servers = futures::future::join_all((0..count).map(start)).await;
+        Edges { layout: self.layout.clone(), pools: Vec::new(), app_servers }
     }
 
     fn for_each_database(
@@ -293,6 +329,15 @@ impl Tidewater {
         });
         Ok(sums?.into_iter().sum())
     }
+}
+
+/// The id by which replies name each edge, by its URL.
+fn edge_ids(admin: &Client) -> Result<HashMap<String, u64>> {
+    let listed = admin.patiently(|admin| admin.get("/db/any/edges"));
+    let listed =
+        listed.context("this build of Tidewater may have no HTTP/2: add --stock-clients")?;
+    let edges = listed["edges"].as_array().into_iter().flatten();
+    Ok(edges.filter_map(|it| Some((it["url"].as_str()?.into(), it["id"].as_u64()?))).collect())
 }
 
 /// An app server has one token for all of its app's databases.
@@ -319,7 +364,10 @@ impl Target for Tidewater {
     type Client = Edges;
 
     async fn client(&self, threads: usize) -> Result<Edges> {
-        Ok(self.edges(threads, CONNECTIONS).await)
+        Ok(match &self.app_servers {
+            Some(all) => self.start_app_servers(all, threads).await,
+            None => self.edges(threads, CONNECTIONS).await,
+        })
     }
 
     fn cpu_seconds(&self) -> Vec<(String, f64)> {
@@ -359,10 +407,35 @@ impl Target for Tidewater {
 
 pub struct Edges {
     layout: Arc<Layout>,
+    /// Stock clients' connections to each edge of each region.
     pools: Vec<Vec<Pool>>,
+    /// In their place: as many for each region, in the regions' order.
+    app_servers: Vec<AppServer>,
 }
 
 impl Edges {
+    /// Posts from a random app server of the database's region.
+    async fn post_by_package(
+        &self,
+        (db, view): (u32, &str),
+        key: Option<uuid::Uuid>,
+        body: Vec<u8>,
+        on_outcome: impl FnOnce(Result<Vec<Answer<'_>>, Failure>),
+    ) {
+        let (Layout { regions, prefix, .. }, region) = (&*self.layout, self.layout.region_of(db));
+        let in_a_region = self.app_servers.len() / regions.len();
+        let server = &self.app_servers[region * in_a_region + rand::random_range(0..in_a_region)];
+        let first_edge = || {
+            let before: usize = regions[..region].iter().map(|(_, edges)| edges.len()).sum();
+            before + self.layout.pick_edge(region)
+        };
+        let path = format!("/db/{prefix}-{db}/{view}v2/pipeline");
+        match server.post(db, first_edge, &path, key, body).await {
+            Ok(reply) => on_outcome(hrana::decode((reply.status, &reply.body))),
+            Err(failure) => on_outcome(Err(failure)),
+        }
+    }
+
     /// Posts to a random node of the database's first region. `view` is empty, or the rest of the
     /// database's URL.
     async fn post<T>(
@@ -416,13 +489,19 @@ impl traffic::Client for Edges {
         };
         let view = request.version.map(|version| format!("schema/{version}/")).unwrap_or_default();
         let key = || uuid::Builder::from_random_bytes(rand::random()).into_uuid();
-        let key = (self.layout.has_keys && request.is_write()).then(key);
-        self.post((request.place.db, &view), key, &body, |outcome| {
+        let on_outcome = |outcome: Result<Vec<Answer<'_>>, Failure>| {
             on_outcome(outcome.map(|mut answers| Answer {
                 affected: answers.iter().map(|answer| answer.affected).sum(),
                 ..answers.pop().unwrap_or_default()
             }));
-        })
-        .await;
+        };
+        let place = (request.place.db, &*view);
+        if self.app_servers.is_empty() {
+            let key = (self.layout.has_keys && request.is_write()).then(key);
+            self.post(place, key, &body, on_outcome).await;
+        } else {
+            let statements = request.steps().map(|step| &*self.layout.statements[step.statement]);
+            self.post_by_package(place, needs_key(statements).then(key), body, on_outcome).await;
+        }
     }
 }
