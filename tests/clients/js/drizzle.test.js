@@ -1,6 +1,6 @@
 // Drizzle, with both of drizzle-kit's ways to change a schema.
 
-import { eq } from "drizzle-orm";
+import { eq, sql } from "drizzle-orm";
 import { drizzle } from "drizzle-orm/libsql";
 import assert from "node:assert/strict";
 import { mkdtemp, rm } from "node:fs/promises";
@@ -10,8 +10,20 @@ import { describe, test } from "node:test";
 import { createDatabase, now, runTool } from "./cluster.js";
 import * as first from "./drizzle/schema-1.js";
 import * as second from "./drizzle/schema-2.js";
+import { createFetch } from "./packed.js";
 
 const ways = { migrate: [["generate"], ["migrate"]], push: [["push"]] };
+
+test("queries, batches and transactions go through the package", async (t) => {
+  const fetch = t.mock.fn(createFetch());
+  const db = drizzle({ connection: { ...(await createDatabase()), fetch } });
+  await db.run(sql`CREATE TABLE customers (id INTEGER PRIMARY KEY, name TEXT)`);
+  await db.batch([db.insert(first.customers).values({ name: "Ada" })]);
+  await db.transaction((tx) => tx.insert(first.customers).values({ name: "Bo" }));
+  const names = await db.select({ name: first.customers.name }).from(first.customers);
+  assert.deepEqual(names, [{ name: "Ada" }, { name: "Bo" }]);
+  assert.equal(fetch.mock.callCount(), 5);
+});
 
 describe("drizzle-kit", { concurrency: true }, () => {
   for (const [way, commands] of Object.entries(ways)) {

@@ -1,13 +1,14 @@
 // Writes to several databases until standard input ends, and checks that each write is there once.
 // With `stock`, nothing is sent again, so any failed request ends it. With `retrying`, it writes
-// as the manual says to.
+// through the package.
 
 import { createClient } from "@libsql/client";
 import assert from "node:assert/strict";
 import { createDatabase } from "./cluster.js";
-import { workspace } from "./workspaces.js";
+import { createFetch } from "./packed.js";
 
 const isStock = process.argv[2] === "stock";
+const fetch = isStock ? undefined : createFetch();
 const INSERT = "INSERT INTO marks VALUES (?)";
 
 let stopped = false;
@@ -29,10 +30,7 @@ if (isStock) {
 
 const writers = [];
 for (let count = 0; count < 9; count++) {
-  const { name, url, authToken } = await createDatabase();
-  const db = isStock
-    ? createClient({ url, authToken })
-    : workspace(new URL(url).origin, authToken, name);
+  const db = createClient({ ...(await createDatabase()), fetch });
   await db.execute("CREATE TABLE marks (n)");
   writers.push(db);
 }

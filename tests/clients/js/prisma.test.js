@@ -8,19 +8,21 @@ import { createRequire } from "node:module";
 import { describe, test } from "node:test";
 import { createDatabase, manage, now, runTool } from "./cluster.js";
 import { holdOpen, testFailures } from "./failures.js";
+import { createFetch } from "./packed.js";
 
 // Generating a client never runs the schema engine. Naming one stops Prisma from downloading it.
 const offline = { PRISMA_SCHEMA_ENGINE_BINARY: process.execPath, CHECKPOINT_DISABLE: "1" };
 await runTool("prisma", ["prisma", "generate", "--schema", "schema.prisma"], offline);
 const { PrismaClient } = createRequire(import.meta.url)("@prisma/client");
 
-test("nested writes, transactions, errors and the past", async () => {
+/** @param {Function} [fetch] */
+async function useIt(fetch) {
   const app = `app-${randomUUID()}`;
   const sql = await readFile(new URL("prisma/migration.sql", import.meta.url), "utf8");
   await manage("PUT", `/v1/apps/${app}/versions/1`, { sql });
   const { url, authToken } = await createDatabase(app);
   const open = (path = "") =>
-    new PrismaClient({ adapter: new PrismaLibSql({ url: url + path, authToken }) });
+    new PrismaClient({ adapter: new PrismaLibSql({ url: url + path, authToken, fetch }) });
   const prisma = open();
 
   const job = { due: new Date("2027-01-05T14:03:00Z"), photo: Uint8Array.from([1, 2]) };
@@ -39,6 +41,14 @@ test("nested writes, transactions, errors and the past", async () => {
   await prisma.customer.delete({ where: { name: "Ada" } });
   assert.equal(await prisma.job.count(), 0);
   assert.deepEqual(await past.customer.findMany({ include: { jobs: true } }), [ada]);
+}
+
+test("nested writes, transactions, errors and the past", () => useIt());
+
+test("the same through the package", async (t) => {
+  const fetch = t.mock.fn(createFetch());
+  await useIt(fetch);
+  assert.ok(fetch.mock.callCount() > 10);
 });
 
 describe("no part of a transaction commits", { concurrency: 2 }, () => {

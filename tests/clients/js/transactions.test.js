@@ -10,11 +10,14 @@ import { createConnection, createServer } from "node:net";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { INSERT, entries, holdOpen, testFailures, withEntries } from "./failures.js";
+import { createFetch } from "./packed.js";
 
 /** @import { Database, Open } from "./failures.js" */
 
 /** @param {Database} db */
 const overSocket = (db) => ({ ...db, url: db.url.replace("http", "ws") });
+/** @param {Database} db */
+const throughPackage = (db) => ({ ...db, fetch: createFetch() });
 
 /**
  * @param {Database} db
@@ -33,6 +36,7 @@ async function libsql(db) {
 /** @type {Record<string, (db: Database) => Promise<Open>>} */
 const CLIENTS = {
   "@libsql/client over HTTP": libsql,
+  "@libsql/client through the package": (db) => libsql(throughPackage(db)),
   "@libsql/client over a WebSocket": (db) => libsql(overSocket(db)),
   async "@tursodatabase/serverless"(db) {
     const connection = connect(db);

@@ -47,12 +47,6 @@ fn start_haproxy(config: &ClusterConfig, port: u16) -> Process {
 }
 
 #[test]
-fn the_manual_shows_the_module_that_is_tested() {
-    let read = |path| std::fs::read_to_string(repository().join(path)).unwrap();
-    assert!(read("docs/apps.md").contains(&read("tests/clients/js/workspaces.js")));
-}
-
-#[test]
 fn a_rolling_restart_fails_no_request_and_a_kill_loses_or_doubles_none() {
     let folder = tempfile::tempdir().unwrap();
     let edges = (1..=3).map(|n| (format!("edge-{n}"), Role::Edge, "east"));

@@ -25,7 +25,7 @@ fn run(language: &str, command: &[&str]) {
     let mut tests = tests(language, command);
     let cluster = cluster_with(&["--regions", "2", "--latency", "0", "--auth"]);
     let manifest = cluster.manifest();
-    tests.env("TIDEWATER_DIR", cluster.dir());
+    tests.env("TIDEWATER_DIR", cluster.dir()).env("TIDEWATER", PROGRAM);
     succeed(
         tests.env("TIDEWATER_URL", manifest.url).env("TIDEWATER_TOKEN", manifest.token.unwrap()),
     );
@@ -64,6 +64,21 @@ fn the_serverless_driver_drizzle_and_prisma_work() {
 #[test]
 fn a_transaction_that_fails_commits_nothing_through_any_client() {
     run("js", &["node", "--test", "js/transactions.test.js", "js/faults.test.js"]);
+}
+
+#[test]
+fn http2_has_the_limits_and_the_routes_of_http1() {
+    run("js", &["node", "--test", "js/http2.test.js"]);
+}
+
+#[test]
+fn the_package_finds_leaders_and_sends_again_only_what_is_safe() {
+    run("js", &["node", "--test", "js/package.test.js"]);
+}
+
+#[test]
+fn the_package_fails_no_request_and_doubles_no_write_as_edges_fail() {
+    run("js", &["node", "--test", "js/package-faults.test.js"]);
 }
 
 #[test]

@@ -1,0 +1,159 @@
+// What is known of one cluster: its edges, and which of them leads each database.
+//
+// All of it is a hint. Any edge takes any request, and its reply names the leader.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { Edge } from "./edge.js";
+
+/** @import { Message, Patience } from "./message.js" */
+
+const DIALS_AT_ONCE = 8;
+/** Leaders are kept for between this many databases and twice as many. */
+const LEADERS = 100_000;
+const LIST_LASTS_MS = 60_000;
+const LEAST_GAP_BETWEEN_LISTS_MS = 1000;
+const LIST_PATIENCE = { silence: 2000, total: 5000 };
+const LOOK_AGAIN_MS = 50;
+
+export class Cluster {
+  /** @type {Edge[]} */
+  #seeds;
+  /** @type {Edge[]} */
+  #edges;
+  /** @type {Map<string | undefined, Edge>} Nodes behind one balancer share an edge. */
+  #nodes = new Map();
+  /** @type {string | undefined} That of the first edge to answer, which is taken to be near. */
+  #region;
+  /** @type {Map<string, string>} */
+  #leaders = new Map();
+  /** @type {Map<string, string>} */
+  #olderLeaders = new Map();
+  #listedAt = -Infinity;
+
+  /** @param {string[]} seeds */
+  constructor(seeds) {
+    this.#edges = this.#seeds = seeds.map((url) => new Edge(url));
+  }
+
+  /**
+   * The best edge that is connected, or nothing if there is none by the deadline.
+   * @param {Message} message
+   * @param {Edge | undefined} failed The one that this request tried last.
+   * @param {number} deadline
+   */
+  async pick({ database, signal }, failed, deadline) {
+    for (;;) {
+      signal?.throwIfAborted();
+      const edge =
+        this.#nearest(database, (it) => it !== failed && it.isAnswering && it.isSound) ??
+        this.#nearest(database, (it) => it !== failed && it.isAnswering) ??
+        (failed?.isAnswering ? failed : undefined);
+      if (edge) return edge;
+      this.#dial(this.#edges, { isUrgent: true });
+      const dials = this.#edges.flatMap((it) => it.dialling ?? []);
+      if (performance.now() >= deadline) {
+        await Promise.all(dials);
+        return this.#edges.find((it) => it.isAnswering);
+      }
+      await Promise.race([...dials, sleep(LOOK_AGAIN_MS)]);
+    }
+  }
+
+  /**
+   * One try, and what its reply teaches.
+   * @param {Edge} edge
+   * @param {Message} message
+   * @param {Patience} patience
+   */
+  async send(edge, message, patience) {
+    const reply = await edge.send(message, patience);
+    const leader = reply.headers["tidewater-leader"];
+    if (leader) {
+      if (this.#leaders.size >= LEADERS)
+        [this.#olderLeaders, this.#leaders] = [this.#leaders, new Map()];
+      this.#leaders.set(message.database, leader);
+      const lasts = this.#nodes.has(leader) ? LIST_LASTS_MS : LEAST_GAP_BETWEEN_LISTS_MS;
+      // If it fails, the edges that are known go on serving.
+      if (performance.now() > this.#listedAt + lasts) this.#list(edge, message).catch(() => {});
+    }
+    return reply;
+  }
+
+  whyUnreachable() {
+    const causes = this.#edges.slice(0, 3).map((edge) => `${edge.url}: ${edge.trouble}`);
+    return `no edge answers (${causes.join("; ")})`;
+  }
+
+  close() {
+    this.#edges.forEach((edge) => edge.close());
+  }
+
+  /**
+   * It dials the better edges that it passes over, for later requests.
+   * @param {string} database
+   * @param {(edge: Edge) => boolean} isFit
+   */
+  #nearest(database, isFit) {
+    const leader = this.#nodes.get(this.#leaders.get(database) ?? this.#olderLeaders.get(database));
+    if (leader && isFit(leader)) return leader;
+    const region = leader?.region ?? this.#region;
+    for (const edges of [
+      this.#edges.filter((it) => it.region === region),
+      this.#seeds,
+      this.#edges,
+    ]) {
+      this.#dial(edges, { isUrgent: false });
+      const fit = edges.filter(isFit);
+      if (fit.length > 0) return fit[Math.floor(Math.random() * fit.length)];
+    }
+  }
+
+  /**
+   * Those that have waited longest go first, so that dead edges can't take every turn.
+   * @param {Edge[]} edges
+   * @param {{isUrgent: boolean}} need
+   */
+  #dial(edges, need) {
+    const free = DIALS_AT_ONCE - this.#edges.filter((edge) => edge.dialling).length;
+    const due = edges
+      .filter((edge) => edge.mayDial(need))
+      .sort((a, b) => a.dialledAt - b.dialledAt);
+    due.slice(0, free).forEach((edge) => edge.dial());
+  }
+
+  /**
+   * @param {Edge} edge
+   * @param {Message} answered A request whose token has just been accepted.
+   */
+  async #list(edge, { database, headers: { authorization } }) {
+    this.#listedAt = performance.now();
+    /** @type {Record<string, string>} */
+    const headers = authorization ? { authorization } : {};
+    const message = { method: "GET", path: `/db/${database}/edges`, database, headers, body: "" };
+    const reply = await edge.send(message, LIST_PATIENCE);
+    if (reply.status === 200) this.#learn(JSON.parse(reply.body.toString()), edge);
+  }
+
+  /**
+   * @param {{region: string, edges: {id: number, region: string, url: string}[]}} list
+   * @param {Edge} source
+   */
+  #learn(list, source) {
+    const known = new Map(this.#edges.map((edge) => [edge.url, edge]));
+    // A token that came over TLS never leaves without it.
+    const nodes = list.edges.filter(
+      ({ url }) => url.startsWith("https:") || source.url.startsWith("http:"),
+    );
+    this.#region ??= list.region;
+    this.#nodes.clear();
+    for (const { id, region, url } of nodes) {
+      const edge = known.get(url) ?? new Edge(url);
+      edge.region = region;
+      edge.isOneNode = nodes.filter((node) => node.url === url).length === 1;
+      known.set(url, edge);
+      this.#nodes.set(String(id), edge);
+    }
+    this.#edges = [...new Set([...this.#seeds, ...this.#nodes.values()])];
+    for (const edge of known.values()) if (!this.#edges.includes(edge)) edge.close();
+  }
+}

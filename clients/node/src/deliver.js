@@ -1,0 +1,92 @@
+// Sends one request until its outcome is known, and never so that it could apply twice.
+
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { kindOf } from "./kind.js";
+import { notApplied, outcomeUnknown } from "./message.js";
+
+/** @import { Cluster } from "./cluster.js" */
+/** @import { Edge } from "./edge.js" */
+/** @import { Kind } from "./kind.js" */
+/** @import { Message, Patience, Reply } from "./message.js" */
+
+const NOT_APPLIED = [421, 425, 429, 503];
+const UNKNOWN = [502, 504];
+const FIRST_SILENCE_MS = 1500;
+/** A balancer answers pings for an edge that has stalled, so there only time tells. */
+const FIRST_TRY_BY_BALANCER_MS = 5000;
+/** Longer than an edge works on any request. */
+const LONGEST_TRY_MS = 120_000;
+const LONGEST_PAUSE_MS = 1000;
+
+/**
+ * @param {Cluster} cluster
+ * @param {Message} message
+ * @param {number} retryFor
+ * @returns {Promise<Reply>}
+ */
+export async function deliver(cluster, message, retryFor) {
+  const kind = kindOf(message);
+  if (kind === "whole" || kind === "last") message.headers["idempotency-key"] ??= randomUUID();
+  const deadline = performance.now() + retryFor;
+  let mayBeApplied = false;
+  let edge;
+  for (let tries = 0; ; tries++) {
+    edge = await cluster.pick(message, edge, deadline);
+    const reply = edge
+      ? await cluster.send(edge, message, patience(kind, edge, tries))
+      : notApplied(cluster.whyUnreachable());
+    message.signal?.throwIfAborted();
+    const isUnknown = UNKNOWN.includes(reply.status);
+    const mayRepeat = isUnknown ? isRepeatable(kind) : isPassingRefusal(kind, reply);
+    if (!mayRepeat || performance.now() >= deadline) {
+      const hidesDoubt = mayBeApplied && !isUnknown && !settles(kind, reply);
+      return hidesDoubt
+        ? outcomeUnknown(`one try had no reply, and the last got ${reply.body}`)
+        : reply;
+    }
+    mayBeApplied ||= isUnknown && kind !== "harmless";
+    if (tries > 0) await sleep(Math.min(10 * 2 ** tries, LONGEST_PAUSE_MS) * (0.5 + Math.random()));
+  }
+}
+
+/** @param {Kind} kind */
+function isRepeatable(kind) {
+  return kind !== "first" && kind !== "within";
+}
+
+/**
+ * An edge reports a refusal that ends a transaction within a reply of status 200. So a status comes
+ * only for a request that has left its transaction as it was.
+ * @param {Kind} kind
+ * @param {Reply} reply
+ */
+function isPassingRefusal(kind, { status, body }) {
+  return (
+    NOT_APPLIED.includes(status) || (kind === "whole" && body.includes('"code":"BUFFER_FULL"'))
+  );
+}
+
+/**
+ * Whether a reply speaks for the earlier tries too. A refusal may come before its key is looked up.
+ * @param {Kind} kind
+ * @param {Reply} reply
+ */
+function settles(kind, { status, body }) {
+  if (status !== 200) return kind === "last" && status === 409;
+  return !/"code":"(BUFFER_FULL|READ_ONLY|SCHEMA_LOCKED)"/.test(body.toString());
+}
+
+/**
+ * It grows with each try, so that a slow link or a slow request gets through in the end.
+ * @param {Kind} kind
+ * @param {Edge} edge
+ * @param {number} tries
+ * @returns {Patience}
+ */
+function patience(kind, edge, tries) {
+  if (!isRepeatable(kind)) return { silence: Infinity, total: LONGEST_TRY_MS };
+  const isHasty = tries === 0 && !edge.answersPingsItself && kind !== "last";
+  const total = isHasty ? FIRST_TRY_BY_BALANCER_MS : LONGEST_TRY_MS;
+  return { silence: FIRST_SILENCE_MS * Math.min(2 ** tries, 8), total };
+}

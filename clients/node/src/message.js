@@ -1,0 +1,42 @@
+// Requests and replies, as the package's parts pass them to each other.
+
+/**
+ * @typedef {object} Message
+ * @property {string} method
+ * @property {string} path From `/db/` on.
+ * @property {string} database
+ * @property {Record<string, string>} headers
+ * @property {string} body
+ * @property {AbortSignal} [signal]
+ *
+ * @typedef {object} Reply
+ * @property {number} status
+ * @property {Record<string, string>} headers
+ * @property {Buffer<ArrayBuffer>} body
+ *
+ * @typedef {object} Patience When to give up on one try, in milliseconds.
+ * @property {number} silence For a connection that answers nothing, not even a ping.
+ * @property {number} total
+ */
+
+/** @param {string} cause */
+export function notApplied(cause) {
+  return failure(503, "UNAVAILABLE", `${cause}, and the request was not applied: try again`);
+}
+
+/** @param {string} cause */
+export function outcomeUnknown(cause) {
+  return failure(504, "OUTCOME_UNKNOWN", `${cause}, so the request may or may not be applied`);
+}
+
+/**
+ * In the form of an edge's own errors, so that the app finds the same `code`.
+ * @param {number} status
+ * @param {string} code
+ * @param {string} message
+ * @returns {Reply}
+ */
+function failure(status, code, message) {
+  const body = Buffer.from(JSON.stringify({ code, message, error: message }));
+  return { status, headers: { "content-type": "application/json" }, body };
+}
