@@ -11,6 +11,8 @@ const DIAL_MS = 5000;
 const WINDOW_BYTES = 16 << 20;
 /** Node resets streams once a session holds more, and counts the bodies that wait to be sent. */
 const SESSION_MEGABYTES = 4096;
+/** How a server shows that it has no HTTP/2, with TLS and without. */
+const HAS_NO_HTTP2 = ["ERR_SSL_TLSV1_ALERT_NO_APPLICATION_PROTOCOL", "ERR_HTTP2_ERROR"];
 
 /** @param {string} url */
 export async function dial(url) {
@@ -23,7 +25,7 @@ export async function dial(url) {
           host,
           port: Number(port || 443),
           servername,
-          ALPNProtocols: ["h2", "http/1.1"],
+          ALPNProtocols: ["h2"],
         })
       : net.connect({ host, port: Number(port || 80) });
   const signal = AbortSignal.timeout(DIAL_MS);
@@ -33,8 +35,7 @@ export async function dial(url) {
       return new Http2(url, await greet(origin, socket, signal));
     }
   } catch (error) {
-    // Without TLS, only its answer shows that a server has no HTTP/2.
-    if (/** @type {{code?: string}} */ (error).code !== "ERR_HTTP2_ERROR") {
+    if (!HAS_NO_HTTP2.includes(/** @type {{code: string}} */ (error).code)) {
       socket.destroy();
       throw signal.aborted ? new Error(`no answer in ${DIAL_MS} ms`) : error;
     }

@@ -13,6 +13,7 @@ mod database;
 mod door;
 mod encoders;
 mod encoding;
+mod handshake;
 mod headers;
 mod http2;
 mod lines;
@@ -50,7 +51,7 @@ pub async fn serve(
     routes: axum::Router,
     pace: Arc<Pace>,
 ) -> io::Result<Arc<Seats>> {
-    let tls = net.certificates().map(|it| listener::offering_http2(&it.for_clients()));
+    let tls = net.certificates().map(|it| handshake::Tls::new(&it.for_clients()));
     let socket = net.listen(net.my_config().port)?;
     let (authority, audit) =
         (revocations.authority().clone(), audit::Audit::start(router.clone())?);

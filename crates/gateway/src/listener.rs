@@ -3,6 +3,7 @@
 use crate::alarm::Alarm;
 use crate::body::RequestBody;
 use crate::door::Door;
+use crate::handshake::Tls;
 use crate::seats::{Seat, Seats, none_is_free, refusal_limit};
 use crate::{http2, respond, short};
 use hyper::Version;
@@ -21,7 +22,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
-use tokio_rustls::TlsAcceptor;
 
 pub const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// For the next request's headers. It outlasts the usual clients' pools, so that they close first
@@ -33,16 +33,10 @@ pub const WRITE_STALL_TIME: Duration = Duration::from_secs(60);
 pub const BUFFER_BYTES: usize = 64 << 10;
 const REFUSAL_TIME: Duration = Duration::from_secs(1);
 
-pub fn offering_http2(tls: &TlsAcceptor) -> TlsAcceptor {
-    let mut config = Arc::unwrap_or_clone(tls.config().clone());
-    config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
-    Arc::new(config).into()
-}
-
 pub async fn accept(
     listener: TcpListener,
     intake: Arc<Intake>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Tls>,
     door: Arc<Door>,
     seats: Arc<Seats>,
 ) {
@@ -78,12 +72,7 @@ pub async fn accept(
     }
 }
 
-async fn secure(
-    socket: ClientSocket,
-    tls: Option<TlsAcceptor>,
-    door: Arc<Door>,
-    seat: Option<Arc<Seat>>,
-) {
+async fn secure(socket: ClientSocket, tls: Option<Tls>, door: Arc<Door>, seat: Option<Arc<Seat>>) {
     let end = socket.abrupt_end();
     let mut socket = TimeoutWriter::new(socket);
     socket.set_timeout(Some(WRITE_STALL_TIME));

@@ -29,11 +29,13 @@ pub fn routes() -> axum::Router {
     tokio::spawn(async {
         loop {
             tokio::time::sleep(FOLD_PERIOD).await;
-            metrics::gauge!("tidewater_query_memory_bytes").set(MEMORY.held_bytes() as f64);
             EXPORTER.run_upkeep();
         }
     });
-    let metrics = async || ([(CONTENT_TYPE, "text/plain; version=0.0.4")], EXPORTER.render());
+    let metrics = async || {
+        metrics::gauge!("tidewater_query_memory_bytes").set(MEMORY.held_bytes() as f64);
+        ([(CONTENT_TYPE, "text/plain; version=0.0.4")], EXPORTER.render())
+    };
     let health = async || axum::Json(serde_json::json!({"status": "ok"}));
     axum::Router::new().route("/metrics", get(metrics)).route("/health", get(health))
 }

@@ -32,13 +32,14 @@ const writers = [];
 for (let count = 0; count < 9; count++) {
   const db = createClient({ ...(await createDatabase()), fetch });
   await db.execute("CREATE TABLE marks (n)");
+  for (const [n, write] of ways.entries()) await write(db, n);
   writers.push(db);
 }
 console.log("writing");
 
 await Promise.all(
   writers.map(async (db) => {
-    let written = 0;
+    let written = ways.length;
     for (let last = false; !last; written++) {
       last = stopped;
       await ways[written % ways.length](db, written);

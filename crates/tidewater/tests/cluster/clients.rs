@@ -88,7 +88,7 @@ fn python_libsql_and_sqlalchemy_work() {
 
 #[test]
 fn libsql_client_works_over_tls_on_a_cluster_that_init_wrote() {
-    let mut tests = tests("js", LIBSQL);
+    let mut tests = tests("js", &[LIBSQL, &["js/tls.test.js"]].concat());
     let folder = tempfile::tempdir().unwrap();
     let (folder, mut ports) = (folder.path(), Ports::for_folder(folder.path()));
     let hosts = ["127.0.0.1"; 3].join(",");
