@@ -35,6 +35,10 @@ for (let count = 0; count < 9; count++) {
   for (const [n, write] of ways.entries()) await write(db, n);
   writers.push(db);
 }
+// By now the balancer has HTTP/2 connections, on which it must not put a WebSocket.
+const { url, authToken } = await createDatabase();
+const sockets = writers.map(() => createClient({ url: url.replace("http", "ws"), authToken }));
+await Promise.all(sockets.map((db) => db.execute("SELECT 1").finally(() => db.close())));
 console.log("writing");
 
 await Promise.all(
