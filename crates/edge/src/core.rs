@@ -9,6 +9,7 @@ use crate::env::{CallId, Env, Finished, Job, JobKind, Output, PACE, ShipmentId};
 use crate::group::Group;
 use crate::home::Home;
 use crate::leader::Call;
+use crate::pages::Eviction;
 use crate::reliability::Reliability;
 use crate::replica::{GroupKey, Replica};
 use crate::staged::Staged;
@@ -40,6 +41,7 @@ pub struct Core {
     pub(crate) env: Env,
     pub(crate) groups: BTreeMap<GroupId, Group>,
     pub(crate) checkpointer: Checkpointer,
+    pub(crate) eviction: Eviction,
     /// Away while it writes.
     log_writer: Option<LogWriter>,
     local: LocalGroups,
@@ -73,6 +75,7 @@ impl Core {
             sending_groups: 0,
             callers: Default::default(),
             loans: None,
+            cold: Default::default(),
             applied_bytes: 0,
             large_bytes: 0,
             upgrade_memory: UpgradeMemory::new(&config),
@@ -89,6 +92,7 @@ impl Core {
         let mut core = Self {
             groups: groups.collect(),
             checkpointer: Checkpointer::new(now.steady),
+            eviction: Eviction::default(),
             log_writer: Some(log_writer),
             local: LocalGroups::default(),
             reliability: Reliability::default(),
@@ -323,6 +327,7 @@ impl Core {
         }
         self.env.room.buffered = self.groups.values().map(Group::buffered_bytes).sum();
         self.shrink_caches();
+        self.start_cold_requests();
         self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
         std::mem::take(&mut self.env.outputs)
     }
@@ -422,15 +427,6 @@ impl Core {
             core.env.raft.set_avoids_leading(is_failing || is_full);
             core.next_measure = Some(core.env.now.steady + MEASURE_EVERY);
         });
-    }
-
-    /// Takes from each cache in proportion to its size.
-    fn shrink_caches(&mut self) {
-        let cached: u64 = self.groups.values().map(Group::cache_bytes).sum();
-        let keep = self.env.config.page_cache_bytes as f64 / cached as f64;
-        if keep < 1.0 {
-            self.groups.values_mut().for_each(|group| group.shrink_cache(keep));
-        }
     }
 
     fn status(&self) -> NodeStatus {

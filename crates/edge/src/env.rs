@@ -5,7 +5,7 @@ use crate::callers::Callers;
 use crate::clock::Clock;
 use crate::core::Core;
 use crate::group::Group;
-use crate::home::Loan;
+use crate::home::{ColdRequests, Loan};
 use crate::replica::GroupKey;
 use crate::upgrade_memory::UpgradeMemory;
 use crate::{Config, PeerMessage};
@@ -105,6 +105,7 @@ pub(crate) struct Env {
     pub callers: Callers,
     /// While [`Core::lend`] is gathering them.
     pub loans: Option<Vec<Loan>>,
+    pub cold: ColdRequests,
     /// Bytes of log that are applied, and stay in memory until a checkpoint has written them. What
     /// is held twice counts twice, unless it is in `large_bytes`.
     pub applied_bytes: u64,

@@ -98,16 +98,16 @@ impl Group {
         self.leader.as_ref().map_or(0, |leader| leader.cache.bytes())
     }
 
-    /// Works towards keeping this fraction of the cache.
-    pub fn shrink_cache(&mut self, keep: f64) {
-        let Some(leader) = &mut self.leader else { return };
+    /// Moves the clock's hand through its cache, or gives `None` at the end of that.
+    pub fn evict_some(&mut self) -> Option<crate::pages::Step> {
+        let leader = self.leader.as_mut()?;
         let extents = |db| {
             let stored = self.replica.state.stored(db)?;
             Some((self.replica.pages.filed(stored), stored.extent))
         };
         // A move waits for a view by trying again later, so it must still be there then.
         let is_pinned = |db| leader.moves.is_leaving(db);
-        leader.cache.shrink((leader.cache.bytes() as f64 * keep) as u64, extents, is_pinned);
+        leader.cache.evict_some(extents, is_pinned)
     }
 
     pub fn apply(&mut self, env: &mut Env, id: LogId, data: &Bytes) {

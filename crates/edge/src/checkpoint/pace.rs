@@ -15,6 +15,8 @@ pub struct Progress {
     pub total_bytes: u64,
     pub elapsed: Duration,
     pub applied_bytes: u64,
+    /// From 0 to 1 as the pages that wait for it fill the cache.
+    pub cache_pressure: f64,
     pub urgent: bool,
 }
 
@@ -23,7 +25,7 @@ impl Progress {
     pub fn step_bytes(&self, config: &Config) -> Option<u64> {
         let by_time = self.elapsed.as_secs_f64() / (config.checkpoint_every / 3).as_secs_f64();
         let by_bytes = self.applied_bytes as f64 / (0.75 * config.checkpoint_bytes as f64);
-        let due = if self.urgent { 2.0 } else { by_time.max(by_bytes) };
+        let due = if self.urgent { 2.0 } else { by_time.max(by_bytes).max(self.cache_pressure) };
         let behind = due - self.done_bytes as f64 / self.total_bytes as f64;
         // A disk that can't keep up with small steps gets larger ones, with fewer pauses.
         let factor = 2f64.powf((behind - 0.05).max(0.0) * 20.0).min(LARGEST_STEP);
@@ -41,8 +43,15 @@ mod tests {
         let config = Config::new(NodeId(1), "here", 0);
         let step = |done_bytes, applied_bytes| {
             let elapsed = config.checkpoint_every / 6;
-            Progress { done_bytes, total_bytes: 100, elapsed, applied_bytes, urgent: false }
-                .step_bytes(&config)
+            Progress {
+                done_bytes,
+                total_bytes: 100,
+                elapsed,
+                applied_bytes,
+                cache_pressure: 0.0,
+                urgent: false,
+            }
+            .step_bytes(&config)
         };
         assert_eq!(step(51, 0), None);
         assert_eq!(step(49, 0), Some(512 << 10));

@@ -124,13 +124,21 @@ impl Core {
         let is_due = env.wants_checkpoint
             || env.are_checkpoints_behind()
             || env.needs_memory_back()
+            || self.cache_pressure() > 0.0
             || env.applied_bytes.max(growth / 4) as f64
                 >= jitter * env.config.checkpoint_bytes as f64
             || env.since(self.checkpointer.last_began) >= every.mul_f64(jitter);
         is_due && env.now.steady >= self.checkpointer.not_before
     }
 
+    /// It is 0 once changed pages that nobody uses fill a third of the cache, and 1 once they fill all.
+    fn cache_pressure(&self) -> f64 {
+        let budget = self.env.config.page_cache_bytes.max(self.env.config.parcel_bytes as u64);
+        1.5 * self.eviction.stuck_bytes() as f64 / budget as f64 - 0.5
+    }
+
     fn continue_checkpoint(&mut self) {
+        let cache_pressure = self.cache_pressure();
         while let Some(pass) = self.checkpointer.pass.as_mut().filter(|pass| !pass.writing) {
             let Some(&(key, weight)) = pass.shares.last() else { return self.finish_checkpoint() };
             let Some(group) = self.groups.get_mut(&key.id).filter(|it| it.key() == key) else {
@@ -143,6 +151,7 @@ impl Core {
                 total_bytes: pass.total_bytes,
                 elapsed: env.since(self.checkpointer.last_began),
                 applied_bytes: env.applied_bytes - pass.covered,
+                cache_pressure,
                 urgent: pass.urgent
                     || env.wants_checkpoint
                     // Writers wait for it, so what is applied no longer sets its pace.
@@ -193,6 +202,7 @@ impl Core {
             metrics::counter!("tidewater_checkpoints_total").increment(1);
             let took = self.env.since(self.checkpointer.last_began);
             tracing::debug!(bytes = pass.total_bytes, ?took, "checkpointed");
+            self.eviction.note_checkpoint();
             self.env.applied_bytes -= pass.covered;
             self.env.large_bytes -= pass.covered_large;
         }

@@ -147,12 +147,12 @@ fn old_pages(
     backlog: &Backlog,
     numbers: &[u32],
 ) -> io::Result<Vec<(u32, Slot)>> {
-    let (mut view, unsound) = View::load_sound(Reach::Disk(disk), packs.clone(), backlog)?;
+    let mut view = View::load(packs.clone(), backlog);
     let (head, mut reader) = (view.head, view.reader(disk));
     let mut source = Source::new(Reach::Disk(disk), packs.clone());
     let old = |&number: &u32| {
-        let is_sound = number < head.pages && unsound.binary_search(&number).is_err();
-        let (revision, page) = match is_sound.then(|| reader.fetch(number).ok()).flatten() {
+        let sound = (number < head.pages).then(|| reader.fetch(number).ok()).flatten();
+        let (revision, page) = match sound {
             Some(slot) => (head.revision, slot.page),
             None => (0, *source.slots(backlog.file, number..number + 1)?.unchecked(number)),
         };

@@ -10,9 +10,9 @@ use super::{Home, TermKey};
 use crate::core::Core;
 use crate::env::{Job, JobKind};
 use crate::leader::{Basis, Call, Quota, Speculation, Ticket};
-use crate::pages::View;
+use crate::pages::{Fault, Fetched, View};
 use std::time::Duration;
-use tidewater_engine::{Done, Outcome, Writes};
+use tidewater_engine::{Budget, Done, Outcome, Writes};
 use tidewater_model::planted::planted;
 use tidewater_model::{DbId, Lsn, Position};
 use tidewater_replication::Disk;
@@ -27,6 +27,20 @@ pub struct Loan {
     setting: Setting,
     view: Option<View>,
     outcome: Option<Outcome>,
+    fetched: Fetched,
+    needs_disk: bool,
+}
+
+impl Loan {
+    /// Runs it on a thread that may wait for the disk.
+    pub(super) fn run_with_disk(&mut self, disk: &dyn Disk) {
+        let mut view = self.view.take().expect("a new loan");
+        let mut pages = view.reader(disk);
+        let context = self.setting.context(&mut pages, self.basis.writes.clone(), Budget::Inline);
+        let outcome = self.setting.engine.run(self.call.sql().1, context);
+        self.outcome = pages.fault.is_none().then_some(outcome);
+        self.fetched = view.take_fetched();
+    }
 }
 
 /// What one burst has done so far.
@@ -37,7 +51,7 @@ struct Burst {
 }
 
 impl Burst {
-    /// Leaves a loan its view only if that has gained pages. A view that nobody shares is cheaper to change.
+    /// Takes the view from a loan, since one that nobody shares is cheaper to change.
     fn run(&mut self, disk: &dyn Disk, loan: &mut Loan) {
         let ((db, request), mut view) = (loan.call.sql(), loan.view.take().expect("a new loan"));
         if !self.quota.has_room(db, Duration::ZERO) {
@@ -47,14 +61,15 @@ impl Burst {
         if self.written.contains(&db) {
             loan.basis.writes = Writes::Locked;
         }
-        let (writes, bytes) = (loan.basis.writes.clone(), view.memory_bytes());
+        let writes = loan.basis.writes.clone();
         let (outcome, fault) =
             loan.setting.run_inline(request, disk, &mut view, writes, &mut self.quota);
         if matches!(outcome, Outcome::Done(Done { commit: Some(_), .. })) {
             self.written.push(db);
         }
         loan.outcome = fault.is_none().then_some(outcome);
-        loan.view = (view.memory_bytes() > bytes).then_some(view);
+        loan.needs_disk = matches!(fault, Some(Fault::Loading));
+        loan.fetched = view.take_fetched();
     }
 }
 
@@ -72,25 +87,32 @@ impl Core {
             loans.iter_mut().for_each(|loan| burst.run(disk, loan));
             loans
         };
-        Some(self.env.job(JobKind::Caller, run, |core, loans| {
-            for loan in loans {
-                if let Some(mut home) = core.home_in(loan.term, Some(loan.call.id)) {
-                    home.settle(loan);
-                }
+        Some(self.env.job(JobKind::Caller, run, Self::settle_all))
+    }
+
+    pub(super) fn settle_all(&mut self, loans: Vec<Loan>) {
+        for loan in loans {
+            if let Some(mut home) = self.home_in(loan.term, Some(loan.call.id)) {
+                home.settle(loan);
             }
-        }))
+        }
     }
 }
 
 impl Home<'_> {
     /// Puts a call among the burst's loans. Its database is loaded.
     pub(super) fn lend(&mut self, call: Call, setting: Setting, writes: &Writes) {
+        let loan = self.loan(call, setting, writes);
+        self.env.loans.get_or_insert_default().push(loan);
+    }
+
+    pub(super) fn loan(&mut self, call: Call, setting: Setting, writes: &Writes) -> Loan {
         let db = call.db();
         let view = self.leader.cache.with(db, |view| view.clone());
         let (term, basis, saw) =
             (self.term_key(), self.basis(&setting, writes), self.latest(db).ticket);
-        let loan = Loan { term, call, basis, saw, setting, view, outcome: None };
-        self.env.loans.get_or_insert_default().push(loan);
+        let (outcome, fetched, needs_disk) = Default::default();
+        Loan { term, call, basis, saw, setting, view, outcome, fetched, needs_disk }
     }
 
     /// The outcome of the call's speculation, if running it now would come to the same.
@@ -105,7 +127,7 @@ impl Home<'_> {
         if !holds {
             metrics::counter!("tidewater_requests_run_again_total").increment(1);
         }
-        holds.then_some(outcome)
+        (holds && self.has_pages_for(call, &outcome)).then_some(outcome)
     }
 
     fn basis(&self, setting: &Setting, writes: &Writes) -> Basis {
@@ -113,17 +135,16 @@ impl Home<'_> {
         Basis { next, failed_upgrade, apps: self.leader.apps.changed_by(), writes: writes.clone() }
     }
 
-    fn settle(&mut self, Loan { mut call, basis, saw, view, outcome, .. }: Loan) {
-        let (db, position) = (call.db(), Position { lsn: Lsn(basis.next.lsn.0 - 1), ..basis.next });
-        let is_newest = || self.leader.locks.latest(db).is_some_and(|it| it.position == position);
-        if let Some(view) = view.filter(|_| is_newest()) {
-            self.leader.cache.with(db, |cached| *cached = view);
-        }
+    fn settle(&mut self, loan: Loan) {
+        let Loan { mut call, basis, saw, outcome, fetched, needs_disk, .. } = loan;
+        let position = Position { lsn: Lsn(basis.next.lsn.0 - 1), ..basis.next };
+        self.leader.cache.adopt(fetched);
         match outcome {
             Some(Outcome::Done(done)) if done.commit.is_none() && done.transaction.is_none() => {
                 self.answer(&call, saw, sql_reply(done, position));
             }
             outcome => {
+                call.needs_disk = needs_disk;
                 call.speculation = outcome.map(|outcome| Box::new(Speculation { basis, outcome }));
                 self.dispatch(call);
             }

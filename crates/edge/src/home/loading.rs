@@ -2,13 +2,15 @@
 
 use super::Home;
 use crate::leader::Call;
-use crate::pages::{Backlog, Fault, Reach, Stored, View};
+use crate::pages::{Backlog, Fault, Stored, View};
 use tidewater_model::DbId;
 use tidewater_model::home::GroupCall;
 use tidewater_replication::Disk;
 
 /// A longer replay goes to another thread. A new leader has one for each busy database at once.
 const INLINE_CHANGES: usize = 128;
+/// So short a replay costs less than handing it over.
+const FEW_CHANGES: u64 = 4;
 
 impl Home<'_> {
     /// A snapshot of a database that is here.
@@ -22,7 +24,9 @@ impl Home<'_> {
         if self.leader.cache.contains(db) {
             return Ok(());
         }
-        if !self.leader.loads.take_inline(self.env.now.steady) {
+        let stored = &self.replica.state.databases[&db].stored;
+        let changes = stored.extent.revision - self.replica.pages.filed(stored).revision;
+        if changes > FEW_CHANGES && !self.leader.loads.take_inline(self.env.now.steady) {
             self.leader.loads.add(db);
         }
         self.load(db)
@@ -41,51 +45,38 @@ impl Home<'_> {
         if backlog.changes.len() <= INLINE_CHANGES
             && backlog.bytes() <= self.env.config.parcel_bytes
         {
-            match View::load(Reach::Cached(&*self.env.disk), pages.packs.clone(), &backlog) {
-                Err(Fault::Loading) => {}
-                view => return view.map(|view| self.leader.cache.put(view)),
-            }
+            self.leader.cache.put(View::load(pages.packs.clone(), &backlog));
+            return Ok(());
         }
         self.leader.loads.add(db);
         Err(Fault::Loading)
     }
 
     pub(super) fn start_loads(&mut self) {
-        while let Some(mut databases) = self.leader.loads.next_job() {
+        while let Some(databases) = self.leader.loads.next_job() {
             let (state, pages) = (&self.replica.state, &self.replica.pages);
             let plan = |db: &DbId| state.stored(*db).map(|it| (*it, pages.backlog(*db, it)));
             let plans: Vec<_> = databases.iter().filter_map(plan).collect();
             let packs = pages.packs.clone();
-            let load = move |disk: &dyn Disk| {
-                let load = |(stored, backlog): (_, Backlog)| {
-                    (backlog.file.db, stored, View::load_warm(disk, packs.clone(), &backlog))
-                };
+            let load = move |_: &dyn Disk| {
+                let load =
+                    |(stored, backlog): (_, Backlog)| (stored, View::load(packs.clone(), &backlog));
                 plans.into_iter().map(load).collect::<Vec<_>>()
             };
             self.spawn(None, load, move |home, views| {
                 databases.iter().for_each(|db| home.leader.loads.end(*db));
-                for (db, stored, view) in views {
-                    if let Err(fault) = home.keep_loaded(db, stored, view) {
-                        home.note_fault(db, &fault);
-                        databases.retain(|other| *other != db);
-                    }
-                }
+                views.into_iter().for_each(|(stored, view)| home.keep_loaded(stored, view));
                 home.retry_parked_for(&databases);
             });
         }
     }
 
-    fn keep_loaded(
-        &mut self,
-        db: DbId,
-        stored: Stored,
-        view: Result<View, Fault>,
-    ) -> Result<(), Fault> {
+    fn keep_loaded(&mut self, stored: Stored, view: View) {
+        let db = view.file.db;
         // Work that had a view of its own may have committed meanwhile.
         if !self.leader.cache.contains(db) && self.replica.state.stored(db) == Some(&stored) {
-            self.leader.cache.put(view?);
+            self.leader.cache.put(view);
         }
-        Ok(())
     }
 
     fn retry_parked_for(&mut self, databases: &[DbId]) {

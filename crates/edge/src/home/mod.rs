@@ -8,6 +8,7 @@
 //! through those parts.
 
 mod beside;
+mod cold;
 mod commit;
 mod compare;
 mod filling;
@@ -30,6 +31,7 @@ mod upgrades;
 mod waiting;
 
 pub use beside::Loan;
+pub use cold::ColdRequests;
 pub use log::Waiter;
 pub use orphans::Orphans;
 

@@ -56,9 +56,12 @@ impl Home<'_> {
             };
             let fault = pages.fault.take();
             drop(pages);
-            (call, Ran::new(disk, outcome, fault, view, place))
+            (call, view.fetched(), Ran::new(disk, outcome, fault, view, place))
         };
-        self.spawn_in(kind, Some(id), work, |home, (call, ran)| then(home, call, ran));
+        self.spawn_in(kind, Some(id), work, |home, (call, fetched, ran)| {
+            home.leader.cache.adopt(fetched);
+            then(home, call, ran);
+        });
     }
 
     /// Gives what ends a request on another thread once its caller has left, or it is too old.

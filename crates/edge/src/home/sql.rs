@@ -65,7 +65,7 @@ impl Setting {
         let context = self.context(&mut pages, writes, Budget::Inline);
         let outcome = self.engine.run(request, Context { steps: Some(&steps), ..context });
         quota.spend(self.db, steps.get());
-        (outcome, pages.fault)
+        (outcome, pages.fault.or(pages.needs_disk.then_some(Fault::Loading)))
     }
 }
 
@@ -157,14 +157,18 @@ impl Home<'_> {
         let (locked, overloaded) = (self.lock(db).is_held(), self.is_overloaded());
         let writes = if locked || overloaded { Writes::Locked } else { self.writes(db, weight) };
         let setting = self.setting(db);
+        if std::mem::take(&mut call.needs_disk) {
+            return self.run_cold(call, setting, &writes);
+        }
         if self.env.loans.is_some() && call.sql().1.session.transaction.is_none() {
             return self.lend(call, setting, &writes);
         }
         let ran = match self.speculated(&mut call, &setting, &writes) {
             Some(outcome) => (outcome, None),
-            None => self.run_here(&call, &setting, writes),
+            None => self.run_here(&call, &setting, writes.clone()),
         };
         match ran {
+            (_, Some(Fault::Loading)) => self.run_cold(call, setting, &writes),
             (_, Some(fault)) => self.wait_for_repair(db, call, &fault),
             (Outcome::Done(Done { transaction: Some(open), .. }), _)
                 if locked && !open.is_read_only() =>

@@ -155,6 +155,7 @@ impl Home<'_> {
         self.leader.quota.spend(db, steps.get());
         let fault = pages.fault.take();
         drop(pages);
+        self.leader.cache.adopt(basis.view.fetched());
         match attempt {
             Ok(done) => {
                 let outcome = done.map_or_else(Outcome::Refused, Outcome::Done);
@@ -219,11 +220,12 @@ impl Home<'_> {
         &mut self,
         db: DbId,
         (mut transaction, began): (Transaction, Duration),
-        view: View,
+        mut view: View,
         position: Position,
     ) {
         if self.find(db).is_ok_and(|database| database.position.epoch == position.epoch) {
             transaction.count_memory(self.replica.name_of(db));
+            self.leader.cache.with(db, |newest| newest.protect(&mut view));
             let open = Open::new(self.env, transaction, began);
             self.lock(db).keep_snapshot(Snapshot { open, view, position });
         }

@@ -2,7 +2,7 @@
 
 use super::Home;
 use crate::leader::{Call, Ticket, UpgradeFailure};
-use crate::pages::{Fault, Reach, View};
+use crate::pages::View;
 use crate::scratch::ScratchFolder;
 use crate::state::Hidden;
 use rand::seq::IteratorRandom;
@@ -45,9 +45,8 @@ impl Home<'_> {
                     true => Err(format!("a dry run stops after {TIME:?}")),
                     false => Ok(()),
                 };
-                let tried = time_left()
-                    .and_then(|()| view(disk).map_err(|fault| fault.to_string()))
-                    .and_then(|view| try_one(&engine, &allowance, &app, db, view, disk));
+                let tried =
+                    time_left().and_then(|()| try_one(&engine, &allowance, &app, db, view(), disk));
                 match tried {
                     Ok((rows_changed, failure)) => {
                         let (failed_version, cause) = failure.unzip();
@@ -64,11 +63,11 @@ impl Home<'_> {
     }
 
     /// Most of a sample is idle and not loaded, so the worker loads it, and the cache is left alone.
-    fn view_later(&mut self, db: DbId) -> impl FnOnce(&dyn Disk) -> Result<View, Fault> + use<> {
+    fn view_later(&mut self, db: DbId) -> impl FnOnce() -> View + use<> {
         let (stored, pages) = (&self.replica.state.databases[&db].stored, &self.replica.pages);
         let cached = self.leader.cache.with(db, |view| view.clone());
         let found = cached.ok_or_else(|| (pages.packs.clone(), pages.backlog(db, stored)));
-        move |disk| found.or_else(|(packs, backlog)| View::load(Reach::Disk(disk), packs, &backlog))
+        move || found.unwrap_or_else(|(packs, backlog)| View::load(packs, &backlog))
     }
 
     /// The app as it would be, if the versions follow on from those that the group has.

@@ -29,6 +29,10 @@ pub struct Call {
     pub writes_slowly: bool,
     /// Whether a slow read of it has lost its pages, so that the next must pin them.
     pub pins_pages: bool,
+    /// Whether it has just missed a page beside the core.
+    pub needs_disk: bool,
+    /// How often it has run on another thread only to wait for the disk.
+    pub cold_tries: u8,
     /// When it first ran on another thread. Its time limit counts from then, however often it runs.
     pub began_slowly: Option<Duration>,
     /// How it ended when it ran beside the core.
@@ -46,6 +50,8 @@ impl Call {
             confirmed,
             writes_slowly: false,
             pins_pages: false,
+            needs_disk: false,
+            cold_tries: 0,
             began_slowly: None,
             speculation: None,
             preview: None,

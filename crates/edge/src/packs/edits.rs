@@ -1,6 +1,6 @@
 //! A file's changes, sorted into its blocks.
 
-use super::{BLOCK_PAGES, bit, pages_of};
+use super::{BLOCK_PAGES, bit};
 use crate::pages::{Extent, FileId, PageChange};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -103,8 +103,8 @@ impl Edits {
         postcard::to_io(&(revision, edit), &mut self.bytes).expect("writing to memory can't fail");
     }
 
-    /// The numbers of the pages that they edit, in order.
-    pub fn numbers(&self) -> impl DoubleEndedIterator<Item = u32> {
-        pages_of(self.block, self.pages).filter(|number| self.edited & bit(*number) != 0)
+    /// Each with its revision.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, Edit<'_>)> {
+        decode(&self.bytes)
     }
 }

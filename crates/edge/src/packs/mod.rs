@@ -12,6 +12,7 @@ mod edits;
 mod flush;
 mod index;
 mod pin;
+mod read_ahead;
 mod slots;
 mod source;
 #[cfg(test)]
@@ -19,7 +20,7 @@ mod tests;
 mod writer;
 
 pub use cleaning::Allowance;
-pub use edits::Edits;
+pub use edits::{Edit, Edits};
 pub use flush::Flush;
 pub use index::{Head, Index, NO_PACK, Place};
 pub use pin::Pin;

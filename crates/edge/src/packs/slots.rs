@@ -33,10 +33,6 @@ pub struct Slot {
     pub page: Page,
 }
 
-impl Slot {
-    pub const EMPTY: Self = Self { revision: 0, page: [0; PAGE_BYTES] };
-}
-
 pub struct Slots {
     db: DbId,
     numbers: Range<u32>,
@@ -84,6 +80,10 @@ impl Slots {
     pub fn get(&self, number: u32) -> Option<(u64, &Page)> {
         let page = self.numbers.contains(&number).then(|| self.unchecked(number))?;
         self.vouches_for(number, page).then(|| (self.claimed_revision(number), page))
+    }
+
+    pub fn slot(&self, number: u32) -> Option<Slot> {
+        self.get(number).map(|(revision, &page)| Slot { revision, page })
     }
 
     /// A page's bytes as they are.

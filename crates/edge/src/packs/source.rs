@@ -1,6 +1,7 @@
 //! Reads blocks. Whatever is missing or can't be read comes out as pages that fail their checksums.
 
 use super::index::{Head, Place};
+use super::read_ahead::ReadAhead;
 use super::slots::{SLOT_BYTES, Slots};
 use super::{BLOCK_PAGES, Packs, Pin, bit};
 use crate::pages::FileId;
@@ -8,7 +9,7 @@ use std::collections::VecDeque;
 use std::{io, ops::Range, sync::Arc};
 use tidewater_replication::disk::{Disk, File, damage};
 
-/// Slots are read this many at a time: a system call costs more than copying them.
+/// A scan reads this many slots at a time: a system call costs more than copying them.
 const RUN_PAGES: u32 = 16;
 const OPEN_FILES: usize = 32;
 /// A link is the place and size of the one before, its edits, and a checksum.
@@ -29,11 +30,21 @@ pub(super) struct Chain {
     pub is_broken: bool,
 }
 
+struct OpenPack {
+    id: u32,
+    /// `None` if it is lost.
+    file: Option<Box<dyn File>>,
+    ahead: ReadAhead,
+}
+
 /// Keeps the files open that it has used lately.
 pub struct Source<'a> {
     reach: Reach<'a>,
     packs: Arc<Packs>,
-    open: VecDeque<(u32, Option<Box<dyn File>>)>,
+    open: VecDeque<OpenPack>,
+    /// Whether it reads for requests, which may use files that the disk has kept open.
+    is_scattered: bool,
+    reads_ahead: bool,
     /// The last that was read, by its last link.
     chain: Option<(Place, Chain)>,
     has_missed_a_file: bool,
@@ -63,15 +74,17 @@ impl<'a> Source<'a> {
             reach,
             packs,
             open: VecDeque::new(),
+            is_scattered: false,
+            reads_ahead: true,
             chain: None,
             has_missed_a_file: false,
             pin: None,
         }
     }
 
-    #[must_use]
-    pub fn through(self, pin: Option<Arc<Pin>>) -> Self {
-        Self { pin, ..self }
+    /// One that reads only what it is asked for, until that is a run.
+    pub fn scattered(reach: Reach<'a>, packs: Arc<Packs>, pin: Option<Arc<Pin>>) -> Self {
+        Self { pin, is_scattered: true, reads_ahead: false, ..Self::new(reach, packs) }
     }
 
     pub fn head(&self, file: FileId, block: u32) -> io::Result<Head> {
@@ -93,6 +106,7 @@ impl<'a> Source<'a> {
 
     /// A page, with those of its neighbours that come at no further cost.
     pub fn run_around(&mut self, file: FileId, number: u32) -> io::Result<Slots> {
+        self.reads_ahead = matches!(self.reach, Reach::Disk(_));
         let start = number - number % RUN_PAGES;
         self.newest(file, start..start + RUN_PAGES, bit(number))
     }
@@ -178,23 +192,34 @@ impl<'a> Source<'a> {
 
     /// Leaves `bytes` as they are if the file is lost.
     fn read_at(&mut self, pack: u32, bytes: &mut [u8], at: u64) -> io::Result<()> {
-        let known = match self.open.iter().position(|(open, _)| *open == pack) {
+        let known = match self.open.iter().position(|open| open.id == pack) {
             Some(known) => known,
             None => {
                 let opened = self.open_file(pack)?;
                 self.has_missed_a_file |= opened.is_none();
                 self.open.truncate(OPEN_FILES - 1);
-                self.open.push_front((pack, opened));
+                self.open.push_front(OpenPack {
+                    id: pack,
+                    file: opened,
+                    ahead: ReadAhead::default(),
+                });
                 0
             }
         };
-        self.open[known].1.iter().try_for_each(|it| damage::read_around(&**it, bytes, at).map(drop))
+        let OpenPack { file: Some(file), ahead, .. } = &mut self.open[known] else { return Ok(()) };
+        if self.reads_ahead
+            && let Some(range) = ahead.after(at..at + bytes.len() as u64)
+        {
+            file.prefetch(range);
+        }
+        damage::read_around(&**file, bytes, at).map(drop)
     }
 
     fn open_file(&self, pack: u32) -> io::Result<Option<Box<dyn File>>> {
         let path = super::path(&self.packs.folder, pack);
         damage::unless_lost(match self.reach {
-            Reach::Disk(disk) => disk.open(&path),
+            Reach::Disk(disk) if self.is_scattered => disk.open_scattered(&path),
+            Reach::Disk(disk) => disk.open(&path).inspect(|file| file.stop_reading_ahead()),
             Reach::Cached(disk) => disk.open_cached(&path),
         })
     }

@@ -66,8 +66,7 @@ impl Model {
     }
 
     fn check(&self, disk: &dyn Disk, store: &PageStore, stored: &Stored) {
-        let view = View::load(Reach::Disk(disk), store.packs.clone(), &store.backlog(DB, stored));
-        let mut view = view.unwrap();
+        let mut view = View::load(store.packs.clone(), &store.backlog(DB, stored));
         let mut reader = view.reader(disk);
         for (number, page) in (0..).zip(&self.pages.0) {
             assert!(reader.fetch(number).unwrap().page == *page, "page {number}");
@@ -183,8 +182,7 @@ fn a_damaged_link_never_shows_an_older_page_and_spares_those_that_it_does_not_ed
     let damaged =
         Source::new(Reach::Disk(&disk), store.packs.clone()).damaged(file, 0..count).unwrap();
     assert!(!damaged.is_empty() && damaged.iter().all(|it| head.edited & super::bit(*it) != 0));
-    let mut view =
-        View::load(Reach::Disk(&disk), store.packs.clone(), &store.backlog(DB, &stored)).unwrap();
+    let mut view = View::load(store.packs.clone(), &store.backlog(DB, &stored));
     for (number, page) in (0..).zip(&model.pages.0) {
         let found = view.reader(&disk).fetch(number).ok().map(|slot| slot.page);
         assert!(found == (!damaged.contains(&number)).then_some(*page), "page {number}");
@@ -199,7 +197,7 @@ fn a_pinned_reader_keeps_its_pages_through_checkpoints_and_cleaning() {
     let mut store = loose_store(&disk, stored, &model.loose_file());
     for _ in 0..3 {
         let backlog = store.backlog(DB, &stored);
-        let mut view = View::load(Reach::Disk(&disk), store.packs.clone(), &backlog).unwrap();
+        let mut view = View::load(store.packs.clone(), &backlog);
         let (mut reader, pages) = (view.pinned_reader(&disk), model.pages.0.clone());
         for _ in 0..20 {
             (0..5).for_each(|_| store.commit(DB, &mut stored, model.change()));

@@ -1,18 +1,20 @@
-//! A leader's views of the databases that it has used lately, evicted by a clock hand.
+//! A leader's views of the databases that it has used lately.
 
-use super::{Extent, View};
+use super::{Extent, Fetched, View};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use tidewater_model::DbId;
 
 /// A view with no more committed changes than this beyond its file is cheap to load again.
-const CHEAP_REPLAY: u64 = 32;
+const CHEAP_REPLAY: u64 = 4;
 
 #[derive(Default)]
 pub struct Cache {
     views: FxHashMap<DbId, Cached>,
-    /// Every cached database. One that was removed stays until the hand comes round.
+    /// Every cached database, from the clock's hand on. One that was removed stays until the hand comes.
     ring: VecDeque<(DbId, u64)>,
+    /// How many of them the hand has passed in this lap.
+    passed: usize,
     insertions: u64,
     bytes: u64,
 }
@@ -21,6 +23,14 @@ struct Cached {
     view: View,
     insertion: u64,
     used: bool,
+}
+
+/// What one step of the clock's hand has come across.
+#[derive(Default)]
+pub struct Step {
+    pub passed_bytes: u64,
+    /// Pages that would have gone if the packs had them.
+    pub stuck_bytes: u64,
 }
 
 impl Cache {
@@ -42,23 +52,33 @@ impl Cache {
         cached.used = true;
         self.bytes -= cached.view.memory_bytes();
         let result = act(&mut cached.view);
+        cached.view.keep_fetched();
         self.bytes += cached.view.memory_bytes();
         Some(result)
     }
 
-    pub fn put(&mut self, view: View) {
+    /// Keeps the pages that a snapshot has read, but for those that have changed since.
+    pub fn adopt(&mut self, fetched: Fetched) {
+        if !fetched.is_empty() {
+            self.with(fetched.file.db, |view| view.adopt(fetched));
+        }
+    }
+
+    pub fn put(&mut self, mut view: View) {
         let db = view.file.db;
         if self.contains(db) {
-            self.with(db, |old| *old = view);
+            self.with(db, |old| old.replace(view));
             return;
         }
         if self.ring.len() > 2 * self.views.len() + 64 {
             let views = &self.views;
             self.ring.retain(|(db, at)| views.get(db).is_some_and(|view| view.insertion == *at));
         }
+        view.keep_fetched();
         self.insertions += 1;
         self.bytes += view.memory_bytes();
         self.ring.push_back((db, self.insertions));
+        self.passed += 1;
         self.views.insert(db, Cached { view, insertion: self.insertions, used: true });
     }
 
@@ -68,39 +88,45 @@ impl Cache {
         }
     }
 
-    /// Works towards `target` bytes, a bounded step at a time. `extents` tells what a database's
-    /// file holds, and what is committed. Uncommitted pages exist nowhere else, so they stay.
-    ///
-    /// A pinned view gives up only the pages that its file has, so it needn't be loaded again.
-    pub fn shrink(
+    /// Moves the clock's hand over some pages, or gives `None` at the end of a lap. `extents` tells
+    /// what a database's file holds, and what is committed. A pinned view stays, if only empty.
+    pub fn evict_some(
         &mut self,
-        target: u64,
         extents: impl Fn(DbId) -> Option<(Extent, Extent)>,
         is_pinned: impl Fn(DbId) -> bool,
-    ) {
-        for _ in 0..self.ring.len().min(256) {
-            if self.bytes <= target {
-                return;
-            }
-            let Some((db, insertion)) = self.ring.pop_front() else { return };
-            let Some(cached) = self.views.get_mut(&db).filter(|c| c.insertion == insertion) else {
-                continue;
-            };
-            self.bytes -= cached.view.memory_bytes();
-            let keep = std::mem::take(&mut cached.used)
-                || extents(db).is_some_and(|(filed, committed)| {
-                    let small = cached.view.memory_bytes() < 4 << 20;
-                    let cheap = small && committed.revision - filed.revision <= CHEAP_REPLAY;
-                    let may_go = cached.view.head == committed && !is_pinned(db);
-                    let has_pages = !(may_go && cheap) && cached.view.evict(filed);
-                    has_pages || !may_go
-                });
-            if keep {
-                self.bytes += cached.view.memory_bytes();
-                self.ring.push_back((db, insertion));
-            } else {
-                self.views.remove(&db);
-            }
+    ) -> Option<Step> {
+        if self.passed >= self.ring.len() {
+            self.passed = 0;
+            return None;
         }
+        let (db, insertion) = self.ring.pop_front()?;
+        let Some(cached) = self.views.get_mut(&db).filter(|it| it.insertion == insertion) else {
+            return Some(Step::default());
+        };
+        let Some((filed, committed)) = extents(db) else {
+            self.remove(db);
+            return Some(Step::default());
+        };
+        self.bytes -= cached.view.memory_bytes();
+        let passed = cached.view.evict(filed);
+        self.bytes += cached.view.memory_bytes();
+        let passed_bytes = passed.bytes + size_of::<View>() as u64;
+        let is_cheap = passed.is_first && committed.revision - filed.revision <= CHEAP_REPLAY;
+        if !passed.is_last {
+            self.ring.push_front((db, insertion));
+        } else if !std::mem::take(&mut cached.used)
+            && (cached.view.is_empty() || is_cheap && !passed.has_wanted)
+            // Uncommitted pages exist nowhere else.
+            && cached.view.head == committed
+            && !cached.view.has_snapshots()
+            && !is_pinned(db)
+        {
+            self.remove(db);
+            return Some(Step { passed_bytes, stuck_bytes: 0 });
+        } else {
+            self.ring.push_back((db, insertion));
+            self.passed += 1;
+        }
+        Some(Step { passed_bytes, stuck_bytes: passed.stuck_bytes })
     }
 }

@@ -10,18 +10,25 @@
 mod backlog;
 mod cache;
 mod change;
+mod eviction;
+mod kept;
 mod overlay;
+mod reader;
+mod replay;
+pub mod sparse;
 mod store;
 mod table;
 mod view;
 
 pub use crate::packs::{Reach, checksum};
 pub use backlog::Backlog;
-pub use cache::Cache;
+pub use cache::{Cache, Step};
 pub use change::{PageChange, WholePages};
+pub use eviction::Eviction;
 pub use overlay::Overlay;
+pub use reader::{Fault, Reader};
 pub use store::{Backlogs, PageStore};
-pub use view::{Fault, Reader, View};
+pub use view::{Fetched, View};
 
 use serde::{Deserialize, Serialize};
 use tidewater_model::DbId;

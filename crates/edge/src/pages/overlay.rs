@@ -1,6 +1,6 @@
 //! A database's pages as a commit would leave them, with nothing logged or cached.
 
-use super::view::Reader;
+use super::Reader;
 use rustc_hash::FxHashMap;
 use tidewater_engine::{Delta, NewPages, PAGE_BYTES, Page, PageFault, Pages};
 

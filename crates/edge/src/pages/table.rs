@@ -1,70 +1,162 @@
 //! The pages of one database that are in memory. A clone is cheap, and never sees later changes.
 
-use crate::packs::Slot;
+use super::kept::Kept;
 use std::sync::Arc;
 
-const LEAF_PAGES: usize = 64;
-type Leaf = [Option<Arc<Slot>>; LEAF_PAGES];
+const LEAF_PAGES: u32 = u64::BITS;
+/// A change beside a clone copies one leaf, one branch and the list of branches.
+const BRANCH_LEAVES: usize = 128;
+/// How many leaves' places the clock's hand passes in one step.
+const STEP_LEAVES: usize = 32;
+const LEAF_BYTES: u64 = 64;
+
+type Branch = Arc<[Option<Arc<Leaf>>]>;
+
+#[derive(Clone, Default)]
+struct Leaf {
+    /// A bit for each of `pages`, which are in order.
+    present: u64,
+    pages: Vec<Kept>,
+}
 
 #[derive(Clone, Default)]
 pub struct Table {
-    leaves: Arc<Vec<Option<Arc<Leaf>>>>,
-    pages: usize,
+    branches: Arc<[Branch]>,
+    /// No leaf has ever had this index, or a higher one.
+    leaves: usize,
+    bytes: u64,
     /// The leaf at which eviction goes on.
     hand: usize,
+    /// Every page that has changed after this revision is here.
+    pub complete_after: u64,
+}
+
+/// What one step of the clock's hand has passed.
+#[derive(Default)]
+pub struct Passed {
+    pub bytes: u64,
+    /// Pages that would have gone if the packs had them.
+    pub stuck_bytes: u64,
+    /// Whether any page stays for its own sake.
+    pub has_wanted: bool,
+    pub is_first: bool,
+    pub is_last: bool,
+}
+
+impl Leaf {
+    /// Where a page is in `pages`, or else would be.
+    fn find(&self, number: u32) -> Result<usize, usize> {
+        let bit = 1 << (number % LEAF_PAGES);
+        let place = (self.present & (bit - 1)).count_ones() as usize;
+        if self.present & bit == 0 { Err(place) } else { Ok(place) }
+    }
+}
+
+fn grown_to<T: Clone + Default>(items: &mut Arc<[T]>, index: usize) -> &mut T {
+    if items.len() <= index {
+        let item = |at| items.get(at).cloned().unwrap_or_default();
+        *items = (0..(index + 1).next_power_of_two()).map(item).collect();
+    }
+    &mut Arc::make_mut(items)[index]
+}
+
+fn leaf_place(branches: &mut Arc<[Branch]>, index: usize) -> &mut Option<Arc<Leaf>> {
+    grown_to(grown_to(branches, index / BRANCH_LEAVES), index % BRANCH_LEAVES)
 }
 
 impl Table {
     pub fn is_empty(&self) -> bool {
-        self.pages == 0
+        self.bytes == 0
     }
 
     pub fn bytes(&self) -> u64 {
-        (self.pages * (size_of::<Slot>() + 32) + size_of::<Leaf>()) as u64
+        self.bytes + (self.leaves * size_of::<usize>()) as u64
     }
 
-    pub fn get(&self, number: u32) -> Option<&Slot> {
-        let leaf = self.leaves.get(number as usize / LEAF_PAGES)?.as_ref()?;
-        leaf[number as usize % LEAF_PAGES].as_deref()
+    fn leaf(&self, index: usize) -> Option<&Leaf> {
+        self.branches.get(index / BRANCH_LEAVES)?.get(index % BRANCH_LEAVES)?.as_deref()
     }
 
-    /// The page to change, which starts as zeros if it isn't here.
-    pub fn get_mut(&mut self, number: u32) -> &mut Slot {
-        let (leaves, index) = (Arc::make_mut(&mut self.leaves), number as usize / LEAF_PAGES);
-        if leaves.len() <= index {
-            leaves.resize(index + 1, None);
+    pub fn get(&self, number: u32) -> Option<&Kept> {
+        let leaf = self.leaf((number / LEAF_PAGES) as usize)?;
+        leaf.pages.get(leaf.find(number).ok()?)
+    }
+
+    /// Stores what `make` makes of the page that is here, if any.
+    pub fn update(&mut self, number: u32, make: impl FnOnce(Option<&Kept>) -> Kept) {
+        let index = (number / LEAF_PAGES) as usize;
+        self.leaves = self.leaves.max(index + 1);
+        let leaf = Arc::make_mut(leaf_place(&mut self.branches, index).get_or_insert_with(|| {
+            self.bytes += LEAF_BYTES;
+            Arc::default()
+        }));
+        let place = leaf.find(number);
+        let page = make(place.ok().map(|place| &leaf.pages[place]));
+        self.bytes += page.bytes();
+        leaf.present |= 1 << (number % LEAF_PAGES);
+        match place {
+            Ok(place) => self.bytes -= std::mem::replace(&mut leaf.pages[place], page).bytes(),
+            Err(place) => leaf.pages.insert(place, page),
         }
-        let leaf = leaves[index].get_or_insert_with(|| Arc::new([const { None }; LEAF_PAGES]));
-        let slot = Arc::make_mut(leaf)[number as usize % LEAF_PAGES].get_or_insert_with(|| {
-            self.pages += 1;
-            Arc::new(Slot::EMPTY)
-        });
-        Arc::make_mut(slot)
     }
 
     /// Drops the pages from `count` on.
     pub fn truncate(&mut self, count: u32) {
-        for index in count as usize / LEAF_PAGES..self.leaves.len() {
-            self.drop_from_leaf(index, |number, _| number >= count);
+        for index in (count / LEAF_PAGES) as usize..self.leaves {
+            self.retain_in_leaf(index, |number, _| number < count);
         }
     }
 
-    /// Drops pages that the file has as of `filed`, a few thousand at most.
-    pub fn evict(&mut self, filed: u64) {
-        for _ in 0..self.leaves.len().min(64) {
-            self.hand = (self.hand + 1) % self.leaves.len();
-            self.drop_from_leaf(self.hand, |_, slot| slot.revision <= filed);
-        }
+    /// Moves the clock's hand a step. The packs have the file as of `filed`.
+    pub fn evict(&mut self, filed: u64) -> Passed {
+        let step = self.hand..self.leaves.min(self.hand + STEP_LEAVES);
+        let (is_first, is_last) = (step.start == 0, step.end == self.leaves);
+        let bytes = (step.len() * size_of::<usize>()) as u64;
+        let (mut passed, mut newest) =
+            (Passed { bytes, is_first, is_last, ..Passed::default() }, 0);
+        self.hand = if is_last { 0 } else { step.end };
+        let mut stays = |_, page: &mut Kept| {
+            passed.bytes += page.bytes();
+            let is_wanted = page.is_whole() && !page.age();
+            passed.has_wanted |= is_wanted;
+            match (is_wanted, page.revision <= filed) {
+                (true, true) => page.note_filed(),
+                (true, false) => {}
+                (false, true) => newest = page.revision.max(newest),
+                (false, false) => {
+                    page.shrink();
+                    passed.stuck_bytes += page.bytes();
+                }
+            }
+            is_wanted || page.revision > filed
+        };
+        step.for_each(|index| self.retain_in_leaf(index, &mut stays));
+        self.complete_after = self.complete_after.max(newest);
+        passed
     }
 
-    fn drop_from_leaf(&mut self, index: usize, unwanted: impl Fn(u32, &Slot) -> bool) {
-        let place = &mut Arc::make_mut(&mut self.leaves)[index];
-        let Some(leaf) = place.as_mut().map(Arc::make_mut) else { return };
-        for (number, slot) in ((index * LEAF_PAGES) as u32..).zip(leaf.iter_mut()) {
-            self.pages -= usize::from(slot.take_if(|slot| unwanted(number, slot)).is_some());
+    fn retain_in_leaf(&mut self, index: usize, mut stays: impl FnMut(u32, &mut Kept) -> bool) {
+        if self.leaf(index).is_none() {
+            return;
         }
-        if leaf.iter().all(Option::is_none) {
-            *place = None;
+        let place = leaf_place(&mut self.branches, index);
+        let Leaf { present, pages } = Arc::make_mut(place.as_mut().expect("it was just found"));
+        let mut unvisited = *present;
+        pages.retain_mut(|page| {
+            let offset = unvisited.trailing_zeros();
+            unvisited &= unvisited - 1;
+            self.bytes -= page.bytes();
+            let stays = stays(index as u32 * LEAF_PAGES + offset, page);
+            match stays {
+                true => self.bytes += page.bytes(),
+                false => *present &= !(1 << offset),
+            }
+            stays
+        });
+        if pages.is_empty() {
+            (*place, self.bytes) = (None, self.bytes - LEAF_BYTES);
+        } else if pages.capacity() > 3 * pages.len() {
+            pages.shrink_to_fit();
         }
     }
 }

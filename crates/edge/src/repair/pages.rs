@@ -4,7 +4,7 @@ use super::{Message, SPAN_PAGES};
 use crate::env::Env;
 use crate::group::Group;
 use crate::packs::Slot;
-use crate::pages::{Fault, FileId, Reach, View, WholePages};
+use crate::pages::{Fault, FileId, View, WholePages};
 use tidewater_model::NodeId;
 use tidewater_replication::Disk;
 
@@ -21,13 +21,10 @@ impl Group {
         let revision = revision.max(self.replica.pages.frozen_revision(file));
         let packs = self.replica.pages.packs.clone();
         self.lend(env, to, move |disk| {
-            let (mut view, damaged) =
-                View::load_sound(Reach::Disk(disk), packs, &backlog.up_to(revision)).ok()?;
+            let mut view = View::load(packs, &backlog.up_to(revision));
             let (head, start) = (view.head, span * SPAN_PAGES);
             let (mut reader, mut numbers, mut bytes) = (view.reader(disk), Vec::new(), Vec::new());
-            for number in
-                (start..head.pages.min(start + SPAN_PAGES)).filter(|n| !damaged.contains(n))
-            {
+            for number in start..head.pages.min(start + SPAN_PAGES) {
                 match reader.fetch(number) {
                     Ok(slot) => bytes.extend_from_slice(&slot.page),
                     Err(Fault::Damaged(_) | Fault::Overtaken) => continue,

@@ -9,6 +9,8 @@
 mod calls;
 pub mod damage;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
+mod handles;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
 mod real;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "the real disk")]
 mod real_file;
@@ -17,13 +19,17 @@ mod simulated;
 pub use real::{RealDisk, make_folder_with_mode};
 pub use simulated::SimDisk;
 
-use std::io;
+use std::{io, ops::Range};
 
 pub trait Disk: Send + Sync + 'static {
     /// Fails with `NotFound` if there is no such file.
     fn open(&self, path: &str) -> io::Result<Box<dyn File>>;
-    /// Opens a file for reading. That, and each read, fails with `WouldBlock` rather than wait for
-    /// the disk.
+    /// Opens a file for small reads, which fetch nothing beyond what they ask for.
+    fn open_scattered(&self, path: &str) -> io::Result<Box<dyn File>> {
+        self.open(path)
+    }
+    /// As [`Disk::open_scattered`], but that, and each read, fails with `WouldBlock` rather than
+    /// wait for the disk.
     fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>>;
     /// Opens the file as it is, or makes it and its folders.
     fn create(&self, path: &str) -> io::Result<Box<dyn File>>;
@@ -77,6 +83,10 @@ pub trait File: Send + Sync {
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Makes the contents and size durable.
     fn sync(&self) -> io::Result<()>;
+    /// From now on, a read fetches nothing beyond what it asks for.
+    fn stop_reading_ahead(&self) {}
+    /// Starts to fetch bytes that will soon be read.
+    fn prefetch(&self, _bytes: Range<u64>) {}
 }
 
 fn folder_of(path: &str) -> &str {

@@ -1,19 +1,21 @@
 //! The operating system's files.
 
 use super::calls::Calls;
-use super::real_file::{ReadErrors, RealFile, warn_of_waiting};
+use super::handles::Handles;
+use super::real_file::{ReadErrors, RealFile, stop_reading_ahead, warn_of_waiting};
 use super::{Disk, File, folder_of};
 use rustix::fs::{Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::{fs, io, sync::Arc};
 
 pub struct RealDisk {
     root: PathBuf,
     root_handle: fs::File,
     read_errors: ReadErrors,
     calls: Calls,
+    handles: Handles,
 }
 
 impl RealDisk {
@@ -21,8 +23,8 @@ impl RealDisk {
     pub fn new(root: impl Into<PathBuf>) -> io::Result<Self> {
         let root = std::path::absolute(root.into())?;
         make_folder(&root)?;
-        let (read_errors, calls) = Default::default();
-        Ok(Self { root_handle: fs::File::open(&root)?, root, read_errors, calls })
+        let (read_errors, calls, handles) = Default::default();
+        Ok(Self { root_handle: fs::File::open(&root)?, root, read_errors, calls, handles })
     }
 
     /// While set, no call that may wait for the disk returns. It is a fault for tests.
@@ -31,7 +33,7 @@ impl RealDisk {
     }
 
     /// A read that updated the file's access time could wait for the file system's journal.
-    fn open_with(&self, path: &str, flags: OFlags, may_wait: bool) -> io::Result<Box<dyn File>> {
+    fn open_with(&self, path: &str, flags: OFlags, may_wait: bool) -> io::Result<fs::File> {
         let (root, flags) = (&self.root_handle, flags | OFlags::CLOEXEC);
         let mode = Mode::from_raw_mode(0o666);
         let open = |flags| self.calls.watch(|| rustix::fs::openat(root, path, flags, mode));
@@ -49,13 +51,17 @@ impl RealDisk {
             }
             other => other,
         };
-        let file = opened.map_err(io::Error::from).inspect_err(|it| self.read_errors.note(it))?;
-        Ok(Box::new(RealFile {
-            file: file.into(),
-            may_wait,
-            read_errors: self.read_errors.clone(),
-            calls: self.calls.clone(),
-        }))
+        opened.map(Into::into).map_err(io::Error::from).inspect_err(|it| self.read_errors.note(it))
+    }
+
+    fn kept_open(&self, path: &str, may_wait: bool) -> io::Result<Box<dyn File>> {
+        let open = || self.open_with(path, OFlags::RDONLY, may_wait).inspect(stop_reading_ahead);
+        Ok(self.file(self.handles.get(path, open)?, may_wait))
+    }
+
+    fn file(&self, file: Arc<fs::File>, may_wait: bool) -> Box<dyn File> {
+        let (read_errors, calls) = (self.read_errors.clone(), self.calls.clone());
+        Box::new(RealFile { file, may_wait, read_errors, calls })
     }
 
     /// Runs `act`, and again after making the folder of `path` if that was missing.
@@ -95,29 +101,40 @@ fn unless_missing(result: io::Result<()>) -> io::Result<()> {
 
 impl Disk for RealDisk {
     fn open(&self, path: &str) -> io::Result<Box<dyn File>> {
-        self.open_with(path, OFlags::RDWR, true)
+        Ok(self.file(self.open_with(path, OFlags::RDWR, true)?.into(), true))
+    }
+
+    fn open_scattered(&self, path: &str) -> io::Result<Box<dyn File>> {
+        self.kept_open(path, true)
     }
 
     fn open_cached(&self, path: &str) -> io::Result<Box<dyn File>> {
-        self.open_with(path, OFlags::RDONLY, false)
+        self.kept_open(path, false)
     }
 
     fn create(&self, path: &str) -> io::Result<Box<dyn File>> {
-        self.in_folder(path, || self.open_with(path, OFlags::RDWR | OFlags::CREATE, true))
+        let create = || self.open_with(path, OFlags::RDWR | OFlags::CREATE, true);
+        Ok(self.file(self.in_folder(path, create)?.into(), true))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
-        unless_missing(self.calls.watch(|| fs::remove_file(self.root.join(path))))
+        let removed = self.calls.watch(|| fs::remove_file(self.root.join(path)));
+        self.handles.forget(path);
+        unless_missing(removed)
     }
 
     /// It is not watched, as it takes long for a large folder on a sound disk.
     fn remove_folder(&self, folder: &str) -> io::Result<()> {
-        unless_missing(fs::remove_dir_all(self.root.join(folder)))
+        let removed = fs::remove_dir_all(self.root.join(folder));
+        self.handles.forget(folder);
+        unless_missing(removed)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let rename = || fs::rename(self.root.join(from), self.root.join(to));
-        self.calls.watch(|| self.in_folder(to, rename))
+        let renamed = self.calls.watch(|| self.in_folder(to, rename));
+        [from, to].into_iter().for_each(|path| self.handles.forget(path));
+        renamed
     }
 
     fn link(&self, from: &str, to: &str) -> io::Result<()> {

@@ -2,12 +2,12 @@
 
 use super::calls::Calls;
 use super::{File, damage};
-use rustix::fs::Advice;
+use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ReadWriteFlags};
 use std::io::{self, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{fs, sync::Arc, sync::Once};
+use std::{fs, num::NonZero, ops::Range, sync::Arc, sync::Once};
 
 /// Counts the opens and reads on one disk that met damage.
 #[derive(Clone, Default)]
@@ -26,7 +26,7 @@ impl ReadErrors {
 }
 
 pub struct RealFile {
-    pub file: fs::File,
+    pub file: Arc<fs::File>,
     /// Whether a read may wait for the disk.
     pub may_wait: bool,
     pub read_errors: ReadErrors,
@@ -60,6 +60,10 @@ pub fn warn_of_waiting() {
     });
 }
 
+pub fn stop_reading_ahead(file: &fs::File) {
+    _ = fadvise(file, 0, None, Advice::Random);
+}
+
 impl File for RealFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut filled = 0;
@@ -91,7 +95,17 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         // So that the next process reads what the disk has, and not what it was meant to have.
-        let forget = |_: &_| _ = rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed);
+        let forget = |_: &_| _ = fadvise(&self.file, 0, None, Advice::DontNeed);
         self.calls.watch(|| self.file.sync_data()).inspect_err(forget)
+    }
+
+    fn stop_reading_ahead(&self) {
+        stop_reading_ahead(&self.file);
+    }
+
+    fn prefetch(&self, bytes: Range<u64>) {
+        if let length @ Some(_) = NonZero::new(bytes.end - bytes.start) {
+            _ = self.calls.watch(|| fadvise(&self.file, bytes.start, length, Advice::WillNeed));
+        }
     }
 }

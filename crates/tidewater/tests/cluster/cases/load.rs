@@ -6,6 +6,7 @@ cases! {
     promise_moves_in_an_outage_multiply_the_backlog,
     promise_reads_stop_in_an_outage_while_an_upgrade_is_put_off,
     promise_release_that_fires_delete_triggers_outgrows_the_budget,
+    slow_eviction_spins_once_changed_pages_fill_the_cache,
     stop_bound_portals_fill_lake_memory,
     stop_copy_never_ends_under_writes,
     stop_cursors_of_errors_fill_edge_memory,

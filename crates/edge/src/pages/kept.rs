@@ -1,0 +1,137 @@
+//! One page in a leader's cache.
+//!
+//! A page that is newer than the packs can't be dropped, but it can shrink to the part that differs.
+//! So changed pages crowd out little, and a view is loaded without reading the disk.
+
+use super::sparse;
+use crate::packs::{Slot, Slots, checksum};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use tidewater_engine::{PAGE_BYTES, Page, Patch};
+
+/// How many of the clock's laps a page outlasts for each in which it was used, and at most. A new
+/// one outlasts one lap, so a scan pushes out no page that is used again and again.
+const LAPS_FOR_A_USE: u8 = 3;
+const MOST_LAPS: u8 = 12;
+
+pub struct Kept {
+    /// As in a [`Slot`].
+    pub revision: u64,
+    runs: Arc<[u8]>,
+    /// The mask of the chunks that may differ in the packs.
+    changed: u64,
+    /// Whether the runs go over zeros, and not over the packs' page.
+    is_whole: bool,
+    /// The checksum of the page, if it isn't whole.
+    check: u32,
+    laps: u8,
+    is_used: AtomicBool,
+}
+
+impl Clone for Kept {
+    fn clone(&self) -> Self {
+        Self { runs: self.runs.clone(), is_used: self.is_used.load(Relaxed).into(), ..*self }
+    }
+}
+
+impl Kept {
+    fn new(revision: u64, runs: Vec<u8>, changed: u64) -> Self {
+        let (runs, is_used) = (runs.into(), false.into());
+        Self { revision, runs, changed, is_whole: true, check: 0, laps: 1, is_used }
+    }
+
+    /// A page that was read from the packs, and completed with `part` if there is one.
+    pub fn fetched(slot: &Slot, part: Option<&Self>) -> Self {
+        let changed = part.map_or(0, |part| part.changed);
+        Self::new(slot.revision, sparse::without_zeros(&slot.page), changed)
+    }
+
+    /// A page of which the packs have nothing.
+    pub fn added(revision: u64, page: &Page) -> Self {
+        Self::new(revision, sparse::without_zeros(page), u64::MAX)
+    }
+
+    /// What the packs lack of a page with this checksum.
+    pub fn part(revision: u64, runs: Vec<u8>, check: u32) -> Self {
+        let changed = sparse::touched(&runs);
+        Self { is_whole: false, check, laps: 0, ..Self::new(revision, runs, changed) }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
+    }
+
+    /// With what the allocator rounds up, which has four sizes for each power of two.
+    pub fn bytes(&self) -> u64 {
+        let asked = self.runs.len() + 2 * size_of::<usize>();
+        (asked.next_multiple_of((asked.next_power_of_two() / 8).max(16)) + size_of::<Self>()) as u64
+    }
+
+    pub fn runs(&self) -> &[u8] {
+        &self.runs
+    }
+
+    /// For a whole page.
+    pub fn copy_to(&self, page: &mut Page) {
+        page.fill(0);
+        sparse::apply(&self.runs, page);
+    }
+
+    pub fn note_use(&self) {
+        // A store would take the line from the other threads that read this database.
+        if !self.is_used.load(Relaxed) {
+            self.is_used.store(true, Relaxed);
+        }
+    }
+
+    /// What a patch makes of a whole page, which is also left in `page`.
+    pub fn patched(&self, revision: u64, patch: Patch<'_>, page: &mut Page) -> Self {
+        self.copy_to(page);
+        let old = *page;
+        patch.apply(page);
+        Self {
+            revision,
+            runs: sparse::without_zeros(page).into(),
+            changed: self.changed | sparse::differing(&old, page),
+            is_used: self.is_used.load(Relaxed).into(),
+            ..*self
+        }
+    }
+
+    /// Lays a part over the packs' page, which needn't be sound: if the result matches, it is right.
+    /// Packs that have caught up give their own page, which may be a later one.
+    pub fn complete(&self, packed: &Slots, number: u32) -> Option<Slot> {
+        packed.slot(number).filter(|slot| slot.revision >= self.revision).or_else(|| {
+            let mut page = *packed.numbers().contains(&number).then(|| packed.unchecked(number))?;
+            sparse::apply(&self.runs, &mut page);
+            (checksum(&page) == self.check).then_some(Slot { revision: self.revision, page })
+        })
+    }
+
+    /// Lets the clock's hand pass, and says whether the page's time is up.
+    pub fn age(&mut self) -> bool {
+        if std::mem::take(self.is_used.get_mut()) {
+            self.laps = (self.laps + LAPS_FOR_A_USE).min(MOST_LAPS);
+            return false;
+        }
+        let is_up = self.laps == 0;
+        self.laps = self.laps.saturating_sub(1);
+        is_up
+    }
+
+    /// The packs have this revision.
+    pub fn note_filed(&mut self) {
+        self.changed = 0;
+    }
+
+    /// Keeps only what the packs lack, if that is much smaller.
+    pub fn shrink(&mut self) {
+        let changed_bytes = self.changed.count_ones() as usize * PAGE_BYTES / u64::BITS as usize;
+        if self.is_whole && 2 * changed_bytes < self.runs.len() {
+            let mut page = [0; PAGE_BYTES];
+            self.copy_to(&mut page);
+            let runs = sparse::of_chunks(&page, self.changed);
+            *self = Self::part(self.revision, runs, checksum(&page));
+        }
+    }
+}
