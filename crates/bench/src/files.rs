@@ -16,6 +16,13 @@ pub fn disk_bytes(folder: &Path) -> u64 {
     within(folder).iter().filter_map(|file| Some(file.metadata().ok()?.blocks() * 512)).sum()
 }
 
+/// The size of the embedded store's objects in one of the lake's folders.
+pub fn bytes_under(store: &Path, folder: &str) -> u64 {
+    let mut files = within(store);
+    files.retain(|file| file.to_string_lossy().contains(&format!("{folder}%2F")));
+    files.iter().filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+}
+
 /// Has the kernel forget all of a stopped server's files.
 pub fn forget(folder: &Path) -> io::Result<()> {
     within(folder).iter().try_for_each(|path| {

@@ -25,6 +25,7 @@ pub mod rows;
 pub mod table;
 mod tidewater;
 mod traffic;
+mod versions;
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
@@ -142,6 +143,8 @@ pub struct Options {
     past: pasts::Choice,
     #[command(flatten)]
     paths: paths::Choice,
+    #[command(flatten)]
+    versions: versions::Choice,
 }
 
 #[derive(Serialize)]
@@ -179,6 +182,9 @@ struct Comparison {
 pub fn run(options: &Options) -> Result<ExitCode> {
     if let Some(deleted) = options.restore {
         return restores::run(options, deleted);
+    }
+    if let Some(versions) = options.versions.versions {
+        return versions::run(options, versions);
     }
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     if let Some(megabytes) = options.past.past {

@@ -158,6 +158,28 @@ impl Nodes {
         self.catch_up()
     }
 
+    /// So that it has nothing in its memory.
+    pub fn restart_lake(&mut self) -> Result<()> {
+        let index = self.urls().len();
+        drop(self.processes.remove(index));
+        self.processes.insert(index, self.spawn(&self.config.nodes[index])?);
+        self.admin.persistently(|admin| admin.get("/v1/lake"))?;
+        // It reads its shards' manifests as it takes them up again.
+        std::thread::sleep(Duration::from_secs(3));
+        Ok(())
+    }
+
+    /// How many gets the lake node has sent to the store.
+    pub fn lake_gets(&self) -> u64 {
+        let lake = self.admin.at(&self.config.url(&self.config.nodes[self.urls().len()]));
+        counter(&lake, "tidewater_lake_store_requests_total{verb=\"get\"}")
+    }
+
+    /// The size of the objects in one of the lake's folders.
+    pub fn stored_bytes(&self, folder: &str) -> u64 {
+        files::bytes_under(&self.config.nodes.last().expect("the store").dir, folder)
+    }
+
     pub fn authority(&self) -> Option<PathBuf> {
         authority(&self.config)
     }
@@ -197,8 +219,12 @@ fn authority(config: &ClusterConfig) -> Option<PathBuf> {
 }
 
 fn checkpoints(edge: &Client) -> u64 {
-    let metrics = edge.get("/metrics").unwrap_or_default();
+    counter(edge, "tidewater_checkpoints_total")
+}
+
+fn counter(node: &Client, name: &str) -> u64 {
+    let metrics = node.get("/metrics").unwrap_or_default();
     let mut lines = metrics.as_str().unwrap_or_default().lines();
-    let line = lines.find(|line| line.starts_with("tidewater_checkpoints_total"));
+    let line = lines.find(|line| line.starts_with(name));
     line.and_then(|line| line.rsplit(' ').next()?.parse().ok()).unwrap_or(0)
 }

@@ -11,20 +11,29 @@ use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_catalog::{Sql, Timeouts};
-use tidewater_engine::{Context, Engine, MemoryPages};
-use tidewater_formats::stored::DEFINITION;
+use tidewater_engine::Engine;
+use tidewater_formats::stored::{DEFINITION, VERSION};
 use tidewater_model::home::{GroupCall, GroupRoute};
-use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::{StoredVersion, first_page};
 use tidewater_model::{
     AppId, Code, Error, GroupId, Result, Timestamp, Version, check_name, limits,
 };
-use tidewater_schema::{Migration, same_text};
+use tidewater_schema::{App as Versions, Migration, same_text};
 use tidewater_threads::workers::{self, Priority};
 
 /// How many apps a new group is given at a time.
 const APPS_AT_ONCE: usize = 8;
-/// How many versions are read from the catalog, or sent to a group, at a time.
-const PAGE: usize = 16;
+/// An app's versions from some number on. They end with the first that brings them to 4 MiB, so that
+/// they fit in a reply.
+const PAGE: &str = "
+    WITH sizes AS MATERIALIZED (
+        SELECT app, version, length(definition) AS bytes FROM versions JOIN apps ON apps.id = app
+        WHERE name = ? AND version >= ? ORDER BY version LIMIT 4096
+    ), starts AS MATERIALIZED (
+        SELECT app, version, sum(bytes) OVER (ORDER BY version) - bytes AS start FROM sizes
+    )
+    SELECT definition FROM starts CROSS JOIN versions USING (app, version)
+    WHERE start < 4 << 20 ORDER BY version";
 /// How many races with other publishers one call may lose.
 const RACES: usize = 32;
 const HOMES: &str =
@@ -41,15 +50,15 @@ pub(crate) struct Publication {
 /// An app as the catalog has it. One with no versions doesn't exist yet, and has the next free id.
 pub(crate) struct App {
     id: AppId,
-    pub versions: Vec<Arc<AppVersion>>,
+    pub versions: Versions,
     everywhere: Version,
 }
 
 impl Control {
-    /// All of an app's versions, in order. Never empty.
-    pub async fn versions(&self, name: &str) -> Result<Vec<Arc<AppVersion>>> {
+    /// All of an app's versions. Never empty.
+    pub async fn versions(&self, name: &str) -> Result<Versions> {
         let versions = self.app(name).await?.versions;
-        if versions.is_empty() {
+        if versions.last().is_none() {
             return Err(no_such_app(name));
         }
         Ok(versions)
@@ -60,36 +69,34 @@ impl Control {
     pub(crate) async fn app(&self, name: &str) -> Result<App> {
         check_name("app", name)?;
         let mut known = self.0.versions.get(name).unwrap_or_default();
+        let (mut first, mut is_cached) = (known.newest(), known.last().is_some());
         loop {
             let app = Sql::new(
-                "SELECT id, everywhere FROM apps WHERE name = ?
-                 UNION ALL SELECT max(?, coalesce(max(id), 0)) + 1, 0 FROM apps ORDER BY 1",
+                "SELECT id, everywhere, newest FROM apps WHERE name = ?
+                 UNION ALL SELECT max(?, coalesce(max(id), 0)) + 1, 0, 0 FROM apps ORDER BY 1",
             );
             let app = app.bind(name).bind(crate::ids::least_app(self.now()));
-            let newer = Sql::new(
-                "SELECT definition FROM versions JOIN apps ON apps.id = app
-                 WHERE name = ? AND version >= ? ORDER BY version LIMIT ?",
-            );
-            let newer = newer.bind(name).bind(known.newest()).bind(PAGE);
-            let [mut app, mut newer] = self.catalog().read_all([app, newer]).await?;
-            let mut read = newer.iter_mut().map(|row| decode(&row.blob()));
-            if let Some(newest) = known.version(known.newest())
-                && read.next().transpose()?.is_none_or(|it| it.published_at != newest.published_at)
-            {
+            let page = Sql::new(PAGE).bind(name).bind(first);
+            let [mut app, mut page] = self.catalog().read_all([app, page]).await?;
+            let (id, everywhere, newest) = (app[0].get(), app[0].get(), app[0].get::<Version>());
+            let (page, before) =
+                (Vec::from_iter(page.iter_mut().map(|it| it.blob())), known.newest());
+            let follow = move || followed_by(known, first, &page);
+            let Some(followed) = workers::run(Priority::Client, follow).await? else {
                 self.0.versions.remove(name);
-                known = Default::default();
+                if !std::mem::take(&mut is_cached) {
+                    let message = format!("the catalog's versions of {name} changed: try again");
+                    return Err(Code::Unavailable.error(message));
+                }
+                (known, first) = Default::default();
                 continue;
-            }
-            let before = known.newest();
-            for version in read {
-                known.keep(version?);
-            }
+            };
+            (first, known) = (followed.newest().next(), followed);
             if known.newest() > before {
                 self.0.versions.insert(name.into(), known.clone());
             }
-            if newer.len() < PAGE {
-                let versions = known.unpacked_from(Version(1)).versions().to_vec();
-                return Ok(App { id: app[0].get(), everywhere: app[0].get(), versions });
+            if known.newest() >= newest {
+                return Ok(App { id, everywhere, versions: known });
             }
         }
     }
@@ -111,7 +118,7 @@ impl Control {
         self.check_unpublished(name, number).await?;
         for _ in 0..RACES {
             let mut app = self.app(name).await?;
-            let release = if let Some(version) = app.versions.get(number.0 as usize - 1).cloned() {
+            let release = if let Some(version) = app.versions.stored(number).cloned() {
                 check_same(&version, &publication)?;
                 let groups_behind = match app.everywhere < number {
                     true => self.finish_publishing(name).await?,
@@ -119,8 +126,8 @@ impl Control {
                 };
                 Some(Release { version, groups_behind })
             } else {
-                let version = self.compile(name, &app, number, publication.clone()).await?;
-                self.release(&mut app, version).await?
+                let versions = self.compile(name, &app, number, publication.clone()).await?;
+                self.release(&mut app, versions).await?
             };
             if let Some(release) = release {
                 return release.check_in_force(&publication, &app.versions, app.everywhere);
@@ -130,13 +137,12 @@ impl Control {
     }
 
     /// Gives an app its next version. Returns nothing if another publisher came first.
-    async fn release(&self, app: &mut App, version: Arc<AppVersion>) -> Result<Option<Release>> {
+    async fn release(&self, app: &mut App, mut versions: Versions) -> Result<Option<Release>> {
+        let version = newest(&versions).clone();
         let Some(groups) = self.record(&version).await? else { return Ok(None) };
-        app.versions.push(version.clone());
-        let mut known = self.0.versions.get(&version.app_name).unwrap_or_default();
-        let news = app.versions.iter().skip(known.newest().0 as usize);
-        news.for_each(|version| known.keep(version.clone()));
-        self.0.versions.insert(version.app_name.clone(), known);
+        versions.share();
+        self.0.versions.insert(version.app_name.clone(), versions.clone());
+        app.versions = versions;
         let groups_behind = self.spread(&app.versions, &groups).await;
         if groups_behind.is_empty() {
             // Nobody need wait for this: if it is lost, the driver does it.
@@ -146,15 +152,16 @@ impl Control {
         Ok(Some(Release { version, groups_behind }))
     }
 
+    /// The app as it would be with its next version.
     pub(crate) async fn compile(
         &self,
         name: &str,
         app: &App,
         number: Version,
         Publication { sql, locked, retire_before }: Publication,
-    ) -> Result<Arc<AppVersion>> {
-        let next = app.versions.len() + 1;
-        if number.0 as usize != next {
+    ) -> Result<Versions> {
+        let next = app.versions.newest().next();
+        if number != next {
             return Err(Code::Conflict.error(format!(
                 "the next version of {name} is {next}: publish it before {number}"
             )));
@@ -175,17 +182,13 @@ impl Control {
             secret: rand::random(),
         };
         let earlier = app.versions.clone();
-        let compile = move || {
-            let version = Arc::new(tidewater_schema::publish(&earlier, &migration)?);
-            check_creation(&earlier, &version).map(|()| version)
-        };
-        workers::run(Priority::Client, compile).await
+        workers::run(Priority::Client, move || Engine::new().publish(&earlier, &migration)).await
     }
 
     /// Returns the groups that must log the version, or nothing if another publisher came first.
-    pub(crate) async fn record(&self, version: &AppVersion) -> Result<Option<Vec<GroupRoute>>> {
-        let AppVersion { app, app_name, version: number, .. } = version;
-        let definition = DEFINITION.encode(version);
+    pub(crate) async fn record(&self, version: &StoredVersion) -> Result<Option<Vec<GroupRoute>>> {
+        let StoredVersion { app, app_name, version: number, .. } = version;
+        let definition = VERSION.encode(version);
         let make = Sql::new("INSERT OR IGNORE INTO apps (id, name) VALUES (?, ?)");
         let add = Sql::new(
             "INSERT INTO versions SELECT id, ?3, ?4 FROM apps
@@ -212,40 +215,39 @@ impl Control {
         let groups = self.catalog().read(Sql::new(HOMES), route_in).await?;
         let behind = self.spread(&versions, &groups).await;
         if behind.is_empty() {
-            self.note_everywhere(&versions[versions.len() - 1]).await?;
+            self.note_everywhere(newest(&versions)).await?;
         }
         Ok(behind)
     }
 
-    async fn note_everywhere(&self, version: &AppVersion) -> Result<()> {
+    async fn note_everywhere(&self, version: &StoredVersion) -> Result<()> {
         let sql = Sql::new("UPDATE apps SET everywhere = max(everywhere, ?) WHERE id = ?");
         self.catalog().write([sql.bind(version.version).bind(version.app)]).await.map(drop)
     }
 
-    /// With those before it, if the group lacks them too.
-    pub(crate) async fn give_newest(
-        &self,
-        route: &GroupRoute,
-        versions: &[Arc<AppVersion>],
-    ) -> Result<()> {
+    /// With those before it, if the group lacks them too. Each try goes back further.
+    pub(crate) async fn give_newest(&self, route: &GroupRoute, versions: &Versions) -> Result<()> {
         self.router().learn(route);
-        match self.give_versions(route.group, &versions[versions.len() - 1..]).await {
-            Err(error) if error.code == Code::Conflict => {
-                self.give_versions(route.group, versions).await
+        let mut count = 1;
+        loop {
+            let first = Version(versions.newest().0.saturating_sub(count) + 1);
+            match self.give_versions(route.group, versions, first).await {
+                Err(error) if error.code == Code::Conflict && first > Version(1) => count *= 16,
+                given => return given,
             }
-            given => given,
         }
     }
 
     pub(crate) async fn give_versions(
         &self,
         group: GroupId,
-        versions: &[Arc<AppVersion>],
+        versions: &Versions,
+        mut first: Version,
     ) -> Result<()> {
-        for page in versions.chunks(PAGE) {
-            self.router()
-                .call_group(group, GroupCall::Publish(page.into()), Timeouts::COMMIT)
-                .await?;
+        while first <= versions.newest() {
+            let page = first_page(versions.stored_from(first));
+            first.0 += page.len() as u32;
+            self.router().call_group(group, GroupCall::Publish(page), Timeouts::COMMIT).await?;
         }
         Ok(())
     }
@@ -265,8 +267,8 @@ impl Control {
                 return Ok::<_, Error>(newest);
             }
             let versions = self.versions(&name).await?;
-            self.give_versions(group, &versions[had.min(versions.len())..]).await?;
-            Ok(versions.len())
+            self.give_versions(group, &versions, Version(had as u32 + 1)).await?;
+            Ok(versions.newest().0 as usize)
         };
         let gives: Vec<_> = apps.into_iter().map(&give).collect();
         let counts = stream::iter(gives).buffer_unordered(APPS_AT_ONCE);
@@ -274,22 +276,9 @@ impl Control {
     }
 }
 
-/// Makes a database at the new version, as a home and the past will, under their limits. An app
-/// whose earlier versions fail this isn't refused for that.
-fn check_creation(earlier: &[Arc<AppVersion>], version: &Arc<AppVersion>) -> Result<()> {
-    let (engine, mut app) =
-        (Engine::new(), earlier.iter().cloned().collect::<tidewater_schema::App>());
-    let create = |app: &_| engine.create(Context::new(&mut MemoryPages::default(), Some(app)));
-    let before = app.clone();
-    app.push(version.clone());
-    match create(&app) {
-        Err(error) if error.code.is_transient() => Err(error),
-        Err(error) if earlier.is_empty() || create(&before).is_ok() => {
-            Err(Code::BadRequest
-                .error(format!("no database could be made with it: {}", error.message)))
-        }
-        _ => Ok(()),
-    }
+/// That of an app which exists.
+pub(crate) fn newest(versions: &Versions) -> &Arc<StoredVersion> {
+    versions.last().expect("an app has a version")
 }
 
 pub(crate) fn no_such_app(name: &str) -> Error {
@@ -298,14 +287,43 @@ pub(crate) fn no_such_app(name: &str) -> Error {
     ))
 }
 
-fn decode(definition: &[u8]) -> Result<Arc<AppVersion>> {
-    DEFINITION.decode(definition).map_err(|why| {
+/// Adds the catalog's rows from version `first` on, which may be the newest that is `known`. `None` if
+/// the catalog has other versions than those.
+fn followed_by(
+    mut known: Versions,
+    first: Version,
+    rows: &[impl AsRef<[u8]>],
+) -> Result<Option<Versions>> {
+    let mut rows = rows.iter().map(AsRef::as_ref);
+    if let Some(newest) = known.stored(first) {
+        let again = rows.next().map(|row| decode(&Versions::default(), row)).transpose()?;
+        if again.is_none_or(|it| it.published_at != newest.published_at) {
+            return Ok(None);
+        }
+    }
+    for row in rows {
+        let next = decode(&known, row)?;
+        if !known.is_followed_by(&next) {
+            return Ok(None);
+        }
+        known.add(next);
+    }
+    Ok(Some(known))
+}
+
+/// A row that 0.3.1 or earlier wrote has its version whole.
+fn decode(before: &Versions, row: &[u8]) -> Result<Arc<StoredVersion>> {
+    let version = match row.starts_with(VERSION.magic) {
+        true => VERSION.decode(row),
+        false => DEFINITION.decode(row).map(|whole| before.to_stored(&whole)),
+    };
+    version.map_err(|why| {
         Code::Unavailable.error(format!("a version of this app can't be read: {why}"))
     })
 }
 
-pub(crate) fn check_same(version: &AppVersion, again: &Publication) -> Result<(), Error> {
-    let difference = if !same_text(&version.sql, &again.sql) {
+pub(crate) fn check_same(version: &StoredVersion, again: &Publication) -> Result<(), Error> {
+    let difference = if !same_text(&version.sql(), &again.sql) {
         "with different text"
     } else if again.locked.is_some_and(|locked| locked != version.locked) {
         if version.locked { "as locked" } else { "without a lock" }

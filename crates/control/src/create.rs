@@ -18,7 +18,7 @@ use std::sync::Arc;
 use tidewater_catalog::batch::Batches;
 use tidewater_catalog::{CATALOG_CLOCK, Sql, Timeouts, json};
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase};
-use tidewater_model::{Code, DbId, Error, GroupId, Result, check_name};
+use tidewater_model::{Code, DbId, Error, GroupId, Result, Version, check_name};
 
 const BATCH: usize = 1000;
 const SMALL_BATCH: usize = 64;
@@ -212,7 +212,7 @@ impl Control {
         if reply.as_ref().is_err_and(|error| error.code == Code::Conflict) {
             // An app's first version is still on its way to this group.
             for app in entries.iter().filter_map(|e| e.app.as_ref()).collect::<BTreeSet<_>>() {
-                self.give_versions(group, &self.versions(app).await?).await?;
+                self.give_versions(group, &self.versions(app).await?, Version(1)).await?;
             }
             reply = self.router().call_group(group, call, Timeouts::COMMIT).await;
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_catalog::Timeouts;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, Trial, Untried};
-use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Code, Result, Version};
 use tidewater_schema::{Outlook, outlooks};
 
@@ -52,15 +52,15 @@ impl Control {
             );
         }
         let mut app = self.app(name).await?;
-        let published = app.versions.len();
+        let published = app.versions.newest();
         let oldest = app.versions.last().map_or(Version(1), |last| last.oldest_live);
         for (version, publication) in (1..).map(Version).zip(proposal.versions) {
-            let outcome = match app.versions.get(version.0 as usize - 1) {
+            let outcome = match app.versions.stored(version) {
                 Some(known) => crate::apps::check_same(known, &publication),
                 None => self
                     .compile(name, &app, version, publication)
                     .await
-                    .map(|made| app.versions.push(made)),
+                    .map(|made| app.versions = made),
             };
             match outcome {
                 Ok(()) => {}
@@ -71,13 +71,13 @@ impl Control {
                 }
             }
         }
-        let proposed = &app.versions[published..];
+        let proposed = &Vec::from_iter(app.versions.stored_from(published.next()).cloned());
         let mut forecast = Forecast {
             would_publish: proposed.iter().map(|version| version.version).collect(),
             versions: outlooks(&app.versions, oldest)?,
             ..Forecast::default()
         };
-        if published > 0 && !proposed.is_empty() && sample > 0 {
+        if published > Version(0) && !proposed.is_empty() && sample > 0 {
             self.try_on_sample(proposed, sample, &mut forecast).await?;
         }
         Ok(forecast)
@@ -85,7 +85,7 @@ impl Control {
 
     async fn try_on_sample(
         &self,
-        versions: &[Arc<AppVersion>],
+        versions: &[Arc<StoredVersion>],
         sample: u32,
         forecast: &mut Forecast,
     ) -> Result<()> {

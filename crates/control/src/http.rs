@@ -12,7 +12,7 @@ use axum::{Extension, Json, Router};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tidewater_auth::Grant;
-use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Code, Error, Result, Version, limits};
 
 /// How many databases one request may create.
@@ -145,7 +145,8 @@ async fn publish(
 }
 
 async fn versions(State(control): State<Control>, Segments(app): Name) -> Reply {
-    let versions: Vec<_> = control.versions(&app).await?.iter().map(|it| published(it)).collect();
+    let versions = control.versions(&app).await?;
+    let versions: Vec<_> = versions.stored_from(Version(1)).map(|it| published(it)).collect();
     reply(Ok(json!({"versions": versions})))
 }
 
@@ -154,17 +155,17 @@ async fn version(
     Segments((app, number)): Segments<(String, Version)>,
 ) -> Reply {
     let versions = control.versions(&app).await?;
-    let found = versions.iter().find(|version| version.version == number).ok_or_else(|| {
-        Code::NotFound.error(format!("{app} has versions 1 to {}, not {number}", versions.len()))
+    let found = versions.stored(number).ok_or_else(|| {
+        Code::NotFound.error(format!("{app} has versions 1 to {}, not {number}", versions.newest()))
     });
     reply(found.map(|version| published(version)))
 }
 
-fn published(version: &AppVersion) -> Value {
+fn published(version: &StoredVersion) -> Value {
     json!({
         "app": version.app_name,
         "version": version.version,
-        "sql": version.sql,
+        "sql": version.sql(),
         "locked": version.locked,
         "oldest_live": version.oldest_live,
         "published_at": version.published_at.to_string(),

@@ -35,7 +35,7 @@ impl Control {
         let apps = join_all(asks.collect::<Vec<_>>()).await.into_iter().flatten().flatten();
         let in_groups = apps.filter(|app| app.1 == name).map(|app| app.2).max().unwrap_or_default();
         // The catalog is read last, as it has every version before any group does.
-        if in_groups < number || in_groups.0 as usize <= self.app(name).await?.versions.len() {
+        if in_groups < number || in_groups <= self.app(name).await?.versions.newest() {
             return Ok(());
         }
         Err(Code::Conflict.error(format!(

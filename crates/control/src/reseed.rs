@@ -13,7 +13,7 @@ use tidewater_model::home::{
 };
 use tidewater_model::lineage::{Rift, Sender};
 use tidewater_model::mend::{Buffered, Mend, Mended};
-use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Result, Timestamp, Version};
 
 const PAGE: u32 = 10_000;
@@ -215,8 +215,8 @@ impl Control {
         group: GroupId,
         app: AppId,
         (first, last): (Version, Version),
-    ) -> Result<Vec<Arc<AppVersion>>> {
-        let mut versions = Vec::<Arc<AppVersion>>::new();
+    ) -> Result<Vec<Arc<StoredVersion>>> {
+        let mut versions = Vec::<Arc<StoredVersion>>::new();
         loop {
             let next = versions.last().map_or(first, |it| it.version.next());
             match self.mend(group, Mend::Versions(app, next)).await? {
@@ -228,11 +228,17 @@ impl Control {
         }
     }
 
-    /// Every app's versions, in order.
-    pub async fn all_versions(&self) -> Result<Vec<Arc<AppVersion>>> {
+    /// Every app's versions after those that the lake `has`, in order.
+    pub async fn versions_for_lake(
+        &self,
+        has: &[(AppId, String, Version)],
+    ) -> Result<Vec<Arc<StoredVersion>>> {
         let (names, mut all) = (Sql::new("SELECT name FROM apps"), Vec::new());
         for name in self.catalog().read(names, |row| row.get::<String>()).await? {
-            all.extend(self.app(&name).await?.versions);
+            let app = self.app(&name).await?.versions;
+            let had = has.iter().find(|it| app.last().is_some_and(|last| last.app == it.0));
+            let lacking = had.map_or(1, |it| it.2.0 + 1)..=app.newest().0;
+            all.extend(lacking.filter_map(|it| app.for_lake(Version(it))));
         }
         Ok(all)
     }
@@ -448,11 +454,11 @@ impl Control {
 
     /// How many of an app's versions the catalog has.
     pub async fn newest_version(&self, app: &str) -> Result<Version> {
-        Ok(Version(self.app(app).await?.versions.len() as u32))
+        Ok(self.app(app).await?.versions.newest())
     }
 
     /// Adds an app's next version, which only the lake had.
-    pub async fn relearn_version(&self, version: &AppVersion) -> Result<()> {
+    pub async fn relearn_version(&self, version: &StoredVersion) -> Result<()> {
         self.record(version).await.map(drop)
     }
 

@@ -83,7 +83,7 @@ impl Control {
 
     pub(crate) async fn rollout(&self, name: &str) -> Result<Rollout> {
         let versions = self.versions(name).await?;
-        let newest = &versions[versions.len() - 1];
+        let newest = crate::apps::newest(&versions);
         let (mut began, mut reports) = (self.now(), self.reports(newest.app).await?);
         let adopted = self.adopted(&reports).await;
         // Only a later report is sure to count those at their new homes.
@@ -97,7 +97,7 @@ impl Control {
                 used.entry(*version).and_modify(|last| *last = *time.max(last)).or_insert(*time);
             }
         }
-        let versions = versions.iter().map(|version| VersionUse {
+        let versions = versions.stored_from(Version(1)).map(|version| VersionUse {
             version: version.version,
             published_at: version.published_at.to_string(),
             locked: version.locked,

@@ -10,12 +10,13 @@ use std::sync::Arc;
 use tidewater_catalog::Timeouts;
 use tidewater_model::home::GroupRoute;
 use tidewater_model::lineage::Rift;
-use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Code, GroupId, Result, Version};
+use tidewater_schema::App;
 
 /// A version that the catalog has.
 pub(crate) struct Release {
-    pub version: Arc<AppVersion>,
+    pub version: Arc<StoredVersion>,
     /// They get it when they answer.
     pub groups_behind: Vec<String>,
 }
@@ -26,14 +27,14 @@ impl Release {
     pub fn check_in_force(
         self,
         asked: &Publication,
-        versions: &[Arc<AppVersion>],
+        versions: &App,
         everywhere: Version,
     ) -> Result<Self> {
         let new = &self.version;
-        let mut held = versions.iter().filter(|it| (everywhere..new.version).contains(&it.version));
+        let mut held = (everywhere.0..new.version.0).filter_map(|it| versions.stored(Version(it)));
         let previous = held.clone().next_back().unwrap_or(new);
         let sets_lock = asked.locked.is_some() || previous.locked != new.locked;
-        let falls_short = |it: &Arc<AppVersion>| {
+        let falls_short = |it: &Arc<StoredVersion>| {
             sets_lock && it.locked != new.locked || Some(it.oldest_live) < asked.retire_before
         };
         let is_strict = previous.oldest_live < new.oldest_live || held.any(falls_short);
@@ -52,11 +53,7 @@ impl Release {
 
 impl Control {
     /// Names the groups that didn't take the newest of the `versions`.
-    pub(crate) async fn spread(
-        &self,
-        versions: &[Arc<AppVersion>],
-        groups: &[GroupRoute],
-    ) -> Vec<String> {
+    pub(crate) async fn spread(&self, versions: &App, groups: &[GroupRoute]) -> Vec<String> {
         let give = async |route: &GroupRoute| {
             let is_kept = self.give_newest(route, versions).await.is_ok()
                 && self.keeps_its_folders(route.group).await;

@@ -75,8 +75,10 @@ impl Node {
             published_at: Timestamp::now(),
             ..Default::default()
         };
-        let version = tidewater_schema::publish(&[], &migration).expect("a sound migration");
-        self.call(GroupCall::Publish(vec![Arc::new(version)]));
+        let app = tidewater_engine::Engine::new()
+            .publish(&Default::default(), &migration)
+            .expect("a sound migration");
+        self.call(GroupCall::Publish(Vec::from_iter(app.last().cloned())));
         let began = Instant::now();
         for first in (0..databases).step_by(BATCH as usize) {
             let new = |n| NewDatabase {

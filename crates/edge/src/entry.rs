@@ -15,6 +15,7 @@ use tidewater_model::lineage::{Heard, Rift, Standing};
 use tidewater_model::mend::{Fix, Piece, Rejoin};
 use tidewater_model::record::Record;
 use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
 
 pub const HEADER_BYTES: usize = 9;
@@ -49,6 +50,7 @@ pub enum Item<'a> {
         db: DbId,
         failure: Option<(Version, String)>,
     },
+    /// As `AddVersion`, in the log of 0.3.1 or earlier.
     Publish(Arc<AppVersion>),
     /// The region that the group's records name.
     Region(String),
@@ -159,6 +161,12 @@ pub enum Item<'a> {
     /// The lake has split its shards into so many.
     SplitQueues {
         shards: u32,
+    },
+    AddVersion(Arc<StoredVersion>),
+    /// As `Create`, for databases that start as the image of this version of their app.
+    CreateFromImage {
+        databases: Vec<NewDatabase>,
+        version: Version,
     },
 }
 

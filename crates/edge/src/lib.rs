@@ -21,6 +21,7 @@ mod clock;
 mod config;
 mod copy;
 mod core;
+mod creation;
 mod earlier;
 mod entry;
 mod env;

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use std::{io, sync::Arc};
 use tidewater_engine::Delta;
 use tidewater_formats::Unreadable;
+use tidewater_formats::stored::ENTRY;
 use tidewater_model::changes::Changes;
 use tidewater_model::home::{NewDatabase, Verdict, WholeCopy};
 use tidewater_model::memory::NO_DATABASE;
@@ -187,6 +188,12 @@ impl Replica {
                     self.create(new, hidden, &effect, bytes);
                 }
             }
+            Item::CreateFromImage { databases, version } => {
+                let item =
+                    crate::creation::spelled_out(&self.state.versions.apps, databases, version);
+                self.new_copied_bytes += item.len() as u64;
+                self.apply_items(ENTRY.version, item).expect("it was just encoded");
+            }
             Item::Reserve { database, effect } => {
                 self.create(database, Hidden::FromAll, &effect, bytes);
             }
@@ -205,7 +212,8 @@ impl Replica {
             Item::UpgradeFailure { db, failure } => {
                 self.amend(db, |identity| identity.failed_upgrade = failure.map(Box::new));
             }
-            Item::Publish(version) => self.state.versions.add(&version, self.state.time),
+            Item::Publish(version) => self.state.versions.add_whole(&version, self.state.time),
+            Item::AddVersion(version) => self.state.versions.add(&version, self.state.time),
             Item::Region(region) => self.state.region = Some(region),
             Item::Registered { shards } => {
                 if !std::mem::replace(&mut self.state.registered, true) {

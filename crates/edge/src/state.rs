@@ -1,6 +1,7 @@
 //! What a group's log has decided, apart from pages and buffered records. Every member has the same.
 
 use crate::buffer::PendingPart;
+use crate::earlier::versions::WholeVersions;
 use crate::lineage::Lineage;
 use crate::moves::Stamp;
 use crate::pages::{FileId, Stored};
@@ -28,7 +29,9 @@ pub struct State {
     pub gone: Tracked<Gone>,
     /// The places that `gone` points to. Many databases share each.
     pub routes: Vec<GroupRoute>,
-    pub versions: Logged,
+    /// Empty once it has been loaded.
+    #[serde(rename = "versions")]
+    pub whole_versions: WholeVersions,
     /// How many of `versions` the lake has confirmed.
     pub confirmed_versions: u64,
     /// The chunks so far of items that are too large for one entry.
@@ -41,6 +44,9 @@ pub struct State {
     pub pending_parts: Vec<PendingPart>,
     #[serde(default)]
     pub stubs: BTreeMap<DbId, Stub>,
+    /// Only the ledger has them, so this stays last.
+    #[serde(skip)]
+    pub versions: Logged,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ const SCHEMA: &str = "
 fn main() {
     tidewater_engine::bound_statement_memory();
     let migration = Migration { sql: SCHEMA.into(), ..Migration::default() };
-    let app = App::from_iter([Arc::new(publish(&[], &migration).unwrap())]);
+    let app = App::from_iter([Arc::new(publish(&App::default(), &migration).unwrap())]);
     let (engine, mut first) = (Engine::new(), MemoryPages::default());
     let created = engine.create(Context::new(&mut first, Some(&app))).unwrap();
     first.apply(&created.delta);

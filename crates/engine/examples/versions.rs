@@ -2,12 +2,11 @@
 //!
 //! `cargo run --release -p tidewater-engine --example versions [VERSIONS | churn]`
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_engine::{App, Context, Engine, MemoryPages, Outcome, Upgraded};
 use tidewater_model::sql::{SqlRequest, Statement};
 use tidewater_model::{Value, Version};
-use tidewater_schema::{Migration, publish};
+use tidewater_schema::Migration;
 
 const TABLES: u32 = 12;
 const ROWS: u32 = 100;
@@ -43,8 +42,8 @@ fn migration(version: u32) -> String {
 fn release(app: &mut App, sql: String) -> Duration {
     let retire_before = Some(Version((app.newest().0 + 2).saturating_sub(LIVE_VERSIONS)));
     let migration = Migration { sql, retire_before, ..Migration::default() };
-    let (version, took) = timed(|| publish(app.unpacked_from(Version(1)).versions(), &migration));
-    app.keep(Arc::new(version.unwrap()));
+    let (next, took) = timed(|| Engine::new().publish(app, &migration));
+    *app = next.unwrap();
     took
 }
 
@@ -144,10 +143,8 @@ fn main() {
         (2..=versions + 1).map(|version| release(&mut app, migration(version))).collect();
     let mean = publishes.iter().sum::<Duration>() / versions;
     println!("compiling a version: mean {mean:?}, the last {:?}", publishes[publishes.len() - 1]);
-    let [packed, whole] =
-        [&app, &app.unpacked_from(Version(1))].map(tidewater_formats::codec::size);
-    let [packed, whole] = [packed, whole].map(|bytes| bytes >> 10);
-    println!("definitions: {packed} KiB, or {whole} KiB unpacked, in {:.0} MiB", resident_mib());
+    let stored: usize = app.stored_from(Version(1)).map(|it| it.bytes()).sum();
+    println!("versions: {} KiB, in {:.0} MiB", stored >> 10, resident_mib());
     let mut wakes =
         [0; 5].map(|_| timed(|| wake(&engine, &app, &mut MemoryPages(pages.0.clone()))).1);
     wakes.sort();

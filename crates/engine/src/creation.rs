@@ -1,10 +1,12 @@
-//! Makes new databases.
+//! Makes new databases: as copies of their version's [image](crate::images), or else by running the
+//! app's migrations.
 //!
 //! Publishing tries that first, but 0.3.0 and earlier didn't. So one of their versions may insert more
 //! than fits in memory, or than any database can take.
 
 use crate::upgrade::{Attempt, Job, overdue};
-use crate::{Allowance, App, Budget, Commit, Context, Engine};
+use crate::{Allowance, App, Budget, Commit, Context, Delta, Engine};
+use tidewater_model::versions::Image;
 use tidewater_model::{Code, Result, Version};
 use tidewater_schema::Inputs;
 
@@ -13,6 +15,20 @@ pub struct Created {
     pub commit: Commit,
     /// Whether its migrations drew random numbers, so that no other may start as a copy of it.
     pub is_unique: bool,
+}
+
+impl Commit {
+    /// What makes a database at this version, if that is the same for all of them.
+    pub fn of_image(app: &App, version: Version) -> Option<Self> {
+        let Image { pages, rows, .. } = app.image(version).filter(|it| !it.has_drawn)?;
+        Some(Self {
+            delta: Delta(pages),
+            changes: rows,
+            own_schema: None,
+            version,
+            writer: version,
+        })
+    }
 }
 
 impl Engine {
@@ -68,11 +84,25 @@ impl Engine {
         version: Version,
         is_bare: bool,
     ) -> Result<Created> {
+        if let Some(commit) = context.app.and_then(|app| Commit::of_image(app, version)) {
+            return Ok(Created { commit, is_unique: false });
+        }
         let (pages, writes) = (&mut *context.pages, context.writes.clone());
         let context = Context { budget: Budget::Full, pages, writes, ..*context };
         let allowance = Allowance::default();
-        let inputs = Inputs { is_bare, ..allowance.inputs(&context) };
-        match self.attempt(context, Job::Reach(version), (&allowance, &inputs), None) {
+        let replayed = context.app.and_then(|app| Some(app.image(version)?.replayed));
+        let inputs = Inputs { is_bare, replayed, ..allowance.inputs(&context) };
+        self.run_migrations(context, version, &allowance, &inputs)
+    }
+
+    pub(crate) fn run_migrations(
+        &self,
+        context: Context<'_>,
+        version: Version,
+        allowance: &Allowance,
+        inputs: &Inputs,
+    ) -> Result<Created> {
+        match self.attempt(context, Job::Reach(version), (allowance, inputs), None) {
             Ok(Attempt::Done(Some(commit))) => {
                 Ok(Created { commit, is_unique: inputs.has_drawn.get() })
             }

@@ -23,6 +23,7 @@ mod guard;
 mod halt;
 mod header;
 mod host;
+mod images;
 mod large;
 mod meter;
 mod pages;

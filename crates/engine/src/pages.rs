@@ -152,6 +152,13 @@ fn items<'a, T: Deserialize<'a>>(
 pub struct MemoryPages(pub Vec<Page>);
 
 impl MemoryPages {
+    /// The delta that makes them from none.
+    pub(crate) fn to_delta(&self) -> Delta {
+        let mut delta = DeltaWriter::new(self.count());
+        (0..).zip(&self.0).for_each(|(number, page)| delta.patch(number, None, page));
+        delta.finish()
+    }
+
     pub fn apply(&mut self, delta: &Delta) {
         self.0.resize(delta.page_count() as usize, [0; PAGE_BYTES]);
         for patch in delta.patches() {

@@ -263,7 +263,10 @@ impl Engine {
         };
         let (no_app, has_app) = (App::default(), app.is_some());
         host.capture.borrow_mut().start_from(before.clone());
-        let sequences = Sequences::read(&handle, &before)?;
+        let sequences = match inputs.earlier_rows {
+            Some(_) => Sequences::default(),
+            None => Sequences::read(&handle, &before)?,
+        };
         let (mut own, mut rows) = (before.own.clone(), None);
         if let Some(app) = Some(app.unwrap_or(&no_app)).filter(|_| examines || has_app && to > from)
         {

@@ -201,7 +201,7 @@ fn a_lens_that_ran_out_of_budget_is_not_kept() {
     let mut app = App::default();
     for sql in [first, "ALTER TABLE jobs RENAME title TO name".into()] {
         let migration = tidewater_schema::Migration { sql, ..Default::default() };
-        app.push(Arc::new(tidewater_schema::publish(app.versions(), &migration).unwrap()));
+        app.push(Arc::new(tidewater_schema::publish(&app, &migration).unwrap()));
     }
     let (engine, mut pages) = (Engine::new(), MemoryPages::default());
     let created = engine.create(Context::new(&mut pages, Some(&app))).unwrap();

@@ -32,7 +32,9 @@ pub const BATON: Format = Format::new(b"", 3).after(engine::baton);
 
 // Apps' versions.
 
-/// A row of the catalog's `versions`: `AppVersion` in `model/src/schema.rs`.
+/// A row of the catalog's `versions`: `StoredVersion` in `model/src/versions/mod.rs`.
+pub const VERSION: Format = Format::new(b"TWSV", 1);
+/// Likewise, up to 0.3.1: `AppVersion` in `model/src/schema.rs`.
 pub const DEFINITION: Format = Format::new(b"", 2).after(model::version);
 /// A version's `plan`: `Plan` in `schema/src/plan.rs`.
 pub const PLAN: Format = Format::new(b"TWSP", 5).after(schema::plan);
@@ -53,7 +55,9 @@ pub const FRESH_PAGE: Format = Format::new(b"TWFP", 3).after(lake::fresh_page);
 pub const DIRECTORY: Format = Format::new(b"TWAD", 2).after(lake::directory);
 /// Likewise, `AppIndex`.
 pub const APP_INDEX: Format = Format::new(b"TWAI", 2).after(lake::app_index);
-/// `apps/APP/VERSION`: `AppVersion` in `model/src/schema.rs`.
+/// `apps/APP/FIRST-LAST`: a list of `StoredVersion`, as in `model/src/versions/mod.rs`.
+pub const VERSION_PACK: Format = Format::new(b"TWVP", 1);
+/// `apps/APP/VERSION`, up to 0.3.1: `AppVersion` in `model/src/schema.rs`.
 pub const APP_VERSION: Format = Format::new(b"TWAV", 2).after(model::version);
 /// The receipt for a part, in a record or in `pins/N/KEY.DB-LSN`: `StoredPart` in `lake/src/parts.rs`.
 pub const PART: Format = Format::new(b"TWUP", 3).after(lake::part);

@@ -1,18 +1,22 @@
 //! An app as it was when one of its versions was the newest.
 
 use crate::pages::Store;
-use crate::tables::table_bytes;
+use crate::tables::{as_last_named, table_bytes};
 use crate::{Shared, failed, wait};
-use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tidewater_engine::{App, Context, Delta, MemoryPages, PAGE_BYTES};
 use tidewater_model::{AppId, Moment, Result, Version};
 
-const FETCHES_AT_ONCE: usize = 64;
+type AppKey = (Option<AppId>, Version, Reach);
 
-type AppKey = (Option<AppId>, Version);
+/// Which of its earlier versions a release has.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Reach {
+    Live,
+    All,
+}
 
 pub struct Apps(Cache<AppKey, Arc<Release>, ByBytes>);
 
@@ -23,15 +27,6 @@ impl Apps {
         let options = options.shards(1).estimated_items_capacity(256).weight_capacity(bytes);
         let options = options.build().expect("valid cache options");
         Self(Cache::with_options(options, ByBytes, Default::default(), Default::default()))
-    }
-
-    /// An app under the nearest release before a version, and under the nearest from it on.
-    fn around(&self, app: AppId, version: Version) -> (App, App) {
-        let releases = self.0.iter().filter(|(key, _)| key.0 == Some(app));
-        let apps = releases.filter_map(|(_, release)| release.app.clone());
-        let (earlier, later): (Vec<_>, Vec<_>) = apps.partition(|app| app.newest() < version);
-        let before = earlier.into_iter().max_by_key(App::newest);
-        (before.unwrap_or_default(), later.into_iter().min_by_key(App::newest).unwrap_or_default())
     }
 
     pub fn clear(&self) {
@@ -50,16 +45,19 @@ struct ByBytes;
 impl quick_cache::Weighter<AppKey, Arc<Release>> for ByBytes {
     /// Errs high: each release is charged for the versions that it shares.
     fn weight(&self, _: &AppKey, release: &Arc<Release>) -> u64 {
-        let versions = release.app.iter().flat_map(App::versions).map(|version| {
-            let tables = version.schema.tables.iter().map(table_bytes);
-            version.sql.len() + version.plan.len() + tables.sum::<usize>()
+        let of_app = release.app.as_ref().and_then(|app| {
+            let newest = app.version(app.newest())?;
+            let decoded =
+                newest.plan.len() + newest.schema.tables.iter().map(table_bytes).sum::<usize>();
+            let stored: usize = app.stored_from(app.first()).map(|it| it.bytes()).sum();
+            Some(stored + decoded * app.stored_from(app.oldest_live()).count())
         });
-        (release.created.page_count() as usize * PAGE_BYTES + versions.sum::<usize>()) as u64
+        (release.created.page_count() as usize * PAGE_BYTES + of_app.unwrap_or_default()) as u64
     }
 }
 
 pub struct Release {
-    /// It knows of no later version, nor of a later lock or retirement. Old versions are packed.
+    /// It knows of no later version, nor of a later lock or retirement.
     pub app: Option<App>,
     created: Delta,
     was_used: AtomicBool,
@@ -76,37 +74,67 @@ impl Release {
 
 impl Shared {
     pub fn release(&self, app: Option<AppId>, version: Version) -> Result<Arc<Release>> {
-        let release = self.apps.0.get_or_insert_with(&(app, version), || -> Result<_> {
-            let app = app.map(|app| self.fetch_app(app, version)).transpose()?;
-            let pages = &mut MemoryPages::default();
-            let created =
-                self.engine.create_to_fill(Context::new(pages, app.as_ref()), version)?.commit;
-            Ok(Arc::new(Release { app, created: created.delta, was_used: true.into() }))
+        self.cached_release((app, version, Reach::All))
+    }
+
+    /// Enough to read a database that is at this version, at a cost that doesn't grow with its number.
+    /// It must not be asked about versions that were retired by then.
+    pub fn live_release(&self, app: Option<AppId>, version: Version) -> Result<Arc<Release>> {
+        self.cached_release((app, version, Reach::Live))
+    }
+
+    fn cached_release(&self, key @ (app, version, reach): AppKey) -> Result<Arc<Release>> {
+        let release = self.apps.0.get_or_insert_with(&key, || match reach {
+            Reach::Live => self.fetch_live(app, version).map(Arc::new),
+            Reach::All => self.with_all_versions(self.live_release(app, version)?),
         })?;
         release.was_used.store(true, Relaxed);
         Ok(release)
     }
 
-    fn fetch_app(&self, app: AppId, newest: Version) -> Result<App> {
-        let fetch = || {
-            // Building on an earlier release shares its versions, and a later one saves fetching.
-            let (mut built, later) = self.apps.around(app, newest);
-            let first = built.newest().next();
-            let later = &later.unpacked_from(first);
-            let get = async |version| match later.version(version) {
-                Some(known) => Ok(known.clone()),
-                None => self.lake.version(app, version).await,
-            };
-            // Asking for the last first refuses an unpublished number, however large, in one step.
-            let missing = stream::iter((first.0..=newest.0).rev().map(Version)).map(get);
-            let missing = wait(missing.buffered(FETCHES_AT_ONCE).try_collect::<Vec<_>>())?;
-            missing.into_iter().rev().for_each(|version| built.keep(version));
-            Ok(built)
+    fn fetch_live(&self, app: Option<AppId>, version: Version) -> Result<Release> {
+        let app = app.map(|app| self.fetch_app(app, version)).transpose()?;
+        // Every row is replaced, so it doesn't matter which random numbers the image has.
+        let created = match app.as_ref().and_then(|app| app.image(version)) {
+            Some(image) => Delta(image.pages),
+            None => {
+                let pages = &mut MemoryPages::default();
+                self.engine.create_to_fill(Context::new(pages, app.as_ref()), version)?.commit.delta
+            }
         };
-        fetch().or_else(|_: tidewater_model::Error| {
+        Ok(Release { app, created, was_used: true.into() })
+    }
+
+    fn with_all_versions(&self, live: Arc<Release>) -> Result<Arc<Release>> {
+        let whole = |app: &App| match app.last().filter(|_| app.first() > Version(1)) {
+            Some(last) => self.fetch(last.app, Version(1), last.version),
+            None => Ok(app.clone()),
+        };
+        let (app, created) = (live.app.as_ref().map(whole).transpose()?, live.created.clone());
+        Ok(Arc::new(Release { app, created, was_used: true.into() }))
+    }
+
+    fn fetch_app(&self, id: AppId, newest: Version) -> Result<App> {
+        if newest == Version(0) {
+            return Ok(App::default());
+        }
+        let mut app = self.fetch(id, newest, newest).or_else(|_| {
             // One that was published a moment ago is in the lake once that is complete up to now.
             wait(self.lake.view(Some(Moment::Time(self.lake.now()))))?;
-            fetch()
-        })
+            self.fetch(id, newest, newest)
+        })?;
+        let needed = app.last().map_or(newest, |last| App::first_needed(last));
+        if needed < app.first() {
+            app = self.fetch(id, needed, newest)?;
+        }
+        // A dropped table may keep columns that only long retired versions knew.
+        if app.first() > Version(1) && as_last_named(Some(&app), newest).is_err() {
+            app = self.fetch(id, Version(1), newest)?;
+        }
+        Ok(app)
+    }
+
+    fn fetch(&self, app: AppId, first: Version, last: Version) -> Result<App> {
+        wait(self.lake.stored_versions(app, [first, last])).map(App::from_iter)
     }
 }

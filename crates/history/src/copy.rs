@@ -56,7 +56,7 @@ pub struct Migrated {
 impl Copy {
     /// With the schema, and no rows yet.
     pub fn new(shared: &Shared, database: Arc<Database>) -> Result<Self> {
-        let release = shared.release(database.app, database.version)?;
+        let release = shared.live_release(database.app, database.version)?;
         let store = release.new_database(shared)?;
         let stored = tables::stored(release.app.as_ref(), &database)?;
         let own = database.own_schema.as_deref().map(tables::definitions);
@@ -69,7 +69,7 @@ impl Copy {
             copy.edit(shared, |copy| run(copy).map_err(failed))?;
         }
         let mut doubtful = Vec::new();
-        if stored.iter().map(|it| &it.sql).chain(copy.indexes()).any(|sql| mentions(sql, "like")) {
+        if stored.iter().map(|it| &it.sql).chain(&copy.indexes()).any(|sql| mentions(sql, "like")) {
             copy.edit(shared, |copy| doubtful_tables(copy).map(|found| doubtful = found))?;
         }
         let all_roots =
@@ -91,10 +91,10 @@ impl Copy {
         copy.start(shared)
     }
 
-    fn indexes(&self) -> impl Iterator<Item = &String> {
-        let objects =
-            tables::schemas(self.release.app.as_ref(), &self.database).flat_map(|it| &it.objects);
-        objects.filter(|it| it.kind == ObjectKind::Index).map(|it| &it.sql)
+    fn indexes(&self) -> Vec<String> {
+        let schemas = tables::schemas(self.release.app.as_ref(), &self.database);
+        let objects = schemas.iter().flat_map(|it| &it.objects);
+        objects.filter(|it| it.kind == ObjectKind::Index).map(|it| it.sql.clone()).collect()
     }
 
     /// Reads the lake from now on at a moment that has the same state. The one that it was made for
@@ -166,7 +166,7 @@ impl Copy {
 
     fn layout(&mut self, shared: &Shared, table: &Table) -> Result<Option<Layout>> {
         let version = self.release.app.as_ref().and_then(|app| app.version(app.newest()));
-        let retyped = version.map(|version| retyped_columns(version, table)).transpose()?;
+        let retyped = version.map(|version| retyped_columns(&version, table)).transpose()?;
         let retyped: Vec<_> = retyped.into_iter().flatten().map(|(column, _)| column).collect();
         let mut layout = None;
         self.edit(shared, |copy| {
@@ -328,8 +328,8 @@ impl Copy {
 /// What the later migrations depend on, if they run on a copy of this state.
 pub fn upgrade_inputs(shared: &Shared, database: &Database, app: Option<&App>) -> Result<Inputs> {
     let (version, next) = (database.version, database.version.next());
-    let later = app.filter(|app| app.changes_data(version)).map(|it| it.unpacked_from(next));
-    let published_at = later.and_then(|app| Some(app.version(next)?.published_at));
+    let later = app.filter(|app| app.changes_data(version));
+    let published_at = later.and_then(|app| Some(app.stored(next)?.published_at));
     let mut inputs = Inputs { db: database.db.0, ..Inputs::default() };
     find_last_write(shared, database, published_at, &mut inputs.last_write).map(|()| inputs)
 }

@@ -22,7 +22,8 @@ pub fn between(
         let mut later = (from.0 + 1..=to.0).filter_map(|it| app.version(Version(it)));
         later.find(|it| !has(&it.schema)).map(|it| it.version)
     };
-    let tables = app.version(from).into_iter().flat_map(|it| &it.schema.tables);
+    let first = app.version(from);
+    let tables = first.iter().flat_map(|it| &it.schema.tables);
     for table in tables {
         // Of a virtual table's, only the one that lists its rows counts.
         let name = match table.name.rsplit_once('_').filter(|_| table.shadow) {

@@ -43,8 +43,9 @@ pub fn write(
     fill: Fill<'_>,
 ) -> Result<NamedTempFile> {
     let version = app.and_then(|app| app.version(database.version));
-    let retyped = version.map(|version| Retyped::of(version)).transpose()?.unwrap_or_default();
-    let schemas = tables::schemas(app, database).collect();
+    let retyped = version.map(|version| Retyped::of(&version)).transpose()?.unwrap_or_default();
+    let schemas = tables::schemas(app, database);
+    let schemas = schemas.iter().collect();
     let mut export =
         Export { shared, schemas, fill, all: retyped.clone(), retyped, typed: Vec::new() };
     loop {

@@ -134,11 +134,10 @@ impl Carried {
         if let Some(app) = shared.release(past.app, to)?.app.as_ref().filter(|_| to > version) {
             let copy = cached.change(|copy| copy.roll_forward(shared, &copy.database))?;
             let mut copy = copy.expect("a copy has its own schema");
-            let app = app.unpacked_from(version);
             let mut stops: BTreeSet<_> = app.changing_rows(version).chain([to]).collect();
             stops.extend(without);
             let later = (version.0 + 1..=to.0).map(Version);
-            let namesakes = later.map(|it| Ok((it, Namesake::all_in(&app, past.version, it)?)));
+            let namesakes = later.map(|it| Ok((it, Namesake::all_in(app, past.version, it)?)));
             let namesakes = namesakes.collect::<Result<HashMap<_, _>>>()?;
             let sources: BTreeSet<_> = namesakes.values().flatten().map(|it| it.last_in).collect();
             stops.extend(namesakes.iter().filter(|(_, all)| !all.is_empty()).map(|(it, _)| *it));
@@ -146,10 +145,10 @@ impl Carried {
             let file_then = file?;
             let made_again = Vec::from_iter(namesakes.values().flatten());
             let mut dropped =
-                dropped::between(&app, [version, to], &file_then.connection, &made_again)
+                dropped::between(app, [version, to], &file_then.connection, &made_again)
                     .map_err(failed)?;
             stops.extend(dropped.keys());
-            let moves = Move::all_between(&app, [version, to], &made_again)?;
+            let moves = Move::all_between(app, [version, to], &made_again)?;
             stops.extend(moves.iter().map(|it| it.dropped_in));
             let start = |it: &Move| *stops.range(..it.copied_in).last().unwrap_or(&version);
             let moves = Vec::from_iter(moves.into_iter().map(|it| (start(&it), it)));

@@ -1,8 +1,9 @@
 //! The tables that a database had at a moment, and the SQL that makes its own.
 
+use std::sync::Arc;
 use tidewater_engine::App;
 use tidewater_lake::Database;
-use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
+use tidewater_model::schema::{AppVersion, Column, ObjectKind, Schema, Table};
 use tidewater_model::{Code, Result, Version};
 use tidewater_schema::sql::Tokens;
 use tidewater_schema::{Captured, PutAside, sequence_table};
@@ -12,18 +13,24 @@ pub fn table_bytes(table: &Table) -> usize {
     size_of::<Table>() + 2 * table.sql.len() + size_of_val(&table.columns[..])
 }
 
-/// As a client of the database's version sees them, the app's first.
-pub fn schemas<'a>(
-    app: Option<&'a App>,
-    database: &'a Database,
-) -> impl Iterator<Item = &'a Schema> + Clone {
-    let of_app = app.and_then(|app| app.version(database.version)).map(|version| &version.schema);
-    of_app.into_iter().chain(database.own_schema.as_deref())
+/// As a client of the database's version sees them.
+pub struct Schemas(Option<Arc<AppVersion>>, Option<Arc<Schema>>);
+
+pub fn schemas(app: Option<&App>, database: &Database) -> Schemas {
+    Schemas(app.and_then(|app| app.version(database.version)), database.own_schema.clone())
+}
+
+impl Schemas {
+    /// The app's comes first.
+    pub fn iter(&self) -> impl Iterator<Item = &Schema> + Clone {
+        self.0.iter().map(|version| &version.schema).chain(self.1.as_deref())
+    }
 }
 
 /// The tables that users think of as theirs.
 pub fn visible(app: Option<&App>, database: &Database) -> Vec<Table> {
-    let tables = schemas(app, database).flat_map(|schema| &schema.tables);
+    let schemas = schemas(app, database);
+    let tables = schemas.iter().flat_map(|schema| &schema.tables);
     tables.filter(|table| is_visible(table)).cloned().collect()
 }
 
@@ -58,9 +65,7 @@ fn of_app(app: Option<&App>, version: Version, as_named: bool) -> Result<Vec<Tab
     if let Some(app) = app {
         for table in app.past_lens(version, version)?.tables() {
             let missing = || Code::Unavailable.error(format!("no version defines {}", table.name));
-            // A dropped table may keep columns that only long retired versions knew.
-            let from_all = || as_stored(&app.unpacked_from(Version(1)), table, as_named);
-            tables.push(as_stored(app, table, as_named).or_else(from_all).ok_or_else(missing)?);
+            tables.push(as_stored(app, table, as_named).ok_or_else(missing)?);
         }
         tables.sort_by_key(|table| table.id);
     }
@@ -69,16 +74,21 @@ fn of_app(app: Option<&App>, version: Version, as_named: bool) -> Result<Vec<Tab
 
 /// Takes each definition from the last version that knew it.
 fn as_stored(app: &App, stored: &Captured, as_named: bool) -> Option<Table> {
-    let known =
-        || app.versions().iter().rev().filter_map(|version| version.schema.table(stored.id));
+    let has = |known: &[Table], id| known.iter().flat_map(|it| &it.columns).any(|it| it.id == id);
+    let mut earlier = app.versions().rev().filter_map(|it| it.schema.table(stored.id).cloned());
+    let mut known = vec![earlier.next()?];
+    while !stored.columns.iter().all(|column| has(&known, column.id)) {
+        known.push(earlier.next()?);
+    }
     let columns = stored.columns.iter().map(|column| {
-        let last = known().flat_map(|table| &table.columns).find(|known| known.id == column.id)?;
+        let last =
+            known.iter().flat_map(|table| &table.columns).find(|known| known.id == column.id)?;
         let name = if as_named { &last.name } else { &column.name };
         Some(Column { name: name.clone(), generated: column.generated, ..last.clone() })
     });
     let columns: Vec<_> = columns.collect::<Option<_>>()?;
     let primary_key = stored.primary_key.iter().map(|&place| columns[place].id).collect();
-    let (last, without_rowid) = (known().next()?, stored.without_rowid);
+    let (last, without_rowid) = (&known[0], stored.without_rowid);
     let name = if as_named { &last.name } else { &stored.name }.clone();
     Some(Table { name, columns, primary_key, without_rowid, ..last.clone() })
 }

@@ -1,7 +1,7 @@
 //! Whether a copy of the bucket has, undamaged, every object that its `head` leads to.
 
 use crate::files::OpenFile;
-use crate::manifest::{File, Head, Kind, SHARDS_FOLDER, STAMPS_IN_PAGE, version_path};
+use crate::manifest::{File, Head, Kind, SHARDS_FOLDER, STAMPS_IN_PAGE};
 use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Objects, Outcome};
 use futures::{StreamExt, stream};
@@ -9,7 +9,7 @@ use object_store::{ObjectStore, path::Path};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 use tidewater_model::lineage::{ClusterId, Heard};
-use tidewater_model::{Code, Result, ShardId, SnapshotId, Version};
+use tidewater_model::{Code, Result, ShardId, SnapshotId};
 
 const CACHE_BYTES: u64 = 64 << 20;
 /// Fewer than the damaged objects that [`Objects`] keeps track of.
@@ -47,8 +47,7 @@ pub async fn check_copy(store: Arc<dyn ObjectStore>, depth: Depth) -> Result<Che
         }
     }
     if let Some(apps) = copy.note(objects, objects.apps(&head).await)? {
-        let of = |app| (1..=apps.newest(app).0).map(move |it| version_path(app, Version(it)));
-        others.extend(apps.0.keys().copied().flat_map(of));
+        others.extend(apps.0.iter().flat_map(|(app, index)| index.paths(*app)));
     }
     let read = async |path: Path| (objects.whole(&path).await.map(drop), path);
     copy.read_all(objects, others.into_iter().map(read)).await?;

@@ -16,8 +16,8 @@ use std::{ops::Range, sync::Arc};
 use tidewater_model::changes::Changes;
 use tidewater_model::lineage::{Heard, Sender};
 use tidewater_model::record::{Event, Record};
-use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::{GroupNews, Part, Shipment};
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Error, GroupId, Result, SnapshotId, Timestamp, Version};
 
 const STORED_CACHE_BYTES: u64 = 128 << 20;
@@ -225,7 +225,7 @@ impl Lake {
     }
 
     /// `versions` are in order.
-    pub async fn add_versions(&self, versions: &[Arc<AppVersion>]) -> Result<()> {
+    pub async fn add_versions(&self, versions: &[Arc<StoredVersion>]) -> Result<()> {
         let apps = self.objects.apps(&*self.head().await?).await?;
         let missing = versions.iter().filter(|it| it.version > apps.newest(it.app));
         let missing: Vec<_> = missing.map(|it| (it.clone(), it.published_at)).collect();

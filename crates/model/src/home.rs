@@ -5,8 +5,8 @@
 use crate::changes::Changes;
 use crate::lineage::{Heard, Link, Rift, Sender};
 use crate::mend::{Mend, Mended};
-use crate::schema::AppVersion;
 use crate::sql::{SqlReply, SqlRequest};
+use crate::versions::StoredVersion;
 use crate::{AppId, DbId, Epoch, Error, GroupId, Lsn, NodeId, Position, Term, Timestamp, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,7 @@ pub enum GroupCall {
         limit: u32,
     },
     /// Replies `Done`. Versions go in order, and those that the group has are skipped.
-    Publish(Vec<Arc<AppVersion>>),
+    Publish(Vec<Arc<StoredVersion>>),
     /// Replies `Moved`, once each database is served at the target or is known to stay. One
     /// that is here in a later epoch than the one given has moved since, and stays.
     Move {
@@ -70,7 +70,7 @@ pub enum GroupCall {
     Busiest(u32),
     /// Replies `Trials`, having tried unpublished versions on up to `sample` of their app's databases.
     Trial {
-        versions: Vec<Arc<AppVersion>>,
+        versions: Vec<Arc<StoredVersion>>,
         sample: u32,
     },
     /// Replies `Databases`: those that are sealed for one of these groups.

@@ -23,6 +23,7 @@ pub mod sql;
 pub mod time;
 pub mod typed_moment;
 pub mod value;
+pub mod versions;
 pub mod voters;
 
 pub use error::{Code, DAMAGED_OBJECT, Error, Result};

@@ -6,7 +6,8 @@ use crate::changes::Changes;
 use crate::home::{GroupRoute, NewDatabase};
 use crate::lineage::{Heard, Link};
 use crate::record::Record;
-use crate::schema::{AppVersion, Schema};
+use crate::schema::Schema;
+use crate::versions::StoredVersion;
 use crate::{AppId, DbId, Epoch, Lsn, Position, Timestamp, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -81,7 +82,7 @@ pub struct Mends {
 pub enum Mended {
     /// Each app's name and newest version.
     Apps(Vec<(AppId, String, Version)>),
-    Versions(Vec<Arc<AppVersion>>),
+    Versions(Vec<Arc<StoredVersion>>),
     Pages {
         position: Position,
         count: u32,

@@ -3,6 +3,7 @@
 use crate::{AppId, ColumnId, TableId, Timestamp, Value, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewater_formats::stored::PLAN;
 
 /// The schema of one app version, or a database's own additions to it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -110,4 +111,16 @@ pub struct AppVersion {
     /// version, since it gives them a value in a new column. Before 0.4.0 no version had any.
     #[serde(default)]
     pub restated: Vec<TableId>,
+}
+
+/// A plan starts with its magic, and then a byte for each of these.
+impl AppVersion {
+    pub fn plan_format(&self) -> u8 {
+        self.plan.get(PLAN.magic.len()).copied().unwrap_or_default()
+    }
+
+    /// Whether the migration changes rows.
+    pub fn changes_rows(&self) -> bool {
+        self.plan.get(PLAN.magic.len() + 1) != Some(&0)
+    }
 }

@@ -5,7 +5,7 @@
 
 use crate::lineage::{Heard, IncarnationId, Rift, Sender, Standing};
 use crate::record::{Event, PartKey, Record};
-use crate::schema::AppVersion;
+use crate::versions::StoredVersion;
 use crate::{AppId, DbId, GroupId, Lsn, NodeId, SnapshotId, Timestamp, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ pub struct Shipment {
     /// Committed records, in LSN order within each database.
     pub records: Vec<Record>,
     /// Versions that the lake isn't known to have, each with when a group logged it.
-    pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
+    pub versions: Vec<(Arc<StoredVersion>, Timestamp)>,
     pub groups: Vec<(GroupId, GroupNews)>,
     /// It travels alone.
     pub part: Option<Box<Part>>,

@@ -4,15 +4,15 @@ use crate::effects::Effects;
 use crate::flaws::Flaws;
 use crate::keys::ForeignKey;
 use crate::lens::Lens;
-use crate::pack::{PACKED_VERSIONS, VersionPack};
-use crate::plan::Plan;
+use crate::plan::{KEYED, Plan};
+use crate::series::Series;
 use crate::storage::Storage;
 use crate::upgrade::wording::may_fail;
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::versions::{Image, StoredVersion};
 use tidewater_model::{AppId, Code, Result, Version};
 
 /// Past this many, the lens on the oldest storage makes room.
@@ -26,150 +26,226 @@ type LastKeys = BTreeMap<Version, Arc<[ForeignKey]>>;
 #[derive(Clone, Debug, Default)]
 pub struct App(Arc<Versions>);
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default)]
 struct Versions {
-    /// The oldest, once [`App::keep`] has found them retired.
-    packs: Vec<VersionPack>,
-    whole: Vec<Arc<AppVersion>>,
+    series: Series,
+    /// Those that are taken to be other than they were published.
+    replaced: BTreeMap<Version, Arc<AppVersion>>,
     /// The newest version whose migration changes rows.
     last_change_of_data: Version,
-    #[serde(skip)]
     lenses: Mutex<Lenses>,
     /// The answers of [`App::reads_rows`].
-    #[serde(skip)]
     tested: Mutex<BTreeMap<Version, bool>>,
     /// No version that is published today adds to them.
-    #[serde(skip)]
     flaws: Arc<OnceLock<Flaws>>,
     /// The answers of [`App::effects`].
-    #[serde(skip)]
     effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
     /// The foreign keys that each version is the last to have.
-    #[serde(skip)]
     last_keys: Mutex<LastKeys>,
 }
 
-impl Versions {
-    fn copy(&self) -> Self {
-        let (packs, whole) = (self.packs.clone(), self.whole.clone());
-        let lenses = Mutex::new(self.lenses.lock().clone());
-        let (tested, flaws) = (Mutex::default(), self.flaws.clone());
-        let (last_change_of_data, effects) = (self.last_change_of_data, Mutex::default());
-        let last_keys = Mutex::default();
-        Self { packs, whole, last_change_of_data, lenses, tested, flaws, effects, last_keys }
-    }
-
-    fn packed(&self) -> usize {
-        self.packs.len() * PACKED_VERSIONS
-    }
-
-    fn add(&mut self, version: Arc<AppVersion>) {
-        let count = self.packed() + self.whole.len();
-        assert_eq!(version.version.0 as usize, count + 1, "versions come in order");
-        if Plan::has_stages(&version) {
-            self.last_change_of_data = version.version;
+/// A copy is made only to be changed, so it leaves out the answers that a change may outdate.
+impl Clone for Versions {
+    fn clone(&self) -> Self {
+        Self {
+            series: self.series.clone(),
+            replaced: self.replaced.clone(),
+            last_change_of_data: self.last_change_of_data,
+            lenses: Mutex::new(self.lenses.lock().clone()),
+            flaws: self.flaws.clone(),
+            last_keys: Mutex::new(self.last_keys.lock().clone()),
+            ..Self::default()
         }
-        if !Plan::is_current(&version) {
+    }
+}
+
+impl Versions {
+    fn is_followed_by(&self, next: &StoredVersion) -> bool {
+        let (newest, digest) = self.series.last().map(|last| (last.version, last.digest)).unzip();
+        next.version == newest.unwrap_or_default().next()
+            && next.base.is_none_or(|base| Some(base) == digest)
+    }
+
+    fn add(&mut self, next: Arc<StoredVersion>, decoded: Option<Arc<AppVersion>>) {
+        let is_first = self.series.last().is_none();
+        assert!(is_first || self.is_followed_by(&next), "versions come in order");
+        if next.changes_rows {
+            self.last_change_of_data = next.version;
+        }
+        if next.plan_format < KEYED {
             self.flaws = Arc::default();
         }
-        self.lenses.get_mut().retain(|(_, client), _| *client >= version.oldest_live);
-        self.whole.push(version);
-    }
-
-    /// An equal app that is in memory already, or else this one.
-    fn shared(self) -> App {
-        static KNOWN: Mutex<BTreeMap<(AppId, Version), Weak<Versions>>> =
-            Mutex::new(BTreeMap::new());
-        let Some(key) = self.whole.last().map(|last| (last.app, last.version)) else {
-            return App::default();
-        };
-        let is_equal = |known: &Arc<Self>| {
-            let mut pairs = known.whole.iter().zip(&self.whole);
-            known.packs == self.packs && pairs.all(|(a, b)| Arc::ptr_eq(a, b) || a == b)
-        };
-        let mut known = KNOWN.lock();
-        if let Some(found) = known.get(&key).and_then(Weak::upgrade).filter(is_equal) {
-            return App(found);
-        }
-        let app = App(Arc::new(self));
-        known.extract_if((key.0, Version(0))..key, |_, it| it.strong_count() == 0).for_each(drop);
-        known.insert(key, Arc::downgrade(&app.0));
-        app
+        self.lenses.get_mut().retain(|(_, client), _| *client >= next.oldest_live);
+        self.last_keys.get_mut().retain(|version, _| *version >= next.oldest_live);
+        self.series.add(next, decoded);
     }
 }
 
 impl FromIterator<Arc<AppVersion>> for App {
     fn from_iter<I: IntoIterator<Item = Arc<AppVersion>>>(all: I) -> Self {
+        let mut app = Self::default();
+        all.into_iter().for_each(|version| app.push(version));
+        app
+    }
+}
+
+/// They may start at any checkpoint that is no later than [`App::first_needed`]. Such an app serves
+/// its newest version, and must not be asked about those that it lacks.
+impl FromIterator<Arc<StoredVersion>> for App {
+    fn from_iter<I: IntoIterator<Item = Arc<StoredVersion>>>(all: I) -> Self {
         let mut versions = Versions::default();
-        all.into_iter().for_each(|version| versions.add(version));
+        all.into_iter().for_each(|version| versions.add(version, None));
         Self(Arc::new(versions))
-    }
-}
-
-impl Serialize for App {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0.serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for App {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Versions::deserialize(deserializer).map(Versions::shared)
     }
 }
 
 impl App {
+    /// The first version that it takes to make and to serve a database at this one.
+    pub fn first_needed(version: &StoredVersion) -> Version {
+        let stands_alone = version.has_image() && version.first_plan_format >= KEYED;
+        if stands_alone { version.oldest_live } else { Version(1) }
+    }
+
+    /// Whether this is the next version, and differs from the newest and not from a namesake of that.
+    pub fn is_followed_by(&self, next: &StoredVersion) -> bool {
+        self.0.is_followed_by(next)
+    }
+
+    /// How to store the next version, without an image.
+    pub fn to_stored(&self, next: &AppVersion) -> Arc<StoredVersion> {
+        Arc::new(self.0.series.next(next))
+    }
+
     /// Adds the next version.
-    pub fn push(&mut self, version: Arc<AppVersion>) {
-        let mut versions = self.0.copy();
-        versions.add(version);
+    pub fn add(&mut self, next: Arc<StoredVersion>) {
+        self.add_decoded(next, None);
+    }
+
+    /// As [`App::add`], for one that has yet to be stored.
+    pub fn push(&mut self, next: Arc<AppVersion>) {
+        self.add_decoded(self.to_stored(&next), Some(next));
+    }
+
+    fn add_decoded(&mut self, next: Arc<StoredVersion>, decoded: Option<Arc<AppVersion>>) {
+        let mut versions = Versions::clone(&self.0);
+        versions.add(next, decoded);
         self.0 = Arc::new(versions);
     }
 
-    /// As [`App::push`], for an app that stays in memory. It packs retired versions, and shares all
-    /// that it has, lenses included, with every equal app in the process.
-    pub fn keep(&mut self, version: Arc<AppVersion>) {
-        let (mut versions, oldest_live) = (self.0.copy(), version.oldest_live);
-        versions.add(version);
-        while versions.packed() + PACKED_VERSIONS < oldest_live.0 as usize {
-            let retired: Vec<_> = versions.whole.drain(..PACKED_VERSIONS).collect();
-            versions.packs.push(VersionPack::new(&retired));
+    /// Gives the newest version its image.
+    pub fn add_image(&mut self, image: &Image) {
+        Arc::make_mut(&mut self.0).series.add_image(image);
+    }
+
+    /// The app as it would be with these in the place of its own versions.
+    pub(crate) fn with_replaced(&self, replaced: BTreeMap<Version, Arc<AppVersion>>) -> Self {
+        let changes_rows = |it: &Version| {
+            replaced.get(it).map_or(self.changes_rows(*it), |other| other.changes_rows())
+        };
+        let mut numbers = (1..=self.0.last_change_of_data.0).map(Version);
+        let last_change_of_data = numbers.rfind(changes_rows).unwrap_or_default();
+        let series = self.0.series.clone();
+        Self(Arc::new(Versions { series, replaced, last_change_of_data, ..Versions::default() }))
+    }
+
+    /// Shares all that it has, lenses included, with every equal app in the process that does so.
+    pub fn share(&mut self) {
+        static KNOWN: Mutex<BTreeMap<(AppId, Version), Weak<Versions>>> =
+            Mutex::new(BTreeMap::new());
+        let Some(key) = self.last().map(|last| (last.app, last.version)) else { return };
+        let is_equal = |known: &Arc<Versions>| known.series.has_same_versions(&self.0.series);
+        let mut known = KNOWN.lock();
+        if let Some(found) = known.get(&key).and_then(Weak::upgrade).filter(is_equal) {
+            self.0 = found;
+            return;
         }
-        *self = versions.shared();
+        known.extract_if((key.0, Version(0))..key, |_, it| it.strong_count() == 0).for_each(drop);
+        known.insert(key, Arc::downgrade(&self.0));
     }
 
-    /// The same app, in which no version from `first` on is packed.
-    pub fn unpacked_from(&self, first: Version) -> Self {
-        let kept = first.0.saturating_sub(1) as usize / PACKED_VERSIONS;
-        if kept >= self.0.packs.len() {
-            return self.clone();
+    /// The newest version, as it is stored.
+    pub fn last(&self) -> Option<&Arc<StoredVersion>> {
+        self.0.series.last()
+    }
+
+    /// The first version that it has.
+    pub fn first(&self) -> Version {
+        self.0.series.first().map_or(Version(1), |first| first.version)
+    }
+
+    pub fn stored(&self, version: Version) -> Option<&Arc<StoredVersion>> {
+        assert!(version == Version(0) || version >= self.first(), "{version} was not fetched");
+        self.0.series.stored(version)
+    }
+
+    pub fn stored_from(
+        &self,
+        first: Version,
+    ) -> impl DoubleEndedIterator<Item = &Arc<StoredVersion>> + Clone {
+        (first.0..=self.newest().0).filter_map(|number| self.stored(Version(number)))
+    }
+
+    /// The lake may have the one before a converted version whole, so that must need no other.
+    pub fn for_lake(&self, version: Version) -> Option<Arc<StoredVersion>> {
+        match self.stored(version)? {
+            it if it.is_converted() => Some(StoredVersion::alone(&*self.version(version)?).into()),
+            it => Some(it.clone()),
         }
-        let mut versions = self.0.copy();
-        let opened = versions.packs.split_off(kept);
-        versions.whole.splice(0..0, opened.iter().flat_map(VersionPack::versions));
-        Self(Arc::new(versions))
     }
 
-    /// Those that aren't packed, which are all of them unless [`App::keep`] added them.
-    pub fn versions(&self) -> &[Arc<AppVersion>] {
-        &self.0.whole
+    /// One that is retired may have to be decoded, which takes a millisecond for a hundred tables.
+    pub fn version(&self, version: Version) -> Option<Arc<AppVersion>> {
+        self.stored(version)?;
+        self.0.replaced.get(&version).cloned().or_else(|| self.0.series.version(version))
     }
 
-    /// `None` for one that is packed, too.
-    pub fn version(&self, version: Version) -> Option<&Arc<AppVersion>> {
-        self.0.whole.get((version.0 as usize).checked_sub(self.0.packed() + 1)?)
+    /// Those from `first` to `last`, each decoded as it is reached.
+    pub fn between(
+        &self,
+        first: Version,
+        last: Version,
+    ) -> impl DoubleEndedIterator<Item = Arc<AppVersion>> + Clone {
+        (first.0..=last.0).filter_map(|number| self.version(Version(number)))
+    }
+
+    /// Each of those but the last, with the one after it.
+    pub fn steps(
+        &self,
+        first: Version,
+        last: Version,
+    ) -> impl Iterator<Item = [Arc<AppVersion>; 2]> {
+        (first.0..last.0)
+            .filter_map(|it| Some([self.version(Version(it))?, self.version(Version(it + 1))?]))
+    }
+
+    /// All that it has.
+    pub fn versions(&self) -> impl DoubleEndedIterator<Item = Arc<AppVersion>> + Clone {
+        self.between(self.first(), self.newest())
+    }
+
+    /// A new database at this version, if one was kept when that was published.
+    pub fn image(&self, version: Version) -> Option<Image> {
+        self.0.series.image(version).filter(|_| self.0.replaced.is_empty())
     }
 
     pub fn newest(&self) -> Version {
-        Version((self.0.packed() + self.0.whole.len()) as u32)
+        self.last().map_or(Version(0), |newest| newest.version)
     }
 
     pub fn oldest_live(&self) -> Version {
-        self.0.whole.last().map_or(Version(0), |newest| newest.oldest_live)
+        self.last().map_or(Version(0), |newest| newest.oldest_live)
     }
 
     pub fn locked(&self) -> bool {
-        self.0.whole.last().is_some_and(|newest| newest.locked)
+        self.last().is_some_and(|newest| newest.locked)
+    }
+
+    /// Whether this version's migration changes rows.
+    pub fn changes_rows(&self, version: Version) -> bool {
+        match self.0.replaced.get(&version) {
+            Some(replaced) => replaced.changes_rows(),
+            None => self.stored(version).is_some_and(|it| it.changes_rows),
+        }
     }
 
     /// Whether upgrading from `from` changes rows, so that even an idle database should.
@@ -185,12 +261,11 @@ impl App {
             return from < self.newest();
         }
         *self.0.tested.lock().entry(from).or_insert_with(|| {
-            let app = self.unpacked_from(from);
-            if app.versions().iter().any(|it| it.version > from && !it.restated.is_empty()) {
+            if self.stored_from(from.next()).any(|it| !it.restated.is_empty()) {
                 return true;
             }
-            let storage = |version| Some(Plan::of(app.version(version)?).ok()?.storage);
-            storage(from).zip(storage(app.newest())).is_some_and(|(old, new)| may_fail(&old, &new))
+            let storage = |version| Plan::storage_of(&*self.version(version)?).ok();
+            storage(from).zip(storage(self.newest())).is_some_and(|(old, new)| may_fail(&old, &new))
         })
     }
 
@@ -225,21 +300,24 @@ impl App {
 
     /// The versions up to `last` that use rows, and that were published with no trial under a home's limits.
     pub fn untried(&self, last: Version) -> Vec<Version> {
-        let app = self.unpacked_from(Version(1));
-        let all = app.versions().iter().take(last.0 as usize);
-        all.filter(|it| !Plan::is_current(it) && Plan::has_stages(it))
-            .map(|it| it.version)
-            .collect()
+        self.flawed().take_while(|it| *it <= last).filter(|it| self.changes_rows(*it)).collect()
+    }
+
+    /// The versions that 0.3.0 or earlier published.
+    pub(crate) fn flawed(&self) -> impl Iterator<Item = Version> {
+        let any = self.last().filter(|last| last.first_plan_format < KEYED);
+        let all = any.into_iter().flat_map(|_| self.stored_from(Version(1)));
+        all.filter(|it| it.plan_format < KEYED).map(|it| it.version)
     }
 
     /// Whether a replay of this version draws the random numbers that a home does.
     pub fn draws_alike(&self, version: Version) -> bool {
-        self.version(version).is_some_and(|version| Plan::is_current(version))
+        self.stored(version).is_some_and(|version| version.plan_format >= KEYED)
     }
 
     /// Refuses a version that is retired or not published.
     pub fn admit(&self, version: Version) -> Result<()> {
-        let name = self.0.whole.first().map_or("the app", |first| &first.app_name);
+        let name = self.last().map_or("the app", |last| &last.app_name);
         let (oldest, newest) = (self.oldest_live(), self.newest());
         if version == Version(0) || version > newest {
             return Err(Code::NotFound
@@ -266,7 +344,7 @@ impl App {
         if let Some(lens) = self.0.lenses.lock().get(&(stored, client)) {
             return Ok(lens.clone());
         }
-        let lens = Arc::new(self.unpacked_from(client.min(stored)).build_lens(stored, client)?);
+        let lens = Arc::new(self.build_lens(stored, client)?);
         crate::sql::effort::end_if_stopped();
         let mut lenses = self.0.lenses.lock();
         if lenses.len() >= CACHED_LENSES {
@@ -276,13 +354,14 @@ impl App {
     }
 
     fn build_lens(&self, stored: Version, client: Version) -> Result<Lens> {
-        let (Some(newest), Some(spoken)) = (self.version(stored), self.version(client)) else {
+        let is_published = (Version(1)..=self.newest()).contains(&client);
+        let (Some(newest), true) = (self.version(stored), is_published) else {
             if stored == Version(0) && client == stored {
                 return Ok(Lens::new(&Storage::default(), &Schema::default(), client));
             }
             return Err(Code::NotFound.error(format!(
                 "there is no schema version {}: the newest is {}",
-                if self.version(client).is_none() { client } else { stored },
+                if is_published { stored } else { client },
                 self.newest()
             )));
         };
@@ -299,12 +378,13 @@ impl App {
                 newest.oldest_live
             )));
         }
-        let mut lens = Lens::of_client(self, &Plan::of(newest)?.storage, [newest, spoken])?;
-        let app = self.unpacked_from(newest.oldest_live);
-        for live in (newest.oldest_live.0..=stored.0).filter_map(|n| app.version(Version(n))) {
-            lens.claim_names(&live.schema);
-        }
-        lens.identify(newest, spoken);
+        let spoken = match client == stored {
+            true => newest.clone(),
+            false => self.version(client).expect("it is published"),
+        };
+        let mut lens = Lens::of_client(self, &Plan::storage_of(&newest)?, [&newest, &spoken])?;
+        self.between(newest.oldest_live, stored).for_each(|live| lens.claim_names(&live.schema));
+        lens.identify(&newest, &spoken);
         Ok(lens)
     }
 }

@@ -88,7 +88,7 @@ fn retypes_up_to(app: &App, last: Version, storage: &Storage) -> Vec<Retype> {
     if retyped.is_empty() {
         return found;
     }
-    for pair in app.unpacked_from(Version(1)).versions()[..last.0 as usize].windows(2) {
+    for pair in app.steps(Version(1), last) {
         for &(table, column) in &retyped {
             let affinity = |version: &AppVersion| {
                 let (stored, known) = (storage.table(table)?, version.schema.table(table)?);

@@ -3,7 +3,7 @@
 use crate::App;
 use crate::describe::implied_value;
 use crate::plan::Plan;
-use crate::publish::{adopting, made_again};
+use crate::publish::made_again;
 use crate::sql::Tokens;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::TableDefinition;
@@ -35,17 +35,14 @@ impl MissedDefault {
 
 impl Flaws {
     pub fn of(app: &App) -> Self {
-        let (app, mut flaws) = (app.unpacked_from(Version(1)), Self::default());
-        for (at, version) in app.versions().iter().enumerate().skip(1) {
-            if Plan::is_current(version) {
+        let mut flaws = Self::default();
+        for [previous, version] in app.flawed().flat_map(|it| app.steps(Version(it.0 - 1), it)) {
+            if Plan::is_current(&version) {
                 continue;
             }
-            let (earlier, previous) = (&app.versions()[..at], &app.versions()[at - 1]);
-            flaws.note_missed_defaults(previous, version);
-            if adopting(&previous.schema, &version.schema).next().is_some() {
-                let made = made_again(earlier, &version.schema);
-                flaws.heirs.extend(made.map(|(parent, ..)| (version.version, parent.id)));
-            }
+            flaws.note_missed_defaults(&previous, &version);
+            let made = made_again(app, previous.version, &version.schema).into_iter();
+            flaws.heirs.extend(made.map(|(parent, ..)| (version.version, parent.id)));
         }
         flaws
     }

@@ -6,6 +6,7 @@
 use crate::describe::Ids;
 use crate::earlier;
 use crate::effects::Effects;
+use crate::plan_sharing::Shared;
 use crate::retypes::Retypes;
 use crate::storage::Storage;
 use bytes::Bytes;
@@ -15,8 +16,10 @@ use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Code, ColumnId, Result, TableId};
 
 const MAGIC: &[u8] = PLAN.magic;
+/// The first format that is not compressed, so that it differs little from the version before.
+const PLAIN: u8 = 5;
 /// The first format that only 0.3.1 and later have run. It has a secret.
-const KEYED: u8 = 4;
+pub const KEYED: u8 = 4;
 /// The first format whose stages are as today's. The keys of format 1 have no stamps, so they are
 /// ordered by values as written.
 const STAGED: u8 = 3;
@@ -32,6 +35,9 @@ pub struct Plan {
     /// `None` if 0.3.1 or earlier published it.
     #[serde(default)]
     pub effects: Option<Effects>,
+    /// While it is stored, what has been left out of each stage.
+    #[serde(default)]
+    pub shared: Vec<Shared>,
 }
 
 /// A point in a migration at which a database stops, and the schema at that point.
@@ -119,21 +125,38 @@ pub struct Pairing {
 }
 
 impl Plan {
-    pub fn encode(&self) -> Bytes {
-        let body = codec::encode(self);
-        let head = [PLAN.version, u8::from(!self.stages.is_empty())];
-        [MAGIC, &head, &lz4_flex::compress_prepend_size(&body)].concat().into()
+    /// `schema` is its version's.
+    pub fn encode(mut self, schema: &Schema) -> Bytes {
+        let share = |stage| Shared::leave_out(stage, schema, &self.storage);
+        self.shared = self.stages.iter_mut().map(share).collect();
+        let mut bytes = [MAGIC, &[PLAN.version, u8::from(!self.stages.is_empty())]].concat();
+        codec::append(&mut bytes, &self);
+        bytes.into()
     }
 
     pub fn of(version: &AppVersion) -> Result<Self> {
+        let mut plan = Self::as_stored(version)?;
+        for (shared, stage) in plan.shared.drain(..).zip(&mut plan.stages) {
+            shared.put_back(stage, &version.schema, &plan.storage);
+        }
+        Ok(plan)
+    }
+
+    /// Costs less than all of the plan.
+    pub fn storage_of(version: &AppVersion) -> Result<Storage> {
+        Self::as_stored(version).map(|plan| plan.storage)
+    }
+
+    fn as_stored(version: &AppVersion) -> Result<Self> {
         let decode = || {
             let [format, _, body @ ..] = version.plan.strip_prefix(MAGIC)? else {
                 return None;
             };
-            let body = lz4_flex::decompress_size_prepended(body).ok()?;
+            let plain = || lz4_flex::decompress_size_prepended(body).ok();
             match *format {
-                STAGED.. => PLAN.decode_body(*format, &body).ok(),
-                _ => earlier::decode(*format, &body, &version.sql),
+                PLAIN.. => PLAN.decode_body(*format, body).ok(),
+                STAGED.. => PLAN.decode_body(*format, &plain()?).ok(),
+                _ => earlier::decode(*format, &plain()?, &version.sql),
             }
         };
         decode().ok_or_else(|| {
@@ -147,17 +170,12 @@ impl Plan {
 
     /// Whether it is of format 1 or 2.
     pub fn is_earlier(version: &AppVersion) -> bool {
-        version.plan.get(MAGIC.len()) < Some(&STAGED)
+        version.plan_format() < STAGED
     }
 
     /// Whether it is of format 4 or later, so that neither 0.3.0 nor anything earlier has run it.
     pub fn is_current(version: &AppVersion) -> bool {
-        version.plan.get(MAGIC.len()) >= Some(&KEYED)
-    }
-
-    /// Whether the migration changes rows, read without decoding the plan.
-    pub fn has_stages(version: &AppVersion) -> bool {
-        version.plan.get(MAGIC.len() + 1) != Some(&0)
+        version.plan_format() >= KEYED
     }
 }
 

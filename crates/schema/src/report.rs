@@ -1,5 +1,6 @@
 //! What each live version would see, and what could go wrong for it, once migrations are published.
 
+use crate::App;
 use crate::names::Names;
 use crate::plan::Plan;
 use crate::retyping;
@@ -24,19 +25,19 @@ pub struct Outlook {
     pub risks: Vec<String>,
 }
 
-/// One outlook for each of `versions` from `oldest` on, given that the last is the newest.
-pub fn outlooks(versions: &[Arc<AppVersion>], oldest: Version) -> Result<Vec<Outlook>> {
-    let Some(newest) = versions.last() else { return Ok(Vec::new()) };
-    let storage = Plan::of(newest)?.storage;
-    let outlook = |live: &Arc<AppVersion>| {
+/// One outlook for each of the app's versions from `oldest` on.
+pub fn outlooks(app: &App, oldest: Version) -> Result<Vec<Outlook>> {
+    let Some(newest) = &app.version(app.newest()) else { return Ok(Vec::new()) };
+    let storage = Plan::storage_of(newest)?;
+    let outlook = |live: Arc<AppVersion>| {
         let mut outlook = Outlook { version: live.version, ..Outlook::default() };
         outlook.retired = live.version < newest.oldest_live;
         if !outlook.retired {
-            outlook.compare(live, &Plan::of(live)?.storage, newest, &storage);
+            outlook.compare(&live, &Plan::storage_of(&live)?, newest, &storage);
         }
         Ok(outlook)
     };
-    versions.iter().filter(|live| live.version >= oldest).map(outlook).collect()
+    app.between(oldest, app.newest()).map(outlook).collect()
 }
 
 impl Outlook {

@@ -4,22 +4,22 @@ use crate::App;
 use crate::plan::{Action, Plan, PlanStep, Stage};
 use crate::sql::{Tokens, mentions};
 use crate::storage::TreeKey;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, ObjectKind, Schema, Table};
 use tidewater_model::{Result, TableId, Version};
 
 impl App {
-    /// The versions after this one whose migrations may change rows. None of them may be packed.
+    /// The versions after this one whose migrations may change rows.
     pub fn changing_rows(&self, after: Version) -> impl Iterator<Item = Version> {
-        let later = self.versions().iter().filter(move |version| version.version > after);
-        later.filter(|version| Plan::has_stages(version)).map(|version| version.version)
+        (after.0 + 1..=self.newest().0).map(Version).filter(|it| self.changes_rows(*it))
     }
 
     /// The tables whose rows a version after this one numbers anew, with that version.
     pub fn renumbering(&self, after: Version) -> Result<Vec<(Version, TableId)>> {
-        let (app, mut found) = (self.unpacked_from(after), Vec::new());
-        for version in app.changing_rows(after) {
-            for stage in Plan::of(app.version(version).expect("it was listed"))?.stages {
+        let mut found = Vec::new();
+        for version in self.changing_rows(after) {
+            for stage in Plan::of(&self.version(version).expect("it was listed"))?.stages {
                 let rebuilt = stage.merge.and_then(|merge| stage.storage.table(merge.table));
                 found.extend(
                     rebuilt.filter(|it| it.key == TreeKey::Rowid).map(|it| (version, it.id)),
@@ -34,18 +34,15 @@ impl App {
         if left_out.is_empty() {
             return Ok(self.clone());
         }
-        let all = self.unpacked_from(Version(1));
-        let kept = |version: &Arc<AppVersion>| {
-            if !left_out.contains(&version.version) {
-                return Ok(version.clone());
-            }
-            let mut plan = Plan::of(version)?;
-            plan.stages =
-                for_virtual_tables(&mut plan, version, all.version(Version(version.version.0 - 1)));
-            let plan = plan.encode();
-            Ok(Arc::new(AppVersion { plan, ..AppVersion::clone(version) }))
-        };
-        all.versions().iter().map(kept).collect()
+        let mut replaced = BTreeMap::new();
+        for version in left_out.iter().filter_map(|it| self.version(*it)) {
+            let (mut plan, before) = (Plan::of(&version)?, Version(version.version.0 - 1));
+            plan.stages = for_virtual_tables(&mut plan, &version, self.version(before).as_ref());
+            let plan = plan.encode(&version.schema);
+            let other = AppVersion { plan, ..AppVersion::clone(&version) };
+            replaced.insert(version.version, Arc::new(other));
+        }
+        Ok(self.with_replaced(replaced))
     }
 }
 

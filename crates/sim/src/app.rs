@@ -5,10 +5,11 @@
 
 use rand::Rng;
 use std::sync::{Arc, LazyLock};
-use tidewater_model::schema::AppVersion;
+use tidewater_engine::{App, Engine};
 use tidewater_model::sql::Statement;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Value, Version};
-use tidewater_schema::{Migration, publish};
+use tidewater_schema::Migration;
 
 pub const APP: AppId = AppId(1);
 pub const TABLE: &str = "CREATE TABLE IF NOT EXISTS items \
@@ -22,7 +23,7 @@ pub const BACKFILLED_IN: Version = Version(4);
 pub const ALWAYS_REACHED: Version = Version(4);
 const KEYS: i64 = 6;
 
-pub static VERSIONS: LazyLock<Vec<Arc<AppVersion>>> = LazyLock::new(|| {
+pub static VERSIONS: LazyLock<Vec<Arc<StoredVersion>>> = LazyLock::new(|| {
     let migrations = [
         format!("{TABLE}; CREATE INDEX by_token ON items (token)"),
         "ALTER TABLE items RENAME COLUMN body TO data".into(),
@@ -32,7 +33,7 @@ pub static VERSIONS: LazyLock<Vec<Arc<AppVersion>>> = LazyLock::new(|| {
             .into(),
         "CREATE UNIQUE INDEX by_size ON items (length(data)) WHERE length(data) > 1000".into(),
     ];
-    let mut versions = Vec::new();
+    let mut app = App::default();
     for (sql, version) in migrations.into_iter().zip((1..).map(Version)) {
         let migration = Migration {
             app: APP,
@@ -43,9 +44,9 @@ pub static VERSIONS: LazyLock<Vec<Arc<AppVersion>>> = LazyLock::new(|| {
             published_at: crate::world::START,
             ..Migration::default()
         };
-        versions.push(Arc::new(publish(&versions, &migration).expect("the migrations are sound")));
+        app = Engine::new().publish(&app, &migration).expect("the migrations are sound");
     }
-    versions
+    app.stored_from(Version(1)).cloned().collect()
 });
 
 /// The id, token, amount and body.

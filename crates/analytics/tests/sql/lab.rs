@@ -16,6 +16,7 @@ use tidewater_model::home::NodeStatus;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::*;
 use tidewater_net::loopback::{self, Ports};
 use tidewater_net::{Net, Service};
@@ -156,13 +157,16 @@ impl Lab {
             published_at: Timestamp::now(),
             ..Migration::default()
         };
-        self.add_version(tidewater_schema::publish(&self.versions, &migration).unwrap());
+        self.add_version(
+            tidewater_schema::publish(&self.versions.iter().cloned().collect(), &migration)
+                .unwrap(),
+        );
     }
 
     fn add_version(&mut self, version: AppVersion) {
         let version = Arc::new(version);
         self.versions.push(version.clone());
-        self.unsent.versions.push((version, Timestamp::now()));
+        self.unsent.versions.push((StoredVersion::alone(&version).into(), Timestamp::now()));
     }
 
     fn version(&self) -> Version {

@@ -4,7 +4,7 @@
 //! Eight clients each have a database, and send one operation at a time to any of the three edges.
 //! A wrong answer or a failure ends the run.
 
-mod figures;
+pub mod figures;
 mod firsts;
 mod sessions;
 mod work;

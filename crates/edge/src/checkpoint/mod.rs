@@ -94,6 +94,9 @@ impl Checkpoint {
     ) -> Result<(Replica, Base), Unreadable> {
         let (mut state, term_ends) = codec::decode(&self.state)?;
         let (packs, buffer) = (complete(&mut state)?, Buffer::new(self.queues));
+        if let Some(converted) = std::mem::take(&mut state.whole_versions).convert() {
+            state.versions = converted;
+        }
         let mut replica =
             Replica::new(group, self.generation, self.base.id.index, state, buffer, packs);
         (replica.term_ends, replica.incarnation) = (term_ends, self.base.id.incarnation);

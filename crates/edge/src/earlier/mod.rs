@@ -9,6 +9,7 @@
 pub mod loose;
 #[cfg(test)]
 mod tests;
+pub mod versions;
 
 use crate::Config;
 use crate::checkpoint::{self, Checkpoint};

@@ -6,15 +6,14 @@
 use super::{Home, Waiter};
 use crate::entry::{Effect, Item};
 use crate::leader::{self, Call, Ticket, Want};
-use crate::pages::checksum;
 use crate::state::{Hidden, Identity};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tidewater_engine::{Context, MemoryPages};
+use tidewater_engine::{Commit, Context, MemoryPages};
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal, TokenTerms, Turn};
 use tidewater_model::limits::CLOCK_SKEW;
-use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Timestamp};
 use tidewater_replication::Disk;
 
@@ -112,7 +111,7 @@ impl Home<'_> {
 
     /// A group that has logged nothing for the lake since the node started would be whole in newer
     /// folders too. A release must not end that while those may have to be put back.
-    fn holds_back(&self, versions: &[Arc<AppVersion>]) -> bool {
+    fn holds_back(&self, versions: &[Arc<StoredVersion>]) -> bool {
         let mark = self.replica.state.lineage.last_mark();
         self.env.may_be_on_old_folder
             && self.is_trusted()
@@ -175,15 +174,17 @@ impl Home<'_> {
                 None => engine.create_home(context)?,
             };
             let commit = created.commit;
-            pages.apply(&commit.delta);
-            let checks =
-                commit.delta.patches().map(|patch| checksum(&pages.0[patch.number as usize]));
-            let checks: Vec<u8> = checks.flat_map(u32::to_le_bytes).collect();
             let mut databases = Vec::from_iter(databases.into_values());
             let each = super::commit::weight(&commit);
             databases.truncate(if created.is_unique { 1 } else { (room / each).max(1) as usize });
             let weight = each * databases.len() as u64;
             let cost = leader::cost(&commit.changes, each) * databases.len() as u64;
+            let version = commit.version;
+            let is_image = versions.is_some_and(|app| Commit::of_image(&app, version).is_some());
+            if is_image && reserved_at.is_none() {
+                return Ok((Item::CreateFromImage { databases, version }.to_vec(), weight, cost));
+            }
+            let checks = crate::creation::checks(&commit);
             let effect = Effect::new(&commit, &checks);
             let item = match reserved_at {
                 Some(_) => Item::Reserve { database: databases.remove(0), effect }.to_vec(),

@@ -16,10 +16,9 @@ use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::lineage::{Link, Rift};
 use tidewater_model::mend::{Buffered, Mend, Mended, PAGES_AT_ONCE, Piece};
 use tidewater_model::record::{Event, PartKey, Record};
+use tidewater_model::versions::first_page;
 use tidewater_model::{AppId, Code, DbId, Position, Timestamp, Version};
 use tidewater_replication::Disk;
-
-const VERSIONS_AT_ONCE: usize = 16;
 
 impl Home<'_> {
     pub(super) fn mend(&mut self, call: Call, what: Mend) {
@@ -34,7 +33,7 @@ impl Home<'_> {
                 self.report_mended(&call, Mended::Deleted(databases));
             }
             Mend::Apps => {
-                let newest = self.leader.apps.all().filter_map(|app| app.version(app.newest()));
+                let newest = self.leader.apps.all().filter_map(|app| app.last());
                 let apps = newest.map(|it| (it.app, it.app_name.clone(), it.version)).collect();
                 self.report_mended(&call, Mended::Apps(apps));
             }
@@ -95,9 +94,8 @@ impl Home<'_> {
     }
 
     fn report_versions(&mut self, call: &Call, app: AppId, first: Version) {
-        let app = self.leader.apps.get(app).map(|app| app.unpacked_from(first)).unwrap_or_default();
-        let wanted = app.versions().iter().filter(|it| it.version >= first).take(VERSIONS_AT_ONCE);
-        self.report_mended(call, Mended::Versions(wanted.cloned().collect()));
+        let wanted = self.leader.apps.get(app).map(|app| first_page(app.stored_from(first)));
+        self.report_mended(call, Mended::Versions(wanted.unwrap_or_default()));
     }
 
     fn hand_out_pages(&mut self, call: Call, db: DbId, first: u32) {

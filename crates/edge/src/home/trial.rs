@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewater_engine::{Allowance, App, Context, Engine, Upgraded};
 use tidewater_model::changes::Changes;
 use tidewater_model::home::{GroupCall, GroupReply, Trial, Untried};
-use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId};
 use tidewater_replication::Disk;
 
@@ -71,11 +71,11 @@ impl Home<'_> {
     }
 
     /// The app as it would be, if the versions follow on from those that the group has.
-    fn with_proposed(&self, versions: &[Arc<AppVersion>]) -> Option<(AppId, App)> {
+    fn with_proposed(&self, versions: &[Arc<StoredVersion>]) -> Option<(AppId, App)> {
         let id = versions.first()?.app;
         let mut app = self.leader.apps.get(id)?.clone();
         for version in versions {
-            (version.version == app.newest().next()).then(|| app.push(version.clone()))?;
+            app.is_followed_by(version).then(|| app.add(version.clone()))?;
         }
         Some((id, app))
     }

@@ -16,8 +16,8 @@ use crate::pages::{Fault, View};
 use crate::upgrade_memory::Share;
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, Budget, Commit, PutOff, Upgraded, Writes};
-use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::SqlRequest;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
 use tidewater_replication::Disk;
 
@@ -54,7 +54,7 @@ struct Verdict {
 
 impl Home<'_> {
     /// Logs the versions that the group lacks.
-    pub fn publish(&mut self, versions: &[Arc<AppVersion>]) -> Result<()> {
+    pub fn publish(&mut self, versions: &[Arc<StoredVersion>]) -> Result<()> {
         for version in versions {
             if self.leader.apps.publish(self.env, &mut self.leader.log, version)? {
                 self.leader.sweep.restart();

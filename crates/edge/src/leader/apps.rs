@@ -8,7 +8,7 @@ use crate::versions::{Apps, add_version, newest_version};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_engine::App;
-use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, GroupId, Result, Timestamp, Version};
 
 pub struct ProposedApps {
@@ -46,24 +46,24 @@ impl ProposedApps {
         &mut self,
         env: &mut Env,
         log: &mut Log,
-        version: &Arc<AppVersion>,
+        version: &Arc<StoredVersion>,
     ) -> Result<bool> {
         let (group, name, newest) = (self.group, &version.app_name, self.newest(version.app));
         if add_version(&mut self.apps, version) {
-            self.changed_by = log.add(env, &Item::Publish(version.clone()));
+            self.changed_by = log.add(env, &Item::AddVersion(version.clone()));
             return Ok(true);
         }
-        if version.version > newest {
+        if version.version > newest.next() {
             return Err(Code::Conflict.error(format!(
                 "group {group} has {name} only up to version {newest}: publish the versions in order"
             )));
         }
-        let known = self.get(version.app).and_then(|app| app.version(version.version));
-        if known.is_some_and(|it| it.published_at != version.published_at) {
+        let known = self.get(version.app).and_then(|app| app.stored(version.version));
+        if known.is_none_or(|it| it.published_at != version.published_at) {
             return Err(Code::Unavailable.error(format!(
                 "group {group} has another version {} of {name}, which the catalog has lost by \
                  being put back: run `tidewater lake reseed`",
-                version.version
+                version.version.min(newest)
             )));
         }
         Ok(false)

@@ -3,13 +3,14 @@
 //! Each checkpoint appends what has changed, and names how long the ledger then is. Once most of it
 //! is superseded, or any of it is damaged, the next checkpoint starts a new one that restates all.
 
+use crate::earlier::versions::WholeVersions;
 use crate::files::Failure;
 use crate::packs::{Head, Index, Writer};
 use crate::pages::FileId;
 use crate::sealed::Unreadable;
 use crate::state::State;
 use crate::tracked::Rows;
-use crate::versions::Logged;
+use crate::versions::{Logged, Timed};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::io;
@@ -37,15 +38,18 @@ pub struct Ledger {
 enum Frame {
     Databases(ByteBuf),
     Gone(ByteBuf),
-    Versions(Logged),
+    /// Up to 0.3.1, all of them.
+    Versions(WholeVersions),
     Heads(Vec<(FileId, u32, Head)>),
+    /// Those from this place on, in the order in which the group logged them.
+    MoreVersions(usize, Timed),
 }
 
 /// What has changed in a state since its ledger was last written.
 pub struct News {
     databases: Rows,
     gone: Rows,
-    versions: Option<Logged>,
+    versions: Option<(usize, Timed)>,
 }
 
 impl State {
@@ -60,7 +64,7 @@ impl State {
     }
 
     pub fn take_news(&mut self, ledger: &Ledger) -> News {
-        let versions = (self.versions.count() != ledger.versions).then(|| self.versions.clone());
+        let versions = self.versions.take_news(ledger.versions);
         News { databases: self.databases.take_changes(), gone: self.gone.take_changes(), versions }
     }
 
@@ -70,6 +74,7 @@ impl State {
             databases: Default::default(),
             gone: Default::default(),
             versions: Default::default(),
+            whole_versions: Default::default(),
             region: self.region.clone(),
             arriving: self.arriving.clone(),
             routes: self.routes.clone(),
@@ -151,11 +156,12 @@ impl Ledger {
         let file = disk.create(&self.path(folder))?;
         let (mut out, is_new) =
             (Appending { file, end: self.bytes, synced: self.bytes }, self.bytes == 0);
-        let versions = news.versions.as_ref().map_or(self.versions, Logged::count);
+        let versions =
+            news.versions.as_ref().map_or(self.versions, |(first, new)| first + new.len());
         let lots = |rows: &Rows| rows.compacted().lots.into_iter().map(ByteBuf::from);
         (lots(&news.databases).map(Frame::Databases))
             .chain(lots(&news.gone).map(Frame::Gone))
-            .chain(news.versions.map(Frame::Versions))
+            .chain(news.versions.map(|(first, new)| Frame::MoreVersions(first, new)))
             .try_for_each(|frame| out.add(&frame))?;
         let mut heads = Vec::new();
         packs.take_heads(is_new, |head| {
@@ -208,13 +214,19 @@ impl Ledger {
         state: &mut State,
     ) -> Result<Index, Unreadable> {
         let (mut databases, mut gone, mut index) = <(Rows, Rows, Index)>::default();
+        let mut versions = Vec::new();
         self.read_frames(disk, folder, |frame| match frame {
             Frame::Databases(lot) => databases.lots.push(lot.into_vec()),
             Frame::Gone(lot) => gone.lots.push(lot.into_vec()),
-            Frame::Versions(versions) => state.versions = versions,
+            Frame::Versions(whole) => state.whole_versions = whole,
+            Frame::MoreVersions(first, more) => {
+                state.whole_versions = WholeVersions::default();
+                versions.splice(first.., more);
+            }
             Frame::Heads(heads) => heads.into_iter().for_each(|(f, b, it)| _ = index.set(f, b, it)),
         })?;
         (state.databases, state.gone) = (databases.decode()?, gone.decode()?);
+        state.versions = Logged::new(versions);
         Ok(index)
     }
 

@@ -174,9 +174,10 @@ impl Home<'_> {
     }
 
     fn add_versions(&mut self, target: GroupId, number: u64, have: &[(AppId, Version)]) {
-        let lacks = |_, app, version| have.iter().any(|it| it.0 == app && it.1 < version);
-        let lacking = self.replica.state.versions.select(0, lacks);
-        let lacking = lacking.into_iter().map(|(version, _)| version).collect();
+        let apps = &self.replica.state.versions.apps;
+        let lacking =
+            have.iter().filter_map(|(id, had)| Some(apps.get(id)?.stored_from(had.next())));
+        let lacking = lacking.flatten().cloned().collect();
         self.link(target).flights.get_mut(&number).expect("it is there").offer.versions = lacking;
         self.send_offer(target, number);
     }

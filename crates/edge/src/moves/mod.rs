@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_model::home::GroupRoute;
 use tidewater_model::record::Record;
-use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, DbId, Epoch, Lsn, NodeId, Term, Timestamp, Version};
 
 /// Orders the rounds of all attempts to move a database out of one epoch.
@@ -46,7 +46,7 @@ pub struct Offer {
     number: u64,
     /// The versions that the target must have before it takes the parcel.
     needs: Vec<(AppId, Version)>,
-    versions: Vec<Arc<AppVersion>>,
+    versions: Vec<Arc<StoredVersion>>,
     /// Nothing in the parcel is later, and the target's clock must pass it.
     time: Timestamp,
     /// Requests are waiting for it.

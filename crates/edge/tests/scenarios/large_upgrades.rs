@@ -7,8 +7,8 @@ use tidewater_edge::Reply;
 use tidewater_model::changes::Key;
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, NewDatabase, Refusal};
 use tidewater_model::record::Event;
-use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::SqlRequest;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Value, Version};
 use tidewater_replication::Disk;
 
@@ -19,7 +19,7 @@ pub const BACKFILL: &str = "UPDATE t SET n = n + 1";
 pub const SUM: &str = "SELECT sum(n - id) FROM t";
 
 /// A megabyte at version 2, where an upgrade may change 64 KiB in memory.
-pub fn large() -> (Fleet, Vec<Arc<AppVersion>>) {
+pub fn large() -> (Fleet, Vec<Arc<StoredVersion>>) {
     let mut fleet = Fleet::with(|config| config.upgrade_bytes = 64 << 10);
     let mut versions = with_app(&mut fleet, LARGE);
     publish(&mut fleet, &mut versions, "ALTER TABLE t ADD body BLOB", false);
@@ -248,7 +248,7 @@ fn read_newest(fleet: &mut Fleet) -> Value {
 
 #[test]
 fn p9_a_backfill_that_a_read_needs_waits_for_the_lake_in_the_buffer() {
-    type Outage = fn(&mut Fleet, &mut Vec<Arc<AppVersion>>);
+    type Outage = fn(&mut Fleet, &mut Vec<Arc<StoredVersion>>);
     let outages: [Outage; 3] = [
         |fleet, versions| {
             fleet.lake.down = true;
@@ -325,7 +325,7 @@ fn p4_a_crash_while_a_backfill_is_buffered_leaves_all_of_it_or_none() {
     }
 }
 
-pub fn larger_than_the_buffer() -> (Fleet, Vec<Arc<AppVersion>>) {
+pub fn larger_than_the_buffer() -> (Fleet, Vec<Arc<StoredVersion>>) {
     let mut fleet =
         Fleet::with(|config| (config.upgrade_bytes, config.buffer_bytes) = (64 << 10, 1 << 20));
     let mut versions = with_app(&mut fleet, LARGE);

@@ -4,8 +4,8 @@ use crate::fleet::*;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal};
-use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::{Access, Session, SqlRequest};
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Timestamp, Value, Version};
 use tidewater_schema::Migration;
 
@@ -24,7 +24,11 @@ pub fn begin(fleet: &mut Fleet, db: DbId, sql: &str) -> Session {
     reply.session
 }
 
-pub fn next_version(versions: &[Arc<AppVersion>], sql: &str, locked: bool) -> Arc<AppVersion> {
+pub fn next_version(
+    versions: &[Arc<StoredVersion>],
+    sql: &str,
+    locked: bool,
+) -> Arc<StoredVersion> {
     let migration = Migration {
         app: AppId(1),
         app_name: "app".into(),
@@ -34,16 +38,18 @@ pub fn next_version(versions: &[Arc<AppVersion>], sql: &str, locked: bool) -> Ar
         published_at: Timestamp(1),
         ..Migration::default()
     };
-    Arc::new(tidewater_schema::publish(versions, &migration).unwrap())
+    let app =
+        tidewater_engine::Engine::new().publish(&versions.iter().cloned().collect(), &migration);
+    app.unwrap().last().unwrap().clone()
 }
 
-pub fn publish(fleet: &mut Fleet, versions: &mut Vec<Arc<AppVersion>>, sql: &str, locked: bool) {
+pub fn publish(fleet: &mut Fleet, versions: &mut Vec<Arc<StoredVersion>>, sql: &str, locked: bool) {
     versions.push(next_version(versions, sql, locked));
     fleet.call(A, GroupCall::Publish(versions.clone())).unwrap();
 }
 
 /// Makes `db` a database of a new app.
-pub fn with_app(fleet: &mut Fleet, db: DbId) -> Vec<Arc<AppVersion>> {
+pub fn with_app(fleet: &mut Fleet, db: DbId) -> Vec<Arc<StoredVersion>> {
     let mut versions = Vec::new();
     publish(fleet, &mut versions, "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)", false);
     let new = NewDatabase { db, name: "of-app".into(), app: Some(AppId(1)), hidden: false };

@@ -11,7 +11,7 @@ const JOBS: &str = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, hours INT)";
 
 fn release(app: &mut App, sql: &str, locked: bool) {
     let migration = Migration { sql: sql.into(), locked: Some(locked), ..Migration::default() };
-    app.push(Arc::new(publish(app.versions(), &migration).unwrap()));
+    app.push(Arc::new(publish(app, &migration).unwrap()));
 }
 
 fn home(locked: bool) -> Home {

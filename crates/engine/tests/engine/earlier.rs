@@ -2,21 +2,24 @@
 
 use crate::support::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::sync::Arc;
 use tidewater_engine::*;
 use tidewater_model::changes::Op;
+use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::{Access, SqlRequest};
 use tidewater_model::{Value, Version};
 
 fn published(name: &str) -> App {
     let path = format!("{}/../schema/tests/earlier/{name}.bin", env!("CARGO_MANIFEST_DIR"));
     let versions = tidewater_formats::earlier::versions(&std::fs::read(path).unwrap()).unwrap();
-    tidewater_formats::codec::decode::<Vec<_>>(&versions).unwrap().into_iter().collect()
+    let versions: Vec<Arc<AppVersion>> = tidewater_formats::codec::decode(&versions).unwrap();
+    versions.into_iter().collect()
 }
 
 /// A database at version 1 of an app, with later ones still to reach it.
 fn at_first_version(name: &str, script: &[&str]) -> Home {
     let app = published(name);
-    let mut home = Home::new(&Engine::new(), Some(app.versions()[..1].iter().cloned().collect()));
+    let mut home = Home::new(&Engine::new(), Some(app.versions().take(1).collect()));
     script.iter().for_each(|sql| drop(home.sql(sql).unwrap()));
     home.app = Some(app);
     home

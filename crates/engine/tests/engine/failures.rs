@@ -176,7 +176,7 @@ fn an_upgrade_whose_time_runs_out_in_a_pause_starts_again() {
     let mut app = App::default();
     let mut release = |sql: &str| {
         let migration = Migration { sql: sql.into(), ..Migration::default() };
-        app.push(publish(app.versions(), &migration).unwrap().into());
+        app.push(publish(&app, &migration).unwrap().into());
         app.clone()
     };
     let mut home = Home::new(&Engine::new(), Some(release("CREATE TABLE t(a)")));

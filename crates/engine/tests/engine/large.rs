@@ -73,14 +73,15 @@ pub fn release(home: &mut Home, sql: &str, retire: bool) {
     let app = home.app.as_mut().unwrap();
     let retire_before = retire.then(|| app.newest().next());
     let migration = Migration { sql: sql.into(), retire_before, ..Migration::default() };
-    app.push(Arc::new(publish(app.versions(), &migration).unwrap()));
+    app.push(Arc::new(publish(app, &migration).unwrap()));
 }
 
 /// About a megabyte in each of two tables.
 fn filled() -> Home {
     let sql = "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, cost REAL, body BLOB); \
                CREATE TABLE tags(name TEXT PRIMARY KEY, body BLOB) WITHOUT ROWID";
-    let first = publish(&[], &Migration { sql: sql.into(), ..Migration::default() }).unwrap();
+    let first =
+        publish(&App::default(), &Migration { sql: sql.into(), ..Migration::default() }).unwrap();
     let mut home = Home::new(&Engine::new(), Some(App::from_iter([Arc::new(first)])));
     let numbers = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)";
     home.sql(&format!("{numbers} INSERT INTO jobs SELECT i, i, randomblob(200) FROM n")).unwrap();

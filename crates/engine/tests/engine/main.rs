@@ -7,6 +7,7 @@ mod earlier;
 mod failures;
 mod functions;
 mod guard;
+mod images;
 mod large;
 mod migrations;
 mod random;

@@ -24,13 +24,14 @@ struct Fleet {
 
 impl Fleet {
     fn release(&mut self, migration: Migration) {
-        let version = publish(self.app.versions(), &migration);
+        let version = publish(&self.app, &migration);
         self.app.push(Arc::new(
             version.unwrap_or_else(|mistake| panic!("{}: {mistake}", migration.sql)),
         ));
         // History builds every stored column from the definition that some version gave it.
         for table in self.app.lens(self.app.newest(), None).unwrap().tables() {
-            let known = self.app.versions().iter().filter_map(|it| it.schema.table(table.id));
+            let versions = Vec::from_iter(self.app.versions());
+            let known = versions.iter().filter_map(|it| it.schema.table(table.id));
             let known: Vec<_> = known.flat_map(|it| &it.columns).map(|column| column.id).collect();
             assert!(table.columns.iter().all(|it| known.contains(&it.id)), "{}", migration.sql);
         }
@@ -85,7 +86,8 @@ impl Subject for Fleet {
     }
 
     fn lake(&mut self, (app, logs): &Self::Mark, db: usize, table: &Table) -> (Json, Vec<usize>) {
-        let table = app.versions().last().unwrap().schema.table_named(&table.name).unwrap();
+        let newest = app.version(app.newest()).unwrap();
+        let table = newest.schema.table_named(&table.name).unwrap();
         let mut rows = BTreeMap::new();
         for commit in &logs[db] {
             for change in commit.changes.iter().filter(|change| change.table == table.id) {

@@ -31,19 +31,17 @@ impl Move {
         [from, to]: [Version; 2],
         namesakes: &[&Namesake],
     ) -> Result<Vec<Self>> {
-        let schema = |version: u32| app.version(Version(version)).map(|it| &it.schema);
         let mut moves = Vec::new();
-        for dropped_in in (from.0 + 1..=to.0).map(Version) {
-            let Some((last, new)) = schema(dropped_in.0 - 1).zip(schema(dropped_in.0)) else {
-                continue;
-            };
+        for [last, new] in app.steps(from, to) {
+            let (dropped_in, last, new) = (new.version, &last.schema, &new.schema);
             let visible = last.tables.iter().filter(|it| tables::is_visible(it));
             for mut flow in visible.filter_map(|it| dropped_part(it, new, namesakes)) {
                 let mut copied_in = None;
                 for version in app.changing_rows(from).filter(|it| *it <= dropped_in) {
-                    let before = schema(version.0 - 1).filter(|it| it.table(flow.table).is_some());
+                    let before = app.version(Version(version.0 - 1));
+                    let before = before.filter(|it| it.schema.table(flow.table).is_some());
                     let Some(before) = before else { continue };
-                    flow.follow(&*app.effects(version)?, before);
+                    flow.follow(&*app.effects(version)?, &before.schema);
                     let has_begun = !(flow.inserts.is_empty() && flow.updates.is_empty());
                     copied_in = copied_in.or(has_begun.then_some(version));
                 }

@@ -32,9 +32,7 @@ pub fn stored_columns(table: &Table) -> Vec<Column> {
 pub fn app_in(shared: &Shared, group: GroupId, info: &DatabaseInfo) -> Result<Option<App>> {
     let fetch = |id| {
         let versions = wait(shared.control.versions_in(group, id, (Version(1), info.version)))?;
-        let mut app = App::default();
-        versions.into_iter().for_each(|version| app.keep(version));
-        Ok(app)
+        Ok(App::from_iter(versions))
     };
     info.app.map(fetch).transpose()
 }

@@ -36,7 +36,7 @@ use tidewater_model::home::{DatabaseInfo, GroupReply, GroupRoute, GroupStatus};
 use tidewater_model::lineage::Rift;
 use tidewater_model::mend::Mend;
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{Code, DbId, Epoch, GroupId, Result, SnapshotId, Timestamp, Version};
+use tidewater_model::{Code, DbId, Epoch, GroupId, Result, SnapshotId, Timestamp};
 
 /// A group whose records have waited this long may have a gap that nothing else shows.
 const STUCK_AFTER: Duration = Duration::from_secs(60);
@@ -497,7 +497,8 @@ impl Reseeding {
         }
         if relearn {
             self.relearn_from_the_lake().await?;
-            self.lake.add_versions(&control.all_versions().await?).await?;
+            let has = self.lake.newest_versions().await?;
+            self.lake.add_versions(&control.versions_for_lake(&has).await?).await?;
         }
         Ok(())
     }
@@ -507,8 +508,14 @@ impl Reseeding {
     async fn relearn_from_the_lake(&mut self) -> Result<()> {
         let control = self.control().clone();
         for (app, name, newest) in self.lake.newest_versions().await? {
-            for version in (control.newest_version(&name).await?.0 + 1..=newest.0).map(Version) {
-                control.relearn_version(&*self.lake.version(app, version).await?).await?;
+            let first = control.newest_version(&name).await?.next();
+            if first > newest {
+                continue;
+            }
+            let mut versions = self.lake.stored_versions(app, [first, newest]).await?;
+            versions.retain(|it| it.version >= first);
+            for version in versions {
+                control.relearn_version(&version).await?;
             }
         }
         let mut unlisted = BTreeMap::<_, Vec<_>>::new();

@@ -60,7 +60,7 @@ pub(super) async fn get(
 }
 
 fn from_lake(shared: &Shared, database: &Database) -> Result<(File, Position)> {
-    let release = shared.release(database.app, database.version)?;
+    let release = shared.live_release(database.app, database.version)?;
     let file = export::write(shared, release.app.as_ref(), database, &|out, table| {
         let _turn = shared.turn_to_scan(&[(database, table.id)])?;
         let rows = shared.lake.rows(database, table.id);

@@ -35,9 +35,10 @@ pub enum Kind {
 
 impl Holdings {
     pub fn at(shared: &Shared, state: Database) -> Result<Self> {
-        let release = shared.release(state.app, state.version)?;
+        let release = shared.live_release(state.app, state.version)?;
         let (app, mut all, mut objects) = (release.app.as_ref(), Vec::new(), Vec::new());
-        for schema in tables::schemas(app, &state) {
+        let schemas = tables::schemas(app, &state);
+        for schema in schemas.iter() {
             let visible = schema.tables.iter().filter(|table| tables::is_visible(table));
             all.extend(visible.map(|table| Held::new(table.clone(), Kind::Plain)));
             all.extend(schema.objects.iter().filter_map(|object| Held::of_virtual(schema, object)));

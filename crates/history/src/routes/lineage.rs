@@ -52,8 +52,9 @@ pub fn of(shared: &Shared, at: &Database, to: &Database, table: &Table) -> Resul
 
 fn of_app(shared: &Shared, at: &Database, to: &Database, table: &Table) -> Result<Generation> {
     let release = shared.release(to.app, to.version)?;
-    let app = release.app.as_ref().expect("its table's app").unpacked_from(Version(1));
-    let definitions: Vec<_> = (app.versions().iter())
+    let app = release.app.as_ref().expect("its table's app");
+    let definitions: Vec<_> = app
+        .versions()
         .filter_map(|it| Some((u64::from(it.version.0), it.schema.table(table.id)?.clone())))
         .collect();
     let rekeyed = definitions.iter().find(|(version, later)| {

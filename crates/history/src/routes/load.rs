@@ -30,9 +30,9 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_control::{Body, Control, Described, Reservation, Segments, Wanted};
+use tidewater_engine::App;
 use tidewater_model::home::WholeCopy;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::sql::{Access, SqlRequest, Statement};
@@ -106,8 +106,8 @@ fn complete(shared: &Shared, copy: &mut Reservation) -> Result<Described> {
     unreachable!("the last try returns")
 }
 
-async fn versions(control: &Control, app: Option<&str>) -> Result<Vec<Arc<AppVersion>>> {
-    let Some(app) = app else { return Ok(Vec::new()) };
+async fn versions(control: &Control, app: Option<&str>) -> Result<App> {
+    let Some(app) = app else { return Ok(App::default()) };
     control.versions(app).await
 }
 
@@ -131,8 +131,7 @@ pub(super) async fn fork(
         let app =
             source.app.map(|app| wait(shared.lake.version(app, source.version))).transpose()?;
         let app = app.map(|version| version.app_name.clone());
-        let newest = wait(versions(&shared.control, app.as_deref()))?.pop();
-        let newest = newest.map_or(Version(0), |newest| newest.version);
+        let newest = wait(versions(&shared.control, app.as_deref()))?.newest();
         let Carried { file, version, releases, misfit, .. } =
             Carried::for_home(shared, &source, newest, &without_releases, None, &|_| true)?;
         // The copy would stay at an earlier version, and its home would then run all of the release.
@@ -142,8 +141,10 @@ pub(super) async fn fork(
             let cause = format!("at version {version}: {cause}");
             return Err(cannot_leave_out(&source, *release, &cause));
         }
-        let made =
-            OpenFile::new(shared, &shared.release(source.app, version)?.new_database(shared)?)?;
+        let made = OpenFile::new(
+            shared,
+            &shared.live_release(source.app, version)?.new_database(shared)?,
+        )?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;
         let filled = fill(&file, &made, &mut copy).and_then(|()| complete(shared, &mut copy));
         // If this fails too, the database is deleted once its claim runs out.
@@ -213,12 +214,13 @@ pub(super) async fn begin(
         );
     }
     let versions = versions(&history.0.control, app.as_deref()).await?;
+    let versions = Vec::from_iter(versions.between(versions.oldest_live(), versions.newest()));
     let newest = versions.last();
     let version = newest.map_or(Version(0), |newest| newest.version);
     let (mut schema, mut last) = (Vec::new(), Vec::new());
     let (mut reserved, mut untyped) = (BTreeSet::new(), Vec::new());
     if let Some(newest) = newest {
-        for live in versions.iter().filter(|it| it.version >= newest.oldest_live) {
+        for live in &versions {
             reserved.extend(live.schema.tables.iter().map(|it| &it.name));
             reserved.extend(live.schema.objects.iter().map(|it| &it.name));
         }

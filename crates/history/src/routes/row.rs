@@ -78,7 +78,7 @@ fn answer(
     options: &Options,
     key: Option<Value>,
 ) -> Result<Value> {
-    let tables = tables::visible(shared.release(at.app, at.version)?.app.as_ref(), at);
+    let tables = tables::visible(shared.live_release(at.app, at.version)?.app.as_ref(), at);
     let Some(table) = tables.iter().find(|table| table.name.eq_ignore_ascii_case(&options.table))
     else {
         let (db, table) = (&at.name, &options.table);

@@ -15,6 +15,7 @@ use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::shipping::{GroupNews, Shipment};
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::*;
 
 pub const APP: AppId = AppId(1);
@@ -146,7 +147,10 @@ pub fn opening(time: Timestamp, tables: u32) -> Shipment {
         plan: Default::default(),
         restated: Vec::new(),
     };
-    let (versions, groups) = (vec![(Arc::new(version), time)], vec![(GROUP, GroupNews::Register)]);
+    let (versions, groups) = (
+        vec![(Arc::new(StoredVersion::alone(&version)), time)],
+        vec![(GROUP, GroupNews::Register)],
+    );
     Shipment { versions, groups, ..Shipment::default() }
 }
 

@@ -6,14 +6,14 @@
 use crate::Lake;
 use crate::backup::stamp_pages;
 use crate::files::OpenFile;
-use crate::manifest::{Head, Kind, Object, Scrub, version_path};
+use crate::manifest::{Head, Kind, Object, Scrub};
 use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Outcome};
 use crate::protocol::Offer;
 use futures::{StreamExt, stream};
 use std::ops::Range;
 use std::time::Duration;
-use tidewater_model::{Code, ShardId, Timestamp, Version};
+use tidewater_model::{Code, ShardId, Timestamp};
 
 /// Progress is committed this often in a period, or after about this many bytes if that is sooner.
 const PASSES: u32 = 2048;
@@ -99,10 +99,8 @@ impl Lake {
 
         let apps = self.objects.apps(head).await?;
         let indexes = apps.0.values().map(|index| index.id).chain(head.apps);
-        let versions =
-            |app| (1..=apps.newest(app).0).map(move |number| version_path(app, Version(number)));
         let common = (indexes.map(|id| id.path(None, Kind::Manifest)))
-            .chain(apps.0.keys().copied().flat_map(versions))
+            .chain(apps.0.iter().flat_map(|(app, index)| index.paths(*app)))
             .chain(stamp_pages(head));
         Ok(own.chain(common.map(other).filter(|it| pass.of_period.contains(&turn(it)))).collect())
     }

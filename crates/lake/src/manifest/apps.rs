@@ -1,12 +1,18 @@
 //! The index of apps: when each version arrived, and when each column first held each class.
 
-use super::ObjectId;
+use super::{APPS_FOLDER, ObjectId, Stored, version_path};
 use crate::Cut;
 use crate::layout::Shred;
+use bytes::Bytes;
+use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, ColumnId, SnapshotId, TableId, Timestamp, Version};
+
+/// The index itself holds up to this much of the newest versions.
+const RECENT_BYTES: usize = 256 << 10;
 
 /// Stored as one object for each app and a [`Directory`] of them, so that a commit rewrites only
 /// the apps that it changes.
@@ -19,12 +25,35 @@ pub type Directory = Vec<(AppId, ObjectId)>;
 pub struct AppIndex {
     pub id: ObjectId,
     pub name: String,
-    /// From version 1, without gaps. The definitions are objects of their own.
+    /// From version 1, without gaps.
     pub versions: Vec<Since>,
     pub held: BTreeMap<(TableId, Held), Since>,
     /// The tables that each version restates, so that no reader has to load every definition.
     #[serde(default)]
     pub restated: Vec<(Version, TableId)>,
+    /// In order. Each version before these is an object of its own, which 0.3.1 or earlier wrote.
+    #[serde(default)]
+    pub packs: Vec<VersionPack>,
+    /// The versions after the last pack.
+    #[serde(default)]
+    pub recent: Vec<Arc<StoredVersion>>,
+    /// That of the newest version, unless it is an object of its own.
+    #[serde(default)]
+    pub digest: Option<u64>,
+}
+
+/// An object with a run of versions, of which only the first may be a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VersionPack {
+    first: Version,
+    last: Version,
+    has_checkpoint: bool,
+}
+
+impl VersionPack {
+    pub fn path(&self, app: AppId) -> Path {
+        format!("{APPS_FOLDER}/{app}/{}-{}", self.first, self.last).into()
+    }
 }
 
 /// Something that a column has held, and that bears on the type that analysts see.
@@ -59,6 +88,44 @@ impl Apps {
 }
 
 impl AppIndex {
+    /// Takes the next version, and returns the packs that must be stored for that.
+    pub fn keep(&mut self, version: Arc<StoredVersion>) -> Vec<(Path, Bytes)> {
+        let earlier = version.base.is_none().then(|| self.pack_recent());
+        self.digest = Some(version.digest);
+        self.recent.push(version);
+        let is_full = self.recent.iter().map(|it| it.bytes()).sum::<usize>() > RECENT_BYTES;
+        [earlier, is_full.then(|| self.pack_recent())].into_iter().flatten().flatten().collect()
+    }
+
+    fn pack_recent(&mut self) -> Option<(Path, Bytes)> {
+        let versions = std::mem::take(&mut self.recent);
+        let (first, last) = (versions.first()?, versions.last()?.version);
+        let pack = VersionPack { first: first.version, last, has_checkpoint: first.base.is_none() };
+        self.packs.push(pack);
+        Some((pack.path(first.app), versions.encode()))
+    }
+
+    /// The last version that is an object of its own.
+    pub fn last_whole(&self) -> Version {
+        let unpacked = (self.versions.len() - self.recent.len()) as u32;
+        Version(self.packs.first().map_or(unpacked, |pack| pack.first.0 - 1))
+    }
+
+    /// The packs that it takes to read the versions from `first` to `last`.
+    pub fn packs_for(&self, first: Version, last: Version) -> &[VersionPack] {
+        if self.recent.first().is_some_and(|it| it.base.is_none() && it.version <= first) {
+            return &[];
+        }
+        let packs = &self.packs[..self.packs.partition_point(|pack| pack.first <= last)];
+        &packs[packs.iter().rposition(|it| it.has_checkpoint && it.first <= first).unwrap_or(0)..]
+    }
+
+    /// All the objects that hold its versions.
+    pub fn paths(&self, app: AppId) -> impl Iterator<Item = Path> {
+        let whole = (1..=self.last_whole().0).map(move |it| version_path(app, Version(it)));
+        whole.chain(self.packs.iter().map(move |pack| pack.path(app)))
+    }
+
     /// The versions that restate a table, each with the snapshot that brought it.
     pub fn restating(&self, table: TableId) -> impl Iterator<Item = (Version, SnapshotId)> {
         let its = self.restated.iter().filter(move |it| it.1 == table);

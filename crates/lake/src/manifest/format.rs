@@ -5,8 +5,10 @@ use super::{Heritage, Inherited};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::sync::Arc;
 use tidewater_formats::{Format, envelope, stored};
 use tidewater_model::schema::AppVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, ShardId, SnapshotId, Timestamp, Version};
 
 pub const HEAD_PATH: &str = "head";
@@ -131,7 +133,8 @@ formats!(
     Vec<Stamp> => STAMPS,
     Directory => DIRECTORY,
     AppIndex => APP_INDEX,
-    AppVersion => APP_VERSION
+    AppVersion => APP_VERSION,
+    Vec<Arc<StoredVersion>> => VERSION_PACK
 );
 
 #[cfg(test)]

@@ -7,7 +7,7 @@
 use super::{Batch, Offer, Rewrite, State};
 use crate::manifest::{
     Apps, Directory, FreshPage, Group, Head, Held, Kind, Lineage, ObjectId, STAMPS_IN_PAGE,
-    ShardHead, Since, Span, Stamp, Stored, short_stamp_page_path, stamp_page_path, version_path,
+    ShardHead, Since, Span, Stamp, Stored, short_stamp_page_path, stamp_page_path,
 };
 use bytes::Bytes;
 use object_store::path::Path;
@@ -16,8 +16,8 @@ use std::time::Duration;
 use std::{ops::Range, sync::Arc};
 use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
-use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::GroupNews;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, GroupId, NodeId, SnapshotId, TableId, Timestamp};
 
 /// How long a writer has from naming an object to committing it.
@@ -191,12 +191,17 @@ impl Draft {
         }
     }
 
-    fn add_version(&mut self, version: &AppVersion, logged: Timestamp) {
+    fn add_version(&mut self, version: &Arc<StoredVersion>, logged: Timestamp) {
         // What has been answered about a time that is complete must stay true.
         let time = logged.max(self.stamp.complete_to.plus(Duration::from_micros(1)));
         let known = self.apps.0.get(&version.app).map_or(&[][..], |index| &index.versions);
         let Some(place) = (version.version.0 as usize).checked_sub(1) else { return };
         if place > known.len() || known.get(place).is_some_and(|since| since.time <= time) {
+            return;
+        }
+        // One that differs from a lost history's version could not be read.
+        let digest = self.apps.0.get(&version.app).and_then(|index| index.digest);
+        if place == known.len() && version.base.is_some() && version.base != digest {
             return;
         }
         let index = Arc::make_mut(Arc::make_mut(&mut self.apps).0.entry(version.app).or_default());
@@ -206,7 +211,7 @@ impl Draft {
                 index.name.clone_from(&version.app_name);
                 index.versions.push(Since { snapshot: self.head.snapshot, time });
                 index.restated.extend(version.restated.iter().map(|it| (version.version, *it)));
-                self.objects.push((version_path(version.app, version.version), version.encode()));
+                self.objects.extend(index.keep(version.clone()));
             }
         }
     }

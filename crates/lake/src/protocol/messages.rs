@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::lineage::{Link, Sender};
 use tidewater_model::record::Record;
-use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::GroupNews;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{
     AppId, DbId, GroupId, NodeId, ShardId, SnapshotId, TableId, Timestamp, Version,
 };
@@ -31,7 +31,7 @@ pub struct Offer {
     /// Of the shipments that it comes from.
     pub senders: Vec<Sender>,
     pub batches: Vec<Batch>,
-    pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
+    pub versions: Vec<(Arc<StoredVersion>, Timestamp)>,
     pub groups: Vec<(GroupId, GroupNews)>,
     pub rewrite: Option<Rewrite>,
     pub horizon: Option<Horizon>,

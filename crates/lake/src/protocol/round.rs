@@ -40,7 +40,7 @@ pub(super) struct Queued<Caller> {
 impl<Caller> Queued<Caller> {
     pub fn new(caller: Caller, shipment: Shipment, since: Duration) -> Self {
         let records = shipment.records.iter().map(|r| size_of::<Record>() + r.changes.0.len());
-        let versions = shipment.versions.iter().map(|(v, _)| v.sql.len() + v.plan.len());
+        let versions = shipment.versions.iter().map(|(v, _)| v.bytes());
         let bytes = size_of::<Self>() + records.chain(versions).sum::<usize>();
         Self { caller, shipment, bytes, since }
     }

@@ -12,6 +12,7 @@ mod restated;
 pub(crate) mod scan;
 pub(crate) mod source;
 mod types;
+mod versions;
 pub(crate) mod view;
 
 pub use part::{LiveRows, RowGroup};

@@ -6,14 +6,11 @@
 use super::{AddedDefault, App, Cut, Status, View};
 use crate::Lake;
 use crate::files::is_wide;
-use crate::manifest::{Head, Held, STAMPS_IN_PAGE, Stamp, version_path};
+use crate::manifest::{Head, Held, STAMPS_IN_PAGE, Stamp};
 use crate::objects::{Fault, Objects, Outcome};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::schema::AppVersion;
-use tidewater_model::{
-    AppId, Code, Error, GroupId, Moment, Result, SnapshotId, Timestamp, Version,
-};
+use tidewater_model::{Code, Error, GroupId, Moment, Result, SnapshotId, Timestamp};
 use tokio::time::Instant;
 
 const POLL_TIME: Duration = Duration::from_millis(100);
@@ -178,28 +175,6 @@ impl Lake {
     ) -> Outcome<Arc<crate::manifest::Apps>> {
         let read = |head: Arc<Head>| async move { self.objects.apps(&head).await };
         self.objects.planned(snapshot, read).await
-    }
-
-    /// Any version that the lake has now, or `NOT_FOUND`.
-    pub async fn version(&self, app: AppId, version: Version) -> Result<Arc<AppVersion>> {
-        // One that no `head` names may be left from a lost history, and its number be given out again.
-        let names_it = async |head: &Head| {
-            Outcome::Ok(
-                (Version(1)..=self.objects.apps(head).await?.newest(app)).contains(&version),
-            )
-        };
-        let mut head = self.objects.latest();
-        if !names_it(&head).await.unwrap_or(false) {
-            head = self.objects.newest().await?;
-            if !names_it(&head).await? {
-                let message = format!("this app has no version {version}: publish it first");
-                return Err(Code::NotFound.error(message));
-            }
-        }
-        match self.objects.get_numbered(&head, version_path(app, version)).await {
-            Err(Fault::Gone(path)) => Err(self.objects.damage.note_missing(&path)),
-            found => Ok(found?),
-        }
     }
 
     /// When the lake was last reseeded, as far as this node has seen. What was read before that may

@@ -108,7 +108,7 @@ async fn objects_that_are_read(
         let sound = get(node, &path).await;
         kinds.entry(kind_of(&sound)).or_default().push((path, sound));
     }
-    let all = "PAR11 PAR12 PAR13 TWAD TWAI TWAR TWAV TWFP TWHD TWSM TWST";
+    let all = "PAR11 PAR12 PAR13 TWAD TWAI TWAR TWFP TWHD TWSM TWST TWVP";
     assert_eq!(Vec::from_iter(kinds.keys()), Vec::from_iter(all.split(' ')));
     kinds
 }

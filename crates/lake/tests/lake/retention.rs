@@ -467,7 +467,7 @@ fn p2_an_upgrades_parts_outlast_the_sweep_until_its_record_comes_and_unused_ones
         let pass_a_day = async |world: &World| {
             for _ in 0..3 {
                 world.clock.advance(DAY / 3);
-                node.ship(&Shipment { versions: world.versions.clone(), ..<_>::default() })
+                node.ship(&Shipment { versions: world.stored_versions.clone(), ..<_>::default() })
                     .await
                     .unwrap();
                 node.lake.maintain().await.unwrap();

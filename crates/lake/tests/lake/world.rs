@@ -11,6 +11,7 @@ use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
+use tidewater_model::versions::{Chain, StoredVersion};
 use tidewater_model::*;
 
 pub const APP: AppId = AppId(7);
@@ -38,6 +39,7 @@ pub struct World {
     pub clock: Clock,
     pub databases: BTreeMap<DbId, Db>,
     pub versions: Vec<(Arc<AppVersion>, Timestamp)>,
+    pub stored_versions: Vec<(Arc<StoredVersion>, Timestamp)>,
     /// Groups that ship nothing.
     pub cut_off: BTreeSet<GroupId>,
     /// Whether upgrades change rows, and send those ahead in parts.
@@ -72,6 +74,7 @@ impl World {
             clock: clock.clone(),
             databases,
             versions,
+            stored_versions: Vec::new(),
             cut_off,
             has_large_upgrades,
             parts,
@@ -118,7 +121,13 @@ impl World {
             plan: Default::default(),
             restated: Vec::new(),
         };
-        self.versions.push((Arc::new(version), self.clock.advance(Duration::from_micros(1))));
+        // Every third from the second on is a checkpoint, so that a short history has packs too.
+        let since_checkpoint =
+            &self.stored_versions[(self.versions.len().div_ceil(3) * 3).saturating_sub(2)..];
+        let chain = Chain(since_checkpoint.iter().map(|it| it.0.clone()).collect());
+        let time = self.clock.advance(Duration::from_micros(1));
+        self.stored_versions.push((Arc::new(chain.next(&version)), time));
+        self.versions.push((Arc::new(version), time));
     }
 
     pub fn app_tables(&self, version: Version) -> Vec<Table> {
@@ -290,7 +299,8 @@ impl World {
 
     /// With `faithful`, all that is unconfirmed. Otherwise any stretch of some databases' logs.
     pub fn shipment(&mut self, faithful: bool) -> Shipment {
-        let mut shipment = Shipment { versions: self.versions.clone(), ..Shipment::default() };
+        let mut shipment =
+            Shipment { versions: self.stored_versions.clone(), ..Shipment::default() };
         for Db { log, .. } in self.databases.values() {
             let (mut start, mut end) = (log.partition_point(|l| l.landed.is_some()), log.len());
             if !faithful {

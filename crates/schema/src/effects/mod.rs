@@ -6,6 +6,7 @@
 mod access;
 mod compiling;
 mod flow;
+mod idle;
 mod rehearsal;
 mod rules;
 mod unsettled;
@@ -130,14 +131,13 @@ impl App {
             return Ok(known.clone());
         }
         let before = Version(version.0.saturating_sub(1));
-        let app = self.unpacked_from(before);
         let unknown = || Code::NotFound.error(format!("there is no schema version {version}"));
-        let published = app.version(version).ok_or_else(unknown)?;
-        let plan = Plan::of(published)?;
+        let published = self.version(version).ok_or_else(unknown)?;
+        let plan = Plan::of(&published)?;
         let effects = Arc::new(match plan.effects {
             Some(recorded) => recorded,
             None => {
-                let before = app.version(before).map(|it| Plan::of(it)).transpose()?;
+                let before = self.version(before).map(|it| Plan::of(&it)).transpose()?;
                 Effects::work_out(
                     [&before.unwrap_or_default().storage, &plan.storage],
                     &published.schema,
@@ -163,10 +163,10 @@ impl App {
     /// The tables whose rows a version after this one may number anew by copying them back, with
     /// that version. Those that it [rebuilds](App::renumbering) are not among them.
     pub fn copied_back(&self, after: Version) -> Result<Vec<(Version, TableId)>> {
-        let (app, mut found) = (self.unpacked_from(after), Vec::new());
-        for version in app.changing_rows(after) {
+        let mut found = Vec::new();
+        for version in self.changing_rows(after) {
             let effects = self.effects(version)?;
-            let tables = Plan::of(app.version(version).expect("it was listed"))?.storage.tables;
+            let tables = Plan::storage_of(&self.version(version).expect("it was listed"))?.tables;
             let copied = tables.iter().filter(|it| it.key == TreeKey::Rowid).map(|it| it.id);
             found.extend(copied.filter(|id| effects.copies_back(*id)).map(|id| (version, id)));
         }

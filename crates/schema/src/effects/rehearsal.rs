@@ -61,9 +61,8 @@ fn with_replacements(
     watched: &[TableId],
 ) -> Result<HashMap<TableId, TableId>, String> {
     let mut tables = HashMap::from_iter(watched.iter().map(|id| (*id, *id)));
-    let app = app.unpacked_from(from);
     for version in app.changing_rows(from).filter(|it| *it <= to) {
-        let plan = Plan::of(app.version(version).expect("it was listed"));
+        let plan = Plan::of(&app.version(version).expect("it was listed"));
         for stage in plan.map_err(|error| error.message)?.stages {
             let Some(merge) = stage.merge.filter(|it| watched.contains(&it.table)) else {
                 continue;

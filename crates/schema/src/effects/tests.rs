@@ -7,16 +7,17 @@ const T: TableId = TableId(1);
 const U: TableId = TableId(2);
 
 fn effects(sql: &str) -> Arc<Effects> {
-    let mut versions = Vec::new();
+    let mut versions = Vec::<Arc<tidewater_model::schema::AppVersion>>::new();
     for (sql, retire_before) in [(FIRST, None), (sql, Some(Version(2)))] {
         let migration = Migration { sql: sql.into(), retire_before, ..Migration::default() };
-        versions.push(Arc::new(publish(&versions, &migration).expect(sql)));
+        versions.push(Arc::new(publish(&App::from_iter(versions.clone()), &migration).expect(sql)));
     }
     let recorded = App::from_iter(versions.clone()).effects(Version(2)).unwrap();
     // An earlier Tidewater's version has no record, and must get the same.
     let plan = Plan::of(&versions[1]).unwrap();
     assert_eq!(plan.effects.as_ref(), Some(&*recorded));
-    Arc::make_mut(&mut versions[1]).plan = Plan { effects: None, ..plan }.encode();
+    Arc::make_mut(&mut versions[1]).plan =
+        Plan { effects: None, ..plan }.encode(&versions[1].schema);
     assert_eq!(App::from_iter(versions).effects(Version(2)).unwrap(), recorded);
     recorded
 }

@@ -14,13 +14,13 @@ impl App {
     /// They are those to what an earlier version has, whose clients go on reading the old values, and
     /// those that may come out otherwise when it runs for good. It fails if no read may be answered.
     pub fn unsettled(&self, from: Version, to: Version) -> Result<Option<Access>> {
-        let (app, mut unsettled, mut varies) = (self.unpacked_from(from), None::<Access>, false);
-        let plan_of = |version| app.version(version).map(|it| Plan::of(it)).transpose();
+        let (mut unsettled, mut varies) = (None::<Access>, false);
+        let plan_of = |version| self.version(version).map(|it| Plan::of(&it)).transpose();
         let stored = plan_of(from)?.unwrap_or_default().storage;
         for version in (from.0 + 1..=to.0).map(Version) {
             let effects = self.effects(version)?;
-            let before = app.version(Version(version.0 - 1)).map(|it| &it.schema);
-            let table = |id: &TableId| before.and_then(|schema| schema.table(*id));
+            let before = self.version(Version(version.0 - 1));
+            let table = |id: &TableId| before.as_ref().and_then(|it| it.schema.table(*id));
             let is_old = |(id, column): &(TableId, ColumnId)| {
                 table(id).is_some_and(|it| it.columns.iter().any(|it| it.id == *column))
             };
@@ -51,7 +51,7 @@ impl App {
                 inserts.extend(renumbered.map(|it| it.id));
             }
         }
-        if let (Some(access), Some(last)) = (&mut unsettled, app.version(to))
+        if let (Some(access), Some(last)) = (&mut unsettled, self.version(to))
             && access.written().next().is_some()
         {
             access.inserts.extend(behind_borrowed_content(&last.schema));
@@ -71,11 +71,9 @@ impl App {
         let refers = is_named("REFERENCES");
         // A plain table or index keeps no tie to what its statement reads.
         let is_tied = refers || tokens.is_any(1, &["VIEW", "TRIGGER", "VIRTUAL"]);
-        let app = self.unpacked_from(from);
-        let pending = app.versions().windows(2).filter(|pair| pair[0].version >= from);
-        let mut pending = pending.map(|pair| [&pair[0].schema, &pair[1].schema]);
         (refers && self.changes_data(from))
-            || pending.any(|[before, after]| {
+            || self.steps(from, self.newest()).any(|[before, after]| {
+                let (before, after) = (&before.schema, &after.schema);
                 let is_only_in = |one, other| {
                     names_in(one)
                         .any(|name| is_named(name) && !names_in(other).any(|it| it == name))

@@ -5,7 +5,6 @@ use crate::App;
 use crate::names::Names;
 use crate::plan::Plan;
 use crate::storage::Storage;
-use std::cell::LazyCell;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema, Table};
 use tidewater_model::{Result, Version};
@@ -33,11 +32,11 @@ pub struct Dropped {
 impl App {
     /// Those of a database at `stored` that a live version has.
     pub fn dropped_keys(&self, stored: Version) -> Result<Vec<DroppedKey>> {
-        let app = self.unpacked_from(self.oldest_live().min(stored));
-        let Some(newest) = app.version(stored) else { return Ok(Vec::new()) };
-        let (storage, names) = (Plan::of(newest)?.storage, Names::of(&newest.schema));
+        let Some(newest) = self.version(stored) else { return Ok(Vec::new()) };
+        let (storage, names) = (Plan::storage_of(&newest)?, Names::of(&newest.schema));
         let named = |Dropped { key, last_known, .. }| {
-            let child = app.version(last_known)?.schema.table(key.child)?;
+            let knowing = self.version(last_known)?;
+            let child = knowing.schema.table(key.child)?;
             let from = key.columns.iter().map(|id| names.column(key.child, *id));
             let to = key.parent_columns.iter().map(|id| names.column(key.parent, *id));
             Some(DroppedKey {
@@ -47,7 +46,7 @@ impl App {
                 last_known: (last_known, child.name.clone()),
             })
         };
-        let dropped = self.dropped_since(self.oldest_live(), newest, &storage)?;
+        let dropped = self.dropped_since(self.oldest_live(), &newest, &storage)?;
         Ok(dropped.into_iter().filter_map(named).collect())
     }
 
@@ -58,10 +57,10 @@ impl App {
         newest: &AppVersion,
         storage: &Storage,
     ) -> Result<Vec<Dropped>> {
-        let (mut found, unpacked) = (Vec::new(), LazyCell::new(|| self.unpacked_from(oldest)));
+        let mut found = Vec::new();
         for last_known in (oldest.0..newest.version.0).map(Version) {
             let known = self.known_last_keys().get(&last_known).cloned();
-            let keys = known.map_or_else(|| unpacked.last_keys(last_known), Ok)?;
+            let keys = known.map_or_else(|| self.last_keys(last_known), Ok)?;
             for key in keys.iter().filter(|key| key.fits(storage)).cloned() {
                 let with_table = newest.schema.table(key.child).is_none();
                 found.push(Dropped { key, last_known, with_table });
@@ -75,7 +74,7 @@ impl App {
     fn last_keys(&self, version: Version) -> Result<Arc<[ForeignKey]>> {
         match (self.version(version), self.version(version.next())) {
             (Some(last), Some(next)) if drops_a_column([&last.schema, &next.schema]) => {
-                let had = Plan::of(last)?.storage;
+                let had = Plan::storage_of(&last)?;
                 let keys = ForeignKey::all(&had).filter(|it| it.is_dropped_in(&next.schema));
                 let keys = keys.collect();
                 crate::sql::effort::end_if_stopped();

@@ -16,8 +16,9 @@ use crate::sql::{Edits, Tokens, mentions};
 use crate::storage::{Clause, Storage, StoredTrigger, collation_in};
 use crate::text::Entry;
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use tidewater_model::Result;
 use tidewater_model::schema::{AppVersion, ObjectKind, Schema};
-use tidewater_model::{Result, Version};
 use tidewater_sqlite::clients::collating_for_client;
 
 /// The storage as one client is to be told it, and the triggers that only it fires.
@@ -27,14 +28,14 @@ pub struct FormerRules {
 }
 
 impl FormerRules {
-    /// `storage` is that of `newest`. No version from `client` on may be packed.
+    /// `storage` is that of `newest`.
     pub fn of(app: &App, storage: &Storage, [newest, client]: [&AppVersion; 2]) -> Result<Self> {
         let mut rules = Self { storage: storage.clone(), triggers: Vec::new() };
         if client.version == newest.version {
             return Ok(rules);
         }
         for [last, next] in drops(app, [newest, client]) {
-            let had = Plan::of(last)?.storage;
+            let had = Plan::storage_of(&last)?;
             for key in ForeignKey::all(&had).filter(|it| it.is_dropped_in(&next.schema)) {
                 if !key.is_dropped_in(&client.schema) {
                     rules.give_foreign_key(&key, &newest.schema);
@@ -50,7 +51,7 @@ impl FormerRules {
             }
         }
         // This comes after the foreign keys, since a former key can't be a parent's.
-        let had = Plan::of(client)?.storage;
+        let had = Plan::storage_of(client)?;
         rules.give_conflict_targets(&had);
         rules.triggers.extend(merged_keys::guards(&rules.storage, &had, &client.schema));
         mark_newer_keys(&mut rules.storage, &had, &client.schema);
@@ -115,8 +116,8 @@ impl FormerRules {
 }
 
 /// Each version that is the last to have one of the client's columns, with the one after it.
-fn drops<'a>(app: &'a App, [newest, client]: [&AppVersion; 2]) -> Vec<[&'a AppVersion; 2]> {
-    let span = (client.version.0..=newest.version.0).filter_map(|it| app.version(Version(it)));
+fn drops(app: &App, [newest, client]: [&AppVersion; 2]) -> Vec<[Arc<AppVersion>; 2]> {
+    let span = app.between(client.version, newest.version);
     let (span, mut places) = (Vec::from_iter(span), BTreeSet::new());
     for table in &client.schema.tables {
         for column in &table.columns {
@@ -128,7 +129,7 @@ fn drops<'a>(app: &'a App, [newest, client]: [&AppVersion; 2]) -> Vec<[&'a AppVe
             places.extend((!has(newest)).then(|| span.partition_point(|it| has(it))));
         }
     }
-    places.into_iter().map(|at| [&**span[at - 1], &**span[at]]).collect()
+    places.into_iter().map(|at| [span[at - 1].clone(), span[at].clone()]).collect()
 }
 
 /// Whether it was on a table that `next` drops, or wrote nothing but what that drops. A newer trigger

@@ -72,7 +72,7 @@ impl Lens {
         Self::with_entries(storage, [schema, schema], writer, entries(storage, schema, schema))
     }
 
-    /// The lens of `client` on the storage of `newest`. No version from `client` on may be packed.
+    /// The lens of `client` on the storage of `newest`.
     pub(crate) fn of_client(
         app: &App,
         storage: &Storage,

@@ -17,11 +17,9 @@ type Place = (TableId, Option<ColumnId>);
 
 const WRITES: [&str; 3] = ["INSERT", "UPDATE", "DELETE"];
 
-/// The triggers that refuse them. No version after `client` may be packed.
+/// The triggers that refuse them.
 pub fn guards(app: &App, newest: &AppVersion, client: &AppVersion) -> Vec<Entry> {
-    let mut later =
-        (client.version.0 + 1..=newest.version.0).filter_map(|n| app.version(Version(n)));
-    if later.all(|version| Plan::is_current(version)) {
+    if app.between(client.version.next(), newest.version).all(|it| Plan::is_current(&it)) {
         return Vec::new();
     }
     let (schema, mut guards) = (&newest.schema, Vec::new());
@@ -75,7 +73,7 @@ fn guard(version: Version, table: &Table, column: Option<&Column>, write: &str) 
 /// The original, and all that the files up to `last` have filled from it.
 fn copies(app: &App, last: Version, original: Place) -> Vec<Place> {
     let mut places = vec![original];
-    for pair in app.unpacked_from(Version(1)).versions()[..last.0 as usize].windows(2) {
+    for pair in app.steps(Version(1), last) {
         let mut names = Vec::from_iter(places.iter().filter_map(|it| name(&pair[0].schema, *it)));
         follow_file(&mut names, &pair[1].sql);
         for place in names.iter().filter_map(|it| place(&pair[1].schema, it)) {

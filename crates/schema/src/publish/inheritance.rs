@@ -2,28 +2,27 @@
 
 use super::Mistake;
 use super::script::ScriptEvent;
+use crate::App;
 use crate::plan::{Action, PlanStep};
 use crate::sql::insert::Insert;
 use crate::sql::{Tokens, mentions};
 use crate::storage::{Storage, TreeKey};
 use std::sync::Arc;
+use tidewater_model::Version;
 use tidewater_model::schema::{AppVersion, Schema, Table};
 
 /// `DROP TABLE` leaves children in place, where SQLite deletes them or fails. For each parent that an
 /// earlier file dropped and this one makes again, these steps test that none is left.
-pub fn orphan_tests(
-    earlier: &[Arc<AppVersion>],
-    events: &[ScriptEvent],
-) -> Result<Vec<PlanStep>, Mistake> {
+pub fn orphan_tests(earlier: &App, events: &[ScriptEvent]) -> Result<Vec<PlanStep>, Mistake> {
     let (mut steps, Some(last)) = (Vec::new(), events.last()) else { return Ok(Vec::new()) };
-    for (parent, children, dropping) in made_again(earlier, &last.after) {
+    for (parent, children, [_, dropping]) in made_again(earlier, earlier.newest(), &last.after) {
         let made = events.iter().find(|event| event.after.table_named(&parent.name).is_some());
         let line = made.unwrap_or(last).line;
         let is_written = |table: &Table| {
             events.iter().any(|event| event.uses_rows() && mentions(&event.sql, &table.name))
         };
         let was_tended = |table: &Table| {
-            let tokens = Tokens::new(dropping);
+            let tokens = Tokens::new(&dropping.sql);
             tokens
                 .all()
                 .any(|at| tokens.follows(at, &["FROM", "UPDATE"]) && tokens.names(at, &table.name))
@@ -48,7 +47,7 @@ pub fn orphan_tests(
 }
 
 /// The tables of `schema` that are new since `previous` and already have children, each with those.
-pub fn adopting<'a>(
+fn adopting<'a>(
     previous: &Schema,
     schema: &'a Schema,
 ) -> impl Iterator<Item = (&'a Table, Vec<&'a Table>)> {
@@ -62,19 +61,20 @@ pub fn adopting<'a>(
     })
 }
 
-/// Those of them that one of the `earlier` files dropped, each with that file too.
-pub fn made_again<'a>(
-    earlier: &'a [Arc<AppVersion>],
-    schema: &'a Schema,
-) -> impl Iterator<Item = (&'a Table, Vec<&'a Table>, &'a str)> {
-    let adopting =
-        earlier.last().into_iter().flat_map(|previous| adopting(&previous.schema, schema));
-    adopting.filter_map(|(parent, children)| {
-        let had = earlier.iter().rposition(|it| it.schema.table_named(&parent.name).is_some())?;
+/// A table, its children, and the versions before and after its forerunner was dropped.
+type MadeAgain<'a> = (&'a Table, Vec<&'a Table>, [Arc<AppVersion>; 2]);
+
+/// Those of the adopting tables that a version up to `last` dropped.
+pub fn made_again<'a>(app: &App, last: Version, schema: &'a Schema) -> Vec<MadeAgain<'a>> {
+    let Some(previous) = app.version(last) else { return Vec::new() };
+    let dropped = |(parent, children): (&'a Table, _)| {
+        let mut earlier = app.between(Version(1), last);
+        let had = earlier.rfind(|it| it.schema.table_named(&parent.name).is_some())?;
         // With foreign keys off, SQLite leaves them too.
-        let dropping = &earlier[had + 1].sql;
-        (!turns_keys_off(dropping)).then_some((parent, children, &**dropping))
-    })
+        let dropping = app.version(had.version.next())?;
+        (!turns_keys_off(&dropping.sql)).then_some((parent, children, [had, dropping]))
+    };
+    adopting(&previous.schema, schema).filter_map(dropped).collect()
 }
 
 fn refers(child: &Table, parent: &Table) -> bool {

@@ -29,8 +29,9 @@ use crate::names::Names;
 use crate::plan::Plan;
 use crate::sql::{cause, mentions};
 use crate::storage::Storage;
-pub(crate) use inheritance::{adopting, made_again, turns_keys_off};
+pub(crate) use inheritance::{made_again, turns_keys_off};
 pub use reading::same_text;
+pub use samples::Sample;
 pub(crate) use script::scratch;
 use script::{Script, ScriptEvent, newlines};
 use serde::{Deserialize, Serialize};
@@ -92,11 +93,36 @@ impl From<Mistake> for Error {
     }
 }
 
-/// Makes the version that follows `earlier`, which is all of the app's versions, in order.
+/// A version that has yet to be tried.
+pub struct Compiled {
+    app: App,
+    storage: Storage,
+    events: Vec<ScriptEvent>,
+}
+
+impl Compiled {
+    /// With the new version.
+    pub fn app(&self) -> &App {
+        &self.app
+    }
+
+    /// Tries it on a new database, which may start as one that is at this version or the one before.
+    pub fn try_out(self, start: Option<Sample>) -> Result<App, Mistake> {
+        try_out(&self, start).map(|()| self.app)
+    }
+}
+
+/// Makes and tries the version that follows `earlier`.
 ///
 /// It takes milliseconds of CPU or more, so call it where blocking is allowed.
-pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<AppVersion, Mistake> {
-    let last = earlier.last();
+pub fn publish(earlier: &App, migration: &Migration) -> Result<AppVersion, Mistake> {
+    let app = compile(earlier, migration)?.try_out(None)?;
+    Ok(AppVersion::clone(&app.version(app.newest()).expect("it was just added")))
+}
+
+pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake> {
+    let last = earlier.version(earlier.newest());
+    let last = last.as_deref();
     let version = last.map_or(Version(1), |last| last.version.next());
     let oldest_live = last.map_or(Version(1), |last| last.oldest_live);
     let oldest_live = oldest_live.max(migration.retire_before.unwrap_or_default());
@@ -106,13 +132,14 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
         )));
     }
     let sql = reading::checked_text(&migration.sql)?;
-    let plan = last.map(|last| Plan::of(last)).transpose().map_err(|e| Mistake::new(e.message))?;
+    let plan = last.map(Plan::of).transpose().map_err(|e| Mistake::new(e.message))?;
     let Plan { storage: published, mut ids, mut retypes, .. } = plan.unwrap_or_default();
-    if last.is_some_and(|last| Plan::is_earlier(last)) {
-        retypes = crate::earlier::retypes(&earlier.iter().cloned().collect(), &published);
+    if last.is_some_and(Plan::is_earlier) {
+        retypes = crate::earlier::retypes(earlier, &published);
     }
     let first = last.map(|last| last.schema.clone()).unwrap_or_default();
-    let live: Vec<_> = earlier[oldest_live.0 as usize - 1..].iter().map(|v| &v.schema).collect();
+    let live = Vec::from_iter(earlier.between(oldest_live, earlier.newest()));
+    let live = Vec::from_iter(live.iter().map(|version| &version.schema));
 
     let mut events = Script::run(&sql, &first, &mut ids, version)?;
     let storing = Storing::new(&published, &live, oldest_live);
@@ -132,7 +159,8 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
     triggers::mark(&mut storage, &schema, &live).map_err(Mistake::without_line)?;
     ids.trim(&schema);
     let effects = Some(Effects::work_out([&published, &storage], &schema, &stages));
-    let plan = Plan { storage, ids, stages, retypes, secret: Some(migration.secret), effects };
+    let (secret, shared) = (Some(migration.secret), Vec::new());
+    let plan = Plan { storage: storage.clone(), ids, stages, retypes, secret, effects, shared };
 
     let made = Arc::new(AppVersion {
         app: migration.app,
@@ -143,15 +171,19 @@ pub fn publish(earlier: &[Arc<AppVersion>], migration: &Migration) -> Result<App
         locked: migration.locked.unwrap_or(last.is_some_and(|last| last.locked)),
         oldest_live,
         restated: schema.filled_since(&first),
+        plan: plan.encode(&schema),
         schema,
-        plan: plan.encode(),
     });
-    try_out(&earlier.iter().chain([&made]).cloned().collect(), &plan.storage, &events)?;
-    Ok(Arc::unwrap_or_clone(made))
+    let mut app = earlier.clone();
+    app.push(made);
+    Ok(Compiled { app, storage, events })
 }
 
-fn try_out(app: &App, storage: &Storage, events: &[ScriptEvent]) -> Result<(), Mistake> {
-    let database = samples::new_database(app)?.map_err(|failure| Mistake {
+fn try_out(
+    Compiled { app, storage, events }: &Compiled,
+    start: Option<Sample>,
+) -> Result<(), Mistake> {
+    let database = samples::new_database(app, start)?.map_err(|failure| Mistake {
         line: failure.line.filter(|_| failure.version == app.newest()),
         cause: format!("it fails on a new database: {}", failure.cause),
     })?;

@@ -6,20 +6,20 @@ use super::Mistake;
 use super::inheritance::made_again;
 use super::script::{ScriptEvent, ScriptEventKind, scratch};
 use super::transactions::{Tests, comeback, dropped_at};
+use crate::App;
 use crate::copies::{self, named};
 use crate::plan::{Action, PlanStep};
 use crate::sql::copy::{CopyStatement, Source};
 use crate::sql::insert::Insert;
 use crate::sql::{Tokens, mentions, quote};
 use std::collections::HashMap;
-use std::sync::Arc;
 use tidewater_model::ColumnId;
-use tidewater_model::schema::{AppVersion, Schema, Table};
+use tidewater_model::schema::{Schema, Table};
 
 /// A table that takes the name of one that was dropped.
 struct Heir<'a> {
     table: &'a Table,
-    dropped: &'a Table,
+    dropped: Table,
     /// The event that drops that, unless an earlier file did.
     drop: Option<usize>,
 }
@@ -44,7 +44,7 @@ struct Reference {
 }
 
 pub fn add_tests(
-    earlier: &[Arc<AppVersion>],
+    earlier: &App,
     first: &Schema,
     events: &[ScriptEvent],
     tests: &mut Tests,
@@ -70,36 +70,30 @@ pub fn add_tests(
     Ok(())
 }
 
-fn heirs<'a>(
-    earlier: &'a [Arc<AppVersion>],
-    first: &'a Schema,
-    events: &'a [ScriptEvent],
-) -> Vec<Heir<'a>> {
+fn heirs<'a>(earlier: &App, first: &'a Schema, events: &'a [ScriptEvent]) -> Vec<Heir<'a>> {
     let last = events.last().map_or(first, |event| &event.after);
-    let of_earlier_files = made_again(earlier, last).filter_map(|(table, ..)| {
-        let dropped = earlier.iter().rev().find_map(|it| it.schema.table_named(&table.name))?;
+    let made = made_again(earlier, earlier.newest(), last).into_iter();
+    let of_earlier_files = made.filter_map(|(table, _, [had, _])| {
+        let dropped = had.schema.table_named(&table.name)?.clone();
         Some(Heir { table, dropped, drop: None })
     });
     let of_this_file = (0..events.len()).filter(|at| events[*at].foreign_keys).filter_map(|drop| {
         let dropped = dropped_at(first, events, drop)?;
         let (end, name) = comeback(events, drop, dropped)?;
         let table = events[end - 1].after.table_named(&name).filter(|it| it.id != dropped.id)?;
-        Some(Heir { table, dropped, drop: Some(drop) })
+        Some(Heir { table, dropped: dropped.clone(), drop: Some(drop) })
     });
     of_earlier_files.chain(of_this_file).filter(|it| first.table(it.table.id).is_none()).collect()
 }
 
 impl Heir<'_> {
-    fn fills(&self, earlier: &[Arc<AppVersion>], events: &[ScriptEvent]) -> Vec<Fill> {
+    fn fills(&self, earlier: &App, events: &[ScriptEvent]) -> Vec<Fill> {
         let (mut holders, mut fills) = (Vec::new(), Vec::new());
-        let mut schemas = earlier.iter().map(|version| &version.schema);
-        for version in earlier.iter().skip(1) {
-            let original = schemas.next().and_then(|schema| schema.table(self.dropped.id));
-            holders.extend(original.map(|table| (table.name.clone(), None)));
+        for version in earlier.versions() {
             copies::follow_file(&mut holders, &version.sql);
+            let original = version.schema.table(self.dropped.id);
+            holders.extend(original.map(|table| (table.name.clone(), None)));
         }
-        let original = schemas.next().and_then(|schema| schema.table(self.dropped.id));
-        holders.extend(original.map(|table| (table.name.clone(), None)));
         for (at, event) in events.iter().enumerate() {
             let insert = Insert::of(&Tokens::new(&event.sql)).filter(|_| event.uses_rows());
             let into = insert.and_then(|it| event.after.table_named(&it.table));
@@ -121,7 +115,7 @@ impl Heir<'_> {
         let held = |(id, source): (ColumnId, Source)| {
             let (Source::Plain(source) | Source::Cast(source, _)) = source else { return None };
             let source = column_name(from, source)?;
-            let was = named(self.dropped, source)?.id;
+            let was = named(&self.dropped, source)?.id;
             let is_same = named(into, source).is_some_and(|it| it.id == id)
                 || (into.primary_key == [id] && self.dropped.primary_key == [was]);
             is_same.then(|| (id, source.to_owned()))

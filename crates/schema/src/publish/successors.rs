@@ -5,10 +5,10 @@
 
 use super::Mistake;
 use super::script::ScriptEvent;
+use crate::App;
 use crate::copies::{Filled, is_followed, named};
 use crate::sql::{Tokens, mentions};
-use std::sync::Arc;
-use tidewater_model::schema::{AppVersion, Column, Schema};
+use tidewater_model::schema::{Column, Schema};
 use tidewater_model::{ColumnId, TableId, Version};
 
 /// What values may be copied into.
@@ -22,16 +22,13 @@ enum Holder {
 
 /// The statements that may have made a copy.
 struct History<'a> {
-    earlier: &'a [Arc<AppVersion>],
+    earlier: &'a App,
     events: &'a [ScriptEvent],
 }
 
-pub fn check(
-    earlier: &[Arc<AppVersion>],
-    oldest_live: Version,
-    events: &[ScriptEvent],
-) -> Result<(), Mistake> {
-    let Some((previous, last)) = earlier.last().zip(events.last()) else { return Ok(()) };
+pub fn check(earlier: &App, oldest_live: Version, events: &[ScriptEvent]) -> Result<(), Mistake> {
+    let previous = earlier.version(earlier.newest());
+    let Some((previous, last)) = previous.zip(events.last()) else { return Ok(()) };
     let (previous, newest, history) = (&previous.schema, &*last.after, History { earlier, events });
     let refuse = |version: Version, name: &str, advice: &str| {
         Err(Mistake::new(format!(
@@ -40,7 +37,7 @@ pub fn check(
             version.next()
         )))
     };
-    for version in earlier[oldest_live.0 as usize - 1..].iter().rev() {
+    for version in earlier.between(oldest_live, earlier.newest()).rev() {
         for old in version.schema.tables.iter().filter(|table| !table.shadow) {
             let kept = newest.table(old.id);
             if let Some(heir) = newest.table_named(&old.name).filter(|heir| heir.id != old.id) {
@@ -88,7 +85,7 @@ impl History<'_> {
             return false;
         }
         let mut holders = vec![old];
-        for version in self.earlier {
+        for version in self.earlier.versions() {
             let tokens = Tokens::new(&version.sql);
             for statement in tokens.statements() {
                 spread(&mut holders, tokens.text(statement), &version.schema);

@@ -22,12 +22,14 @@ pub struct Breakage {
 
 /// What breaks in the newest version itself, or else in the latest version in which anything does.
 pub fn first_breakage(app: &App, storage: &Storage, database: &Connection) -> Option<Breakage> {
-    let newest = app.versions().last()?;
-    let previous = &app.versions().iter().nth_back(1).unwrap_or(newest).schema;
+    let newest = &app.version(app.newest())?;
+    let previous = app.version(Version(newest.version.0 - 1));
+    let previous = &previous.as_ref().unwrap_or(newest).schema;
     let readable = VirtualTable::all(&newest.schema).map(|table| table.name);
     let readable: Vec<_> = readable.filter(|name| read(database, name).is_ok()).collect();
     let mut fitted = HashSet::new();
-    app.versions()[newest.oldest_live.0 as usize - 1..].iter().rev().find_map(|live| {
+    app.between(newest.oldest_live, newest.version).rev().find_map(|live| {
+        let live = &live;
         let found = unfit_table(live, newest, storage)
             .or_else(|| unfit_virtual_table(&live.schema, previous, &newest.schema))
             .or_else(|| unfit_view(storage, &newest.schema, &live.schema));
@@ -130,8 +132,7 @@ fn unfit_virtual_table(
 
 /// Finds a live version's virtual table that the migration makes again, and then puts nothing in.
 pub fn emptied_virtual_table(app: &App, events: &[ScriptEvent]) -> Option<Breakage> {
-    let (newest, older) = app.versions().split_last()?;
-    let mut live = older[newest.oldest_live.0 as usize - 1..].iter().rev();
+    let mut live = app.between(app.oldest_live(), Version(app.newest().0 - 1)).rev();
     live.find_map(|live| {
         let name = VirtualTable::all(&live.schema).map(|table| table.name).find(|name| {
             let is_gone = |event: &ScriptEvent| VirtualTable::named(&event.after, name).is_none();

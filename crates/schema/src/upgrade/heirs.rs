@@ -40,7 +40,6 @@ impl Upgrader<'_> {
 
 /// Whether a database that is past such a version has rows that a new one of that table could inherit.
 pub fn has_heirs(connection: &Connection, app: &App, stored: Version) -> rusqlite::Result<bool> {
-    let app = app.unpacked_from(stored);
     let Some(version) = app.version(stored) else { return Ok(false) };
     for parent in app.flaws().heirs.iter().filter_map(|it| version.schema.table(it.1)) {
         if orphans::count(connection, Some(&parent.name))?.total() > 0 {

@@ -2,7 +2,9 @@
 
 use super::Partings;
 use std::cell::Cell;
-use tidewater_model::Timestamp;
+use std::collections::BTreeSet;
+use tidewater_model::changes::Changes;
+use tidewater_model::{Timestamp, Version};
 
 #[derive(Clone, Default)]
 pub struct Inputs {
@@ -28,11 +30,21 @@ pub struct Inputs {
     pub checks_entries: bool,
     /// Makes a new database's schema, and runs no migration.
     pub is_bare: bool,
+    /// If the database is still being made, the inserts of all its rows. The upgrade then reports the
+    /// changes since it had none.
+    pub earlier_rows: Option<Changes>,
+    /// If it is set, the migrations of other versions are known to do nothing.
+    pub replayed: Option<BTreeSet<Version>>,
     /// Is set if a migration draws a random number, so that the result is this database's alone.
     pub has_drawn: Cell<bool>,
 }
 
 impl Inputs {
+    /// Whether to run this version's migration.
+    pub(super) fn runs(&self, version: Version) -> bool {
+        !self.is_bare && self.replayed.as_ref().is_none_or(|only| only.contains(&version))
+    }
+
     /// The key of the random numbers. A replay of a version that has no secret gets none.
     pub(super) fn key(&self, is_new: bool, secret: Option<[u8; 32]>) -> Option<[u8; 32]> {
         let fresh =

@@ -291,10 +291,9 @@ impl<'a> Upgrader<'a> {
         inputs: &Inputs,
         emit: &mut dyn FnMut(Change<'_>),
     ) -> rusqlite::Result<()> {
-        let app = app.unpacked_from(from);
         let published = |version| app.version(version).ok_or_else(|| no_version(version));
         let plan =
-            |version| Plan::of(published(version)?).map_err(|error| unavailable(error.message));
+            |version| Plan::of(&*published(version)?).map_err(|error| unavailable(error.message));
         let shape_of = |version| -> rusqlite::Result<NamedStorage> {
             Ok(match version {
                 Version(0) => NamedStorage::new(Storage::default(), &Schema::default(), version),
@@ -306,6 +305,7 @@ impl<'a> Upgrader<'a> {
         tidewater_sqlite::spill_rowids(self.connection);
         // An attempt that failed may have left some.
         self.recorder.take_fates();
+        inputs.earlier_rows.iter().try_for_each(|rows| self.touched.add(rows))?;
         self.connection.execute_batch("SAVEPOINT __tw_upgrade")?;
         self.connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
         let mut shape = shape_of(from)?;
@@ -313,16 +313,16 @@ impl<'a> Upgrader<'a> {
         let (last, mut functions) = (shape_of(to)?, None);
         // No version has read a new database's values, so it has none to lose.
         let nothing = Storage::default();
-        let spares = inputs.is_home || Plan::is_current(published(to)?);
+        let spares = inputs.is_home || Plan::is_current(&*published(to)?);
         let goal = if from == Version(0) { &nothing } else { &last.storage };
         let missed = &app.flaws().missed_defaults;
         let way =
             ReshapeOptions { merge: None, checks_keys: true, goal, spares, read: None, missed };
         if spares && from > Version(0) && from < to {
-            own_names::check(self.connection, &app, &shape.lens, [from, to])?;
+            own_names::check(self.connection, app, &shape.lens, [from, to])?;
         }
-        let mut later = (from.0 + 1..=to.0).filter_map(|it| app.version(Version(it)));
-        let judges = inputs.is_home && later.any(|it| partings::alters_with_keys_on(&it.sql));
+        let alters = |it| app.stored(it).is_some_and(|it| partings::alters_with_keys_on(&it.sql()));
+        let judges = inputs.is_home && (from.0 + 1..=to.0).map(Version).any(alters);
         let partings = inputs.partings.clone().or_else(|| judges.then(Partings::default));
         let partings = partings.filter(|_| Version(0) < from && from < to);
         if let Some(partings) = &partings {
@@ -330,14 +330,13 @@ impl<'a> Upgrader<'a> {
         }
         for version in (from.0 + 1..=to.0).map(Version) {
             // A home may have the orphans of a version that an earlier release ran.
-            let is_blamed = inputs.is_home || Plan::is_current(published(version)?);
-            if let Some(partings) = partings.as_ref().filter(|_| is_blamed)
-                && partings::alters_with_keys_on(&published(version)?.sql)
+            if let Some(partings) = partings.as_ref().filter(|_| alters(version))
+                && (inputs.is_home || Plan::is_current(&*published(version)?))
             {
                 self.version = version;
                 self.retyping = Some((partings.clone(), plan(Version(version.0 - 1))?.storage));
             }
-            if Plan::has_stages(published(version)?) && !inputs.is_bare {
+            if inputs.runs(version) && app.changes_rows(version) {
                 self.version = version;
                 let connection = self.connection;
                 let (repeatable, change_counters) = match &mut functions {
@@ -352,7 +351,7 @@ impl<'a> Upgrader<'a> {
                 let running = published(version)?;
                 let oldest = if effects.is_some() { running.oldest_live } else { version };
                 self.dropped_keys = app
-                    .dropped_since(oldest, running, &storage)
+                    .dropped_since(oldest, &running, &storage)
                     .map_err(|error| unavailable(error.message))?
                     .into();
                 self.unknowable.clear();
@@ -373,15 +372,15 @@ impl<'a> Upgrader<'a> {
                 }
                 tidewater_sqlite::seed_rowids(connection, version.0.into());
                 let is_replay = !inputs.is_home && from > Version(0);
-                change_counters.reset(is_replay && Plan::is_earlier(published(version)?));
+                change_counters.reset(is_replay && Plan::is_earlier(&*published(version)?));
                 let mut older = None;
-                if Plan::is_earlier(published(version)?) {
+                if Plan::is_earlier(&*published(version)?) {
                     let guards = inputs.is_home && from > Version(0);
-                    stages = crate::earlier::converting_for_filters(&app, version, stages, guards);
+                    stages = crate::earlier::converting_for_filters(app, version, stages, guards);
                     let before = Version(version.0 - 1);
                     older = app.version(before).filter(|_| guards && self.has_older_readers());
                 }
-                let way = ReshapeOptions { read: older.map(|it| &it.schema), ..way };
+                let way = ReshapeOptions { read: older.as_ref().map(|it| &it.schema), ..way };
                 for stage in stages {
                     shape = self.stage(shape, stage, way, change_counters)?;
                 }
@@ -401,13 +400,13 @@ impl<'a> Upgrader<'a> {
         if inputs.is_home && from > Version(0) {
             if let Some(partings) = &partings
                 && let Some(failure) =
-                    partings.find_orphaning(self.connection, (&app, to), &|_| true)?
+                    partings.find_orphaning(self.connection, (app, to), &|_| true)?
             {
                 return Err(misfit(failure.cause));
             }
-            self.refuse_heirs(&app, [from, to])?;
+            self.refuse_heirs(app, [from, to])?;
             let logged = if inputs.owes_defaults { Version(0) } else { from };
-            self.write_missed_defaults(&app, &last, logged)?;
+            self.write_missed_defaults(app, &last, logged)?;
         }
         if inputs.checks_entries {
             stale_indexes::repair(self.connection)?;

@@ -94,9 +94,8 @@ impl Partings {
         if keys.is_empty() {
             return Ok(None);
         }
-        let app = app.unpacked_from(at);
         let last = app.version(at).ok_or_else(|| super::no_version(at))?;
-        let storage = Plan::of(last).map_err(|error| super::unavailable(error.message))?.storage;
+        let storage = Plan::storage_of(&last).map_err(|error| super::unavailable(error.message))?;
         let rows = Rows { connection, storage: &storage, names: &Names::of(&last.schema) };
         let enforced = Link::all(rows, &storage)?;
         for (&(version, place), noted) in keys.iter().filter(|((version, _), _)| *version <= at) {

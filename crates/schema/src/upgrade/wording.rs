@@ -28,7 +28,7 @@ impl Rewording {
     ) -> rusqlite::Result<Option<Self>> {
         let shape = |version| {
             let published = app.version(version)?;
-            Some(NamedStorage::new(Plan::of(published).ok()?.storage, &published.schema, version))
+            Some(NamedStorage::new(Plan::storage_of(&published).ok()?, &published.schema, version))
         };
         if app.changes_data(from) {
             return Ok(None);

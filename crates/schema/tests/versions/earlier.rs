@@ -83,7 +83,7 @@ fn an_update_that_would_misread_a_retyped_value_fails_only_at_a_home() {
     let app = fleet.app.clone();
     let failure = fleet.upgrade().unwrap_err();
     assert!(failure.cause.contains("convert them first"), "{failure}");
-    fleet.app = app.versions()[..2].iter().cloned().collect();
+    fleet.app = app.versions().take(2).collect();
     fleet.sql(2, "UPDATE jobs SET tag = tag");
     fleet.app = app;
     assert_eq!(fleet.sql(3, "SELECT tag FROM jobs"), "NULL 7");

@@ -34,7 +34,7 @@ impl Fleet {
             ),
             ..Migration::default()
         };
-        let version = publish(self.app.versions(), &migration)?;
+        let version = publish(&self.app, &migration)?;
         self.app.push(Arc::new(version));
         Ok(())
     }

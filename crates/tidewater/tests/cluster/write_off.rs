@@ -212,6 +212,8 @@ fn a_database_that_cannot_be_recovered_holds_up_no_other_and_can_be_given_up() {
         client.create(db, "ap-south", Some(app)).unwrap();
         client.sql(db, "INSERT INTO jobs VALUES (1)").unwrap();
     }
+    // So many fill a pack, which is an object of its own.
+    (2..=65).for_each(|version| drop(client.publish("broken", version, "").unwrap()));
     query_now(&client, "field", "SELECT 1");
     // No lake node has read that app's definition yet.
     let objects = std::fs::read_dir(cluster.dir().join("store/objects")).unwrap().flatten();

@@ -27,8 +27,8 @@ use tidewater_engine::Commit;
 use tidewater_model::lineage::{IncarnationId, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::record::{Event, Record};
-use tidewater_model::schema::AppVersion;
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, DbId, GroupId, NodeId, Position, Timestamp, Version};
 use tidewater_replication::Disk;
 
@@ -58,7 +58,7 @@ pub struct Shipper {
     /// Versions that the lake asked for all the same.
     missing: BTreeSet<(AppId, Version)>,
     /// The places of those that were last shipped, and the same unpacked.
-    next_versions: (Vec<usize>, Vec<(Arc<AppVersion>, Timestamp)>),
+    next_versions: (Vec<usize>, Vec<(Arc<StoredVersion>, Timestamp)>),
     told_complete: Timestamp,
     told_retired: bool,
     told_incarnation: Option<IncarnationId>,
@@ -337,7 +337,10 @@ impl Shipper {
 
     /// The oldest versions that the lake lacks, unless enough are on their way, and how many of the
     /// group's it will then have.
-    fn versions_to_carry(&mut self, replica: &Replica) -> (Vec<(Arc<AppVersion>, Timestamp)>, u64) {
+    fn versions_to_carry(
+        &mut self,
+        replica: &Replica,
+    ) -> (Vec<(Arc<StoredVersion>, Timestamp)>, u64) {
         let state = &replica.state;
         let taken = self.versions_taken.max(state.confirmed_versions) as usize;
         let first = if self.missing.is_empty() { taken } else { 0 };
@@ -349,7 +352,7 @@ impl Shipper {
         }
         let count = places.last().map_or(taken, |last| taken.max(last + 1));
         if places != self.next_versions.0 {
-            let versions = state.versions.select(first, |at, _, _| places.contains(&at));
+            let versions = places.iter().map(|at| state.versions.for_lake(*at)).collect();
             self.next_versions = (places, versions);
         }
         (self.next_versions.1.clone(), count as u64)

@@ -14,7 +14,6 @@ use crate::schema_model::seeds;
 use crate::support::{Home, answer, single, stored};
 use files::{Author, Licence};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use tidewater_engine::{App, Budget, Engine, Upgraded};
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::schema::Table;
@@ -33,9 +32,8 @@ pub struct Pair {
 
 impl Pair {
     pub fn new(schema: &str, rows: &str) -> Self {
-        let mut app = App::default();
         let first = Migration { sql: schema.into(), ..Migration::default() };
-        app.push(Arc::new(publish(&[], &first).expect(schema)));
+        let app = Engine::new().publish(&App::default(), &first).expect(schema);
         let mut home = Home::new(&Engine::new(), Some(app.clone()));
         home.send(vec![Command::Sequence(rows.into())]).remove(0).expect(rows);
         let stock = Stock::new("");
@@ -46,7 +44,11 @@ impl Pair {
     pub fn publish(&mut self, sql: &str, retires: bool) -> Result<(), Mistake> {
         let retire_before = retires.then(|| self.app.newest().next());
         let migration = Migration { sql: sql.into(), retire_before, ..Migration::default() };
-        self.app.push(Arc::new(publish(self.app.versions(), &migration)?));
+        self.app = match self.home.engine.publish(&self.app, &migration) {
+            Ok(app) => app,
+            Err(error) => return Err(publish(&self.app, &migration).expect_err(&error.message)),
+        };
+        crate::images::assert_same_as_a_replay(&self.app);
         self.home.app = Some(self.app.clone());
         Ok(())
     }
@@ -95,11 +97,9 @@ impl Pair {
 
     /// Whether history, built from the log's changes, has what each live version reads at home.
     pub fn assert_history_agrees(&mut self) {
-        for version in
-            self.app.clone().versions().iter().skip(self.app.oldest_live().0 as usize - 1)
-        {
+        for version in self.app.clone().versions().skip(self.app.oldest_live().0 as usize - 1) {
             for table in version.schema.tables.iter().filter(|table| !table.shadow) {
-                let newest = &self.app.versions().last().unwrap().schema;
+                let newest = &self.app.versions().next_back().unwrap().schema;
                 let kept = newest.table(table.id).unwrap_or(table);
                 let rowid = if kept.without_rowid { "0" } else { "_rowid_" };
                 let columns = commas(stored(table).map(|column| quote(&column.name)));
@@ -270,8 +270,9 @@ fn trial(seed: u64) -> Outcome {
             // A new database could not be made with it, whatever this one's rows would allow.
             Err(refusal) if refusal.cause.contains("fails on a new database") => {
                 let empty = Stock::new(&schema);
-                let mut files = pair.app.versions()[1..].iter().map(|it| &it.sql).chain([&file]);
-                assert!(files.any(|file| run_in_stock(&empty, file).is_err()), "{refusal}");
+                let mut files =
+                    pair.app.versions().skip(1).map(|it| it.sql.clone()).chain([file.clone()]);
+                assert!(files.any(|file| run_in_stock(&empty, &file).is_err()), "{refusal}");
                 return Outcome::FailedOnBoth;
             }
             Err(refusal) => Err(refusal.cause),

@@ -23,9 +23,9 @@ pub fn name_dropped_tables(
         let Some(app) = &shared.release(state.app, state.version)?.app else { break };
         let stored =
             tables::stored(Some(app), state)?.into_iter().find(|it| it.name == table.table);
-        let app = app.unpacked_from(Version(1));
-        let last = app.versions().iter().rev().find_map(|it| it.schema.table(stored.as_ref()?.id));
-        table.table = format!("{} (dropped)", last.map_or("a table", |it| &it.name));
+        let name = |id| app.versions().rev().find_map(|it| Some(it.schema.table(id)?.name.clone()));
+        let last = stored.and_then(|it| name(it.id));
+        table.table = format!("{} (dropped)", last.as_deref().unwrap_or("a table"));
     }
     Ok(())
 }

@@ -20,7 +20,7 @@ use tidewater_model::{ColumnId, TableId, Version};
 
 /// For all that is run on one empty database.
 const TIME_LIMIT: Duration = Duration::from_secs(10);
-pub const BOUNDS: &str = "PRAGMA foreign_keys = OFF; PRAGMA max_page_count = 65536";
+const MOST_BYTES: u32 = 256 << 20;
 
 pub struct ScriptEvent {
     pub line: u32,
@@ -73,8 +73,14 @@ pub fn bounded() -> rusqlite::Result<Connection> {
     let mut deadline = None;
     let is_late = move || *deadline.get_or_insert(Instant::now() + TIME_LIMIT) < Instant::now();
     connection.progress_handler(1_000_000, Some(is_late))?;
-    connection.execute_batch(BOUNDS)?;
-    Ok(connection)
+    bound(&connection).map(|()| connection)
+}
+
+/// Makes the settings that go with a connection's file.
+pub fn bound(connection: &Connection) -> rusqlite::Result<()> {
+    let pages =
+        MOST_BYTES / connection.query_row("PRAGMA page_size", [], |it| it.get::<_, u32>(0))?;
+    connection.execute_batch(&format!("PRAGMA foreign_keys = OFF; PRAGMA max_page_count = {pages}"))
 }
 
 pub struct Script<'a> {

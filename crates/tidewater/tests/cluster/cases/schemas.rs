@@ -42,6 +42,7 @@ cases! {
     stop_failed_upgrade_on_retired_version_serves_nobody,
     stop_idle_database_cannot_upgrade_past_a_harmless_retype,
     stop_idle_database_is_stranded_on_a_retired_version,
+    stop_large_versions_cannot_be_read_from_the_catalog,
     stop_locked_app_cannot_mend_a_name_clash,
     stop_lossy_cast_has_no_way_on_but_editing_each_database,
     stop_old_clients_upserts_fail_when_a_unique_index_changes,
