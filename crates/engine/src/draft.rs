@@ -80,7 +80,7 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// The side file is written only once nothing else can fail, so it needs no such care.
+    /// The other files are written only once nothing else can fail, so they need no such care.
     pub fn write(&mut self, file: File, number: u32, page: &Page) -> std::io::Result<()> {
         let count = self.page_count(file).max(number + 1);
         self.resize(file, count);
@@ -89,7 +89,7 @@ impl<'a> Draft<'a> {
         }
         match file {
             File::Main => self.uncommitted.pages.insert(number, Box::new(*page)),
-            File::Side => self.committed.insert(self.header.locate(file, number), Box::new(*page)),
+            _ => self.committed.insert(self.header.locate(file, number), Box::new(*page)),
         };
         Ok(())
     }
@@ -97,7 +97,7 @@ impl<'a> Draft<'a> {
     pub fn resize(&mut self, file: File, count: u32) {
         match file {
             File::Main => self.uncommitted.page_count = Some(count),
-            File::Side => self.header.resize(file, count),
+            _ => self.header.resize(file, count),
         }
     }
 

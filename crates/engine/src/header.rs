@@ -1,12 +1,14 @@
-//! A database's first page, which says where its two SQLite files lie among the other pages.
+//! A database's first page, which says where its files lie among the other pages.
 //!
 //! The main file runs from page 1 on. When the side file needs room, an extent is placed after
-//! whatever exists, and the main file later grows on past it. No page ever moves.
+//! whatever exists, and the main file later grows on past it. The kept values lie among those two
+//! in the same way. No page ever moves.
 
+use crate::kept::Roots;
 use crate::sqlite::File;
 use crate::{PAGE_BYTES, Page};
 use serde::{Deserialize, Serialize};
-use tidewater_model::{Code, Result, Version};
+use tidewater_model::{Code, Result, Timestamp, Version};
 
 const MAGIC: &[u8] = b"TWDB";
 const FORMAT: u8 = 2;
@@ -35,6 +37,12 @@ pub struct Header {
     pub has_heirs: bool,
     /// No index is as 0.3.1 or earlier left it. A load makes ordinary ones anew, so it leaves this set.
     pub has_checked_entries: bool,
+    kept_pages: u32,
+    /// For each extent, how many pages of the other files come before it.
+    kept_extents: Vec<u32>,
+    /// When the last of the side file's keys expires, once that is known.
+    pub side_keys_until: Option<Timestamp>,
+    pub kept_roots: Roots,
 }
 
 impl Header {
@@ -67,6 +75,7 @@ impl Header {
         match file {
             File::Main => self.main_pages,
             File::Side => self.side_pages,
+            File::Kept => self.kept_pages,
         }
     }
 
@@ -74,43 +83,100 @@ impl Header {
         match file {
             File::Main => self.main_pages = pages,
             File::Side => self.side_pages = pages,
+            File::Kept => self.kept_pages = pages,
         }
-        while self.side_room() < self.side_pages {
-            self.extents.push(self.main_room());
+        while self.side().room() < self.side_pages {
+            self.extents.push(self.side().among(self.main_pages));
+        }
+        while self.kept().room() < self.kept_pages {
+            let slack = self.kept().next_extent() / SLACK;
+            self.kept_extents.push(self.kept().among(self.sqlite_pages()) + slack);
         }
     }
 
     /// How many pages the database has in all.
     pub fn page_count(&self) -> u32 {
-        1 + self.main_room() + self.side_room()
+        let (kept, others) = (self.kept(), self.sqlite_pages());
+        let room = match self.kept_extents.split_last() {
+            Some((before, earlier)) if others <= *before => {
+                let start = Extents { before: earlier, ..kept }.room();
+                let filled = self.kept_pages.saturating_sub(start).saturating_mul(FILL);
+                start + filled.min(kept.room() - start)
+            }
+            _ => kept.room(),
+        };
+        1 + kept.among(others) + room
     }
 
     /// Where a page of one of the files lies among the database's pages.
     pub fn locate(&self, file: File, number: u32) -> u32 {
-        let mut side_before = 0;
-        for (&main_before, side_after) in self.extents.iter().zip(extent_ends()) {
-            match file {
-                File::Main if number < main_before => break,
-                File::Side if number < side_after => return 1 + main_before + number,
-                _ => side_before = side_after,
-            }
+        1 + match file {
+            File::Main => self.kept().locate_other(self.side().locate_other(number)),
+            File::Side => self.kept().locate_other(self.side().locate(number)),
+            File::Kept => self.kept().locate(number),
         }
-        assert_eq!(file, File::Main, "the side file has no page {number}");
-        1 + side_before + number
     }
 
-    fn main_room(&self) -> u32 {
-        self.main_pages.max(self.extents.last().copied().unwrap_or(0))
+    fn sqlite_pages(&self) -> u32 {
+        self.side().among(self.main_pages) + self.side().room()
     }
 
-    fn side_room(&self) -> u32 {
-        extent_ends().take(self.extents.len()).last().unwrap_or(0)
+    fn side(&self) -> Extents<'_> {
+        Extents { before: &self.extents, rooms: &SIDE_ROOMS }
+    }
+
+    fn kept(&self) -> Extents<'_> {
+        Extents { before: &self.kept_extents, rooms: &KEPT_ROOMS }
     }
 }
 
-/// The side file's room after each extent. Growing by a twelfth, 200 extents pass 100 GB.
-fn extent_ends() -> impl Iterator<Item = u32> {
-    std::iter::successors(Some(2u32), |room| room.checked_add(2 + room / 12))
+/// A file's room with each number of extents. They grow fast enough for the header to hold them all.
+const SIDE_ROOMS: [u32; 201] = rooms(12);
+const KEPT_ROOMS: [u32; 64] = rooms(3);
+
+/// An extent of kept values can be too large to add in one record. So the database gains `FILL` of its
+/// pages for each that is used. Meanwhile the other files grow into a gap before it, of a `SLACK`th its size.
+const FILL: u32 = 256;
+const SLACK: u32 = 64;
+
+const fn rooms<const N: usize>(share: u32) -> [u32; N] {
+    let (mut rooms, mut at) = ([0; N], 1);
+    while at < N {
+        rooms[at] = rooms[at - 1] + 2 + rooms[at - 1] / share;
+        at += 1;
+    }
+    rooms
+}
+
+/// A file that lies among other pages.
+#[derive(Clone, Copy)]
+struct Extents<'a> {
+    /// For each extent, how many of the others come before it.
+    before: &'a [u32],
+    rooms: &'a [u32],
+}
+
+impl Extents<'_> {
+    fn room(self) -> u32 {
+        self.rooms[self.before.len()]
+    }
+
+    fn next_extent(self) -> u32 {
+        self.rooms[self.before.len() + 1] - self.room()
+    }
+
+    /// The room that so many other pages take.
+    fn among(self, others: u32) -> u32 {
+        others.max(self.before.last().copied().unwrap_or(0))
+    }
+
+    fn locate(self, number: u32) -> u32 {
+        number + self.before[self.rooms[1..].partition_point(|room| *room <= number)]
+    }
+
+    fn locate_other(self, number: u32) -> u32 {
+        number + self.rooms[self.before.partition_point(|before| *before <= number)]
+    }
 }
 
 #[cfg(test)]
@@ -121,17 +187,20 @@ mod tests {
     fn pages_never_move_or_overlap_as_the_files_grow_in_turn() {
         let mut header = Header::default();
         let mut owners = std::collections::BTreeMap::new();
-        for round in 0..300 {
-            let file = if round % 3 == 0 { File::Side } else { File::Main };
+        for round in 0..800 {
+            let file = [File::Side, File::Main, File::Kept, File::Kept][round as usize % 4];
             header.resize(file, header.pages_in(file) + round % 5);
-            for file in [File::Main, File::Side] {
+            for file in [File::Main, File::Side, File::Kept] {
                 for number in 0..header.pages_in(file) {
                     let place = header.locate(file, number);
                     assert!((1..header.page_count()).contains(&place));
                     assert_eq!(*owners.entry(place).or_insert((file, number)), (file, number));
                 }
             }
-            assert_eq!(owners.len() as u32, header.main_pages + header.side_pages);
+            assert_eq!(
+                owners.len() as u32,
+                header.main_pages + header.side_pages + header.kept_pages
+            );
         }
     }
 
@@ -141,7 +210,20 @@ mod tests {
         let mut header = Header::default();
         header.resize(File::Main, pages);
         header.resize(File::Side, 2 * pages);
+        header.resize(File::Kept, crate::kept::MOST_PAGES);
+        header.side_keys_until = Some(Timestamp(i64::MAX));
         assert_eq!(Header::decode(&header.encode()), Ok(header));
+    }
+
+    #[test]
+    fn a_large_extent_of_kept_values_comes_in_small_steps() {
+        let mut header = Header::default();
+        for pages in 1..=500_000 {
+            let before = header.page_count();
+            header.resize(File::Main, 3 * pages);
+            header.resize(File::Kept, pages);
+            assert!(header.page_count() - before < 3000, "at {pages}");
+        }
     }
 
     #[test]

@@ -24,6 +24,7 @@ mod halt;
 mod header;
 mod host;
 mod images;
+mod kept;
 mod large;
 mod meter;
 mod pages;

@@ -72,6 +72,13 @@ impl From<rusqlite::Error> for Stop {
     }
 }
 
+/// The meter has the reason, and its verdict replaces this.
+impl From<Halt> for Stop {
+    fn from(_: Halt) -> Self {
+        Self::OverBudget
+    }
+}
+
 impl From<PageFault> for Stop {
     fn from(fault: PageFault) -> Self {
         match fault {

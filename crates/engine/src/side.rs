@@ -1,11 +1,12 @@
-//! The side file: what the engine remembers about a database, where no client's SQL can see it.
+//! What the engine remembers about a database, where no client's SQL can see it. It lies within the
+//! database's pages, so it commits, replicates and moves with them.
 //!
-//! It is a second SQLite file within the database's pages, so it commits, replicates and moves
-//! with them. It holds the ids of own tables, the replies to requests that had idempotency keys,
-//! and a mark for each interactive transaction that committed. A database with none of these has no
-//! side file.
+//! The replies to requests that had idempotency keys, and a mark for each interactive transaction that
+//! committed, are [kept values](crate::kept). The ids of own tables, and what a recovery notes, are in the
+//! side file: a second SQLite file, which most databases lack. Up to 0.3.1 that had the replies and marks too.
 
 use crate::host::Host;
+use crate::kept::{Kept, Name};
 use crate::meter::Stop;
 use crate::shape::{Own, short_hash};
 use crate::sqlite::{File, Handle, Host as _};
@@ -31,10 +32,9 @@ const LATER_WRITES: &[u8] = b"l";
 /// How the keys of restores and loads begin. No recovery leaves one of those under way.
 const OWN_KEYS: &str = "tidewater ";
 
-/// Keys are hashes, so the few that follow a new one are a fair sample. Looking at eight keeps
-/// expired ones to about an eighth of the file.
-const SWEEP: &str = "DELETE FROM kept WHERE expires <= ?2
-    AND key IN (SELECT key FROM kept WHERE key > ?1 ORDER BY key LIMIT 8)";
+/// The last byte of a [`Name`].
+const IDEMPOTENCY_KEY: u8 = b'k';
+const TRANSACTION: u8 = b't';
 
 pub struct Side {
     /// As many as there have been calls at once.
@@ -86,7 +86,7 @@ impl Side {
     pub fn recall(&self, host: &Host<'_>, request: &SqlRequest) -> Result<Option<Done>, Stop> {
         let key = request.idempotency_key.as_ref().filter(|_| request.access != Access::ReadOnly);
         let Some(key) = key else { return Ok(None) };
-        let Some((value, expires)) = self.get(host, &short_hash(key.as_bytes()))? else {
+        let Some((value, expires)) = self.kept(host, &key_name(short_hash(key.as_bytes())))? else {
             return Ok(None);
         };
         if value.is_empty() {
@@ -130,9 +130,10 @@ impl Side {
         if request.session.transaction.is_none()
             && !key.starts_with(OWN_KEYS)
             && host.draft.borrow().is_written()
+            && has_side_keys(host)
             && let Some((_, until)) = self.get(host, LOST_KEYS_KEY)?
         {
-            return Err(lost_keys(Timestamp(until)));
+            return Err(lost_keys(until));
         }
         // The token may come from a node whose clock is ahead, and must still get its own reply.
         let made = Some(host.now().max(request.token_earliest.unwrap_or_default()));
@@ -141,22 +142,33 @@ impl Side {
         let (value, expires) = (REPLY.encode(&first), host.now().plus(self.key_life));
         let hash = short_hash(key.as_bytes());
         host.capture.borrow_mut().used_key = Some(UsedKey { hash, expires });
-        self.put(host, &hash, expires.0, &value)
+        self.keep(host, &key_name(hash), expires, &value)
     }
 
     /// Keeps a key whose reply is lost, so that its request doesn't run again.
     pub fn bar(&self, host: &Host<'_>, key: &UsedKey) -> Result<(), Stop> {
-        self.put(host, &key.hash, key.expires.0, &[])
+        self.keep(host, &key_name(key.hash), key.expires, &[])
     }
 
     /// Refuses each write under an unknown key until then, as it may be a repeat.
     pub fn bar_unknown(&self, host: &Host<'_>, until: Timestamp) -> Result<(), Stop> {
-        self.put(host, LOST_KEYS_KEY, until.0, &[])
+        self.put(host, LOST_KEYS_KEY, until.0, &[])?;
+        let last = &mut host.draft.borrow_mut().header.side_keys_until;
+        *last = Some(until).max(*last);
+        Ok(())
     }
 
     /// Some may have expired.
     pub fn keys(&self, host: &Host<'_>) -> Result<Vec<UsedKey>, Stop> {
-        if host.page_count(File::Side) == 0 {
+        let names = Kept(host).names()?.into_iter();
+        let keys = names.filter_map(|([hash @ .., kind], expires)| {
+            (kind == IDEMPOTENCY_KEY).then_some(UsedKey { hash, expires })
+        });
+        Ok(keys.chain(self.side_keys(host)?).collect())
+    }
+
+    fn side_keys(&self, host: &Host<'_>) -> Result<Vec<UsedKey>, Stop> {
+        if !has_side_keys(host) {
             return Ok(Vec::new());
         }
         self.with_handle(host, |handle| {
@@ -183,7 +195,7 @@ impl Side {
         let id = request.session.transaction.filter(|_| request.access == Access::ReadWrite);
         let Some(id) = id.filter(|_| host.draft.borrow().is_written()) else { return Ok(()) };
         let mark = if its_own { &[] } else { LATER_WRITES };
-        self.put(host, &commit_key(id), host.now().plus(self.key_life).0, mark)
+        self.keep(host, &commit_name(id), host.now().plus(self.key_life), mark)
     }
 
     /// Why a transaction is not open. A client that lost the reply to its `COMMIT` still names it.
@@ -196,7 +208,7 @@ impl Side {
                  had been sent, read to find out whether it was applied",
             ));
         }
-        Ok(match self.get(host, &commit_key(id))? {
+        Ok(match self.kept(host, &commit_name(id))? {
             Some((mark, _)) if mark == LATER_WRITES => Code::OutcomeUnknown.error(
                 "an earlier request ended this transaction with nothing of it applied, and then made \
                  other writes. Its reply was lost: read to find out what they did",
@@ -212,21 +224,52 @@ impl Side {
         })
     }
 
-    /// A value that has not expired, and when it will.
-    fn get(&self, host: &Host<'_>, key: &[u8]) -> Result<Option<(Vec<u8>, i64)>, Stop> {
+    fn kept(&self, host: &Host<'_>, name: &Name) -> Result<Option<(Vec<u8>, Timestamp)>, Stop> {
+        match Kept(host).get(name)? {
+            None if has_side_keys(host) => {
+                self.get(host, name.strip_suffix(&[IDEMPOTENCY_KEY]).unwrap_or(name))
+            }
+            found => Ok(found),
+        }
+    }
+
+    fn keep(
+        &self,
+        host: &Host<'_>,
+        name: &Name,
+        until: Timestamp,
+        value: &[u8],
+    ) -> Result<(), Stop> {
+        self.date_side_keys(host);
+        Kept(host).put(name, until, value)
+    }
+
+    /// The side file gets no more keys, so those that an earlier version left expire within one life.
+    fn date_side_keys(&self, host: &Host<'_>) {
+        let last = match host.page_count(File::Side) {
+            0 => Timestamp::default(),
+            _ => host.now().plus(self.key_life.max(limits::IDEMPOTENCY_KEY_LIFE)),
+        };
+        host.draft.borrow_mut().header.side_keys_until.get_or_insert(last);
+    }
+
+    /// A value of the side file that has not expired, and when it will.
+    fn get(&self, host: &Host<'_>, key: &[u8]) -> Result<Option<(Vec<u8>, Timestamp)>, Stop> {
         if host.page_count(File::Side) == 0 {
             return Ok(None);
         }
         self.with_handle(host, |handle| {
             let sql = "SELECT value, expires FROM kept WHERE key = ?1 AND expires > ?2";
             let mut statement = handle.prepare_cached(sql)?;
-            statement.query_row((key, host.now().0), |row| row.try_into()).optional()
+            statement
+                .query_row((key, host.now().0), |row| Ok((row.get(0)?, Timestamp(row.get(1)?))))
+                .optional()
         })
     }
 
     fn put(&self, host: &Host<'_>, key: &[u8], expires: i64, value: &[u8]) -> Result<(), Stop> {
+        self.date_side_keys(host);
         self.with_handle(host, |handle| {
-            handle.prepare_cached(SWEEP)?.execute((key, host.now().0))?;
             let sql = "REPLACE INTO kept VALUES (?1, ?2, ?3)";
             handle.prepare_cached(sql)?.execute((key, expires, value)).map(drop)
         })
@@ -264,10 +307,10 @@ fn open(exists: bool) -> rusqlite::Result<Handle> {
 /// A reply, and when it was made.
 fn decode_reply(
     value: &[u8],
-    expires: i64,
+    expires: Timestamp,
 ) -> Result<(Remembered<Results, Session>, Timestamp), Unreadable> {
     let reply: Remembered<_, _> = REPLY.decode(value)?;
-    let made = reply.made.unwrap_or(Timestamp(expires).minus(Duration::from_hours(24)));
+    let made = reply.made.unwrap_or(expires.minus(Duration::from_hours(24)));
     Ok((reply, made))
 }
 
@@ -280,9 +323,21 @@ fn epoch_of(id: TransactionId) -> Epoch {
     Epoch((id.0 >> 96) as u32)
 }
 
-/// One byte longer than the hash of any idempotency key.
-fn commit_key(id: TransactionId) -> Vec<u8> {
-    [&id.0.to_le_bytes()[..], b"t"].concat()
+fn has_side_keys(host: &Host<'_>) -> bool {
+    host.page_count(File::Side) > 0
+        && host.draft.borrow().header.side_keys_until.is_none_or(|last| host.now() < last)
+}
+
+fn name(random: [u8; 16], kind: u8) -> Name {
+    std::array::from_fn(|at| *random.get(at).unwrap_or(&kind))
+}
+
+fn key_name(hash: [u8; 16]) -> Name {
+    name(hash, IDEMPOTENCY_KEY)
+}
+
+fn commit_name(id: TransactionId) -> Name {
+    name(id.0.to_le_bytes(), TRANSACTION)
 }
 
 /// Leaves out the session, which a client that has lost a reply may have lost too.
@@ -316,9 +371,39 @@ mod tests {
         // The request's hash, one result of a sequence, a new session, and the position 1.5.
         let value = [&[7; 16][..], &[1, 0, 2], &[0; 5], &[1, 5]].concat();
         let expires = Timestamp(9).plus(Duration::from_hours(24));
-        let (reply, made) = decode_reply(&value, expires.0).unwrap();
+        let (reply, made) = decode_reply(&value, expires).unwrap();
         assert_eq!((reply.results, made), (vec![Ok(Output::Sequence)], Timestamp(9)));
         assert_eq!(reply.position.to_string(), "1.5");
+    }
+
+    #[test]
+    fn the_keys_and_marks_in_an_earlier_side_file_last_their_time() {
+        let (side, mut pages) = (Side::default(), crate::MemoryPages::default());
+        let (day, id) = (Timestamp::default().plus(side.key_life), TransactionId(7));
+        let mut at = |now, work: &dyn Fn(&Host<'_>) -> Result<(), Stop>| {
+            let context = crate::Context { now, ..crate::Context::new(&mut pages, None) };
+            let delta = Host::serve(context, |host| {
+                work(host).and_then(|()| Ok(host.draft.borrow_mut().delta()?))
+            });
+            pages.apply(&delta.map_err(Stop::into_error).unwrap());
+        };
+        at(Timestamp(0), &|host| {
+            side.put(host, &[1; 16], day.0, b"reply")?;
+            side.put(host, &[&id.0.to_le_bytes()[..], b"t"].concat(), day.0, b"")?;
+            host.draft.borrow_mut().header.side_keys_until = None;
+            Ok(())
+        });
+        at(Timestamp(1), &|host| side.bar(host, &UsedKey { hash: [2; 16], expires: day }));
+        at(Timestamp(day.0 - 1), &|host| {
+            assert_eq!(side.kept(host, &key_name([1; 16]))?, Some((b"reply".to_vec(), day)));
+            assert_eq!(side.why_ended(host, id)?.code, Code::OutcomeUnknown);
+            assert_eq!(side.keys(host)?.len(), 2);
+            Ok(())
+        });
+        at(Timestamp(day.0 + 1), &|host| {
+            assert!(!has_side_keys(host));
+            Ok(())
+        });
     }
 
     #[test]

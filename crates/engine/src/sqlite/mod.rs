@@ -31,13 +31,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr::NonNull;
 use tidewater_model::Timestamp;
 
-/// The two SQLite files that make up a database.
+/// The files that make up a database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum File {
     /// What the database's clients see.
     Main,
     /// What the engine remembers about it.
     Side,
+    /// What it [keeps for a while](crate::kept). SQLite never opens this one.
+    Kept,
 }
 
 /// SQLite's callbacks. None of them may call back into SQLite.

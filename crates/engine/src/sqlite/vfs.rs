@@ -32,6 +32,7 @@ pub fn path(file: File) -> &'static str {
     match file {
         File::Main => "main",
         File::Side => "side",
+        File::Kept => unreachable!("it isn't a SQLite file"),
     }
 }
 
