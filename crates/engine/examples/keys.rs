@@ -2,6 +2,7 @@
 //!
 //! `cargo run --release -p tidewater-engine --example keys`
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::time::{Duration, Instant};
 use tidewater_engine::{Context, Engine, MemoryPages, Outcome, PAGE_BYTES};
 use tidewater_model::sql::{SqlRequest, Statement};
@@ -33,6 +34,7 @@ impl Database {
 }
 
 fn main() {
+    let mut random = StdRng::seed_from_u64(1);
     for window in [1_000, 100_000, 3_000_000] {
         let (engine, mut pages) = (Engine::new(), MemoryPages::default());
         let created = engine.create(Context::new(&mut pages, None)).unwrap();
@@ -42,8 +44,13 @@ fn main() {
         let (mut micros, mut bytes) = (0.0, 0);
         for number in 0..window + TIMED {
             database.now = database.now.plus(IDEMPOTENCY_KEY_LIFE / window);
-            let [plain, keyed] = [None, Some(format!("{number:036}"))]
-                .map(|key| database.write("UPDATE t SET n = n + 1", key));
+            // Replies of one length would fall exactly on the expired ones, and change fewer bytes.
+            let sql = format!(
+                "UPDATE t SET n = n + 1 RETURNING '{}' AS a",
+                "a".repeat(random.random_range(0..20))
+            );
+            let [plain, keyed] =
+                [None, Some(format!("{number:036}"))].map(|key| database.write(&sql, key));
             if number >= window {
                 micros += (keyed.0.as_secs_f64() - plain.0.as_secs_f64()) * 1e6;
                 bytes += keyed.1 - plain.1;

@@ -387,6 +387,6 @@ impl Meter {
 
     /// Lets a stop travel upwards. [`Meter::verdict`] has the reason.
     pub fn carry_on(&self, steps: u64) -> Result<(), Stop> {
-        self.spend(steps).map_err(|Halt| Stop::OverBudget)
+        Ok(self.spend(steps)?)
     }
 }

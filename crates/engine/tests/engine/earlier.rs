@@ -38,9 +38,10 @@ impl Home {
     /// Earlier releases' headers end before the four marks that a new database's has last.
     pub fn forget_marks(&mut self) {
         let page = &mut self.pages.0[0];
-        let last = page.iter().rposition(|byte| *byte != 0).unwrap();
-        assert!(matches!(page[last - 3..=last], [0 | 1, 1, 0, 1]));
-        page[last - 3..=last].fill(0);
+        type FieldsBefore = ([u8; 5], [u8; 16], u32, bool, u32, u32, Vec<u32>);
+        let marks = page.len() - postcard::take_from_bytes::<FieldsBefore>(page).unwrap().1.len();
+        assert!(matches!(page[marks..][..4], [0 | 1, 1, 0, 1]));
+        page[marks..][..4].fill(0);
     }
 
     /// As an earlier release did, which ran a version as a replay does.
