@@ -38,6 +38,7 @@ bug, named after its symptom.
 ## SQL and schemas
 
 - [The engine](engine.md)
+- [Cheap idempotency keys](cheap-keys.md)
 - [Capturing changes](change-capture.md)
 - [Limits: time, memory and clients that leave](limits.md)
 - [Serving many schema versions from one set of b-trees](schema-versions.md)
