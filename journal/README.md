@@ -81,6 +81,7 @@ bug, named after its symptom.
 - [Committing from many writers](commit.md)
 - [Rows in Parquet](shredding.md)
 - [Bases and compaction](compaction.md)
+- [Quiet tables](quiet-tables.md)
 - [Jobs of bounded size](long-jobs.md)
 - [Packing settled changes](packing.md)
 - [Checksums in the lake](checksums.md)
@@ -88,6 +89,7 @@ bug, named after its symptom.
 - [Retention and deleting files](retention.md)
 - [Making a lake node's resources level off](lake-resources.md)
 - [The lake at 80 TB, on paper](lake-scale.md)
+- [An aged lake](aged-lake.md)
 - [Doubling the shards while serving](resharding.md)
 
 ## The past

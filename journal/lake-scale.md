@@ -2,7 +2,7 @@
 
 Everything here is extrapolated from [a run of 210 million changes](packing.md#the-result). The size is 2
 million databases, 300,000 writes a second at peak and 30,000 on average, and 18 months: 1.4 × 10¹² changes.
-We assume 64 shards, three large tables and 1,000 groups.
+We assume 64 shards, three large tables and 1,000 groups. [An aged lake](aged-lake.md) has since measured some of it.
 
 | What | From | At that size |
 | --- | --- | --- |
@@ -43,7 +43,5 @@ We assume 64 shards, three large tables and 1,000 groups.
 - One app's index grows by about 13 bytes a version and 20 for each column and storage class. That is
   nothing at a release a week, but 200 an hour for 18 months in *one* app would be over 30 MB, rewritten each time.
 - The number of shards is fixed when the lake is made.
-- A table that keeps growing gets bases at ever longer intervals, and its settled history with them.
-  Its shard's manifest then lists most of its files: up to 1.4 MB, rewritten every few seconds.
 - A backlog of fresh files adds 50 bytes to `head` for every 128. With a million, `head` was 380 to 480 KB
   and a commit took 10 to 11 ms of CPU, against 8 at the start.

@@ -77,7 +77,7 @@ That would have been of no use in an old lake. Runs could span only a sixteenth 
 they could expire whole, and in a sixteenth of the benchmark's history almost no row changes twice. A
 settled run may now span half of it, and its start is cut off each time that a sixteenth has expired.
 In the policy's simulation, over twice the retention, a change is rewritten 8.7 times after shredding
-where it was 5.0.
+where it was 5.0. Runs were later [cut to a week](aged-lake.md#cutting-history-by-time), which gives some of this up.
 
 ## The result
 

@@ -1,7 +1,7 @@
 //! The first minutes of a lake with many shards and tables, and little to put in each.
 
 use crate::common::support::{Clock, alone};
-use crate::common::{GROUP, Traffic, cpu, opening};
+use crate::common::{GROUP, Traffic, opening};
 use crate::shape::table_shares;
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
@@ -39,7 +39,7 @@ impl Young {
         node.land(&Shipment { records, ..Shipment::default() }).await;
         let tables = WeightedIndex::new(table_shares(self.tables)).unwrap();
         let gap = Duration::from_secs(CHANGES_TOGETHER as u64) / self.rate;
-        let (mut revisions, mut puts, mut time) = (FxHashMap::default(), [0; 2], Duration::ZERO);
+        let (mut revisions, mut puts) = (FxHashMap::default(), [0; 2]);
         for _ in 0..(self.seconds / ROUND.as_secs_f64()) as u32 {
             let groups = vec![(GROUP, GroupNews::CompleteTo(clock.now()))];
             let transaction = |_| {
@@ -57,18 +57,15 @@ impl Young {
             let records = (0..ROUND.div_duration_f64(gap) as u32).map(transaction).collect();
             node.land(&Shipment { records, groups, ..Shipment::default() }).await;
             puts[0] += node.store.take_counts().puts;
-            let before = cpu();
             node.lake.maintain().await.unwrap();
-            time += cpu() - before;
             puts[1] += node.store.take_counts().puts;
         }
         let (status, head) = (node.lake.status().await.unwrap(), node.store.peek().await.unwrap());
         let [ingest, compaction] = puts.map(|count| count as f64 / self.seconds);
         let each = |all: u64| all as f64 / traffic.changes as f64;
         println!(
-            "Puts a second: {ingest:.1} by ingest, and {compaction:.1} by compaction, which takes {:.1} µs a change.\n\
+            "Puts a second: {ingest:.1} by ingest, and {compaction:.1} by compaction.\n\
              {} files with {:.1} B a change. Without the fresh ones, {} with {:.1} B",
-            each(time.as_micros() as u64),
             status.files,
             each(status.bytes),
             head.shards.iter().map(|shard| shard.totals.files).sum::<u64>(),

@@ -4,7 +4,7 @@ use super::archive::split_off_archive;
 use super::edit::LaneEdit;
 use super::policy::{Situation, Task, next_task};
 use crate::files::shred::{shred, shreds_for};
-use crate::files::{FileWriter, Style, conform};
+use crate::files::{FileWriter, GROUP_RAW_BYTES, Style, conform};
 use crate::layout::{self, Envelope, Shred};
 use crate::manifest::{File, LaneFiles, ObjectId, Run, Span, Tail};
 use crate::{Horizon, Options};
@@ -104,7 +104,7 @@ impl<M: Model> ImaginedLane<M> {
         let files = Vec::from_iter((0..count).map(file));
         let is_plain = style == Style::Plain;
         let group = rows.min(self.options.group_rows as u64) * self.model.decoded_row_bytes();
-        let (shreds, group_bytes) = (self.model.shreds(), group.min(style.group_bytes()));
+        let (shreds, group_bytes) = (self.model.shreds(), group.min(GROUP_RAW_BYTES));
         Run { span, files, growth: inserts as i64, shreds, group_bytes, is_plain, ..Run::default() }
     }
 }

@@ -94,3 +94,24 @@ fn a_base_of_more_runs_than_fit_in_memory_takes_some_of_them() {
     assert!(matches!(&task, Task::Base { runs, .. } if runs.len() > 8), "{task:?}");
     assert!(task.memory_bytes() <= 512 << 20);
 }
+
+#[test]
+fn old_history_lies_in_packed_runs_of_a_week_which_the_manifest_does_not_list() {
+    const HOURS: u64 = 10_000;
+    let hour = Duration::from_secs(60 * 60);
+    let mut imagined = lane(hour, 4 * ROW_BYTES);
+    for snapshot in 1..=HOURS {
+        imagined.add(SnapshotId(snapshot), RUN_ROWS, RUN_ROWS / 5);
+        imagined.tend(SnapshotId(0), SnapshotId(snapshot));
+    }
+    let mut lane = imagined.files;
+    assert!(lane.runs.iter().all(|run| run.span.latest.since(run.span.earliest) <= 7 * 24 * hour));
+    assert!(lane.runs.len() as u64 <= 2 * HOURS / (7 * 24), "{} runs", lane.runs.len());
+    let settled = lane.runs_between(SnapshotId(0), lane.bases.last().unwrap().span.last);
+    let plain = settled.iter().filter(|run| run.is_plain).map(Run::rows).sum::<u64>();
+    assert!(plain <= 7 * 24 * RUN_ROWS, "{plain} settled rows are not packed");
+
+    let now = lane.runs.last().unwrap().span.latest;
+    super::imagined::archive_of(&mut lane, &Options::new(LakeConfig::default()), now).unwrap();
+    assert!(lane.files().count() <= 8);
+}

@@ -20,7 +20,7 @@ pub use fresh::is_wide;
 pub(crate) use fresh::{encode_fresh, encode_part};
 pub(crate) use reader::OpenFile;
 pub use unchecked::is_containing_panics;
-pub(crate) use writer::{FileWriter, Style};
+pub(crate) use writer::{FileWriter, GROUP_RAW_BYTES, Style};
 
 use crate::layout::Envelope;
 use arrow::array::{

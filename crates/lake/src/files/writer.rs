@@ -22,8 +22,7 @@ use tidewater_model::DbId;
 /// What every Parquet file starts with.
 pub(super) const MAGIC: &[u8] = b"PAR1";
 const MIXED_GROUP_ROWS: usize = 32_768;
-const GROUP_RAW_BYTES: u64 = 4 << 20;
-const PACKED_GROUP_RAW_BYTES: u64 = 16 << 20;
+pub(crate) const GROUP_RAW_BYTES: u64 = 4 << 20;
 /// Each column of each row group has metadata, so a wide file has larger groups, and few of them.
 const GROUP_BYTES_A_COLUMN: u64 = 8 << 10;
 const MOST_CHUNKS: usize = 1 << 15;
@@ -55,13 +54,6 @@ pub(crate) enum Style {
     Plain,
     /// See [`pack`](super::pack).
     Packed,
-}
-
-impl Style {
-    /// A row group of a narrow table ends at this size, before it is encoded.
-    pub fn group_bytes(self) -> u64 {
-        if self == Self::Packed { PACKED_GROUP_RAW_BYTES } else { GROUP_RAW_BYTES }
-    }
 }
 
 pub(crate) struct FileWriter {
@@ -116,7 +108,7 @@ impl FileWriter {
         self.file.rows += batch.num_rows() as u64;
 
         let row_bytes = raw_bytes(batch).div_ceil(batch.num_rows() as u64);
-        let group_bytes = self.style.group_bytes().max(GROUP_BYTES_A_COLUMN * self.columns as u64);
+        let group_bytes = GROUP_RAW_BYTES.max(GROUP_BYTES_A_COLUMN * self.columns as u64);
         let mut done = 0;
         while done < batch.num_rows() {
             let room = (group_bytes - self.group_raw_bytes).div_ceil(row_bytes) as usize;
@@ -200,6 +192,8 @@ pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
     let is_packed = style == Style::Packed;
     let compression = match style {
         Style::Mixed => Compression::LZ4_RAW,
+        // Whole rows compress worse than columns do, and this makes up for it.
+        Style::Shared => Compression::ZSTD(ZstdLevel::try_new(5).expect("a valid level")),
         _ => Compression::ZSTD(ZstdLevel::try_new(1).expect("a valid level")),
     };
     let mut properties = WriterProperties::builder()

@@ -311,3 +311,26 @@ fn land_a_megabyte_whose_put_takes(seconds: u64) {
         world.settle(&node).await;
     });
 }
+
+#[test]
+fn a_times_snapshot_is_found_however_unevenly_commits_came() {
+    crate::run(async {
+        let (mut node, mut world) = start(1, |_| {}).await;
+        let mut firsts = Vec::new();
+        for round in 0..900 {
+            let pause = if round % 200 == 70 { 30 * DAY } else { Duration::from_millis(1) };
+            let time = world.clock.advance(pause);
+            let db = world.databases.keys().next().copied().unwrap_or_else(|| world.create());
+            world.log(db, Event::Upgrade);
+            firsts.push((time, world.ship(&node, true).await.snapshot));
+            if round % 400 == 300 {
+                node.restart();
+                node.lake.status().await.unwrap();
+            }
+        }
+        for (time, snapshot) in firsts {
+            let view = node.lake.view(Some(Moment::Time(time))).await.unwrap();
+            assert_eq!(view.cut.snapshot, snapshot);
+        }
+    });
+}
