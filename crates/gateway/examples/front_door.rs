@@ -4,7 +4,7 @@
 //! `cargo run --release -p tidewater-gateway --example front_door`
 
 use bytes::Bytes;
-use futures::{SinkExt, StreamExt};
+use futures::{FutureExt, SinkExt, StreamExt};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
 use rustix::time::{ClockId, clock_gettime};
@@ -17,6 +17,7 @@ use tidewater_model::config::Role;
 use tidewater_model::home::*;
 use tidewater_model::sql::{Output, ResultColumn, Rows, SqlReply};
 use tidewater_model::{DbId, GroupId, NodeId, Term, ValueRef};
+use tidewater_net::gathering::Gathering;
 use tidewater_net::{Net, Service, loopback, tls};
 use tokio::net::TcpStream;
 use tokio_tungstenite::tungstenite::Message;
@@ -26,6 +27,8 @@ use tokio_util::either::Either;
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const CONNECTIONS: usize = 64;
+/// Over HTTP/2 as many requests are in flight, with this many on each connection.
+const STREAMS: usize = 8;
 const REQUESTS_EACH: usize = 5000;
 const TOKENS: u32 = 50_000;
 const NODE: NodeId = NodeId(1);
@@ -39,9 +42,12 @@ async fn main() -> Result {
     for secure in [false, true] {
         let folder = tempfile::tempdir()?;
         let node = Arc::new(Node::start(folder.path(), secure).await?);
-        for way in ["HTTP read", "HTTP write", "HTTP baton", "WebSocket read"] {
+        for way in
+            ["HTTP read", "HTTP write", "HTTP baton", "WebSocket read", "HTTP ORM", "HTTP/2 ORM"]
+        {
             let start = thread_cpu();
-            let load = (0..CONNECTIONS).map(|_| clients.spawn(node.clone().load(way)));
+            let connections = CONNECTIONS / if way.starts_with("HTTP/2") { STREAMS } else { 1 };
+            let load = (0..connections).map(|_| clients.spawn(node.clone().load(way)));
             for outcome in futures::future::join_all(load).await {
                 outcome??;
             }
@@ -124,11 +130,17 @@ impl Node {
             sql = "UPDATE jobs SET title = ?2, notes = ?3 WHERE id = ?1 RETURNING *";
             args.extend([40, 180].map(|n| json!({"type": "text", "value": "x".repeat(n)})));
         }
+        let columns = Vec::from_iter((0..24).map(|n| format!(r#""jobs"."column_{n}""#))).join(", ");
+        let long = format!(r#"select {columns} from "jobs" where "jobs"."id" = ? limit 1"#);
+        if way.ends_with("ORM") {
+            sql = &long;
+        }
         let request =
             json!({"type": "execute", "stream_id": 1, "stmt": {"sql": sql, "args": args}});
-        match way.starts_with("HTTP") {
-            true => self.load_http(socket, request, way.ends_with("baton")).await,
-            false => self.load_websocket(socket, request).await,
+        match way.split(' ').next() {
+            Some("HTTP") => self.load_http(socket, request, way.ends_with("baton")).await,
+            Some("HTTP/2") => self.load_http2(socket, request).await,
+            _ => self.load_websocket(socket, request).await,
         }
     }
 
@@ -154,6 +166,33 @@ impl Node {
             check(&ask(body.clone()).await?);
         }
         Ok(())
+    }
+
+    async fn load_http2(&self, socket: Socket, request: Value) -> Result {
+        let socket = Gathering::new(socket);
+        let (sender, mut link) = h2::client::Builder::new()
+            .initial_connection_window_size(16 << 20)
+            .handshake(socket.clone())
+            .await?;
+        tokio::spawn(std::future::poll_fn(move |cx| {
+            let ended = link.poll_unpin(cx);
+            let _ = socket.poll_send(cx);
+            ended
+        }));
+        let body = Bytes::from(json!({"requests": [request, {"type": "close"}]}).to_string());
+        let ask_in_turn = |mut sender: h2::client::SendRequest<Bytes>, body: Bytes| async move {
+            for _ in 0..REQUESTS_EACH {
+                let request = hyper::Request::post("https://localhost/db/acme/v2/pipeline")
+                    .header("authorization", format!("Bearer {}", self.token));
+                sender = sender.ready().await?;
+                let (reply, mut stream) = sender.send_request(request.body(())?, false)?;
+                stream.send_data(body.clone(), true)?;
+                check(&reply.await?.into_body().data().await.ok_or("no body")??);
+            }
+            Result::Ok(())
+        };
+        let streams = (0..STREAMS).map(|_| ask_in_turn(sender.clone(), body.clone()));
+        futures::future::try_join_all(streams).await.map(drop)
     }
 
     async fn load_websocket(&self, socket: Socket, request: Value) -> Result {
