@@ -86,7 +86,7 @@ function settles(kind, { status, body }) {
  */
 function patience(kind, edge, tries) {
   if (!isRepeatable(kind)) return { silence: Infinity, total: LONGEST_TRY_MS };
-  const isHasty = tries === 0 && !edge.answersPingsItself && kind !== "last";
+  const isHasty = tries === 0 && !edge.isDirect && kind !== "last";
   const total = isHasty ? FIRST_TRY_BY_BALANCER_MS : LONGEST_TRY_MS;
   return { silence: FIRST_SILENCE_MS * Math.min(2 ** tries, 8), total };
 }

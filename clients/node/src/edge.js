@@ -39,7 +39,8 @@ export class Edge {
     return !this.#connection?.isFull && performance.now() >= this.#shunnedUntil;
   }
 
-  get answersPingsItself() {
+  /** Whether it is one node, reached over HTTP/2. */
+  get isDirect() {
     return this.isOneNode && this.#connection?.hasPings;
   }
 
@@ -60,7 +61,10 @@ export class Edge {
   async send(message, patience) {
     if (!this.#connection?.isOpen) return notApplied(`${this.url} has closed its connection`);
     const start = performance.now();
-    const reply = await this.#connection.send(message, patience);
+    const reply = await this.#connection.send(
+      this.isDirect ? withTokenRenamed(message) : message,
+      patience,
+    );
     if (reply.status > 500 && !message.signal?.aborted) {
       const now = performance.now();
       this.#shunnedUntil = now + Math.min(Math.max(now - start, LEAST_SHUN_MS), MOST_SHUN_MS);
@@ -83,4 +87,15 @@ export class Edge {
     }
     [this.dialling, this.dialledAt] = [undefined, performance.now()];
   }
+}
+
+/**
+ * Node sends `authorization` whole with every request. Under this name it is sent once on a connection.
+ * @param {Message} message
+ * @returns {Message}
+ */
+function withTokenRenamed(message) {
+  const { authorization, ...headers } = message.headers;
+  if (authorization) headers["tidewater-authorization"] = authorization;
+  return { ...message, headers };
 }

@@ -3,7 +3,7 @@
 // Pings tell a stalled edge from a slow request. Time is counted in ticks of one timer, so a stall of
 // this process is not taken for the edge's.
 
-import { constants } from "node:http2";
+import { constants, sensitiveHeaders } from "node:http2";
 import { notApplied, outcomeUnknown } from "./message.js";
 
 /** @import { ClientHttp2Session, ClientHttp2Stream } from "node:http2" */
@@ -66,6 +66,8 @@ export class Http2 {
       ":path": this.#prefix + path,
       ...headers,
       "content-length": length,
+      // A key never repeats, and would push the token out of the table of headers.
+      [sensitiveHeaders]: ["idempotency-key"],
     };
     const stream = this.#session.request(head, { endStream: length === 0 });
     if (length > 0) stream.end(body);

@@ -113,10 +113,12 @@ impl Edge {
     ) -> Result<Reply> {
         let mut request = http::Request::post([&self.endpoint.url, path].concat());
         if let Some(authorization) = &self.endpoint.authorization {
-            request = request.header("authorization", authorization);
+            request = request.header("tidewater-authorization", authorization);
         }
         if let Some(key) = key {
-            request = request.header("idempotency-key", key.to_string());
+            let mut key = http::HeaderValue::try_from(key.to_string())?;
+            key.set_sensitive(true);
+            request = request.header("idempotency-key", key);
         }
         let (response, mut stream) =
             sender.send_request(request.header("content-length", body.len()).body(())?, false)?;

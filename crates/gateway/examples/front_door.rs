@@ -183,7 +183,7 @@ impl Node {
         let ask_in_turn = |mut sender: h2::client::SendRequest<Bytes>, body: Bytes| async move {
             for _ in 0..REQUESTS_EACH {
                 let request = hyper::Request::post("https://localhost/db/acme/v2/pipeline")
-                    .header("authorization", format!("Bearer {}", self.token));
+                    .header("tidewater-authorization", format!("Bearer {}", self.token));
                 sender = sender.ready().await?;
                 let (reply, mut stream) = sender.send_request(request.body(())?, false)?;
                 stream.send_data(body.clone(), true)?;

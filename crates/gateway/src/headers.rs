@@ -21,6 +21,9 @@ pub struct Headers<'a> {
 
 impl<'a> Headers<'a> {
     pub fn note(&mut self, name: &str, value: &'a [u8]) {
+        // HTTP/2's libraries send `authorization` whole with every request, and other headers once.
+        let is_alias = name.eq_ignore_ascii_case("tidewater-authorization");
+        let name = if is_alias { "authorization" } else { name };
         let known = [
             ("host", &mut self.host),
             ("x-forwarded-host", &mut self.first_host),

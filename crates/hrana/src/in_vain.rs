@@ -27,7 +27,7 @@ impl InVain {
         let mut texts = request.commands.iter().flat_map(texts);
         let is_outside = request.session.transaction.is_none();
         let last = texts.next_back().filter(|sql| is_outside && sql.len() <= LONGEST_BYTES)?;
-        if ![NAME, "BEGIN", "SAVEPOINT"].iter().any(|word| has(last, word)) {
+        if starts_otherwise(last) || ![NAME, "BEGIN", "SAVEPOINT"].iter().any(|it| has(last, it)) {
             return None;
         }
         let tokens = Tokens::new(last);
@@ -71,6 +71,14 @@ impl InVain {
 pub fn starts_with_any(sql: &str, words: &[&str]) -> bool {
     let tokens = Tokens::new(&sql[..sql.floor_char_boundary(LONGEST_BYTES)]);
     tokens.statements().first().is_some_and(|first| tokens.is_any(first.start, words))
+}
+
+/// Whether its first letters show that it is no `BEGIN`, `PRAGMA` or `SAVEPOINT`. That spares nearly
+/// every request a search of its whole text.
+fn starts_otherwise(sql: &str) -> bool {
+    let [first, second, ..] = sql.trim_ascii_start().as_bytes() else { return true };
+    let is_like = |start: &[u8; 2]| start.eq_ignore_ascii_case(&[*first, *second]);
+    first.is_ascii_alphabetic() && ![b"BE", b"PR", b"SA"].into_iter().any(is_like)
 }
 
 fn are_off(session: &Session) -> bool {

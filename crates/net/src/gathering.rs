@@ -106,3 +106,25 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Gathering<S> {
         Pin::new(&mut wire.socket).poll_shutdown(cx)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::future::poll_fn;
+    use tokio::io::AsyncWriteExt;
+
+    #[tokio::test]
+    async fn nothing_leaves_at_a_flush_and_no_more_than_its_bound_stays() {
+        let mut socket = Gathering::new(Vec::new());
+        for reply in [&b"one "[..], b"two"] {
+            socket.write_all(reply).await.unwrap();
+            socket.flush().await.unwrap();
+        }
+        assert!(socket.has_unsent() && socket.0.lock().socket.is_empty());
+        poll_fn(|cx| socket.poll_send(cx)).await.unwrap();
+        assert_eq!(socket.0.lock().socket, b"one two");
+
+        socket.write_all(&vec![0; 3 * GATHERED_BYTES + 1]).await.unwrap();
+        assert_eq!(socket.0.lock().socket.len(), 7 + 3 * GATHERED_BYTES);
+    }
+}

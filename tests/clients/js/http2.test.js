@@ -94,6 +94,14 @@ test("tokens are checked on each stream, and other routes work", async (t) => {
   const { headers } = await replyTo(start("SELECT 1"));
   assert.equal((await replyTo(open({ authorization: "Bearer no" }).end("{}"))).status, 401);
   assert.equal((await get(`/db/${name}/edges`)).status, 401);
+  assert.equal(
+    (await get(`/db/${name}/v2`, { "tidewater-authorization": "Bearer no" })).status,
+    401,
+  );
+  assert.equal(
+    (await get(`/db/${name}/v2`, { "tidewater-authorization": authorization })).status,
+    200,
+  );
   assert.equal((await get("/db/another/edges", { authorization })).status, 403);
   const { edges } = JSON.parse((await get(`/db/${name}/edges`, { authorization })).body);
   assert.ok(edges.some((/** @type {any} */ edge) => `${edge.id}` === headers["tidewater-leader"]));

@@ -36,6 +36,8 @@ async function restart({ name, url }) {
   await until(async () => (await fetch(`${url}/ready?cluster`).catch(() => null))?.ok);
 }
 
+let transactionsLost = 0;
+
 /** @type {((db: Client, n: number) => Promise<unknown>)[]} */
 const WAYS = [
   (db, n) => db.execute(INSERT, [n]),
@@ -52,6 +54,7 @@ const WAYS = [
     } catch (/** @type {any} */ error) {
       transaction.close();
       if (isCommitting && error.code !== "CONFLICT") throw error;
+      transactionsLost++;
       await transact(db, n);
     }
   },
@@ -95,9 +98,11 @@ function testFault(what, fault) {
 
 for (const [what, signal] of Object.entries({ stopped: "SIGTERM", killed: "SIGKILL" })) {
   testFault(`a leader is ${what}`, async (leader, untilAllGoOn) => {
+    transactionsLost = 0;
     process.kill(leader.pid, signal);
     await untilAllGoOn();
     await restart(leader);
+    if (signal === "SIGTERM") assert.equal(transactionsLost, 0);
   });
 }
 

@@ -69,8 +69,6 @@ struct Connection<S> {
     frames: h2::server::Connection<Gathering<S>, reply::Piece>,
     socket: Gathering<S>,
     places: Arc<Places>,
-    /// Whether the thread's other tasks have had their turn since something was last sent.
-    has_yielded: bool,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
@@ -91,7 +89,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             frames
         });
         let frames = timeout(HANDSHAKE_TIME, sending).await??;
-        Ok(Self { frames, socket, places, has_yielded: false })
+        Ok(Self { frames, socket, places })
     }
 
     /// Tells the client which requests will still be answered, so that it sends the rest elsewhere.
@@ -136,15 +134,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 None => respond.send_reset(h2::Reason::REFUSED_STREAM),
             }
         }
-        if !self.socket.has_unsent() {
-            return Poll::Pending;
-        }
-        if !self.places.are_free() && !std::mem::replace(&mut self.has_yielded, true) {
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
+        // The first reply of a turn wakes this task, which then runs after the turn's other requests.
         ready!(self.socket.poll_send(cx))?;
-        self.has_yielded = false;
         Poll::Pending
     }
 }
