@@ -58,6 +58,7 @@ bug, named after its symptom.
 ## Requests
 
 - [The cost of the front door](front-door.md)
+- [Many requests on a connection: HTTP/2, the npm package and the balancer](http2.md)
 - [Batons that the server doesn't remember](batons.md)
 - [The catalog, and the route to a home](catalog-and-routing.md)
 - [When the catalog or a region is away](catalog-outages.md)

@@ -16,3 +16,5 @@ would also have cut those of an edge that is stopping cleanly.
 **Cost.** A request that takes over 5 s is started twice. Apps must copy the module again.
 
 **Tests.** The case.
+
+**Since.** The package in `clients/node` has [replaced the module](../http2.md), and the case runs that.
