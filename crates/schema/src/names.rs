@@ -4,7 +4,7 @@
 //! of `*`, of `PRAGMA table_info` and of inserts that list no columns.
 
 use crate::sql::quote;
-use std::collections::HashMap;
+use rustc_hash::FxHashMap;
 use tidewater_model::schema::Schema;
 use tidewater_model::{ColumnId, TableId};
 
@@ -26,12 +26,16 @@ pub fn column_mark(table: TableId, column: ColumnId) -> String {
     format!("{MARK}{table}_c{column}\"")
 }
 
+/// A table, or one of its columns.
+type Place = (TableId, Option<ColumnId>);
+
 #[derive(Clone, Debug, Default)]
-pub struct Names(HashMap<(TableId, Option<ColumnId>), String>);
+pub struct Names(FxHashMap<Place, String>);
 
 impl Names {
     pub fn of(schema: &Schema) -> Self {
-        let mut names = HashMap::new();
+        let mut names = FxHashMap::default();
+        names.reserve(schema.tables.iter().map(|table| 1 + table.columns.len()).sum());
         for table in &schema.tables {
             names.insert((table.id, None), table.name.clone());
             for column in &table.columns {
@@ -56,20 +60,37 @@ impl Names {
 
     /// Renders with one table under another name.
     pub fn render_moved(&self, template: &str, moved: Option<(TableId, &str)>) -> String {
-        let mut pieces = template.split(MARK);
-        let mut sql = pieces.next().unwrap_or_default().to_owned();
-        for piece in pieces {
-            let (mark, rest) = piece.split_once('"').expect("a mark is quoted");
-            let number = |text: &str| text.parse().expect("a mark holds ids");
-            sql += &quote(&match (mark.split_once("_c"), moved) {
-                (Some((table, column)), _) => {
-                    self.column(TableId(number(table)), ColumnId(number(column)))
-                }
-                (None, Some((table, name))) if table.0 == number(mark) => name.to_owned(),
-                (None, _) => self.table(TableId(number(mark))),
+        let mut sql = String::with_capacity(template.len());
+        sql += template.split(MARK).next().unwrap_or_default();
+        for (place, rest) in marks(template) {
+            sql += &quote(&match (place, moved) {
+                ((table, Some(column)), _) => self.column(table, column),
+                ((table, None), Some((moved, name))) if table == moved => name.to_owned(),
+                ((table, None), _) => self.table(table),
             });
             sql += rest;
         }
         sql
     }
+
+    /// Whether both have one name for a table or a column.
+    pub fn agree_on(&self, other: &Self, place: Place) -> bool {
+        self.0.get(&place) == other.0.get(&place)
+    }
+
+    /// Whether both would render a template alike.
+    pub fn agree_in(&self, other: &Self, template: &str) -> bool {
+        marks(template).all(|(place, _)| self.agree_on(other, place))
+    }
+}
+
+/// What each of a template's marks stands for, with the text after it.
+fn marks(template: &str) -> impl Iterator<Item = (Place, &str)> {
+    template.split(MARK).skip(1).map(|piece| {
+        let (mark, rest) = piece.split_once('"').expect("a mark is quoted");
+        let number = |text: &str| text.parse().expect("a mark holds ids");
+        let (table, column) =
+            mark.split_once('_').map_or((mark, None), |it| (it.0, Some(&it.1[1..])));
+        ((TableId(number(table)), column.map(|it| ColumnId(number(it)))), rest)
+    })
 }

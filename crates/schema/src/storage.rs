@@ -196,8 +196,11 @@ impl StoredTable {
 
     /// The trigger that keeps the counters of the table's other names in step, if it has any.
     pub fn counting_trigger(&self, trigger: &str, names: &Names) -> Option<String> {
+        if self.counters.len() < 2 {
+            return None;
+        }
         let (own, rowid) = (names.table(self.id), self.rowid_name(names));
-        let others = self.counters.iter().filter(|name| **name != own && self.counters.len() > 1);
+        let others = self.counters.iter().filter(|name| **name != own);
         let steps: String = others
             .map(|name| literal(name))
             .map(|name| {
@@ -223,6 +226,9 @@ impl StoredTable {
         writer: &Table,
         newest: Option<&Table>,
     ) -> Option<String> {
+        if !self.strict {
+            return None;
+        }
         let is_checked = |column: &StoredColumn| {
             newest.is_none_or(|table| table.columns.iter().any(|it| it.id == column.id))
                 || TableDefinition::new(&Tokens::new(&writer.sql)).strict
@@ -239,7 +245,7 @@ impl StoredTable {
                 "cannot store a value of another type in {} column {}.{}",
                 column.declared_type, writer.name, column.name
             ));
-            (self.strict && stored.retyped && stored.generated.is_none() && is_checked(stored))
+            (stored.retyped && stored.generated.is_none() && is_checked(stored))
                 .then(|| format!("SELECT RAISE(ABORT, {message}) WHERE {wrong}; "))
         };
         let checks: String = writer.columns.iter().filter_map(check).collect();

@@ -5,7 +5,7 @@ use super::trigger_views::TriggerViews;
 use crate::names::{HIDDEN, Names};
 use crate::passing;
 use crate::sql::writes::{TableMapping, TableMappings};
-use crate::storage::{Storage, StoredTrigger};
+use crate::storage::{Storage, StoredTable, StoredTrigger};
 use crate::text::Entry;
 use tidewater_model::ColumnId;
 use tidewater_model::planted::planted;
@@ -74,8 +74,15 @@ pub fn client_differences(
 
 /// The schema text through which `client` sees the storage of `newest`.
 pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry> {
-    let (names, newest_names) = (Names::of(client), Names::of(newest));
-    let is_newest = std::ptr::eq(newest, client);
+    let (names, is_newest) = (Names::of(client), std::ptr::eq(newest, client));
+    let newest_names = if is_newest { &names } else { &Names::of(newest) };
+    let agree = |table, column| names.agree_on(newest_names, (table, column));
+    let is_named_alike = |table: &StoredTable| {
+        let mut clauses = table.columns.iter().flat_map(|it| &it.clauses).chain(&table.constraints);
+        agree(table.id, None)
+            && table.columns.iter().all(|column| agree(table.id, Some(column.id)))
+            && clauses.all(|clause| names.agree_in(newest_names, &clause.template))
+    };
     let entry = |kind, name: &str, table_name: &str, sql: String, table| Entry {
         kind,
         name: name.to_owned(),
@@ -87,13 +94,9 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
     let mut entries = Vec::new();
     for table in &storage.tables {
         let declared = newest.table(table.id).filter(|_| table.as_declared);
-        let template = || table.template(client.table(table.id));
         let sql = match declared {
-            Some(declared) if is_newest => declared.sql.clone(),
-            Some(declared) if names.render(&template()) == newest_names.render(&template()) => {
-                declared.sql.clone()
-            }
-            _ => names.render(&template()),
+            Some(declared) if is_newest || is_named_alike(table) => declared.sql.clone(),
+            _ => names.render(&table.template(client.table(table.id))),
         };
         let name = names.table(table.id);
         let columns = table.columns.iter().map(|c| (c.id, names.column(table.id, c.id))).collect();
@@ -114,10 +117,10 @@ pub fn entries(storage: &Storage, newest: &Schema, client: &Schema) -> Vec<Entry
     let declared = newest.objects.iter().filter(|object| object.kind == ObjectKind::Index);
     let mut declared = declared.map(|object| &object.sql);
     for index in &storage.indexes {
-        let sql = index.sql(&names);
-        let same = declared.next().filter(|_| is_newest || sql == index.sql(&newest_names));
+        let is_alike = || agree(index.table, None) && names.agree_in(newest_names, &index.template);
+        let same = declared.next().filter(|_| is_newest || is_alike());
         let same = same.filter(|_| !index.template.ends_with(NEWER_KEY));
-        let sql = same.cloned().unwrap_or(sql);
+        let sql = same.cloned().unwrap_or_else(|| index.sql(&names));
         entries.push(entry("index", &index.name, &names.table(index.table), sql, None));
     }
     let searches = Search::all(newest, client);

@@ -63,6 +63,10 @@ impl FormerRules {
     fn give_collations(&mut self, client: &Schema) {
         for table in &mut self.storage.tables {
             let Some(known) = client.table(table.id) else { continue };
+            let is_collated = table.clauses().any(|(_, it)| it.kind == ClauseKind::Collate);
+            if !is_collated && !known.sql.to_ascii_uppercase().contains("COLLATE") {
+                continue;
+            }
             let tokens = Tokens::new(&known.sql);
             for (column, declared) in
                 known.columns.iter().zip(TableDefinition::new(&tokens).columns)

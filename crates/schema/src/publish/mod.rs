@@ -3,6 +3,7 @@
 //! The result depends on nothing but the arguments. A version is only returned once a new database
 //! has been built with it and every live version has been tried on that database.
 
+mod additions;
 mod conversions;
 mod former_keys;
 mod inheritance;
@@ -187,7 +188,8 @@ fn try_out(
         line: failure.line.filter(|_| failure.version == app.newest()),
         cause: format!("it fails on a new database: {}", failure.cause),
     })?;
-    let broken = survival::first_breakage(app, storage, &database);
+    let tries_older = !additions::spares_older_versions(app, storage, events);
+    let broken = survival::first_breakage(app, storage, &database, tries_older);
     let Some(broken) = broken.or_else(|| survival::emptied_virtual_table(app, events)) else {
         return Ok(());
     };

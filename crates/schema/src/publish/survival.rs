@@ -21,7 +21,12 @@ pub struct Breakage {
 }
 
 /// What breaks in the newest version itself, or else in the latest version in which anything does.
-pub fn first_breakage(app: &App, storage: &Storage, database: &Connection) -> Option<Breakage> {
+pub fn first_breakage(
+    app: &App,
+    storage: &Storage,
+    database: &Connection,
+    tries_older: bool,
+) -> Option<Breakage> {
     let newest = &app.version(app.newest())?;
     let previous = app.version(Version(newest.version.0 - 1));
     let previous = &previous.as_ref().unwrap_or(newest).schema;
@@ -35,6 +40,7 @@ pub fn first_breakage(app: &App, storage: &Storage, database: &Connection) -> Op
             .or_else(|| unfit_view(storage, &newest.schema, &live.schema));
         let found = found.or_else(|| {
             let is_newest = live.version == newest.version;
+            (is_newest || tries_older).then_some(())?;
             let lens = match Lens::of_client(app, storage, [newest, live]) {
                 Ok(lens) => lens,
                 Err(error) => return Some((String::new(), error.message)),

@@ -5,7 +5,7 @@
 
 use super::Mistake;
 use super::script::scratch;
-use crate::names::{Names, column_mark, table_mark};
+use crate::names::{column_mark, table_mark};
 use crate::sql::writes::{TableMapping, TableMappings};
 use crate::sql::{cause, mentioned, quote};
 use crate::storage::Storage;
@@ -79,17 +79,20 @@ pub fn spelled_out(newest: &Schema, live: &[&Schema]) -> TableMappings {
 
 /// The statements that give a mark to each name that `is_used`, if some version has another.
 pub fn renames(newest: &Schema, live: &[&Schema], is_used: &dyn Fn(&str) -> bool) -> Vec<String> {
-    let live: Vec<_> = live.iter().map(|schema| Names::of(schema)).collect();
     let mut renames = Vec::new();
     for table in newest.tables.iter().filter(|table| !table.shadow && is_used(&table.name)) {
+        let live = Vec::from_iter(live.iter().map(|schema| schema.table(table.id)));
         let alter = format!("ALTER TABLE {} RENAME", quote(&table.name));
         for column in table.columns.iter().filter(|column| is_used(&column.name)) {
-            if live.iter().any(|names| names.column(table.id, column.id) != column.name) {
+            let has = |it: &Table| {
+                it.columns.iter().any(|it| (it.id, &it.name) == (column.id, &column.name))
+            };
+            if !live.iter().all(|known| known.is_some_and(has)) {
                 let (name, mark) = (quote(&column.name), column_mark(table.id, column.id));
                 renames.push(format!("{alter} COLUMN {name} TO {mark}"));
             }
         }
-        if live.iter().any(|names| names.table(table.id) != table.name) {
+        if live.iter().any(|known| known.is_none_or(|it| it.name != table.name)) {
             renames.push(format!("{alter} TO {}", table_mark(table.id)));
         }
     }

@@ -18,12 +18,12 @@ use std::collections::HashSet;
 
 /// A name, safe to put in SQL.
 pub fn quote(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
+    ["\"", &name.replace('"', "\"\""), "\""].concat()
 }
 
 /// A string, safe to put in SQL.
 pub fn literal(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
+    ["'", &text.replace('\'', "''"), "'"].concat()
 }
 
 /// SQL for a value as it was written. The cast converts nothing, and keeps a comparison from converting
@@ -53,7 +53,8 @@ pub(crate) fn without_likely(select: &str) -> String {
 }
 
 pub fn commas<T: AsRef<str>>(items: impl IntoIterator<Item = T>) -> String {
-    items.into_iter().map(|item| item.as_ref().to_owned()).collect::<Vec<_>>().join(", ")
+    let items = Vec::from_iter(items);
+    Vec::from_iter(items.iter().map(AsRef::as_ref)).join(", ")
 }
 
 /// Whether any token of `sql` is this name.
