@@ -1,13 +1,12 @@
 //! A new database's first pages, as the log has them. Every member has its app's images, so the log
 //! need only name one.
 
-use crate::entry::{Effect, Item};
+use crate::entry::Effect;
 use crate::pages::checksum;
-use crate::versions::Apps;
 use bytes::Bytes;
-use tidewater_engine::{Commit, PAGE_BYTES};
+use tidewater_engine::{App, Commit, PAGE_BYTES};
+use tidewater_formats::codec;
 use tidewater_model::Version;
-use tidewater_model::home::NewDatabase;
 
 /// The checksums of the pages that a commit makes from none.
 pub fn checks(commit: &Commit) -> Vec<u8> {
@@ -19,9 +18,22 @@ pub fn checks(commit: &Commit) -> Vec<u8> {
     checks.collect()
 }
 
-/// The [`Item::Create`] that an [`Item::CreateFromImage`] stands for.
-pub fn spelled_out(apps: &Apps, databases: Vec<NewDatabase>, version: Version) -> Bytes {
-    let commit = databases[0].app.and_then(|app| Commit::of_image(apps.get(&app)?, version));
-    let commit = commit.expect("the version was logged before");
-    Item::Create { databases, effect: Effect::new(&commit, &checks(&commit)) }.to_vec().into()
+/// The image that a group last made databases from. They all share its bytes until a checkpoint.
+#[derive(Default)]
+pub struct LastImage {
+    digest: Option<u64>,
+    effect: Bytes,
+}
+
+impl LastImage {
+    /// The encoded [`Effect`] that makes a database at a version.
+    pub fn effect(&mut self, app: &App, version: Version) -> Bytes {
+        let digest = app.stored(version).map(|it| it.digest);
+        if self.digest != digest {
+            let commit = Commit::of_image(app, version).expect("the version was logged before");
+            let effect = codec::encode(&Effect::new(&commit, &checks(&commit))).into();
+            *self = Self { digest, effect };
+        }
+        self.effect.clone()
+    }
 }

@@ -6,6 +6,7 @@
 use crate::buffer::Buffer;
 use crate::census::Census;
 use crate::checkpoint::Saving;
+use crate::creation::LastImage;
 use crate::entry::{self, Effect, Item};
 use crate::packs::Packs;
 use crate::pages::{Backlog, FileId, PageChange, PageStore};
@@ -16,7 +17,6 @@ use std::collections::BTreeSet;
 use std::{io, sync::Arc};
 use tidewater_engine::Delta;
 use tidewater_formats::Unreadable;
-use tidewater_formats::stored::ENTRY;
 use tidewater_model::changes::Changes;
 use tidewater_model::home::{NewDatabase, Verdict, WholeCopy};
 use tidewater_model::memory::NO_DATABASE;
@@ -49,6 +49,7 @@ pub struct Replica {
     pub new_large_bytes: usize,
     /// The same for other items that were put together from chunks, which the log still holds too.
     pub new_copied_bytes: u64,
+    last_image: LastImage,
 }
 
 pub fn folder(group: GroupId, generation: u64) -> String {
@@ -88,6 +89,7 @@ impl Replica {
             departed,
             new_large_bytes: 0,
             new_copied_bytes: 0,
+            last_image: LastImage::default(),
         }
     }
 
@@ -189,10 +191,11 @@ impl Replica {
                 }
             }
             Item::CreateFromImage { databases, version } => {
-                let item =
-                    crate::creation::spelled_out(&self.state.versions.apps, databases, version);
-                self.new_copied_bytes += item.len() as u64;
-                self.apply_items(ENTRY.version, item).expect("it was just encoded");
+                let app =
+                    &self.state.versions.apps[&databases[0].app.expect("an image is an app's")];
+                let bytes = self.last_image.effect(app, version);
+                let effect = tidewater_formats::codec::decode(&bytes).expect("it was just encoded");
+                self.apply_item(Item::Create { databases, effect }, &bytes);
             }
             Item::Reserve { database, effect } => {
                 self.create(database, Hidden::FromAll, &effect, bytes);

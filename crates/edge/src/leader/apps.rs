@@ -11,6 +11,9 @@ use tidewater_engine::App;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, GroupId, Result, Timestamp, Version};
 
+/// Every status lists when each version was last used, so that is kept for only so many retired ones.
+const REMEMBERED_RETIRED: u32 = 100;
+
 pub struct ProposedApps {
     group: GroupId,
     apps: Apps,
@@ -51,6 +54,9 @@ impl ProposedApps {
         let (group, name, newest) = (self.group, &version.app_name, self.newest(version.app));
         if add_version(&mut self.apps, version) {
             self.changed_by = log.add(env, &Item::AddVersion(version.clone()));
+            let forgotten = Version(version.oldest_live.0.saturating_sub(REMEMBERED_RETIRED));
+            let old = (version.app, Version(0))..(version.app, forgotten);
+            self.last_used.extract_if(old, |_, _| true).for_each(drop);
             return Ok(true);
         }
         if version.version > newest.next() {
