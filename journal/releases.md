@@ -45,6 +45,8 @@ and so connections of its own. A lens's id is now a hash of its two versions.
 
 ## Retired versions
 
+These packs have since given way to [versions as changes](versions-as-changes.md).
+
 A sleeping database may be on any version, and a new one replays every backfill, so no definition can
 be dropped. Each was kept whole, twice on an edge that had published, and written into every checkpoint
 of every group.
