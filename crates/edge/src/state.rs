@@ -44,8 +44,7 @@ pub struct State {
     pub pending_parts: Vec<PendingPart>,
     #[serde(default)]
     pub stubs: BTreeMap<DbId, Stub>,
-    /// Only the ledger has them, so this stays last.
-    #[serde(skip)]
+    #[serde(default, rename = "stored_versions")]
     pub versions: Logged,
 }
 

@@ -3,6 +3,7 @@
 //! A group keeps every version, since a database may have slept through any number of them. Each
 //! takes about the room of its change, and all of a node's groups share one copy.
 
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_engine::App;
@@ -36,6 +37,20 @@ pub struct Logged {
     order: Vec<(AppId, Version, Timestamp)>,
     /// Whether the ledger has them only as 0.3.1 or earlier wrote them.
     is_converted: bool,
+}
+
+impl Serialize for Logged {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.since(0).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Logged {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut logged = Self::default();
+        Timed::deserialize(deserializer)?.iter().for_each(|(it, time)| logged.add(it, *time));
+        Ok(logged)
+    }
 }
 
 impl Logged {
