@@ -17,6 +17,7 @@ bug, named after its symptom.
 - [Disks that fail to read, or to sync](failing-disks.md)
 - [Pages, checkpoints and copies](page-store.md)
 - [Packs: checkpoints that cost what changed](packs.md)
+- [Data larger than memory](cold-pages.md)
 - [The buffer](buffer.md)
 - [Moving databases](moves.md)
 - [Evacuating a region](evacuation.md)

@@ -1,5 +1,7 @@
 # Packs: checkpoints that cost what changed
 
+Slots have since [lost their zeros, and chains are shorter](cold-pages.md).
+
 ## The problem
 
 At 13,000 writes a second over 100,000 databases, 0.2.0's p99 was 48 to 74 ms on a disk and 8 to 20 ms with

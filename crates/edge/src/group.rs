@@ -4,6 +4,7 @@ use crate::audit::Audit;
 use crate::copy::Copies;
 use crate::env::Env;
 use crate::home::{Home, Leader, Orphans};
+use crate::pages::{Hints, Step};
 use crate::peer::{Body, PeerMessage};
 use crate::repair::Repairs;
 use crate::replica::{GroupKey, Replica};
@@ -29,6 +30,7 @@ pub struct Group {
     pub founded_in: Option<String>,
     leader: Option<Box<Leader>>,
     orphans: Orphans,
+    hints: Hints,
     /// What the router was last told.
     shown: Option<LocalView>,
     /// Whether the leader was last told that this node's checkpoints are behind.
@@ -48,6 +50,7 @@ impl Group {
             founded_in: None,
             leader: None,
             orphans,
+            hints: Hints::default(),
             shown: None,
             was_behind: false,
         }
@@ -99,7 +102,7 @@ impl Group {
     }
 
     /// Moves the clock's hand through its cache, or gives `None` at the end of that.
-    pub fn evict_some(&mut self) -> Option<crate::pages::Step> {
+    pub fn evict_some(&mut self) -> Option<Step> {
         let leader = self.leader.as_mut()?;
         let extents = |db| {
             let stored = self.replica.state.stored(db)?;
@@ -143,7 +146,8 @@ impl Group {
 
     pub fn lead(&mut self, env: &mut Env, term: Term) {
         tracing::info!(group = %self.replica.id, %term, "leading");
-        self.leader = Some(Box::new(Leader::new(term, &self.replica, env)));
+        let leader = self.leader.insert(Box::new(Leader::new(term, &self.replica, env)));
+        leader.warming.wanted = self.hints.take();
         let region = self.founded_in.clone().unwrap_or_else(|| env.config.region.clone());
         self.home(env).expect("it has just begun to lead").begin(region);
     }
@@ -180,6 +184,7 @@ impl Group {
             Body::Headroom(left) => env.room.report_headroom(id, from, left, env.now.steady),
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
             Body::Behind(is_behind) => env.room.report_behind(id, from, is_behind, env.now.steady),
+            Body::Hints(hints) => self.hints.add(hints),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk, wanted } => {
                 self.chunk_received(env, from, copy, chunk, &wanted)

@@ -43,6 +43,8 @@ pub(crate) enum Body {
     Headroom(u64),
     /// Whether a follower's checkpoints are behind, so that only small writes should go on.
     Behind(bool),
+    /// From a leader: pages that its successor should fetch.
+    Hints(Vec<crate::pages::Hint>),
 }
 
 impl PeerMessage {
@@ -58,7 +60,7 @@ impl PeerMessage {
                 false
             }
             Body::Offer(offer) => !offer.is_urgent(),
-            Body::Copy(_) | Body::Repair { .. } => true,
+            Body::Copy(_) | Body::Repair { .. } | Body::Hints(_) => true,
         }
     }
 
@@ -73,6 +75,7 @@ impl PeerMessage {
             Body::Copy(_) | Body::Copied { .. } | Body::Installing(_) => "copy",
             Body::Repair { .. } => "repair",
             Body::Audit(_) => "audit",
+            Body::Hints(_) => "hints",
         }
     }
 }

@@ -118,7 +118,7 @@ impl Reader {
         if let Some(page) = slots.damaged().next().filter(|_| is_checked) {
             return Err(io::Error::other(format!("page {page} of {} is damaged", id.file.db)));
         }
-        Ok(Piece::Block(Block::new(id, slots)))
+        Ok(Piece::Block(Block::new(id, &source.head(id.file, id.number)?, slots)))
     }
 
     /// What doesn't fit stays wanted.

@@ -29,6 +29,7 @@ mod trial;
 mod turns;
 mod upgrades;
 mod waiting;
+mod warming;
 
 pub use beside::Loan;
 pub use cold::ColdRequests;
@@ -73,6 +74,7 @@ pub struct Leader {
     previews: Previews,
     deadlines: Deadlines,
     loads: Loads,
+    pub warming: warming::Warming,
     comparisons: Comparisons,
     /// The latest by which members were asked for.
     members_turn: Turn,
@@ -100,6 +102,7 @@ impl Leader {
             previews: Previews::default(),
             deadlines: Deadlines::default(),
             loads: Loads::new(env.now.steady),
+            warming: Default::default(),
             comparisons: Comparisons::default(),
             members_turn: Turn(term, Duration::ZERO),
         }
@@ -263,6 +266,7 @@ impl Home<'_> {
     pub fn upkeep(&mut self) {
         self.give_turns();
         self.retry_parked();
+        self.tend_warming();
         self.leader.deadlines.upkeep(self.env.now.steady);
         self.leader.comparisons.upkeep(self.env.now.steady);
         match self.stopped() {

@@ -18,7 +18,7 @@ use tidewater_formats::stored::LEDGER;
 use tidewater_replication::disk::{Disk, File, damage};
 
 /// A ledger is renewed once it is this many times as long as it began, and longer than the least.
-const GROWTH: u64 = 3;
+const GROWTH: u64 = 2;
 const FRAME_HEADS: usize = 2048;
 /// No sync of the ledger has much more than this to write, since the log's may wait behind it.
 const SYNC_BYTES: u64 = 1 << 20;

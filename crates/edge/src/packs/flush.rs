@@ -1,18 +1,19 @@
 //! Takes one checkpoint's changes into the packs, and then cleans them, a step at a time.
 
 use super::cleaning::{Allowance, PacksToEmpty};
-use super::slots::SLOT_BYTES;
-use super::{Edits, Head, Packs, Writer, pages_of};
+use super::{Edit, Edits, Head, Packs, Writer, pages_of};
 use crate::files::Failure;
 use crate::pages::{Backlogs, Extent, FileId};
 use std::collections::VecDeque;
 use std::{io, sync::Arc};
 use tidewater_replication::Disk;
 
-/// A longer chain is merged into one link, since each costs its readers a system call.
-const LINKS: u8 = 6;
+/// A longer chain is merged, since each link costs a cold page a read.
+const LINKS: u8 = 3;
 /// A chain is folded into its image once it would weigh more than this fraction of it.
 const CHAIN_SHARE: usize = 3;
+/// A lighter chain is not worth a new image, however small.
+const LIGHT_CHAIN_BYTES: usize = 1 << 10;
 /// One write to a pack is about this large at most.
 const COMMIT_BYTES: u64 = 512 << 10;
 /// A busy file's changes are sorted this many bytes at a time. Each lot may rewrite its blocks.
@@ -143,23 +144,28 @@ impl Flush {
         self.next_block = self.pending.back().map(|last| (last.file, last.block + 1));
     }
 
-    /// Returns how much it wrote.
+    /// Returns how much it wrote, or would have if no image were common.
     fn write_some(
         &mut self,
         writer: &mut Writer<'_>,
         to_empty: &PacksToEmpty,
         bytes: u64,
     ) -> Result<u64, Failure> {
-        let (mut count, mut moved) = (0, 0);
-        while count < self.pending.len() && writer.uncommitted_bytes() < bytes {
+        let (mut count, mut done) = (0, 0);
+        while count < self.pending.len() && writer.uncommitted_bytes().max(done) < bytes {
             let edits = &self.pending[count];
-            let head = writer.head(edits.file, edits.block);
-            let moves_image = to_empty.has_image(&head);
+            let mut head = writer.head(edits.file, edits.block);
+            let mut moves_image = to_empty.has_image(&head);
             let moves_chain = to_empty.has_chain(&head);
-            moved += u64::from(moves_image) * head.image_bytes();
-            moved += u64::from(moves_chain) * u64::from(head.chain_bytes);
-            let is_heavy = CHAIN_SHARE * (head.chain_bytes as usize + edits.bytes.len())
-                > usize::from(edits.pages) * SLOT_BYTES;
+            done += edits.bytes.len() as u64 + u64::from(moves_image) * head.image_bytes();
+            done += u64::from(moves_chain) * u64::from(head.chain_bytes);
+            let is_heavy = head.chain_bytes as usize + edits.bytes.len()
+                > LIGHT_CHAIN_BYTES.max(head.image_bytes() as usize / CHAIN_SHARE);
+            if moves_image && head.is_common && !is_heavy {
+                let bytes = writer.source.stored(&head, 0..head.image_pages.into())?;
+                (head, moves_image) =
+                    (writer.share_image(edits.file, edits.block, head, bytes), false);
+            }
             let wants_image = moves_image || (is_heavy && self.allowance.room_bytes > 0);
             let damaged = write_block(writer, edits, head, wants_image, moves_chain)?;
             self.damaged.extend((!damaged.is_empty()).then_some((edits.file, damaged)));
@@ -167,10 +173,10 @@ impl Flush {
         }
         let written = writer.uncommitted_bytes();
         writer.commit()?;
-        let taken: usize = self.pending.drain(..count).map(|edits| edits.bytes.len()).sum();
+        self.pending.drain(..count);
         self.allowance.room_bytes = self.allowance.room_bytes.saturating_sub(written);
-        self.done_bytes += taken as u64 + moved;
-        Ok(written)
+        self.done_bytes += done;
+        Ok(written.max(done))
     }
 }
 
@@ -202,18 +208,40 @@ fn write_block(
         if edits.edited != 0 {
             writer.add_link(file, block, linked, &edits.bytes);
         }
-    } else if may_link
-        && let chain = writer.source.chain(file, block, &head)?
-        && !chain.is_broken
-    {
-        let merged = [&chain.edits[..], &edits.bytes].concat();
-        writer.add_link(file, block, Head { links: 0, ..linked }, &merged);
+    } else if may_link && let Some((rest, merged)) = merge(writer, edits, linked, moves_chain)? {
+        writer.add_link(file, block, rest, &merged);
     } else {
         let mut slots = writer.source.read(file, &head, pages_of(block, pages), u64::MAX)?;
         slots.apply(&edits.bytes);
         let damaged = slots.damaged().collect();
-        writer.add_image(file, block, revision, &slots.into_bytes());
+        let is_as_created =
+            revision == 1 && matches!(edits.iter().next(), Some((_, Edit::Patch { .. })));
+        let add = if is_as_created { Writer::add_common_image } else { Writer::add_image };
+        add(writer, file, block, revision, &slots.into_bytes());
         return Ok(damaged);
     }
     Ok(Vec::new())
+}
+
+/// Joins some edits to the end of their block's chain, unless that is broken. Gives the head without
+/// the links that were joined. The first link stays while it outweighs the rest, or each small edit
+/// would write it again.
+fn merge(
+    writer: &mut Writer<'_>,
+    edits: &Edits,
+    head: Head,
+    moves_chain: bool,
+) -> io::Result<Option<(Head, Vec<u8>)>> {
+    let &Edits { file, block, .. } = edits;
+    let later = writer.source.read_chain(file, block, &Head { links: head.links - 1, ..head })?;
+    if later.is_broken {
+        return Ok(None);
+    }
+    let ((last_link, bytes), merged) = (later.rest, [&later.edits[..], &edits.bytes].concat());
+    let first = Head { links: 1, last_link, last_link_bytes: bytes, chain_bytes: bytes, ..head };
+    if !moves_chain && 2 * merged.len() < bytes as usize {
+        return Ok(Some((first, merged)));
+    }
+    let earlier = writer.source.read_chain(file, block, &first)?;
+    Ok((!earlier.is_broken).then(|| (Head { links: 0, ..head }, [earlier.edits, merged].concat())))
 }

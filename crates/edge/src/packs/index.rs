@@ -1,6 +1,6 @@
-//! Where each block is. It takes 48 bytes of memory for a block of 64 KiB.
+//! Where each block is. It takes 72 bytes of memory for a block of 64 KiB.
 
-use super::slots::SLOT_BYTES;
+use super::image::Sizes;
 use crate::pages::FileId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 /// No pack has this id.
 pub const NO_PACK: u32 = 0;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Place {
     pub pack: u32,
     pub offset: u32,
@@ -31,6 +31,11 @@ pub struct Head {
     /// The chain lies in this pack and later ones.
     pub first_link_pack: u32,
     pub chain_bytes: u32,
+    #[serde(default)]
+    pub sizes: Sizes,
+    /// Whether other blocks may have the same image.
+    #[serde(default)]
+    pub is_common: bool,
 }
 
 impl Head {
@@ -44,7 +49,7 @@ impl Head {
     }
 
     pub fn image_bytes(&self) -> u64 {
-        u64::from(self.image_pages) * SLOT_BYTES as u64
+        self.sizes.of_first(self.image_pages.into()) as u64
     }
 }
 

@@ -8,8 +8,10 @@
 //! Any thread may read. Only jobs of the files' queue write, so never two at once.
 
 mod cleaning;
+mod common;
 mod edits;
 mod flush;
+mod image;
 mod index;
 mod pin;
 mod read_ahead;
@@ -68,11 +70,14 @@ impl BlockId {
 pub struct Block {
     pub id: BlockId,
     slots: Bytes,
+    /// Whether other databases are likely to have the same.
+    #[serde(default)]
+    is_common: bool,
 }
 
 impl Block {
-    pub fn new(id: BlockId, slots: Slots) -> Self {
-        Self { id, slots: slots.into_bytes().into() }
+    pub fn new(id: BlockId, head: &Head, slots: Slots) -> Self {
+        Self { id, slots: slots.into_bytes().into(), is_common: head.is_common && head.links == 0 }
     }
 
     pub fn bytes(&self) -> usize {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use tidewater_engine::{PAGE_BYTES, Page};
 use tidewater_model::DbId;
 
-const TRAILER_BYTES: usize = 12;
+pub const TRAILER_BYTES: usize = 12;
 pub const SLOT_BYTES: usize = PAGE_BYTES + TRAILER_BYTES;
 
 pub fn checksum(page: &Page) -> u32 {
@@ -24,6 +24,15 @@ fn trailer(checksum: u32, db: DbId, number: u32, revision: u64) -> [u8; TRAILER_
     trailer[..8].copy_from_slice(&revision.to_le_bytes());
     trailer[8..].copy_from_slice(&(checksum ^ (place ^ (place >> 32)) as u32).to_le_bytes());
     trailer
+}
+
+/// Ties the checksums of some slots to another database. One that failed goes on failing.
+pub fn retie(slots: &mut [u8], first: u32, from: DbId, to: DbId) {
+    for (slot, number) in slots.chunks_mut(SLOT_BYTES).zip(first..) {
+        let (revision, check) = slot[PAGE_BYTES..].split_first_chunk_mut().expect("a trailer");
+        let [old, new] = [from, to].map(|db| trailer(0, db, number, u64::from_le_bytes(*revision)));
+        check.iter_mut().zip(8..).for_each(|(byte, at)| *byte ^= old[at] ^ new[at]);
+    }
 }
 
 /// A page with the revision that last changed it, or a later one at which it was still the same.

@@ -1,9 +1,10 @@
 //! Reads blocks. Whatever is missing or can't be read comes out as pages that fail their checksums.
 
+use super::common::ANY_DATABASE;
 use super::index::{Head, Place};
 use super::read_ahead::ReadAhead;
-use super::slots::{SLOT_BYTES, Slots};
-use super::{BLOCK_PAGES, Packs, Pin, bit};
+use super::slots::{Slots, retie};
+use super::{BLOCK_PAGES, Packs, Pin, bit, image};
 use crate::pages::FileId;
 use std::collections::VecDeque;
 use std::{io, ops::Range, sync::Arc};
@@ -28,6 +29,8 @@ pub(super) struct Chain {
     pub edits: Vec<u8>,
     /// Whether a link is damaged, so that these are only the edits after it.
     pub is_broken: bool,
+    /// The place and size of the link before those that were read.
+    pub rest: (Place, u32),
 }
 
 struct OpenPack {
@@ -146,11 +149,13 @@ impl<'a> Source<'a> {
     ) -> io::Result<Slots> {
         let (block, first) = (numbers.start / BLOCK_PAGES, numbers.start % BLOCK_PAGES);
         let in_image = u32::from(head.image_pages).saturating_sub(first).min(numbers.len() as u32);
-        let offset = u64::from(head.image.offset) + u64::from(first) * SLOT_BYTES as u64;
-        let mut slots = Slots::new(file.db, numbers);
+        let mut slots = Slots::new(file.db, numbers.clone());
         if in_image > 0 {
-            let bytes = &mut slots.bytes_mut()[..in_image as usize * SLOT_BYTES];
-            self.read_at(head.image.pack, bytes, offset)?;
+            let stored = self.stored(head, first..first + in_image)?;
+            image::unpack(head.sizes, first, &stored, slots.bytes_mut());
+        }
+        if head.is_common {
+            retie(slots.bytes_mut(), numbers.start, ANY_DATABASE, file.db);
         }
         if head.edited & wanted == 0 {
             slots.spoil(head.edited);
@@ -172,7 +177,12 @@ impl<'a> Source<'a> {
         Ok(&self.chain.insert((head.last_link, chain)).1)
     }
 
-    fn read_chain(&mut self, file: FileId, block: u32, head: &Head) -> io::Result<Chain> {
+    pub(super) fn read_chain(
+        &mut self,
+        file: FileId,
+        block: u32,
+        head: &Head,
+    ) -> io::Result<Chain> {
         let (mut place, mut size) = (head.last_link, head.last_link_bytes);
         let mut links = Vec::new();
         while links.len() < head.links.into() {
@@ -187,7 +197,19 @@ impl<'a> Source<'a> {
             links.push(link);
         }
         let edits: Vec<_> = links.iter().rev().map(|link| &link[LINK_HEADER_BYTES..]).collect();
-        Ok(Chain { edits: edits.concat(), is_broken: links.len() < head.links.into() })
+        Ok(Chain {
+            edits: edits.concat(),
+            is_broken: links.len() < head.links.into(),
+            rest: (place, size),
+        })
+    }
+
+    /// Some pages of a block's image, as they are stored.
+    pub(super) fn stored(&mut self, head: &Head, pages: Range<u32>) -> io::Result<Vec<u8>> {
+        let [start, end] = [pages.start, pages.end].map(|count| head.sizes.of_first(count));
+        let mut bytes = vec![0; end - start];
+        self.read_at(head.image.pack, &mut bytes, u64::from(head.image.offset) + start as u64)?;
+        Ok(bytes)
     }
 
     /// Leaves `bytes` as they are if the file is lost.

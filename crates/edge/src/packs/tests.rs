@@ -2,10 +2,10 @@
 
 use super::{Allowance, Flush, Packs, Reach, Slots, Source, checksum};
 use crate::earlier::loose;
-use crate::pages::{Extent, PageChange, PageStore, Stored, View};
+use crate::pages::{Cache, Extent, Fault, PageChange, PageStore, Stored, View};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_bytes::{ByteBuf, Bytes};
-use tidewater_engine::{Delta, MemoryPages, PAGE_BYTES};
+use tidewater_engine::{Delta, MemoryPages, PAGE_BYTES, Pages};
 use tidewater_model::DbId;
 use tidewater_replication::{Disk, SimDisk};
 
@@ -210,5 +210,54 @@ fn a_pinned_reader_keeps_its_pages_through_checkpoints_and_cleaning() {
         drop(reader);
         checkpoint(&disk, &mut store, 0, |_| {});
         assert!(disk.used_bytes() < kept, "what it kept is not deleted");
+    }
+}
+
+#[test]
+fn a_cache_and_its_snapshots_read_right_through_evictions_and_checkpoints() {
+    for seed in 0..20 {
+        let (disk, mut model) = (SimDisk::default(), Model::new(seed));
+        let (mut stored, mut store) =
+            (Stored::new(1), PageStore::new(Packs::empty("here".into(), 1)));
+        store.commit(DB, &mut stored, model.change());
+        let (mut cache, mut snapshots) = (Cache::default(), Vec::new());
+        for _ in 0..1500 {
+            if !cache.contains(DB) {
+                cache.put(View::load(store.packs.clone(), &store.backlog(DB, &stored)));
+            }
+            match model.random.random_range(0..20) {
+                0 => checkpoint(&disk, &mut store, 50_000, |_| {}),
+                1..6 => {
+                    let change = model.change();
+                    let PageChange::Delta { delta, checks } = &change else { unreachable!() };
+                    assert!(
+                        cache.with(DB, |it| it.apply(&disk, delta)).unwrap().unwrap() == *checks
+                    );
+                    // Nothing keeps the pages that a database gives up.
+                    snapshots.retain(|_| delta.page_count() >= stored.extent.pages);
+                    store.commit(DB, &mut stored, change);
+                }
+                6..8 => {
+                    let (mut view, is_protected) = (cache.get(DB).unwrap().clone(), seed % 2 == 0);
+                    cache.with(DB, |newest| is_protected.then(|| newest.protect(&mut view)));
+                    snapshots.push((view, model.pages.clone(), is_protected));
+                }
+                8..10 if !snapshots.is_empty() => cache.adopt(snapshots.remove(0).0.take_fetched()),
+                _ => {
+                    _ = cache.evict_some(|_| Some((store.filed(&stored), stored.extent)), |_| false)
+                }
+            }
+            for (view, pages, is_protected) in &mut snapshots {
+                let (number, mut page) =
+                    (model.random.random_range(0..pages.count()), [0; PAGE_BYTES]);
+                let mut reader = view.reader(&disk);
+                match reader.read(number, &mut page) {
+                    Ok(()) => assert!(page == pages.0[number as usize], "seed {seed}"),
+                    Err(_) => {
+                        assert!(!*is_protected && matches!(reader.fault, Some(Fault::Overtaken)))
+                    }
+                }
+            }
+        }
     }
 }

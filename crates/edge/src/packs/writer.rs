@@ -1,9 +1,10 @@
 //! Appends images and links to packs, and counts how much of each pack is still needed.
 
+use super::common::{ANY_DATABASE, CommonImages, Shape};
 use super::index::{Head, Index, NO_PACK, Place};
-use super::slots::{SLOT_BYTES, Slot};
+use super::slots::{SLOT_BYTES, Slot, retie};
 use super::source::{self, Reach, Source};
-use super::{BLOCK_PAGES, Block, Packs, Pin};
+use super::{BLOCK_PAGES, Block, Packs, Pin, image};
 use crate::files::Failure;
 use crate::pages::FileId;
 use parking_lot::MutexGuard;
@@ -50,6 +51,7 @@ pub(super) struct WriterState {
     has_new_names: bool,
     /// The blocks whose heads differ from those in the ledger.
     changed: BTreeSet<(FileId, u32)>,
+    common: CommonImages,
     next_serial: u64,
     random: SmallRng,
 }
@@ -64,9 +66,10 @@ impl WriterState {
             unsynced: BTreeMap::new(),
             has_new_names: false,
             changed: BTreeSet::new(),
+            common: CommonImages::default(),
             random: SmallRng::seed_from_u64(seed),
         };
-        index.blocks().for_each(|(_, _, head)| state.count(&head, |live, bytes| *live += bytes));
+        index.blocks().for_each(|(_, block, head)| state.replace(block, &Head::default(), &head));
         state
     }
 
@@ -78,8 +81,14 @@ impl WriterState {
         self.packs.get_mut(&id).expect("a pack stays while any block needs it")
     }
 
-    fn count(&mut self, head: &Head, change: impl Fn(&mut u64, u64)) {
-        if head.image.pack != NO_PACK {
+    fn replace(&mut self, block: u32, old: &Head, new: &Head) {
+        let (is_first, is_last) = (self.common.add(block, new), self.common.remove(block, old));
+        self.count(new, is_first, |live, bytes| *live += bytes);
+        self.count(old, is_last, |live, bytes| *live -= bytes);
+    }
+
+    fn count(&mut self, head: &Head, with_image: bool, change: impl Fn(&mut u64, u64)) {
+        if with_image && head.image.pack != NO_PACK {
             change(&mut self.pack(head.image.pack).live_bytes, head.image_bytes());
         }
         if head.links > 0 {
@@ -99,9 +108,10 @@ impl WriterState {
         self.pack(self.open[kind as usize].expect("it has just been opened"))
     }
 
-    /// Makes sure that nothing more is appended to these packs.
+    /// Makes sure that nothing more comes to need these packs.
     pub fn close(&mut self, is_chosen: impl Fn(u32) -> bool) {
         self.open.iter_mut().for_each(|open| _ = open.take_if(|id| is_chosen(*id)));
+        self.common.close(is_chosen);
     }
 }
 
@@ -114,14 +124,31 @@ pub struct Writer<'a> {
     pack_bytes: u64,
     buffers: [Vec<u8>; 2],
     heads: Vec<(FileId, u32, Head)>,
+    /// The common images that it has read or written.
+    seen: BTreeMap<Shape, (Place, Vec<u8>)>,
 }
 
 impl Packs {
     pub fn writer<'a>(self: &'a Arc<Self>, disk: &'a dyn Disk, pack_bytes: u64) -> Writer<'a> {
         let source = Source::new(Reach::Disk(disk), self.clone());
-        let (buffers, heads) = Default::default();
-        Writer { disk, packs: self, state: self.state.lock(), source, pack_bytes, buffers, heads }
+        let (buffers, heads, seen) = Default::default();
+        Writer {
+            disk,
+            packs: self,
+            state: self.state.lock(),
+            source,
+            pack_bytes,
+            buffers,
+            heads,
+            seen,
+        }
     }
+}
+
+/// An image, and its block's head but for the image's place.
+fn packed(revision: u64, slots: &[u8]) -> (Head, Vec<u8>) {
+    let ((sizes, bytes), pages) = (image::pack(slots), (slots.len() / SLOT_BYTES) as u8);
+    (Head { revision, pages, image_pages: pages, sizes, ..Head::default() }, bytes)
 }
 
 impl Writer<'_> {
@@ -145,10 +172,45 @@ impl Writer<'_> {
     }
 
     pub(super) fn add_image(&mut self, file: FileId, block: u32, revision: u64, slots: &[u8]) {
-        let (image, _) = self.append(Kind::Images, |buffer| buffer.extend_from_slice(slots));
-        let pages = (slots.len() / SLOT_BYTES) as u8;
-        let head = Head { revision, pages, image, image_pages: pages, ..Head::default() };
+        let (head, bytes) = packed(revision, slots);
+        self.replace_image(file, block, head, &bytes);
+    }
+
+    /// As [`Writer::add_image`], for one that other databases are likely to have too.
+    pub(super) fn add_common_image(
+        &mut self,
+        file: FileId,
+        block: u32,
+        revision: u64,
+        slots: &[u8],
+    ) {
+        let mut slots = slots.to_vec();
+        retie(&mut slots, block * BLOCK_PAGES, file.db, ANY_DATABASE);
+        let (head, bytes) = packed(revision, &slots);
+        self.share_image(file, block, head, bytes);
+    }
+
+    /// Gives a block the common image with these bytes, which is stored unless it is found.
+    pub(super) fn share_image(
+        &mut self,
+        file: FileId,
+        block: u32,
+        head: Head,
+        bytes: Vec<u8>,
+    ) -> Head {
+        let shape = head.shape(block);
+        let candidate = self.seen.remove(&shape).or_else(|| {
+            let image = self.state.common.newest(shape)?;
+            Some((image, self.source.stored(&Head { image, ..head }, 0..shape.1.into()).ok()?))
+        });
+        let image = match candidate.filter(|(_, found)| *found == bytes) {
+            Some((image, _)) => image,
+            None => self.append(Kind::Images, |buffer| buffer.extend_from_slice(&bytes)).0,
+        };
+        self.seen.insert(shape, (image, bytes));
+        let head = Head { image, is_common: true, ..head };
         self.heads.push((file, block, head));
+        head
     }
 
     /// Stores a block's image in a new place, and keeps its chain.
@@ -184,7 +246,8 @@ impl Writer<'_> {
     }
 
     pub fn add_block(&mut self, block: &Block) {
-        self.add_image(block.id.file, block.id.number, block.id.revision, &block.slots);
+        let add = if block.is_common { Self::add_common_image } else { Self::add_image };
+        add(self, block.id.file, block.id.number, block.id.revision, &block.slots);
     }
 
     /// Mends a file's `damaged` pages with those that are lent, which are in order, and returns
@@ -243,8 +306,7 @@ impl Writer<'_> {
         }
         for (file, block, head) in self.heads.drain(..) {
             let old = self.packs.index.write().set(file, block, head);
-            self.state.count(&head, |live, bytes| *live += bytes);
-            self.state.count(&old, |live, bytes| *live -= bytes);
+            self.state.replace(block, &old, &head);
             self.state.changed.insert((file, block));
         }
         self.sync_from(self.pack_bytes / SYNCS_IN_A_PACK).map_err(Failure::Sync)

@@ -1,12 +1,16 @@
 //! A leader's views of the databases that it has used lately.
 
-use super::{Extent, Fetched, View};
+use super::{Extent, Fetched, Hint, View};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use tidewater_model::DbId;
 
 /// A view with no more committed changes than this beyond its file is cheap to load again.
 const CHEAP_REPLAY: u64 = 4;
+/// Hints are drawn from this many uses of views, with this many blocks for each at most, and in all.
+const SAMPLED_USES: usize = 64;
+const HINTS_FOR_A_USE: usize = 64;
+const HINTS: usize = 512;
 
 #[derive(Default)]
 pub struct Cache {
@@ -15,6 +19,8 @@ pub struct Cache {
     ring: VecDeque<(DbId, u64)>,
     /// How many of them the hand has passed in this lap.
     passed: usize,
+    /// The first uses since hints were last taken. Busy databases are the likeliest to be here.
+    sampled: Vec<DbId>,
     insertions: u64,
     bytes: u64,
 }
@@ -50,6 +56,7 @@ impl Cache {
     pub fn with<T>(&mut self, db: DbId, act: impl FnOnce(&mut View) -> T) -> Option<T> {
         let cached = self.views.get_mut(&db)?;
         cached.used = true;
+        self.sampled.extend((self.sampled.len() < SAMPLED_USES).then_some(db));
         self.bytes -= cached.view.memory_bytes();
         let result = act(&mut cached.view);
         cached.view.keep_fetched();
@@ -62,6 +69,16 @@ impl Cache {
         if !fetched.is_empty() {
             self.with(fetched.file.db, |view| view.adopt(fetched));
         }
+    }
+
+    pub fn take_hints(&mut self, mut random: impl FnMut() -> u32) -> Vec<Hint> {
+        let sampled = std::mem::take(&mut self.sampled);
+        let distinct = (0..).zip(&sampled).filter(|(at, db)| !sampled[..*at].contains(db));
+        let hints = distinct.filter_map(|(_, db)| self.get(*db)).flat_map(|view| {
+            let blocks = view.table.used_again(random()).take(HINTS_FOR_A_USE);
+            blocks.map(|(block, pages)| Hint { db: view.file.db, block, pages })
+        });
+        hints.take(HINTS).collect()
     }
 
     pub fn put(&mut self, mut view: View) {

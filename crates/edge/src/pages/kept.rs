@@ -77,6 +77,10 @@ impl Kept {
         sparse::apply(&self.runs, page);
     }
 
+    pub fn is_used_again(&self) -> bool {
+        self.laps > 1 || self.is_used.load(Relaxed)
+    }
+
     pub fn note_use(&self) {
         // A store would take the line from the other threads that read this database.
         if !self.is_used.load(Relaxed) {

@@ -3,7 +3,7 @@
 use super::kept::Kept;
 use std::sync::Arc;
 
-const LEAF_PAGES: u32 = u64::BITS;
+const LEAF_PAGES: u32 = crate::packs::BLOCK_PAGES;
 /// A change beside a clone copies one leaf, one branch and the list of branches.
 const BRANCH_LEAVES: usize = 128;
 /// How many leaves' places the clock's hand passes in one step.
@@ -50,6 +50,13 @@ impl Leaf {
         let place = (self.present & (bit - 1)).count_ones() as usize;
         if self.present & bit == 0 { Err(place) } else { Ok(place) }
     }
+
+    /// The mask of the pages that were used again after they came.
+    fn used_again(&self) -> u64 {
+        let offsets = (0..LEAF_PAGES).filter(|offset| self.present >> offset & 1 == 1);
+        let pages = offsets.zip(&self.pages);
+        pages.fold(0, |mask, (offset, page)| mask | u64::from(page.is_used_again()) << offset)
+    }
 }
 
 fn grown_to<T: Clone + Default>(items: &mut Arc<[T]>, index: usize) -> &mut T {
@@ -80,6 +87,16 @@ impl Table {
     pub fn get(&self, number: u32) -> Option<&Kept> {
         let leaf = self.leaf((number / LEAF_PAGES) as usize)?;
         leaf.pages.get(leaf.find(number).ok()?)
+    }
+
+    /// The blocks with pages that were used again, and the masks of those. A large table gives
+    /// only the part that `random` picks.
+    pub fn used_again(&self, random: u32) -> impl Iterator<Item = (u32, u64)> {
+        let indices = (0..self.leaves.min(4 * BRANCH_LEAVES))
+            .map(move |it| (it + random as usize) % self.leaves);
+        let masks =
+            indices.filter_map(|index| Some((index as u32, self.leaf(index)?.used_again())));
+        masks.filter(|(_, mask)| *mask != 0)
     }
 
     /// Stores what `make` makes of the page that is here, if any.

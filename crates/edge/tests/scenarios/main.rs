@@ -2,6 +2,7 @@
 
 mod backlog;
 mod buffer;
+mod cold_data;
 mod copies;
 #[path = "../../../control/src/counting.rs"]
 mod counting;

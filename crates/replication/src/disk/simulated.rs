@@ -37,6 +37,8 @@ struct State {
     fails_reads: bool,
     read_errors: u64,
     hung_call: Option<u64>,
+    /// While reads are counted.
+    read_blocks: Option<BTreeSet<(FileId, usize)>>,
 }
 
 #[derive(Clone, Default)]
@@ -271,6 +273,11 @@ impl SimDisk {
         state.has_lost_power || state.has_erred
     }
 
+    /// What a device would have delivered since the last call, if the kernel had nothing cached then.
+    pub fn take_read_bytes(&self) -> usize {
+        self.0.lock().read_blocks.replace(BTreeSet::new()).map_or(0, |it| it.len() * BLOCK_BYTES)
+    }
+
     /// While set, every read fails.
     pub fn fail_reads(&self, fails: bool) {
         self.0.lock().fails_reads = fails;
@@ -429,6 +436,10 @@ impl File for SimFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let mut state = self.disk.0.lock();
         let span = offset as usize..offset as usize + buffer.len();
+        if let Some(read) = &mut state.read_blocks {
+            let blocks = span.start / BLOCK_BYTES..span.end.div_ceil(BLOCK_BYTES);
+            read.extend(blocks.map(|block| (self.file, block)));
+        }
         if state.fails_reads || !state.contents(self.file)?.bad_blocks_in(span).is_empty() {
             state.read_errors += 1;
             return Err(Errno::IO.into());

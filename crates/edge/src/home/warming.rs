@@ -1,0 +1,83 @@
+//! Spares a new leader a wholly cold cache, with the [`Hint`]s that the last one sent.
+//!
+//! Followers keep only the hints, since keeping the pages would take two thirds of every cache.
+
+use super::Home;
+use crate::packs::BLOCK_PAGES;
+use crate::pages::{Fetched, Hint, View};
+use crate::peer::{Body, PeerMessage};
+use rand::Rng;
+use std::time::Duration;
+use tidewater_replication::Disk;
+
+const HINT_EVERY: Duration = Duration::from_secs(1);
+const JOBS: usize = 4;
+const BLOCKS_PER_JOB: usize = 16;
+/// A group stops at this fraction of the node's cache, since the node's other groups need theirs.
+const CACHE_SHARE: u64 = 4;
+
+#[derive(Default)]
+pub struct Warming {
+    /// What is still to be fetched, from the end.
+    pub wanted: Vec<Hint>,
+    /// Those whose databases were being loaded.
+    put_off: Vec<Hint>,
+    jobs: usize,
+    next_hints: Duration,
+}
+
+impl Home<'_> {
+    pub(super) fn tend_warming(&mut self) {
+        let warming = &mut self.leader.warming;
+        warming.wanted.append(&mut warming.put_off);
+        if self.env.now.steady >= warming.next_hints {
+            warming.next_hints = self.env.now.steady + HINT_EVERY;
+            self.send_hints();
+        }
+        self.fetch_hinted();
+    }
+
+    fn send_hints(&mut self) {
+        let hints = self.leader.cache.take_hints(|| self.env.random.random());
+        for peer in self.env.peers(self.replica.id).into_iter().filter(|_| !hints.is_empty()) {
+            self.env.send(peer, PeerMessage::new(self.replica.id, Body::Hints(hints.clone())));
+        }
+    }
+
+    fn fetch_hinted(&mut self) {
+        if self.leader.cache.bytes() > self.env.config.page_cache_bytes / CACHE_SHARE {
+            self.leader.warming.wanted = Vec::new();
+        }
+        while self.leader.warming.jobs < JOBS && !self.leader.warming.wanted.is_empty() {
+            let wanted = &mut self.leader.warming.wanted;
+            let hints = wanted.split_off(wanted.len().saturating_sub(BLOCKS_PER_JOB));
+            let views: Vec<_> = hints.into_iter().filter_map(|it| self.with_view(it)).collect();
+            let work = move |disk: &dyn Disk| {
+                Vec::from_iter(views.into_iter().map(|(hint, view)| fetch(disk, hint, view)))
+            };
+            self.leader.warming.jobs += 1;
+            self.spawn(None, work, |home, fetched| {
+                home.leader.warming.jobs -= 1;
+                fetched.into_iter().for_each(|pages| home.leader.cache.adopt(pages));
+                home.fetch_hinted();
+            });
+        }
+    }
+
+    fn with_view(&mut self, hint: Hint) -> Option<(Hint, View)> {
+        self.find(hint.db).ok()?;
+        let view = self.view(hint.db).inspect_err(|_| self.leader.warming.put_off.push(hint));
+        Some((hint, view.ok()?))
+    }
+}
+
+fn fetch(disk: &dyn Disk, hint: Hint, mut view: View) -> Fetched {
+    let first = hint.block * BLOCK_PAGES;
+    let numbers = first..view.head.pages.min(first + BLOCK_PAGES);
+    let mut reader = view.reader(disk);
+    for number in numbers.filter(|number| hint.pages >> (number - first) & 1 == 1) {
+        // A page that fails is left for the request that needs it to report.
+        _ = reader.bring(number);
+    }
+    view.take_fetched()
+}

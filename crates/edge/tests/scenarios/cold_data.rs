@@ -1,0 +1,182 @@
+//! What an app of 120 tables costs on the disk, and in reads from it. `--nocapture` shows the figures.
+
+use crate::fleet::*;
+use crate::packs::bytes_in;
+use crate::serving::publish;
+use crate::storage::{erase, places};
+use rand::Rng;
+use std::{ops::Range, time::Duration};
+use tidewater_model::home::{GroupCall, NewDatabase};
+use tidewater_model::{AppId, DbId};
+
+fn schema() -> String {
+    let table = |t| {
+        format!(
+            "CREATE TABLE t{t} (id INTEGER PRIMARY KEY, parent_id INTEGER, external_ref TEXT,
+             title TEXT NOT NULL DEFAULT '', status TEXT NOT NULL DEFAULT 'open', assignee_id INTEGER,
+             amount_cents INTEGER NOT NULL DEFAULT 0, notes TEXT, updated_at INTEGER);
+             CREATE INDEX t{t}_by_status ON t{t} (status, updated_at);
+             CREATE INDEX t{t}_by_parent ON t{t} (parent_id);
+             CREATE INDEX t{t}_by_ref ON t{t} (external_ref);"
+        )
+    };
+    (0..120).map(table).collect()
+}
+
+fn create(fleet: &mut Fleet, ids: Range<u64>) {
+    let app = Some(AppId(1));
+    let new = |n| NewDatabase { db: DbId(n), name: format!("db{n}"), app, hidden: false };
+    fleet.call(A, GroupCall::Create(ids.map(new).collect())).unwrap();
+}
+
+fn fill(fleet: &mut Fleet, db: u64, table: u32, rows: u32) {
+    let sql = format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {rows})
+         INSERT INTO t{table} (external_ref, title, notes, updated_at)
+         SELECT hex(randomblob(8)), 'job ' || i, hex(randomblob(100)), abs(random()) % 1000000 FROM n"
+    );
+    fleet.sql(A, DbId(db), &sql);
+}
+
+fn stored_bytes(fleet: &mut Fleet) -> u64 {
+    fleet.wait(40.0);
+    ["packs", "ledger"].iter().map(|kind| bytes_in(fleet, route(A).members[2], kind)).sum()
+}
+
+/// What the leader reads from its device for one statement.
+fn read_bytes(fleet: &mut Fleet, db: DbId, sql: &str) -> usize {
+    let leader = fleet.leader(A);
+    fleet.disks[&leader].take_read_bytes();
+    fleet.sql(A, db, sql);
+    fleet.disks[&leader].take_read_bytes()
+}
+
+#[test]
+fn empty_workspaces_share_their_pages_across_restarts_and_copies() {
+    let mut fleet = Fleet::new();
+    publish(&mut fleet, &mut Vec::new(), &schema(), false);
+    create(&mut fleet, 100..101);
+    let first = stored_bytes(&mut fleet);
+    create(&mut fleet, 101..106);
+    for db in 106..111 {
+        fleet.wait(4.0);
+        fleet.restart_group(A);
+        create(&mut fleet, db..db + 1);
+    }
+    let each = (stored_bytes(&mut fleet) - first) / 10;
+    println!("an empty workspace takes {each} bytes on a replica");
+    assert!(each < 5_000);
+    let node = route(A).members[2];
+    fleet.crash(node);
+    fleet.disks.insert(node, Default::default());
+    fleet.start(node);
+    assert!(stored_bytes(&mut fleet) < first + 50_000);
+    fleet.lead_from(A, node);
+    assert_eq!(fleet.sql(A, DbId(110), "PRAGMA integrity_check"), [["ok".into()]]);
+}
+
+#[test]
+fn shared_pages_outlast_their_first_owner_and_their_pack_and_damage() {
+    let mut fleet = Fleet::with(|config| config.checkpoint_bytes = 16 << 20);
+    publish(&mut fleet, &mut Vec::new(), &schema(), false);
+    create(&mut fleet, 100..105);
+    fleet.fill(A, DB, 2000);
+    fleet.wait(7.0);
+    let (node, mark) = (route(A).members[2], b"CREATE INDEX t100_by_ref");
+    let before = places(&fleet, node, mark);
+    fill(&mut fleet, 101, 119, 1);
+    [DB, DbId(100)].into_iter().for_each(|db| _ = fleet.call(A, GroupCall::Delete(db)).unwrap());
+    fleet.wait(40.0);
+    let after = places(&fleet, node, mark);
+    assert!(after.len() == before.len() && after != before, "{before:?} became {after:?}");
+    erase(&fleet, node, mark);
+    create(&mut fleet, 105..106);
+    fleet.wait(4.0);
+    fleet.restart_group(A);
+    fleet.lead_from(A, node);
+    for db in (101..106).map(DbId) {
+        assert_eq!(fleet.sql(A, db, "PRAGMA integrity_check"), [["ok".into()]]);
+        assert_eq!(fleet.sql(A, db, "SELECT id FROM t119").len(), usize::from(db.0 == 101));
+    }
+}
+
+#[test]
+#[ignore = "a measurement that takes minutes"]
+fn rows_that_went_through_78_releases_take_little_more_disk() {
+    let stored = |is_aged| {
+        let (mut fleet, mut versions) = (Fleet::new(), Vec::new());
+        publish(&mut fleet, &mut versions, &schema(), false);
+        for version in 2..=79 {
+            if version == if is_aged { 2 } else { 79 } {
+                create(&mut fleet, 100..108);
+                (0..32).for_each(|n| fill(&mut fleet, 100 + n / 4, n as u32 % 4 * 7, 300));
+            }
+            let table = version * 7 % 24;
+            let sql = match version % 6 {
+                0 => format!("CREATE INDEX i{version} ON t{table} (assignee_id)"),
+                3 => format!("CREATE TABLE x{version} (id INTEGER PRIMARY KEY, body TEXT)"),
+                _ => format!("ALTER TABLE t{table} ADD COLUMN c{version} TEXT"),
+            };
+            publish(&mut fleet, &mut versions, &sql, false);
+            for db in (100..108).filter(|_| is_aged) {
+                fleet.sql(
+                    A,
+                    DbId(db),
+                    "UPDATE t0 SET amount_cents = amount_cents + 1 WHERE id = 1",
+                );
+            }
+            fleet.wait(3.0);
+        }
+        fleet.wait(40.0);
+        bytes_in(&fleet, route(A).members[2], "packs")
+    };
+    let (fresh, aged) = (stored(false), stored(true));
+    println!("8 workspaces take {fresh} bytes, and {aged} after 78 releases");
+    assert!(10 * aged < 15 * fresh);
+}
+
+#[test]
+fn a_cold_read_fetches_little_more_than_its_pages() {
+    let mut fleet = Fleet::with(|config| config.page_cache_bytes = 400 << 10);
+    publish(&mut fleet, &mut Vec::new(), &schema(), false);
+    create(&mut fleet, 100..101);
+    (0..30).for_each(|n| fill(&mut fleet, 100, n % 3, 1000));
+    fleet.wait(10.0);
+    let mut mean = |sql: fn(u32, u32) -> String| {
+        let read = |n: u32| {
+            let sql = sql(n % 3, fleet.random.random_range(1..10_000));
+            read_bytes(&mut fleet, DbId(100), &sql)
+        };
+        // The largest are left out, as the scrub may have run beside them.
+        let mut all: Vec<_> = (0..205).map(read).collect();
+        all.sort_unstable();
+        all[..200].iter().sum::<usize>() / 200
+    };
+    let row = mean(|table, n| format!("SELECT * FROM t{table} WHERE id = {n}"));
+    let page = mean(|table, n| {
+        format!(
+            "SELECT * FROM t{table} WHERE status = 'open' AND updated_at > 80 * {n} ORDER BY updated_at LIMIT 30"
+        )
+    });
+    println!("a cold row reads {row} bytes, and a page of 30 rows {page}");
+    // Such a page misses about 35 pages, and one in four of those lies across two of the device's blocks.
+    assert!(row < 10_000 && page < 190_000);
+}
+
+#[test]
+fn a_new_leader_fetches_the_pages_that_the_last_one_kept_using() {
+    let mut fleet = Fleet::with(|config| config.checkpoint_every = Duration::from_secs(30));
+    fleet.fill(A, DB, 1000);
+    fleet.wait(45.0);
+    let read = "SELECT length(body) FROM t WHERE id IN (1, 300, 600, 900)";
+    for _ in 0..3 {
+        fleet.sql(A, DB, read);
+        fleet.wait(1.0);
+    }
+    let leader = fleet.leader(A);
+    fleet.crash(leader);
+    fleet.leader(A);
+    fleet.wait(0.3);
+    assert_eq!(read_bytes(&mut fleet, DB, read), 0);
+    assert!(read_bytes(&mut fleet, DB, "SELECT length(body) FROM t WHERE id = 450") > 0);
+}
