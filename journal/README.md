@@ -72,6 +72,7 @@ bug, named after its symptom.
 - [Using every core](threads.md)
 - [Working in turns](turns.md)
 - [Reading clients on a beat](beats.md)
+- [Waiting only when it pays](pacing.md)
 - [What a request costs, and what made it cheaper](request-cost.md)
 - [Overload: holding instead of refusing](overload.md)
 - [Stalls, and why the allocator is jemalloc](stalls.md)

@@ -1,6 +1,6 @@
 # Working in turns
 
-[Beats](beats.md) have since replaced the long turns that are described here. The short ones and the trials remain.
+[Beats](beats.md) and [their pacing](pacing.md) have since replaced the turns and trials that are described here.
 
 ## Problem
 

@@ -105,7 +105,7 @@ pub struct Options {
     /// Regions in the benchmark's own cluster. The app's traffic has one [default: 3]
     #[arg(long, conflicts_with = "url")]
     regions: Option<u32>,
-    /// The most threads that may serve on each edge of the benchmark's own cluster
+    /// The most threads that may serve on each edge of the benchmark's own cluster [default: its share of the cores]
     #[arg(long, conflicts_with = "url", value_name = "N", value_parser = value_parser!(u16).range(1..))]
     edge_threads: Option<u16>,
     /// Run the benchmark's own cluster with another build of Tidewater, to compare the two
@@ -260,9 +260,14 @@ impl Options {
         }
     }
 
+    /// Edges that share cores, with each other and the lake, would each take them all for their own.
+    fn edge_threads(&self, cores: usize, edges: usize) -> usize {
+        self.edge_threads.map_or((cores / (edges + 1)).max(2), usize::from)
+    }
+
     fn secure_setup(&self, cores: &Cores) -> nodes::Setup {
         let cache = self.page_cache_bytes().map(|bytes| ("page_cache", bytes as i64));
-        let threads = self.edge_threads.map(|most| ("threads", most.into()));
+        let threads = [("threads", self.edge_threads(cores.count(), 3) as i64)];
         let edge = cache.into_iter().chain(threads).map(|(key, n)| (key.into(), n.into()));
         let (program, cores) = (self.program.clone(), cores.clone());
         nodes::Setup { secure: true, has_distant_store: true, program, cores, edge: edge.collect() }

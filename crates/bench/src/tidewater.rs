@@ -102,10 +102,13 @@ impl Tidewater {
         let is_app = options.traffic() == Traffic::App;
         let secure = (options.url.is_none() && is_app).then(|| Nodes::start(setup)).transpose()?;
         let own = (options.url.is_none() && !is_app).then(|| {
-            let regions = options.regions.unwrap_or(3).to_string();
+            let regions = options.regions.unwrap_or(3);
             let auth = options.auth.then_some("--auth");
-            let threads = options.edge_threads.map(|most| format!("--edge-threads={most}"));
-            let flags = ["--regions", &regions].into_iter().chain(auth).chain(threads.as_deref());
+            let cores =
+                std::thread::available_parallelism()?.get().saturating_sub(options.threads());
+            let threads = options.edge_threads(cores, 3 * regions as usize);
+            let sizes = [format!("--regions={regions}"), format!("--edge-threads={threads}")];
+            let flags = sizes.iter().map(String::as_str).chain(auth);
             let program = options.program.clone().map_or_else(std::env::current_exe, Ok)?;
             Cluster::start(program, &flags.collect::<Vec<_>>())
         });

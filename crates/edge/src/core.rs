@@ -329,6 +329,11 @@ impl Core {
         self.shrink_caches();
         self.start_cold_requests();
         self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
+        self.take_ready_outputs()
+    }
+
+    /// The outputs so far of a burst that goes on. It proposes nothing, and sends nothing for Raft.
+    pub fn take_ready_outputs(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.env.outputs)
     }
 

@@ -106,6 +106,10 @@ impl Log {
     /// The first index at which the entries after `after` reach `bytes`, or else the last.
     pub fn reach(&self, after: Index, bytes: u64) -> Index {
         let limit = self.offset(after) + bytes;
+        // It nearly always reaches the end, and a search of a long log misses the CPU's cache.
+        if self.entries.back().is_none_or(|slot| slot.1 < limit) {
+            return self.last().index;
+        }
         let below = self.entries.partition_point(|slot| slot.1 < limit) as u64;
         (self.start.index + below + 1).min(self.last().index)
     }

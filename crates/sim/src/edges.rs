@@ -98,6 +98,9 @@ impl World {
         let result = input(core);
         if self.rng.random_bool(0.2) {
             self.wake_edge(node, self.now + Duration::from_micros(300));
+            // As a further serving thread does, which leaves the end of its burst to the first.
+            let ready = self.running(node)?.core.take_ready_outputs();
+            self.carry_out_for_edge(node, ready);
         } else {
             self.take_outputs(node);
         }
@@ -122,6 +125,10 @@ impl World {
         let Some(running) = self.running(node) else { return };
         let (outputs, deadline) = (running.core.take_outputs(), running.core.deadline());
         self.wake_edge(node, deadline.max(self.now + Duration::from_micros(50)));
+        self.carry_out_for_edge(node, outputs);
+    }
+
+    fn carry_out_for_edge(&mut self, node: NodeId, outputs: Vec<Output>) {
         for output in outputs {
             match output {
                 Output::Reply(call, reply) => {

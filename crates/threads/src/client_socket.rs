@@ -166,7 +166,7 @@ impl AsyncWrite for ClientSocket {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Pace;
+    use crate::pace::{LONGEST_BEAT, Pace};
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
 
@@ -182,7 +182,7 @@ mod tests {
     async fn every_byte_and_the_end_arrive_at_either_pace() {
         for is_on_beats in [false, true] {
             let pace = Arc::<Pace>::default();
-            pace.force_beats(is_on_beats);
+            pace.set_beat(LONGEST_BEAT * u32::from(is_on_beats));
             for length in [0, 1, READ_BYTES, READ_BYTES + 1, 12 << 20] {
                 let sent: Vec<_> = (0..length).map(|n| (n % 251) as u8).collect();
                 let (mut client, mut server) = pair(&pace).await;
@@ -205,11 +205,11 @@ mod tests {
         let pace = Arc::<Pace>::default();
         let (mut client, mut server) = pair(&pace).await;
         for number in 0..200 {
-            pace.force_beats(number % 3 == 0);
+            pace.set_beat(LONGEST_BEAT * u32::from(number % 3 == 0));
             let send = async {
                 client.write_u8(number).await.unwrap();
                 tokio::task::yield_now().await;
-                pace.force_beats(number % 5 < 2);
+                pace.set_beat(LONGEST_BEAT * u32::from(number % 5 < 2));
             };
             assert_eq!(tokio::join!(server.read_u8(), send).0.unwrap(), number);
         }

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use std::cell::OnceCell;
 use std::io;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -60,6 +60,7 @@ struct Thread {
     /// Its [`Usage`](meter::Usage) in the last window, in thousandths.
     cpu: AtomicU32,
     load: AtomicU32,
+    is_starved: AtomicBool,
     /// How many movable tasks have run on it in this window.
     active_tasks: AtomicU32,
     /// How many it should still give away, and to whom.
@@ -184,7 +185,7 @@ impl Threads {
 
     fn runtime(&self, index: usize) -> io::Result<Runtime> {
         let mut builder = Builder::new_current_thread();
-        self.0.pace.install(&mut builder);
+        builder.on_thread_park(meter::begin_idling).on_thread_unpark(meter::end_idling);
         let runtime = builder.enable_all().build()?;
         let mut early_tasks = self.0.threads[index].early_tasks.lock();
         early_tasks.drain(..).for_each(|task| drop(runtime.spawn(task)));

@@ -31,6 +31,8 @@ pub struct Usage {
     pub cpu: f32,
     /// The share that it used of the time that it could have used.
     pub load: f32,
+    /// It hardly idled, and yet spent much of the time waiting.
+    pub is_starved: bool,
 }
 
 impl Reading {
@@ -42,7 +44,8 @@ impl Reading {
     pub fn since(&self, before: &Self) -> Usage {
         let (used, idle) = (self.used - before.used, self.idle - before.idle);
         let cpu = used.div_duration_f32(self.at - before.at);
-        Usage { cpu, load: used.div_duration_f32(used + idle).min(MOST_STRETCH * cpu) }
+        let (busy, most) = (used.div_duration_f32(used + idle), MOST_STRETCH * cpu);
+        Usage { cpu, load: busy.min(most), is_starved: busy > most.max(crate::plan::FULL) }
     }
 }
 
@@ -66,11 +69,12 @@ mod tests {
         let before = Reading { at: Instant::now(), used: Duration::ZERO, idle: Duration::ZERO };
         let of_eight_seconds = |used, idle| {
             let [time, used, idle] = [8, used, idle].map(Duration::from_secs);
-            Reading { at: before.at + time, used, idle }.since(&before)
+            let usage = Reading { at: before.at + time, used, idle }.since(&before);
+            (usage.cpu, usage.load, usage.is_starved)
         };
-        assert_eq!(of_eight_seconds(6, 2), Usage { cpu: 0.75, load: 0.75 });
-        assert_eq!(of_eight_seconds(6, 0), Usage { cpu: 0.75, load: 1.0 });
-        assert_eq!(of_eight_seconds(2, 0), Usage { cpu: 0.25, load: 0.375 });
-        assert_eq!(of_eight_seconds(0, 0), Usage { cpu: 0.0, load: 0.0 });
+        assert_eq!(of_eight_seconds(6, 2), (0.75, 0.75, false));
+        assert_eq!(of_eight_seconds(6, 0), (0.75, 1.0, false));
+        assert_eq!(of_eight_seconds(2, 0), (0.25, 0.375, true));
+        assert_eq!(of_eight_seconds(0, 0), (0.0, 0.0, false));
     }
 }

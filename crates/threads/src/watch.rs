@@ -1,9 +1,10 @@
 //! Measures each thread's load, and carries out the [`plan`](crate::plan).
 
-use crate::Threads;
 use crate::meter::Reading;
-use crate::plan::{Planner, Transfer, transfers};
+use crate::pace::SHORTEST_BEAT;
+use crate::plan::{Plan, Planner, Transfer, Work, transfers};
 use crate::workers::{self, Priority};
+use crate::{Thread, Threads};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ async fn report_window(last: &mut Reading, threads: &Threads, index: usize) {
     let (usage, thread) = (last.since(&before), &threads.0.threads[index]);
     thread.cpu.store((usage.cpu * 1000.0) as u32, Relaxed);
     thread.load.store((usage.load * 1000.0) as u32, Relaxed);
+    thread.is_starved.store(usage.is_starved, Relaxed);
 }
 
 /// For every thread but the first. One that sleeps is not measured.
@@ -38,35 +40,41 @@ pub async fn measure(threads: &Threads, index: usize) {
 
 /// For the first thread.
 pub async fn govern(threads: Threads) {
-    let (mut last, mut planner) = (Reading::now(), Planner::default());
+    let (mut last, mut planner) = (Reading::now(), Planner::new(threads.most()));
     let is_restless = std::env::var_os(RESTLESS).is_some();
     loop {
         report_window(&mut last, &threads, 0).await;
         let awake = &threads.0.threads[..threads.awake()];
-        let loads: Vec<_> = awake.iter().map(|it| it.load.load(Relaxed) as f32 / 1000.0).collect();
-        let active: Vec<_> = awake.iter().map(|it| it.active_tasks.swap(0, Relaxed)).collect();
-        if is_restless {
-            threads.pace().force_beats(rand::random());
-        }
-        let wanted = match is_restless {
-            true => rand::random_range(1..=threads.most().min(4)),
-            false => planner.awake(&loads).min(threads.most()),
-        };
-        if wanted != awake.len() {
-            tracing::debug!(?loads, wanted, "changing the number of serving threads");
+        let mut work: Vec<_> = awake.iter().map(take_work).collect();
+        let plan = if is_restless { random_plan(threads.most()) } else { planner.plan(&work) };
+        threads.pace().set_beat(plan.beat);
+        metrics::gauge!("tidewater_beat_seconds").set(plan.beat);
+        if plan.awake != awake.len() {
+            tracing::debug!(?work, ?plan, "changing the number of serving threads");
             // It may have to start a thread.
             let threads = threads.clone();
-            workers::run(Priority::Node, move || threads.set_awake(wanted)).await;
+            workers::run(Priority::Node, move || threads.set_awake(plan.awake)).await;
         }
         awake.iter().for_each(|thread| thread.surplus_tasks.store(0, Relaxed));
-        let mut loads = loads;
-        loads.resize(threads.awake(), 0.0);
-        for Transfer { from, to, share } in transfers(&loads) {
-            // A thread's only connection would just take its load along.
-            let count = (active[from] as f32 * share).ceil().min(active[from] as f32 - 1.0);
+        work.resize(threads.awake(), Work::default());
+        for Transfer { from, to, connections } in transfers(&work) {
             awake[from].taker.store(to, Relaxed);
-            awake[from].surplus_tasks.store(count as u32, Relaxed);
+            awake[from].surplus_tasks.store(connections, Relaxed);
         }
         threads.0.window.fetch_add(1, Relaxed);
     }
+}
+
+fn take_work(thread: &Thread) -> Work {
+    let load = thread.load.load(Relaxed) as f32 / 1000.0;
+    Work {
+        load,
+        is_starved: thread.is_starved.load(Relaxed),
+        connections: thread.active_tasks.swap(0, Relaxed),
+    }
+}
+
+fn random_plan(most_threads: usize) -> Plan {
+    let beat = SHORTEST_BEAT * [0, 0, 0, 1, 2, 4, 8, 8][rand::random_range(0..8)];
+    Plan { awake: rand::random_range(1..=most_threads.min(4)), beat }
 }

@@ -7,7 +7,6 @@ use std::{io, time::Instant};
 use tidewater_threads::workers::{self, Priority};
 
 pub struct Jobs {
-    inbox: Inbox,
     log: mpsc::Sender<Job>,
     files: mpsc::Sender<Job>,
 }
@@ -15,11 +14,12 @@ pub struct Jobs {
 impl Jobs {
     pub fn start(inbox: Inbox) -> io::Result<Self> {
         let (log, files) = (job_thread("log", &inbox)?, job_thread("files", &inbox)?);
-        Ok(Self { inbox, log, files })
+        Ok(Self { log, files })
     }
 
-    pub fn run(&self, job: Job) {
-        let inbox = self.inbox.clone();
+    /// A worker reports to `inbox`, so that a request which waits for the disk stays with its thread.
+    pub fn run(&self, job: Job, inbox: &Inbox) {
+        let inbox = inbox.clone();
         match job.kind() {
             JobKind::Log => self.log.send(job).expect("the thread outlives the shell"),
             JobKind::Files => self.files.send(job).expect("the thread outlives the shell"),

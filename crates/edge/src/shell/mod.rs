@@ -2,12 +2,13 @@
 //!
 //! The core is behind one lock. While a single thread serves, nobody contends for it, and a request
 //! crosses no thread unless it waits for the disk. While several do, each runs its own requests' SQL
-//! outside the lock.
+//! outside the lock, and the first alone makes entries and speaks for Raft.
 
 mod fair_queue;
 mod founding;
 mod jobs;
 mod lease;
+mod lock;
 mod origin;
 mod server;
 mod shipping;
@@ -15,7 +16,7 @@ mod syncs;
 
 pub use lease::lease_clock;
 
-use crate::{CallId, Config, Core, Finished, Output, Reply, ShipmentId};
+use crate::{CallId, Config, Core, Finished, Job, JobKind, Output, Reply, ShipmentId};
 use jobs::Jobs;
 use parking_lot::{Mutex, MutexGuard};
 use server::Server;
@@ -78,7 +79,7 @@ impl Edge {
 /// A serving thread's queue. The core bounds how many calls, jobs and shipments it has out, and so this.
 type Inbox = mpsc::UnboundedSender<Input>;
 
-/// All but the first two go to the first thread.
+/// All but the first three go to the first thread.
 enum Input {
     /// For a call that this thread took, from another thread's burst.
     Reply(CallId, Reply),
@@ -110,6 +111,14 @@ struct State {
     syncs: Syncs,
     unanswered_calls: usize,
     handed_over: Option<oneshot::Sender<()>>,
+}
+
+/// What a burst leaves until it has let go of the lock, since encoding and waking take time.
+#[derive(Default)]
+struct AfterLock {
+    replies: Vec<(CallId, Reply)>,
+    jobs: Vec<Job>,
+    wakes_first_thread: bool,
 }
 
 /// Opens the node's folder, and serves its groups until the process ends.
@@ -193,7 +202,7 @@ fn now(started: Instant) -> Now {
 
 impl Node {
     fn lock(&self) -> MutexGuard<'_, State> {
-        let mut state = self.state.lock();
+        let mut state = lock::take(&self.state);
         self.tick(&mut state);
         state
     }
@@ -210,15 +219,13 @@ impl Node {
         let _ = self.inboxes[0].send(Input::Wake);
     }
 
-    /// Ends a burst. Messages and jobs leave under the lock, which keeps them in order. Replies are
-    /// left to the caller, since encoding them takes time.
-    fn flush(&self, state: &mut State, replies: &mut Vec<(CallId, Reply)>) {
-        state.syncs.is_unreported = false;
-        for output in state.core.take_outputs() {
+    /// Messages and jobs on files leave under the lock, which keeps them in order.
+    fn carry_out(&self, state: &mut State, outputs: Vec<Output>, rest: &mut AfterLock) {
+        for output in outputs {
             match output {
                 Output::Reply(id, reply) => {
                     state.unanswered_calls -= 1;
-                    replies.push((id, reply));
+                    rest.replies.push((id, reply));
                 }
                 Output::Raft(to, message) => self.net.send(to, Service::Raft, &message),
                 Output::Peer(to, message) => {
@@ -228,7 +235,10 @@ impl Node {
                 Output::Ship(id, to, shipment) => {
                     shipping::start(self.net.clone(), self.inboxes[0].clone(), id, to, shipment);
                 }
-                Output::Job(job) => self.jobs.run(job),
+                Output::Job(job) if job.kind() == JobKind::Files => {
+                    self.jobs.run(job, &self.inboxes[0])
+                }
+                Output::Job(job) => rest.jobs.push(job),
                 Output::Stop(error) => {
                     tracing::error!(%error, "the disk failed, so this node stops: its peers carry on");
                     std::process::exit(1);

@@ -1,10 +1,10 @@
 //! One serving thread's task. Whatever has arrived on the thread is fed to the core as one burst.
 //!
 //! A call is answered on the thread that took it. The first thread also brings the core its peers'
-//! messages, its finished jobs and the passing of time.
+//! messages, the ends of its syncs and the passing of time.
 
 use super::fair_queue::FairQueue;
-use super::{FULL_LOAD, Input, Node, STALL, State, lakes, syncs};
+use super::{AfterLock, FULL_LOAD, Input, Node, STALL, State, lakes, syncs};
 use crate::leader::count_shed;
 use crate::{CallId, Core, Reply};
 use parking_lot::MutexGuard;
@@ -46,13 +46,15 @@ pub struct Server {
     calls: Vec<Call>,
     /// The calls that wait for a later burst.
     queue: FairQueue<Call>,
+    /// When the leases of those in `calls` end.
+    leases: Vec<(CallId, Duration)>,
     /// What the last burst gave.
-    replies: Vec<(CallId, Reply)>,
+    after_lock: AfterLock,
 }
 
 impl Server {
     pub fn new(node: Arc<Node>, index: usize) -> Self {
-        let (callers, gone, inputs, messages, calls, replies) = Default::default();
+        let (callers, gone, inputs, messages, calls, leases, after_lock) = Default::default();
         let callers_counted = node.started;
         Self {
             node,
@@ -65,7 +67,8 @@ impl Server {
             messages,
             calls,
             queue: FairQueue::new(),
-            replies,
+            leases,
+            after_lock,
         }
     }
 
@@ -86,6 +89,10 @@ impl Server {
                 () = &mut timer => {}
                 () = std::future::ready(()), if !self.queue.is_empty() => {}
             }
+            // Each burst draws the core's state from another thread's cache, so all that has come joins it.
+            if self.node.threads.awake() > 1 && self.queue.is_empty() {
+                tokio::task::yield_now().await;
+            }
             std::iter::from_fn(|| inputs.try_recv().ok())
                 .take(4 * BURST_MESSAGES)
                 .for_each(|it| self.take_input(it));
@@ -96,7 +103,7 @@ impl Server {
                 .for_each(|it| self.take_call(it));
             self.choose_calls();
             let taken = self.messages.len() + self.calls.len();
-            if self.index == 0 || taken > 0 || timer.is_elapsed() {
+            if self.index == 0 || taken > 0 || !self.inputs.is_empty() || timer.is_elapsed() {
                 let deadline = self.run_burst(timer.deadline());
                 // Moving a timer costs more than waking early now and then.
                 if timer.is_elapsed() || deadline < timer.deadline() {
@@ -163,7 +170,7 @@ impl Server {
     fn run_burst(&mut self, due: Instant) -> Instant {
         let (node, began) = (self.node.clone(), Instant::now());
         let (gone, leases) = self.count_callers(began);
-        node.threads.pace().note_arrivals(self.calls.len());
+        self.read_leases();
         let mut state = node.lock();
         syncs::space_if_busy(&node, &mut state);
         if node.threads.cpu(self.index) >= FULL_LOAD {
@@ -177,12 +184,12 @@ impl Server {
         leases.into_iter().for_each(|(id, ends)| state.core.renew_lease(id, ends));
         self.inputs.drain(..).for_each(|input| feed_input(&mut state, input));
         self.messages.drain(..).for_each(|message| feed_message(&mut state.core, message));
-        self.run_calls(&mut state);
+        let mut state = self.run_calls(&node, state);
         gone.into_iter().for_each(|id| state.core.caller_left(id));
-        node.flush(&mut state, &mut self.replies);
-        let alarm = self.set_alarm(&mut state, began - node.started);
+        self.end_burst(&mut state, began - node.started);
+        let alarm = state.alarm;
         drop(state);
-        self.hand_out_replies();
+        self.hand_out();
 
         let (late, took) = (began.saturating_duration_since(due), began.elapsed());
         if late + took > STALL {
@@ -197,42 +204,49 @@ impl Server {
     }
 
     /// While several threads serve, the SQL runs outside the lock.
-    fn run_calls(&mut self, state: &mut MutexGuard<'_, State>) {
-        if self.node.threads.awake() == 1 {
+    fn run_calls<'a>(
+        &mut self,
+        node: &'a Node,
+        mut state: MutexGuard<'a, State>,
+    ) -> MutexGuard<'a, State> {
+        if node.threads.awake() == 1 {
             state.core.warm(self.calls.iter().map(|(_, _, group, call)| (*group, call)));
             self.feed_calls(&mut state.core);
         } else if let Some(job) = state.core.lend(|core| self.feed_calls(core)) {
-            let finished = MutexGuard::unlocked(state, || job.run());
-            self.node.tick(state);
+            drop(state);
+            let finished = job.run();
+            state = node.lock();
             state.core.finish(finished);
+        }
+        state
+    }
+
+    /// The first thread ends the others' bursts too. So their writes share an entry and their reads a
+    /// confirmation, and Raft's state stays in one core's cache.
+    fn end_burst(&mut self, state: &mut State, began: Duration) {
+        if self.index > 0 {
+            self.after_lock.wakes_first_thread = !std::mem::take(&mut state.alarm).is_zero();
+            let outputs = state.core.take_ready_outputs();
+            return self.node.carry_out(state, outputs, &mut self.after_lock);
+        }
+        let outputs = state.core.take_outputs();
+        self.node.carry_out(state, outputs, &mut self.after_lock);
+        state.syncs.is_unreported = false;
+        state.alarm = state.core.deadline();
+        if self.node.threads.pace().is_on_beats() && state.alarm > self.node.started.elapsed() {
+            state.alarm = state.alarm.max(began + SOONEST_ALARM_ON_BEATS);
         }
     }
 
-    /// Sees to it that the first thread runs a burst by the core's deadline, and returns when.
-    fn set_alarm(&self, state: &mut State, began: Duration) -> Duration {
-        let mut deadline = state.core.deadline();
-        if self.node.threads.pace().is_on_beats() && deadline > self.node.started.elapsed() {
-            deadline = deadline.max(began + SOONEST_ALARM_ON_BEATS);
-        }
-        if self.index == 0 {
-            state.alarm = deadline;
-        } else if deadline < state.alarm {
-            state.alarm = deadline;
-            self.node.wake();
-        }
-        state.alarm
+    fn read_leases(&mut self) {
+        let sql = self.calls.iter().filter(|(.., call)| matches!(call, GroupCall::Sql { .. }));
+        let ends = |id| lease_ends(&self.node, &self.callers[id]).unwrap_or_default();
+        self.leases.extend(sql.map(|(id, ..)| (*id, ends(id))));
     }
 
     fn feed_calls(&mut self, core: &mut Core) {
-        for (id, from, to, call) in self.calls.drain(..) {
-            if matches!(call, GroupCall::Sql { .. }) {
-                core.start_lease(
-                    id,
-                    lease_ends(&self.node, &self.callers[&id]).unwrap_or_default(),
-                );
-            }
-            core.group_call(id, from, to, call);
-        }
+        self.leases.drain(..).for_each(|(id, ends)| core.start_lease(id, ends));
+        self.calls.drain(..).for_each(|(id, from, to, call)| core.group_call(id, from, to, call));
     }
 
     /// Now and then, lists the calls whose callers have gone, and when the others' leases end.
@@ -251,15 +265,20 @@ impl Server {
         (gone, leases)
     }
 
-    fn hand_out_replies(&mut self) {
-        let mut replies = std::mem::take(&mut self.replies);
+    fn hand_out(&mut self) {
+        if std::mem::take(&mut self.after_lock.wakes_first_thread) {
+            self.node.wake();
+        }
+        let inbox = &self.node.inboxes[self.index];
+        self.after_lock.jobs.drain(..).for_each(|job| self.node.jobs.run(job, inbox));
+        let mut replies = std::mem::take(&mut self.after_lock.replies);
         for (id, reply) in replies.drain(..) {
             match id.0 as usize % self.node.inboxes.len() {
                 taker if taker == self.index => self.reply(id, reply),
                 taker => drop(self.node.inboxes[taker].send(Input::Reply(id, reply))),
             }
         }
-        self.replies = replies;
+        self.after_lock.replies = replies;
     }
 
     fn reply(&mut self, id: CallId, reply: Reply) {

@@ -136,7 +136,6 @@ impl Admission {
     pub fn admit(&self, database: &str) -> Result<Admitted<'_>> {
         MEMORY.admit(database).inspect_err(count_shed)?;
         let database = self.hasher.hash_one(database);
-        self.pace.note_arrivals(1);
         let ahead = self.counts_with(database).add(database);
         let admitted = Admitted { admission: self, database, ahead };
         let most = if ahead < FEW_REQUESTS { MOST_REQUESTS } else { REQUESTS };
