@@ -113,10 +113,10 @@ figures are each edge's serving thread, in cores.
 | Profile-guided, for our Rust crates but not for SQLite | 0.426 | 0.397 |
 | With its code copied to huge pages | 0.471 | 0.413 |
 
-A profile-guided build gains 5 to 8%, and gains less with beats, which fits the explanation above. It is not kept.
+A profile-guided build gains 5 to 8%, and gains less with beats, which fits the explanation above.
 `cargo install` can't train, and a stored profile is keyed by mangled names, so it goes stale with each compiler and change.
-`scripts/release` could do it with `llvm-profdata` of rustc's own LLVM version, at the price of building our crates twice.
-The training nodes must then be stopped by `SIGTERM`, since one that is killed writes no profile.
+So `scripts/release` trains on the benchmark each time, at the price of building our crates twice. It leaves out SQLite,
+which another compiler builds, and analytics, which the training hardly reaches and would be compiled for size.
 
 ## What is left
 
