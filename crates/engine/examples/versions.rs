@@ -105,7 +105,7 @@ fn churn() {
                 let (upgraded, took) = timed(|| way(&engine, context, app.newest()));
                 matches!(upgraded, Upgraded::Done { .. }).then_some(took)
             };
-            upgrades.extend([0; 20].map(|_| time(Engine::reword).zip(time(Engine::upgrade))));
+            upgrades.extend([0; 20].map(|_| time(by_shortcut).zip(time(Engine::upgrade))));
         }
         wake(&engine, &app, &mut pages);
         for n in 0..3000 {
@@ -125,6 +125,11 @@ fn churn() {
         times[times.len() / 2]
     });
     println!("adding a column: median {reworded:?} by its text alone, {whole:?} the long way");
+}
+
+fn by_shortcut(engine: &Engine, context: Context<'_>, to: Version) -> Upgraded {
+    let allowance = tidewater_engine::Allowance { is_home: true, ..Default::default() };
+    engine.upgrade_by_shortcut(context, to, &allowance)
 }
 
 fn main() {

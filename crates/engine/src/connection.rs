@@ -15,12 +15,18 @@ use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use tidewater_model::limits;
 use tidewater_model::sql::Columns;
+use tidewater_schema::Part;
 use tidewater_sqlite::sharing::{self, LoadedSchema};
 
 /// Each of the two generations holds this many statements or bytes, with at most this much text each.
 const CACHED_STATEMENTS: usize = 128;
 const CACHED_BYTES: usize = 1 << 20;
 const CACHED_SQL_BYTES: usize = 4096;
+
+/// Stands for the lens in the key of a connection that has loaded a [`Part`].
+const NO_CLIENT: u64 = u64::MAX;
+/// The schema cookie that every database shows to such a connection.
+pub const PART_COOKIE: u32 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Key {
@@ -29,6 +35,13 @@ pub struct Key {
     pub settings: Settings,
     /// Whether it keeps tables that were made again from inheriting children.
     pub guards_parents: bool,
+}
+
+impl Key {
+    pub fn of_part(part: &Part) -> Self {
+        let (fingerprint, settings) = (part.digest(), Settings::default());
+        Self { fingerprint, lens: Some(NO_CLIENT), settings, guards_parents: false }
+    }
 }
 
 pub struct Connection {
@@ -56,10 +69,34 @@ impl Connection {
     pub fn open(key: Key, own: Own, host: &Host<'_>) -> Result<Self, Stop> {
         let handle = open_handle(host)?;
         let shape = Arc::new(Shape::read(&handle, own)?);
+        let mut connection = Self::new(key, handle, shape);
+        connection.fit(host, Settings::default())?;
+        key.settings.apply(&connection.handle, Settings::default())?;
+        // A fitting that was cut short may have passed over objects, and must not reach the pool.
+        host.meter.carry_on(0)?;
+        metrics::counter!("tidewater_engine_connections_opened_total").increment(1);
+        Ok(connection)
+    }
+
+    /// Opens one for upgrades, which knows only a part of the schema. The draft must have nothing uncommitted.
+    pub fn open_part(part: &Part, host: &Host<'_>) -> rusqlite::Result<Self> {
+        if host.meter.is_inline() || host.draft.borrow_mut().hide_schema().is_err() {
+            let stopped = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_INTERRUPT);
+            return Err(rusqlite::Error::SqliteFailure(stopped, None));
+        }
+        let handle = open_handle(host)?;
+        handle.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
+        part.load(&handle)?;
+        assert!(handle.forget_pages(), "loading leaves no transaction open");
+        host.draft.borrow_mut().roll_back();
+        Ok(Self::new(Key::of_part(part), handle, Arc::default()))
+    }
+
+    fn new(key: Key, handle: Handle, shape: Arc<Shape>) -> Self {
         let statements = Statements::default();
         // The engine describes a database's own tables twice more.
         let fixed_bytes = handle.bytes() + 2 * shape.own.encode().len();
-        let mut connection = Self {
+        Self {
             statements,
             handle,
             key,
@@ -71,13 +108,7 @@ impl Connection {
             last_thread: None,
             fitted: LoadedSchema::default(),
             fixed_bytes,
-        };
-        connection.fit(host, Settings::default())?;
-        key.settings.apply(&connection.handle, Settings::default())?;
-        // A fitting that was cut short may have passed over objects, and must not reach the pool.
-        host.meter.carry_on(0)?;
-        metrics::counter!("tidewater_engine_connections_opened_total").increment(1);
-        Ok(connection)
+        }
     }
 
     pub fn bytes(&self) -> usize {

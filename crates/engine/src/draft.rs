@@ -13,6 +13,9 @@ use rustc_hash::FxHashMap;
 /// Fields of SQLite's file header.
 const CHANGE_COUNTERS: [usize; 2] = [24, 92];
 const SCHEMA_COOKIE: usize = 40;
+/// Where the root of `sqlite_schema` begins, and how a table's root does if that has no rows.
+const SCHEMA_TREE: usize = 100;
+const EMPTY_LEAF: [u8; 8] = [13, 0, 0, 0, 0, (PAGE_BYTES >> 8) as u8, 0, 0];
 
 /// What the open transaction has written to the main file, by its own page numbers.
 #[derive(Default)]
@@ -114,6 +117,24 @@ impl<'a> Draft<'a> {
         let mut page = [0; PAGE_BYTES];
         self.read(File::Main, 0, &mut page)?;
         self.committed.insert(self.header.locate(File::Main, 0), Box::new(page));
+        Ok(())
+    }
+
+    /// It lasts until the headers are settled.
+    pub fn set_schema_cookie(&mut self, cookie: u32) -> Result<(), PageFault> {
+        self.touch_first_page()?;
+        let page =
+            self.committed.get_mut(&self.header.locate(File::Main, 0)).expect("it is touched");
+        page[SCHEMA_COOKIE..][..4].copy_from_slice(&cookie.to_be_bytes());
+        Ok(())
+    }
+
+    /// Makes `sqlite_schema` look empty until the next rollback.
+    pub fn hide_schema(&mut self) -> Result<(), PageFault> {
+        let mut page = [0; PAGE_BYTES];
+        self.read(File::Main, 0, &mut page)?;
+        page[SCHEMA_TREE..][..EMPTY_LEAF.len()].copy_from_slice(&EMPTY_LEAF);
+        self.uncommitted.pages.insert(0, Box::new(page));
         Ok(())
     }
 

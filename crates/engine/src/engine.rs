@@ -8,8 +8,8 @@ use crate::footprint::Kept;
 use crate::large::Spill;
 use crate::meter::Stop;
 use crate::pool::Pool;
-use crate::rewording::Rewordings;
 use crate::runner::Progress;
+use crate::shortcut::Releases;
 use crate::side::Side;
 use crate::{Delta, Rewrite, Trail, request};
 use std::sync::Arc;
@@ -27,7 +27,7 @@ pub struct Engine(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub pool: Pool,
     pub side: Side,
-    pub rewordings: Rewordings,
+    pub releases: Releases,
 }
 
 /// Under any outcome but the first, nothing happened.
@@ -130,6 +130,7 @@ impl Engine {
     /// its own, which otherwise stay until the pool is full.
     pub fn close_unused(&self) {
         self.0.pool.close_unused();
+        self.0.releases.clear();
     }
 
     /// Runs a request whose session has no open transaction.

@@ -116,6 +116,11 @@ impl Shape {
         Ok(shape)
     }
 
+    /// Whether the fingerprint or the counters may be read from a table of this name.
+    pub fn may_read(table: &str) -> bool {
+        table.ends_with(CONFIG) || table == tidewater_schema::COUNTERS
+    }
+
     pub fn own_table(&self, name: &str) -> Option<&Captured> {
         self.own_tables.get(name)
     }

@@ -103,6 +103,8 @@ pub fn is_write(event: &Event) -> bool {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Job {
     Reach(Version),
+    /// It is done with no commit if there is no [shortcut](crate::shortcut).
+    Shortcut(Version),
     /// Without `repairs` it only notes that it has been tried.
     Examine {
         repairs: bool,
@@ -139,6 +141,39 @@ impl Engine {
 
     /// Goes as far towards a version as the database's rows allow.
     pub fn upgrade_within(
+        &self,
+        context: Context<'_>,
+        to: Version,
+        allowance: &Allowance,
+    ) -> Upgraded {
+        let (pages, writes) = (&mut *context.pages, context.writes.clone());
+        match self.upgrade_by_shortcut(Context { pages, writes, ..context }, to, allowance) {
+            Upgraded::OverBudget => self.upgrade_the_long_way(context, to, allowance),
+            upgraded => upgraded,
+        }
+    }
+
+    /// As [`Engine::upgrade_within`] at a home, if the release only changes text, adds tables and indexes,
+    /// and runs plain writes. Any other upgrade is over budget, and so is one that fails.
+    pub fn upgrade_by_shortcut(
+        &self,
+        context: Context<'_>,
+        to: Version,
+        allowance: &Allowance,
+    ) -> Upgraded {
+        if !allowance.is_home || allowance.scratch.is_some() || allowance.partings.is_some() {
+            return Upgraded::OverBudget;
+        }
+        let inputs = allowance.inputs(&context);
+        match self.attempt(context, Job::Shortcut(to), (allowance, &inputs), None) {
+            Ok(Attempt::Done(commit @ Some(_))) => Upgraded::Done { commit, failure: None },
+            Ok(Attempt::Exceeded(_)) => Upgraded::TooLarge,
+            _ => Upgraded::OverBudget,
+        }
+    }
+
+    /// As [`Engine::upgrade_within`], with no try at a shortcut.
+    pub fn upgrade_the_long_way(
         &self,
         context: Context<'_>,
         mut to: Version,
@@ -207,7 +242,8 @@ impl Engine {
             let is_new = host.page_count(File::Main) == 0;
             let to = match job {
                 Job::Reach(to) if to <= from && !is_new => return Ok(Attempt::Done(None)),
-                Job::Reach(to) => to,
+                Job::Shortcut(to) if to <= from || is_new => return Ok(Attempt::Done(None)),
+                Job::Reach(to) | Job::Shortcut(to) => to,
                 Job::Examine { .. } => from,
             };
             let (memory_bytes, pages) = (allowance.memory_bytes, host.page_count(File::Main));
@@ -245,6 +281,11 @@ impl Engine {
         inputs: &Inputs,
         (job, to): (Job, Version),
     ) -> Result<Attempt, Stop> {
+        if job == Job::Shortcut(to) {
+            return Ok(Attempt::Done(
+                app.and_then(|app| self.take_shortcut(host, app, inputs, to)),
+            ));
+        }
         let (mut header, is_new) =
             (host.draft.borrow().header.clone(), host.page_count(File::Main) == 0);
         let handle = open_handle(host)?;

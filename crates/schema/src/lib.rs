@@ -43,9 +43,8 @@ pub use names::HIDDEN;
 pub use publish::{Compiled, Migration, Mistake, Sample, compile, publish, same_text};
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, retyped_columns};
-pub use upgrade::wording::Rewording;
 pub use upgrade::{
-    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Partings, Recorder, Repeatable, has_heirs,
-    index_doubts, is_sound_by_itself, may_have_lost_words, net_changes, segments_of, upgrade,
-    upgrade_large, with_suspect_indexes,
+    FOR_OLDER_VERSIONS, Failure, Inputs, Large, Part, Partings, Recorder, Repeatable, Route,
+    Shortcut, has_heirs, index_doubts, is_sound_by_itself, may_have_lost_words, net_changes,
+    segments_of, upgrade, upgrade_large, with_suspect_indexes,
 };

@@ -19,13 +19,13 @@ pub struct Entry {
     pub columns: Vec<(ColumnId, String)>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Row {
-    rowid: Option<i64>,
+    pub rowid: Option<i64>,
     pub kind: String,
     pub name: String,
-    table_name: String,
-    root_page: i64,
+    pub table_name: String,
+    pub root_page: i64,
     pub sql: Option<String>,
 }
 
@@ -33,8 +33,9 @@ pub const PUT: &str = "REPLACE INTO main.sqlite_schema(rowid, type, name, tbl_na
                        VALUES (?, ?, ?, ?, ?, ?)";
 
 impl Row {
-    pub fn says_the_same(&self, other: &Self) -> bool {
-        (&self.name, self.root_page, &self.sql) == (&other.name, other.root_page, &other.sql)
+    /// Whether it is an index that no constraint of a table makes.
+    pub fn is_declared_index(&self) -> bool {
+        self.kind == "index" && self.sql.is_some()
     }
 
     pub fn bytes(&self) -> usize {
@@ -42,8 +43,8 @@ impl Row {
     }
 
     /// `statement` is [`PUT`].
-    pub fn put(&self, statement: &mut Statement, rowid: Option<i64>) -> rusqlite::Result<()> {
-        let Self { kind, name, table_name, root_page, sql, .. } = self;
+    pub fn put(&self, statement: &mut Statement) -> rusqlite::Result<()> {
+        let Self { rowid, kind, name, table_name, root_page, sql } = self;
         statement.execute(params![rowid, kind, name, table_name, root_page, sql]).map(drop)
     }
 }
@@ -64,10 +65,21 @@ pub fn write(connection: &Connection, rows: &[Row]) -> rusqlite::Result<()> {
     let write = || {
         let mut put = connection.prepare(PUT)?;
         connection.execute("DELETE FROM main.sqlite_schema", [])?;
-        rows.iter().try_for_each(|row| row.put(&mut put, row.rowid))
+        rows.iter().try_for_each(|row| row.put(&mut put))
     };
     let written = write();
     connection.execute_batch("PRAGMA writable_schema = OFF").and(written)
+}
+
+/// Numbers rows in order, with room between them, and more where a kind ends. So a later upgrade can
+/// add one in its place, and leave the others' pages alone.
+pub fn spread(rows: &mut [Row]) {
+    let (mut rowid, mut last) = (0, None);
+    for row in rows {
+        let kind = Some((row.root_page > 0, row.is_declared_index()));
+        rowid += if std::mem::replace(&mut last, kind) == kind { 8 } else { 4096 };
+        row.rowid = Some(rowid);
+    }
 }
 
 /// Makes the connection forget its schema and load what `sqlite_schema` says now.

@@ -49,3 +49,8 @@ int tidewater_close_virtual_tables(sqlite3 *db){
   ((Fts5Global*)pFts5->pAux)->iNextId = 0;
   return wasOpen;
 }
+
+int tidewater_create_tree(sqlite3 *db, int hasRowids, Pgno *pRoot){
+  if( sqlite3_txn_state(db, "main")!=SQLITE_TXN_WRITE ) return SQLITE_MISUSE;
+  return sqlite3BtreeCreateTable(db->aDb[0].pBt, pRoot, hasRowids ? BTREE_INTKEY : BTREE_BLOBKEY);
+}

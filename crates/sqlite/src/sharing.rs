@@ -8,6 +8,7 @@ unsafe extern "C" {
     fn tidewater_set_changes(db: *mut sqlite3, changes: i64, total: i64);
     fn tidewater_loaded_schema(db: *mut sqlite3, cookie: *mut c_int, generation: *mut c_int);
     fn tidewater_reload_schema_on_rollback(db: *mut sqlite3);
+    fn tidewater_create_tree(db: *mut sqlite3, has_rowids: c_int, root: *mut u32) -> c_int;
     fn tidewater_has_opened_temp(db: *mut sqlite3) -> c_int;
     fn tidewater_close_virtual_tables(db: *mut sqlite3) -> c_int;
     /// Whether the statement, or a trigger that it may fire, holds a virtual table open.
@@ -55,4 +56,15 @@ pub fn has_opened_temp(connection: &Connection) -> bool {
 pub fn close_virtual_tables(connection: &Connection) -> bool {
     // SAFETY: the connection is open, and each table is counted by all that still refer to it.
     unsafe { tidewater_close_virtual_tables(connection.handle()) != 0 }
+}
+
+/// Makes an empty b-tree in the open write transaction, and returns its root page. Unlike `CREATE`,
+/// this leaves the loaded schema and `sqlite_schema` alone.
+pub fn create_tree(connection: &Connection, has_rowids: bool) -> rusqlite::Result<u32> {
+    let mut root = 0;
+    // SAFETY: the connection is open, and the call refuses to work outside a write transaction.
+    match unsafe { tidewater_create_tree(connection.handle(), has_rowids.into(), &raw mut root) } {
+        0 => Ok(root),
+        code => Err(rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(code), None)),
+    }
 }

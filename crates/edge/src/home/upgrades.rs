@@ -134,10 +134,12 @@ impl Home<'_> {
         if let Err(fault) = self.load(db) {
             return self.wait_for_repair(db, call, &fault);
         }
+        let allowance = self.allowance_of(db);
         let (setting, disk) = (self.setting(db), &*self.env.disk);
         let run = |view: &mut View| {
             let mut pages = view.inline_reader(disk);
-            setting.engine.reword(setting.context(&mut pages, Writes::Allowed, Budget::Inline), to)
+            let context = setting.context(&mut pages, Writes::Allowed, Budget::Inline);
+            setting.engine.upgrade_by_shortcut(context, to, &allowance)
         };
         let upgraded = self.leader.cache.with(db, run).expect("it has just been loaded");
         let place = self.next_place(db, true);

@@ -120,8 +120,7 @@ fn its_other_databases_take_parents_as_sqlite_does() {
 #[test]
 fn history_has_the_default_that_follows_set_default() {
     let mut home = at_first_version("default", &[JOBS]);
-    let reworded = home.engine.clone().reword(home.context(Budget::Full), Version(2));
-    assert!(matches!(reworded, Upgraded::OverBudget));
+    assert!(home.checked_shortcut(Version(2)).is_none());
     home.reach_newest(true);
     assert_eq!(home.last_logged(), [1.into(), 1.into()]);
     home.assert_settled();

@@ -14,6 +14,7 @@ mod random;
 mod requests;
 mod schema_model;
 mod sharing;
+mod shortcuts;
 mod support;
 mod swallowed;
 mod text;

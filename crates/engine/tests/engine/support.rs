@@ -95,8 +95,8 @@ impl Home {
     fn upgrade(&mut self, to: tidewater_model::Version) {
         let engine = self.engine.clone();
         let in_files = self.log.len() % 3 == 1;
-        let upgraded = match engine.reword(self.context(Budget::Inline), to) {
-            reworded @ Upgraded::Done { .. } if !in_files => reworded,
+        let upgraded = match self.checked_shortcut(to) {
+            commit @ Some(_) if !in_files => Upgraded::Done { commit, failure: None },
             _ => engine.upgrade(self.context(Budget::Full), to),
         };
         match upgraded {

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use serde_json::{Value as Json, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tidewater_engine::{App, Budget, Commit, Engine, MemoryPages, Upgraded};
+use tidewater_engine::{App, Commit, Engine, MemoryPages};
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::planted::plant;
 use tidewater_model::sql::{Output, SqlError, SqlRequest, Statement};
@@ -124,40 +124,6 @@ fn p6_the_model_catches_planted_bugs() {
         plant(Some(bug));
         let is_caught = |seed| schema_model::run(&mut Fleet::default(), seed, STEPS).is_err();
         assert!(!cfg!(debug_assertions) || (0..100).any(is_caught), "{bug} went unnoticed");
-    }
-}
-
-#[test]
-fn rewording_leaves_the_schema_that_a_whole_upgrade_does() {
-    let mut fleet = Fleet::default();
-    let first = "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, n UNIQUE); CREATE TABLE u(a)";
-    fleet.release(Migration { sql: first.into(), ..Migration::default() });
-    for (sql, is_text) in [
-        ("ALTER TABLE t ADD m NOT NULL DEFAULT 1; CREATE VIEW v AS SELECT n FROM t", true),
-        ("ALTER TABLE u RENAME TO w; ALTER TABLE t RENAME n TO k; DROP VIEW v", true),
-        ("", true),
-        ("ALTER TABLE w ALTER a TO a NOT NULL", false),
-        ("ALTER TABLE t ADD c CHECK (id > 0)", false),
-        ("ALTER TABLE t RENAME TO s", false),
-        ("CREATE INDEX i ON w(a)", false),
-        ("ALTER TABLE w ALTER a TO a TEXT NOT NULL", false),
-        ("UPDATE w SET a = 1", false),
-    ] {
-        fleet.release(Migration { sql: sql.into(), ..Migration::default() });
-        let (engine, to) = (&fleet.engine, fleet.app.newest());
-        let whole = engine.upgrade(fleet.homes[0].context(Budget::Full), to);
-        let Upgraded::Done { commit, .. } = whole else { panic!("{sql}") };
-        fleet.homes[0].apply(commit);
-        // The first works the edits out, and the second remembers them.
-        for _ in 0..2 {
-            let reworded = engine.reword(fleet.homes[1].context(Budget::Inline), to);
-            assert_eq!(matches!(reworded, Upgraded::Done { .. }), is_text, "{sql}");
-        }
-        let [whole, reworded] = [0, 1].map(|db| {
-            assert_eq!(fleet.sql(db, to.0 as usize, "PRAGMA integrity_check"), json!([["ok"]]));
-            fleet.sql(db, to.0 as usize, "SELECT rowid > 0, * FROM sqlite_schema ORDER BY name")
-        });
-        assert_eq!(whole, reworded, "{sql}");
     }
 }
 

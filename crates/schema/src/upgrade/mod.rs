@@ -20,6 +20,7 @@ mod partings;
 mod rebuild;
 mod repeatable;
 mod reshape;
+mod shortcut;
 mod soundness;
 mod stale_indexes;
 mod steps;
@@ -50,6 +51,7 @@ pub(crate) use repeatable::may_read_clock;
 use reshape::ReshapeOptions;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
+pub use shortcut::{Part, Route, Shortcut};
 pub use stale_indexes::with_suspect_indexes;
 use std::borrow::Cow;
 use std::collections::HashMap;
@@ -159,6 +161,24 @@ impl NamedStorage {
     }
 }
 
+/// Deletes come first, so that replaying the changes seldom meets a unique value twice.
+#[derive(Default)]
+struct SortedChanges {
+    deletes: Vec<u8>,
+    writes: Vec<u8>,
+}
+
+impl SortedChanges {
+    fn add(&mut self, change: Change<'_>) {
+        change.encode(if change.op == Op::Delete { &mut self.deletes } else { &mut self.writes });
+    }
+
+    fn finish(mut self) -> Changes {
+        self.deletes.append(&mut self.writes);
+        Changes(self.deletes.into())
+    }
+}
+
 /// Upgrades the database that `connection` has open, and returns what that did to its rows, apart
 /// from `sqlite_sequence`. From version zero it makes a new database.
 ///
@@ -174,14 +194,10 @@ pub fn upgrade(
 ) -> Result<Changes, Failure> {
     let mut attempt = |to| {
         let mut run = Upgrader::new(connection, recorder, app, to);
-        // Deletes come first, so that replaying the changes seldom meets a unique value twice.
-        let (mut deletes, mut writes) = (Vec::new(), Vec::new());
-        let mut emit = |change: Change<'_>| {
-            change.encode(if change.op == Op::Delete { &mut deletes } else { &mut writes });
-        };
+        let mut changes = SortedChanges::default();
+        let mut emit = |change: Change<'_>| changes.add(change);
         run.all(app, from, to, inputs, &mut emit).map_err(|error| run.failure(&error))?;
-        deletes.append(&mut writes);
-        Ok::<_, Failure>(Changes(deletes.into()))
+        Ok::<_, Failure>(changes.finish())
     };
     // Nothing can be tried again once a statement has rolled the whole transaction back.
     let undo = || connection.execute_batch("ROLLBACK TO __tw_upgrade").is_ok();
@@ -319,7 +335,7 @@ impl<'a> Upgrader<'a> {
         let way =
             ReshapeOptions { merge: None, checks_keys: true, goal, spares, read: None, missed };
         if spares && from > Version(0) && from < to {
-            own_names::check(self.connection, app, &shape.lens, [from, to])?;
+            own_names::check(crate::text::read(self.connection)?, app, &shape.lens, [from, to])?;
         }
         let alters = |it| app.stored(it).is_some_and(|it| partings::alters_with_keys_on(&it.sql()));
         let judges = inputs.is_home && (from.0 + 1..=to.0).map(Version).any(alters);

@@ -2,18 +2,17 @@
 
 use super::{FOR_OLDER_VERSIONS, misfit, unavailable};
 use crate::{App, Lens, text};
-use rusqlite::Connection;
 use tidewater_model::Version;
 
 /// Fails if one of the database's own objects has a name that the upgrade makes the app's. `stored`
 /// is the lens of the version that it starts from.
 pub fn check(
-    connection: &Connection,
+    rows: Vec<text::Row>,
     app: &App,
     stored: &Lens,
     versions: [Version; 2],
 ) -> rusqlite::Result<()> {
-    let mut own = text::exchange(text::read(connection)?, &stored.entries, &[]);
+    let mut own = text::exchange(rows, &stored.entries, &[]);
     own.retain(|row| !stored.owns(&row.name) && !row.name.starts_with("sqlite_"));
     if own.is_empty() {
         return Ok(());

@@ -40,10 +40,10 @@ pub fn reshape(
     touched: &mut Touched,
 ) -> rusqlite::Result<()> {
     let ReshapeOptions { merge, checks_keys, .. } = way;
-    if merge.is_none() && from.lens.entries == to.lens.entries && from.storage == to.storage {
+    if merge.is_none() && is_same(from, to) {
         return Ok(());
     }
-    check_names_are_free(connection, from, to)?;
+    check_names_are_free(text::read(connection)?, from, to)?;
     if way.spares {
         spare_false_shadows(connection, from, to)?;
     }
@@ -90,7 +90,9 @@ pub fn reshape(
     counters.write(connection)?;
     let mut rows = text::read(connection)?;
     follow_in_own(&mut rows, &present, [from, to], way.spares)?;
-    text::write(connection, &text::exchange(rows, &present, &to.lens.entries))?;
+    rows = text::exchange(rows, &present, &to.lens.entries);
+    text::spread(&mut rows);
+    text::write(connection, &rows)?;
     let cookie: i32 = connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?;
     connection.execute_batch(&format!("PRAGMA schema_version = {}", cookie.wrapping_add(1)))?;
     text::reload(connection)?;
@@ -103,8 +105,12 @@ pub fn reshape(
     check_new_constraints(connection, from, to, checks_keys)
 }
 
+pub fn is_same(from: &NamedStorage, to: &NamedStorage) -> bool {
+    from.lens.entries == to.lens.entries && from.storage == to.storage
+}
+
 /// `present` are the app's entries among the rows.
-fn follow_in_own(
+pub fn follow_in_own(
     rows: &mut [text::Row],
     present: &[text::Entry],
     [from, to]: [&NamedStorage; 2],
@@ -247,12 +253,12 @@ fn can_be_absent(column: &StoredColumn, strict: bool) -> bool {
         })
 }
 
-fn check_names_are_free(
-    connection: &Connection,
+pub fn check_names_are_free(
+    rows: Vec<text::Row>,
     from: &NamedStorage,
     to: &NamedStorage,
 ) -> rusqlite::Result<()> {
-    let rows = text::exchange(text::read(connection)?, &from.lens.entries, &[]);
+    let rows = text::exchange(rows, &from.lens.entries, &[]);
     let is_claimed =
         |name: &String| to.lens.entries.iter().any(|e| e.name.eq_ignore_ascii_case(name));
     match rows.into_iter().map(|row| row.name).find(is_claimed) {

@@ -143,7 +143,7 @@ pub fn inherits(parent: &str) -> String {
     )
 }
 
-fn run(
+pub fn run(
     connection: &Connection,
     sql: &str,
     settings: StatementSettings,

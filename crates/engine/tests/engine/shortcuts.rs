@@ -1,0 +1,167 @@
+//! A shortcut must give what the long way gives. Every upgrade of a [`Home`] is held to that, so the
+//! generated migrations are too.
+
+use crate::support::Home;
+use std::sync::Arc;
+use tidewater_engine::*;
+use tidewater_model::Version;
+use tidewater_schema::{Migration, publish};
+
+fn at_home() -> Allowance {
+    Allowance { is_home: true, ..Allowance::default() }
+}
+
+impl Home {
+    /// The shortcut's commit if there is one, once it has been compared with the long way's.
+    pub fn checked_shortcut(&mut self, to: Version) -> Option<Commit> {
+        let engine = self.engine.clone();
+        let done = |upgraded| match upgraded {
+            Upgraded::Done { commit, failure: None } => commit,
+            _ => None,
+        };
+        // The first works it out, and the second remembers it.
+        let [short, again] = [(); 2]
+            .map(|()| done(engine.upgrade_by_shortcut(self.context(Budget::Full), to, &at_home())));
+        assert!(short == again);
+        let short = short?;
+        let long = engine.upgrade_the_long_way(self.context(Budget::Full), to, &at_home());
+        let long = done(long).expect("the long way succeeds too");
+        assert_eq!((&short.changes, short.writer), (&long.changes, long.writer));
+        assert_eq!(self.contents_after(&short), self.contents_after(&long));
+        Some(short)
+    }
+
+    fn contents_after(&self, commit: &Commit) -> String {
+        let mut copy = Self::new(&Engine::new(), None);
+        (copy.pages, copy.app) = (self.pages.clone(), self.app.clone());
+        copy.pages.apply(&commit.delta);
+        let tables = copy.sql("SELECT name FROM sqlite_schema WHERE type = 'table'").unwrap();
+        let tables = tables.iter().map(|row| match &row[0] {
+            tidewater_model::Value::Text(name) => {
+                tidewater_schema::sql::quote(&String::from_utf8_lossy(name.as_ref()))
+            }
+            other => panic!("{other:?} is no name"),
+        });
+        // The cookie comes from the fingerprint, which covers the stored text, its order and the roots.
+        let whole =
+            ["PRAGMA schema_version", "PRAGMA integrity_check", "SELECT * FROM sqlite_schema"];
+        let all = tables.map(|name| format!("SELECT * FROM {name}")).chain(whole.map(String::from));
+        let mut header = [0; PAGE_BYTES];
+        assert!(copy.pages.read(0, &mut header).is_ok());
+        format!(
+            "{:?} {:?}",
+            Vec::from_iter(all.map(|sql| copy.sql(&sql))),
+            &header[..FINGERPRINT_END]
+        )
+    }
+}
+
+const FINGERPRINT_END: usize = 21;
+
+fn release(app: &mut App, sql: &str) {
+    let migration = Migration { sql: sql.into(), ..Migration::default() };
+    let next = publish(app, &migration).unwrap();
+    app.push(Arc::new(next));
+}
+
+fn workspace(other_tables: usize, own: &str) -> Home {
+    let mut first = String::from(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, n UNIQUE); CREATE TABLE u(a);
+         CREATE TABLE child(of REFERENCES T ON DELETE CASCADE); CREATE TABLE audit(what);
+         CREATE TRIGGER noted AFTER DELETE ON Child BEGIN INSERT INTO audit VALUES (OLD.of); END;
+         CREATE VIRTUAL TABLE words USING fts5(body);",
+    );
+    for n in 0..other_tables {
+        first += &format!(
+            "CREATE TABLE other_{n}(id TEXT PRIMARY KEY, title TEXT NOT NULL, due INTEGER);
+             CREATE INDEX other_{n}_due ON other_{n}(due);"
+        );
+    }
+    let mut app = App::default();
+    release(&mut app, &first);
+    let mut home = Home::new(&Engine::new(), Some(app));
+    let rows = "INSERT INTO t(n) VALUES (1), (2), (3); INSERT INTO child VALUES (1), (2); \
+                INSERT INTO u VALUES (0), (0), (1)";
+    for sql in rows.split(';').chain(own.split_terminator(';')) {
+        home.sql(sql).unwrap();
+    }
+    home
+}
+
+/// Publishes a version, and upgrades to it. Returns the shortcut's commit, if there is one.
+fn upgrade(home: &mut Home, sql: &str) -> Option<Commit> {
+    let app = home.app.as_mut().unwrap();
+    release(app, sql);
+    let to = app.newest();
+    let commit = home.checked_shortcut(to);
+    home.apply(commit.clone());
+    assert_eq!(home.value("PRAGMA integrity_check"), "ok".into());
+    commit
+}
+
+#[test]
+fn ordinary_releases_take_a_shortcut_with_or_without_own_tables() {
+    let own = "CREATE TABLE mine(of REFERENCES t ON DELETE CASCADE); INSERT INTO mine VALUES (1)";
+    for mut home in ["", own].map(|own| workspace(2, own)) {
+        for (sql, is_short) in [
+            ("ALTER TABLE t ADD m NOT NULL DEFAULT 1; CREATE VIEW v AS SELECT n FROM t", true),
+            ("ALTER TABLE u RENAME TO w; ALTER TABLE t RENAME n TO k; DROP VIEW v", true),
+            ("create  index if not exists by_a on W(a DESC) where a < 5", true),
+            (
+                "CREATE TABLE x(a PRIMARY KEY, b UNIQUE) WITHOUT ROWID; CREATE INDEX xb ON x(b, a)",
+                true,
+            ),
+            (
+                "CREATE TABLE y(id INTEGER PRIMARY KEY AUTOINCREMENT, a); INSERT INTO y(a) SELECT a FROM w",
+                true,
+            ),
+            ("UPDATE t SET m = random() || datetime(); INSERT INTO audit VALUES (changes())", true),
+            ("DELETE FROM t WHERE id = 1; ALTER TABLE audit RENAME TO trail", true),
+            ("ALTER TABLE w ADD b; UPDATE w SET b = rowid; CREATE UNIQUE INDEX by_b ON w(b)", true),
+            ("INSERT INTO words VALUES ('pump')", false),
+            ("ALTER TABLE w ADD c CHECK (c > 0)", false),
+            ("DROP INDEX by_a", false),
+            ("", true),
+            ("ALTER TABLE w ALTER a TO a NOT NULL", false),
+            ("ALTER TABLE w ALTER a TO a TEXT NOT NULL", false),
+            ("CREATE INDEX by_c ON w(c)", true),
+            ("ALTER TABLE t RENAME TO counted", false),
+        ] {
+            assert_eq!(upgrade(&mut home, sql).is_some(), is_short, "{sql}");
+        }
+    }
+}
+
+#[test]
+fn what_a_database_does_not_fit_is_left_to_the_long_way() {
+    for (own, sql) in [
+        ("", "CREATE UNIQUE INDEX one ON u(a)"),
+        ("CREATE TABLE Tags(a)", "CREATE TABLE tags(b)"),
+        ("CREATE TRIGGER mine AFTER UPDATE ON u BEGIN DELETE FROM t; END", "UPDATE u SET a = 2"),
+        ("CREATE VIEW mine AS SELECT a FROM u", "ALTER TABLE u RENAME a TO b"),
+    ] {
+        let mut home = workspace(0, "");
+        assert!(own.is_empty() || home.sql(own).is_ok());
+        release(home.app.as_mut().unwrap(), sql);
+        assert!(home.checked_shortcut(Version(2)).is_none(), "{sql}");
+    }
+}
+
+#[test]
+fn a_release_logs_little_however_wide_the_schema() {
+    // The roots of the wider one pass a page of auto-vacuum's map.
+    for mut home in [3, 268].map(|tables| workspace(tables, "")) {
+        for n in 0..4 {
+            for sql in [
+                format!("ALTER TABLE u ADD c{n}"),
+                format!("CREATE INDEX i{n} ON u(c{n})"),
+                format!("CREATE TABLE t{n}(id INTEGER PRIMARY KEY)"),
+                format!("UPDATE u SET c{n} = 1"),
+            ] {
+                let bytes = upgrade(&mut home, &sql).expect(&sql).delta.0.len();
+                println!("{bytes} {sql}");
+                assert!(bytes < 6 * PAGE_BYTES, "{sql} logs {bytes} bytes");
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Changes `sqlite_schema` row by row, so that the rest of it is neither read nor logged.
+
+use crate::text::{self, Row};
+use rusqlite::Connection;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA;
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+#[derive(Default)]
+pub struct Edits {
+    deleted: Vec<i64>,
+    put: Vec<Row>,
+    /// The rowids of those rows and of their neighbours.
+    near: Vec<i64>,
+}
+
+impl Edits {
+    /// Also gives the `new` rows their rowids.
+    pub fn between(old: &[Row], new: &mut [Row]) -> Self {
+        if !keep_rowids(old, new) {
+            text::spread(new);
+        }
+        let mut left: BTreeMap<_, _> = old.iter().map(|row| (row.rowid, row)).collect();
+        let mut edits = Self::default();
+        for (at, row) in new.iter().enumerate() {
+            if left.remove(&row.rowid) != Some(row) {
+                edits.put.push(row.clone());
+                let around = new.iter().take(at + 2).skip(at.saturating_sub(1));
+                edits.near.extend(around.filter_map(|row| row.rowid));
+            }
+        }
+        edits.deleted.extend(left.into_keys().flatten());
+        edits.near.extend(&edits.deleted);
+        edits
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.near.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.put.iter().map(Row::bytes).sum()
+    }
+
+    /// It leaves the loaded schema and the cookie as they are.
+    pub fn apply(&self, connection: &Connection) -> rusqlite::Result<()> {
+        connection.set_db_config(SQLITE_DBCONFIG_WRITABLE_SCHEMA, true)?;
+        let delete = "DELETE FROM main.sqlite_schema WHERE rowid = ?";
+        for rowid in &self.deleted {
+            connection.prepare_cached(delete)?.execute([rowid])?;
+        }
+        let mut put = connection.prepare_cached(text::PUT)?;
+        self.put.iter().try_for_each(|row| row.put(&mut put))
+    }
+}
+
+/// Numbers the `new` rows in order, moving as few as it can. Returns false if they have no room.
+fn keep_rowids(old: &[Row], new: &mut [Row]) -> bool {
+    let had: HashMap<_, _> = old.iter().map(|row| ((&*row.kind, &*row.name), row.rowid)).collect();
+    let had = Vec::from_iter(new.iter().map(|row| *had.get(&(&*row.kind, &*row.name))?));
+    // From the end, since the rows that move are those that `CREATE` appended.
+    let mut next = i64::MAX;
+    for (row, had) in new.iter_mut().zip(had).rev() {
+        row.rowid = had.filter(|rowid| *rowid < next);
+        next = row.rowid.unwrap_or(next);
+    }
+    let mut last = 0;
+    new.iter_mut().all(|row| {
+        let rowid = *row.rowid.get_or_insert(last + 1);
+        std::mem::replace(&mut last, rowid) < rowid
+    })
+}
+
+/// The rows that some edits rely on. Where these have the same rowids, and all rows the same order,
+/// the edits give the same result.
+pub struct Anchors(Vec<(Option<i64>, String, String)>);
+
+impl Anchors {
+    pub fn new<'a>(rows: Vec<Row>, edits: impl Iterator<Item = &'a Edits>) -> Self {
+        let near: HashSet<_> = edits.flat_map(|it| &it.near).copied().map(Some).collect();
+        let rows = rows.into_iter().filter(|row| near.contains(&row.rowid));
+        let mut anchors = Vec::from_iter(rows.map(|row| (row.rowid, row.kind, row.name)));
+        anchors.shrink_to_fit();
+        Self(anchors)
+    }
+
+    pub fn hold(&self, connection: &Connection) -> rusqlite::Result<bool> {
+        let find = "SELECT 1 FROM main.sqlite_schema WHERE rowid = ? AND type = ? AND name = ?";
+        let mut find = connection.prepare_cached(find)?;
+        self.0
+            .iter()
+            .try_fold(true, |all, (rowid, kind, name)| Ok(all && find.exists((rowid, kind, name))?))
+    }
+}

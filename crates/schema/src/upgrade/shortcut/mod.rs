@@ -1,0 +1,133 @@
+//! Upgrades whose cost doesn't grow with the schema: those that change text, add tables and indexes,
+//! and run plain writes.
+//!
+//! A [`Route`] is worked out once for two versions, and a [`Shortcut`] once for each `sqlite_schema`
+//! that takes it. A shortcut gives the schema, the rows and the changes that [`upgrade`](super::upgrade)
+//! gives at a home. It never judges a database: after any error, that function has the word.
+
+mod edits;
+mod part;
+mod route;
+mod survey;
+
+use super::change_counters::ChangeCounters;
+use super::keys::TouchedKeys;
+use super::touched::Touched;
+use super::{Inputs, Recorder, Repeatable, SortedChanges, misfit, steps};
+use crate::plan::TransactionEnd;
+use crate::sql::quote;
+use edits::{Anchors, Edits};
+pub use part::Part;
+pub use route::Route;
+use route::{Leg, Writes};
+use rusqlite::Connection;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
+use tidewater_model::changes::Changes;
+use tidewater_sqlite::sharing::create_tree;
+
+/// What is done on a borrowed connection.
+pub type Work<'a> = dyn FnMut(&Connection) -> rusqlite::Result<()> + 'a;
+/// Runs work in a write transaction, on a connection that has loaded this part and no more.
+pub type Lender<'a> = dyn Fn(&Part, &mut Work<'_>) -> rusqlite::Result<()> + 'a;
+
+/// A route in the terms of one `sqlite_schema`.
+pub struct Shortcut {
+    anchors: Anchors,
+    /// One for each of the route's legs.
+    legs: Vec<SurveyedLeg>,
+    /// The tables that may have been written, as they are in the end.
+    written: Option<Part>,
+}
+
+struct SurveyedLeg {
+    /// The root page of each new b-tree, and whether it has rowids.
+    trees: Vec<(u32, bool)>,
+    edits: Edits,
+    /// The new indexes of tables that may have rows.
+    indexes: Vec<(String, Part)>,
+    /// All that the leg's writes can reach.
+    reach: Option<Part>,
+}
+
+impl Shortcut {
+    /// Whether it is right for a database whose `sqlite_schema` says the same, under any rowids.
+    pub fn fits(&self, connection: &Connection) -> rusqlite::Result<bool> {
+        self.anchors.hold(connection)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let of_leg = |leg: &SurveyedLeg| {
+            let parts = leg.indexes.iter().map(|it| &it.1).chain(&leg.reach);
+            leg.edits.bytes() + parts.map(Part::bytes).sum::<usize>()
+        };
+        self.legs.iter().map(of_leg).chain(self.written.iter().map(Part::bytes)).sum()
+    }
+
+    /// `route` is the one that it was made from.
+    pub fn take(
+        &self,
+        route: &Route,
+        lend: &Lender<'_>,
+        inputs: &Inputs,
+        recorder: &mut dyn Recorder,
+    ) -> rusqlite::Result<Changes> {
+        let mut touched = Touched(TouchedKeys::Memory(Default::default()));
+        for (surveyed, leg) in self.legs.iter().zip(&route.legs) {
+            if !surveyed.edits.is_empty() {
+                lend(&Part::default(), &mut |connection| surveyed.reshape(connection))?;
+            }
+            for (name, part) in &surveyed.indexes {
+                let fill = format!("REINDEX main.{}", quote(name));
+                lend(part, &mut |it| it.prepare_cached(&fill)?.execute([]).map(drop))?;
+            }
+            if let Some((part, writes)) = surveyed.reach.as_ref().zip(leg.writes.as_ref()) {
+                lend(part, &mut |it| write(it, (leg, writes), inputs, recorder, &mut touched))?;
+            }
+        }
+        let (mut changes, own) = (SortedChanges::default(), recorder.own_tables());
+        if let Some(part) = &self.written {
+            let lens = Some(&*route.end().lens);
+            lend(part, &mut |it| touched.changes(it, lens, &own, &mut |row| changes.add(row)))?;
+        }
+        Ok(changes.finish())
+    }
+}
+
+impl SurveyedLeg {
+    fn reshape(&self, connection: &Connection) -> rusqlite::Result<()> {
+        for &(root, has_rowids) in &self.trees {
+            require(create_tree(connection, has_rowids)? == root, "a b-tree has another root")?;
+        }
+        self.edits.apply(connection)
+    }
+}
+
+fn write(
+    connection: &Connection,
+    (leg, writes): (&Leg, &Writes),
+    inputs: &Inputs,
+    recorder: &mut dyn Recorder,
+    touched: &mut Touched,
+) -> rusqlite::Result<()> {
+    let (repeatable, counters) =
+        (Repeatable::install(connection)?, ChangeCounters::install(connection)?);
+    let key = inputs.key(false, Some(writes.secret)).expect("a secret gives a key");
+    repeatable.start_keyed(writes.published_at.max(inputs.last_write), key, writes.version);
+    tidewater_sqlite::spill_rowids(connection);
+    tidewater_sqlite::seed_rowids(connection, writes.version.0.into());
+    for (sql, settings) in &writes.statements {
+        connection.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, settings.foreign_keys)?;
+        recorder.watch(leg.to.lens.clone());
+        steps::run(connection, sql, *settings, &counters)?;
+        std::iter::from_fn(|| recorder.take()).try_for_each(|changes| touched.add(&changes))?;
+        if settings.ending != TransactionEnd::Open {
+            require(!tidewater_sqlite::has_deferred_violations(connection), "a key is broken")?;
+            connection.execute_batch(steps::STOP_DEFERRING)?;
+        }
+    }
+    require(recorder.take_fates().is_empty(), "a dropped key has children to settle")
+}
+
+fn require(holds: bool, otherwise: &str) -> rusqlite::Result<()> {
+    holds.then_some(()).ok_or_else(|| misfit(otherwise.into()))
+}

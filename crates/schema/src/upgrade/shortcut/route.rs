@@ -1,0 +1,135 @@
+//! What every database must do between two versions, if a shortcut can do it.
+
+use super::super::wording::same_tree;
+use super::super::{NamedStorage, misfit, no_version, partings, unavailable};
+use super::require;
+use crate::App;
+use crate::plan::{Action, Plan, PlanStep, StatementSettings};
+use crate::sql::Tokens;
+use crate::text::{self, Row};
+use rusqlite::Connection;
+use std::collections::HashSet;
+use std::sync::Arc;
+use tidewater_model::{Error, Timestamp, Version};
+
+/// Each leg keeps a description of the whole schema in memory.
+const MOST_LEGS: usize = 8;
+
+pub struct Route {
+    pub(super) versions: [Version; 2],
+    pub(super) legs: Vec<Leg>,
+}
+
+/// A change of storage, and the writes that follow it.
+pub(super) struct Leg {
+    pub from: Arc<NamedStorage>,
+    pub to: Arc<NamedStorage>,
+    /// The rows of the new b-trees as SQLite words them, in the order in which they are made.
+    pub made: Vec<Row>,
+    pub writes: Option<Writes>,
+}
+
+/// All of one migration's statements.
+pub(super) struct Writes {
+    pub version: Version,
+    pub published_at: Timestamp,
+    pub secret: [u8; 32],
+    pub statements: Vec<(String, StatementSettings)>,
+}
+
+impl Route {
+    /// The error says why there is none.
+    pub fn new(app: &App, from: Version, to: Version) -> rusqlite::Result<Self> {
+        let later = (from.0 + 1..=to.0).map(Version);
+        let writing = Vec::from_iter(later.clone().filter(|it| app.changes_rows(*it)));
+        require(Version(0) < from && writing.len() < MOST_LEGS, "it is too long")?;
+        let guards_heirs = app.flaws().heirs.iter().any(|it| from < it.0 || !writing.is_empty());
+        require(!guards_heirs && !app.misses_defaults(from, to), "a version is flawed")?;
+        let alters = |it| app.stored(it).is_some_and(|it| partings::alters_with_keys_on(&it.sql()));
+        require(!later.clone().any(alters), "it alters a column")?;
+
+        let published = |version| app.version(version).ok_or_else(|| no_version(version));
+        let named = |version| -> rusqlite::Result<_> {
+            let published = published(version)?;
+            let storage = Plan::storage_of(&published).map_err(unreadable)?;
+            Ok(NamedStorage::new(storage, &published.schema, version))
+        };
+        let (mut legs, mut reached) = (Vec::new(), Arc::new(named(from)?));
+        let mut go_to = |next, writes| -> rusqlite::Result<()> {
+            let from = std::mem::replace(&mut reached, Arc::new(next));
+            legs.push(Leg { made: made(&from, &reached)?, from, to: reached.clone(), writes });
+            Ok(())
+        };
+        for version in writing {
+            let running = published(version)?;
+            let plan = Plan::of(&running).map_err(unreadable)?;
+            let secret =
+                plan.secret.ok_or_else(|| misfit("its plan is of an old format".into()))?;
+            let with_steps = plan.stages.iter().filter(|stage| !stage.steps.is_empty());
+            // Random numbers and counts of changes would have to pass from one connection to the next.
+            require(with_steps.count() <= 1, "it has DDL between two writes")?;
+            let oldest = if plan.effects.is_some() { running.oldest_live } else { version };
+            let dropped = app.dropped_since(oldest, &running, &plan.storage).map_err(unreadable)?;
+            for stage in plan.stages {
+                require(stage.merge.is_none() && stage.awaited.is_empty(), "it rebuilds a table")?;
+                let next = NamedStorage::with_keys(stage.storage, &stage.schema, version, &dropped);
+                let statements = stage.steps.iter().map(|step| plain_write(step, &next));
+                let statements = statements.collect::<Result<Vec<_>, _>>()?;
+                let published_at = running.published_at;
+                let writes = Writes { version, published_at, secret, statements };
+                go_to(next, Some(writes).filter(|it| !it.statements.is_empty()))?;
+            }
+        }
+        go_to(named(to)?, None)?;
+        Ok(Self { versions: [from, to], legs })
+    }
+
+    /// Whether it runs statements of a migration.
+    pub fn writes(&self) -> bool {
+        self.legs.iter().any(|leg| leg.writes.is_some())
+    }
+
+    pub(super) fn end(&self) -> &NamedStorage {
+        &self.legs.last().expect("a route has a leg").to
+    }
+}
+
+fn unreadable(error: Error) -> rusqlite::Error {
+    unavailable(error.message)
+}
+
+fn plain_write(
+    step: &PlanStep,
+    shape: &NamedStorage,
+) -> rusqlite::Result<(String, StatementSettings)> {
+    let Action::Run { sql, settings } = &step.action else {
+        return Err(misfit("it tests or settles rows".into()));
+    };
+    let verbs = ["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"];
+    require(Tokens::new(sql).is_any(0, &verbs), "a step is no plain write")?;
+    Ok((shape.lens.rewrite_any(sql).map_err(unreadable)?.into_owned(), *settings))
+}
+
+/// Fails unless every b-tree of `from` is right for `to` as it is.
+fn made(from: &NamedStorage, to: &NamedStorage) -> rusqlite::Result<Vec<Row>> {
+    let (old, new) = (&from.storage, &to.storage);
+    let mut tables = old.tables.iter().map(|table| (table, new.table(table.id)));
+    require(tables.all(|(old, new)| new.is_some_and(|it| same_tree(old, it))), "a table changes")?;
+    require(old.indexes.iter().all(|index| new.indexes.contains(index)), "an index goes")?;
+    require(new.tables.iter().all(|it| it.converted().next().is_none()), "it converts values")?;
+
+    let indexes = new.indexes.iter().zip(to.lens.entries.iter().filter(|it| it.kind == "index"));
+    let indexes = Vec::from_iter(indexes.filter(|(index, _)| !old.indexes.contains(index)));
+    let (scratch, mut new_tables) = (Connection::open_in_memory()?, HashSet::new());
+    for (id, entry) in to.lens.entries.iter().filter_map(|entry| Some((entry.table?, entry))) {
+        let is_new = old.table(id).is_none();
+        if is_new || indexes.iter().any(|(index, _)| index.table == id) {
+            scratch.execute(&entry.sql, [])?;
+        }
+        new_tables.extend(is_new.then_some(&entry.name));
+    }
+    indexes.iter().try_for_each(|(_, entry)| scratch.execute(&entry.sql, []).map(drop))?;
+    let mut rows = text::read(&scratch)?;
+    rows.retain(|row| row.is_declared_index() || new_tables.contains(&row.table_name));
+    Ok(rows)
+}
