@@ -64,7 +64,10 @@ impl Core {
         let env = Env {
             room: Room::new(&config, disk.free_bytes()?),
             random: StdRng::seed_from_u64(config.raft.seed),
-            engine: Engine::with_key_life(config.idempotency_key_life),
+            engine: Engine::for_homes(
+                config.idempotency_key_life,
+                config.page_cache_bytes as usize / 4,
+            ),
             ingesters: Vec::new(),
             marks: BTreeMap::new(),
             leases: Default::default(),

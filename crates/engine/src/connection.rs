@@ -25,8 +25,6 @@ const CACHED_SQL_BYTES: usize = 4096;
 
 /// Stands for the lens in the key of a connection that has loaded a [`Part`].
 const NO_CLIENT: u64 = u64::MAX;
-/// The schema cookie that every database shows to such a connection.
-pub const PART_COOKIE: u32 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Key {
@@ -67,7 +65,15 @@ pub struct Connection {
 impl Connection {
     /// Opens one on the database that the thread is serving.
     pub fn open(key: Key, own: Own, host: &Host<'_>) -> Result<Self, Stop> {
-        let handle = open_handle(host)?;
+        Self::for_clients(key, open_handle(host)?, own, host)
+    }
+
+    /// Opens one that knows none of the database's [own tables](crate::own_tables).
+    pub fn open_shared(key: Key, rest: &Part, host: &Host<'_>) -> Result<Self, Stop> {
+        Self::with_only(rest, host, |handle| Self::for_clients(key, handle, Own::default(), host))
+    }
+
+    fn for_clients(key: Key, handle: Handle, own: Own, host: &Host<'_>) -> Result<Self, Stop> {
         let shape = Arc::new(Shape::read(&handle, own)?);
         let mut connection = Self::new(key, handle, shape);
         connection.fit(host, Settings::default())?;
@@ -78,18 +84,33 @@ impl Connection {
         Ok(connection)
     }
 
-    /// Opens one for upgrades, which knows only a part of the schema. The draft must have nothing uncommitted.
+    /// Opens one for upgrades, which knows only a part of the schema.
     pub fn open_part(part: &Part, host: &Host<'_>) -> rusqlite::Result<Self> {
+        Self::with_only(part, host, |handle| {
+            Ok(Self::new(Key::of_part(part), handle, Arc::default()))
+        })
+    }
+
+    /// The draft must hide its cookie, and have nothing uncommitted.
+    fn with_only<E: From<rusqlite::Error>>(
+        part: &Part,
+        host: &Host<'_>,
+        finish: impl FnOnce(Handle) -> Result<Self, E>,
+    ) -> Result<Self, E> {
         if host.meter.is_inline() || host.draft.borrow_mut().hide_schema().is_err() {
             let stopped = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_INTERRUPT);
-            return Err(rusqlite::Error::SqliteFailure(stopped, None));
+            return Err(rusqlite::Error::SqliteFailure(stopped, None).into());
         }
         let handle = open_handle(host)?;
         handle.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
+        // These pages are never kept, so even a full database has room for them.
+        let most_bytes = host.most_database_bytes.replace(u64::MAX);
         part.load(&handle)?;
-        assert!(handle.forget_pages(), "loading leaves no transaction open");
+        let connection = finish(handle)?;
+        host.most_database_bytes.set(most_bytes);
+        assert!(connection.handle.forget_pages(), "loading leaves no transaction open");
         host.draft.borrow_mut().roll_back();
-        Ok(Self::new(Key::of_part(part), handle, Arc::default()))
+        Ok(connection)
     }
 
     fn new(key: Key, handle: Handle, shape: Arc<Shape>) -> Self {

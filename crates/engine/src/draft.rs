@@ -38,6 +38,8 @@ pub struct Draft<'a> {
     pub uncommitted: Uncommitted,
     /// In a large upgrade or transaction, which is never rolled back: the main file's pages but its first.
     pub spilled: Option<SpilledPages>,
+    /// Whether the schema cookie reads as zero, which a connection expects that has loaded only a part.
+    pub hides_cookie: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -50,6 +52,7 @@ impl<'a> Draft<'a> {
             committed: FxHashMap::default(),
             uncommitted: Uncommitted::default(),
             spilled: None,
+            hides_cookie: false,
         }
     }
 
@@ -79,6 +82,9 @@ impl<'a> Draft<'a> {
             }
         } else {
             page.fill(0);
+        }
+        if self.hides_cookie && (file, number) == (File::Main, 0) {
+            page[SCHEMA_COOKIE..][..4].fill(0);
         }
         Ok(())
     }
@@ -117,15 +123,6 @@ impl<'a> Draft<'a> {
         let mut page = [0; PAGE_BYTES];
         self.read(File::Main, 0, &mut page)?;
         self.committed.insert(self.header.locate(File::Main, 0), Box::new(page));
-        Ok(())
-    }
-
-    /// It lasts until the headers are settled.
-    pub fn set_schema_cookie(&mut self, cookie: u32) -> Result<(), PageFault> {
-        self.touch_first_page()?;
-        let page =
-            self.committed.get_mut(&self.header.locate(File::Main, 0)).expect("it is touched");
-        page[SCHEMA_COOKIE..][..4].copy_from_slice(&cookie.to_be_bytes());
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use crate::draft::Uncommitted;
 use crate::footprint::Kept;
 use crate::large::Spill;
 use crate::meter::Stop;
+use crate::own_tables::KnownOwnTables;
 use crate::pool::Pool;
 use crate::runner::Progress;
 use crate::shortcut::Releases;
@@ -27,6 +28,7 @@ pub struct Engine(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub pool: Pool,
     pub side: Side,
+    pub own_tables: KnownOwnTables,
     pub releases: Releases,
 }
 
@@ -123,7 +125,13 @@ impl Engine {
 
     /// An engine whose idempotency keys last this long, instead of a day.
     pub fn with_key_life(key_life: Duration) -> Self {
-        Self(Arc::new(Shared { side: Side::new(key_life), ..Shared::default() }))
+        Self::for_homes(key_life, 0)
+    }
+
+    /// As [`Engine::with_key_life`], with this much memory for idle connections, if that is over 64 MiB.
+    pub fn for_homes(key_life: Duration, pool_bytes: usize) -> Self {
+        let (side, pool) = (Side::new(key_life), Pool::new(pool_bytes));
+        Self(Arc::new(Shared { side, pool, ..Shared::default() }))
     }
 
     /// Closes the connections that have not been used since the last call. Each schema version has

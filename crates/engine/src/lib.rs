@@ -27,6 +27,7 @@ mod images;
 mod kept;
 mod large;
 mod meter;
+mod own_tables;
 mod pages;
 mod placement;
 mod pool;

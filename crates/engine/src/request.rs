@@ -22,6 +22,9 @@ use tidewater_model::sql::{Access, SqlRequest, TransactionId};
 use tidewater_model::{Code, Version};
 use tidewater_schema::Lens;
 
+/// The thread that serves requests parses no schema of an app with more tables than this.
+const NARROW_TABLES: usize = 16;
+
 pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Result<Done, Stop> {
     let (app, newest) = (context.app, version_to_reach(&context));
     let mut rules = rules(request, &context);
@@ -43,7 +46,7 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
         }
         let settings = Settings::from_session(&request.session.pragmas, is_load(request));
         let connection = Work::LoadingSchema(host.db)
-            .run(|| borrow_connection(shared, host, (app, lens), settings))??;
+            .run(|| borrow_connection(shared, host, request, (app, lens), settings))??;
         let is_due = || examination::is_due(&host.draft.borrow().header, app, &connection.shape);
         if may_examine && !settings.loading && is_due() {
             give_back(shared, host, connection);
@@ -194,21 +197,40 @@ fn claim_write_lock(rules: &Rules) -> Result<(), Stop> {
 fn borrow_connection(
     shared: &Shared,
     host: &Host<'_>,
+    request: &SqlRequest,
     (app, lens): (Option<&App>, Option<Arc<Lens>>),
     settings: Settings,
 ) -> Result<Box<Connection>, Stop> {
-    let Header { fingerprint, is_unchecked, has_heirs, .. } = host.draft.borrow().header;
+    let Header {
+        fingerprint, is_unchecked, has_heirs, has_own_schema, has_checked_entries, ..
+    } = host.draft.borrow().header;
+    let is_wide = lens.as_ref().is_some_and(|lens| lens.tables().len() > NARROW_TABLES);
+    let is_ordinary = has_checked_entries && !is_unchecked && !has_heirs && !settings.loading;
+    let left_out = match is_wide && has_own_schema && is_ordinary {
+        true => shared.needless_tables(host, request)?,
+        false => None,
+    };
     let key = Key {
-        fingerprint,
+        fingerprint: left_out.as_ref().map_or(fingerprint, |tables| tables.rest),
         lens: lens.as_ref().map(|lens| lens.id()),
         settings,
         guards_parents: has_heirs,
     };
     host.capture.borrow_mut().lens.clone_from(&lens);
     let fits = |connection: &Connection| !is_unchecked || connection.matches_database();
-    let connection = match shared.pool.take(&key).filter(|connection| fits(connection)) {
-        Some(connection) => connection,
-        None => {
+    let pooled = match host.meter.is_inline() {
+        true => shared.pool.take(&key).ok_or(None),
+        false => shared.pool.take_or_wait_for_turn(&key).map_err(Some),
+    };
+    let connection = match pooled {
+        Ok(connection) if fits(&connection) => connection,
+        _ if is_wide && host.meter.is_inline() => return Err(Stop::OverBudget),
+        _ if let Some(tables) = &left_out => {
+            let rest = tables.read_rest(shared, host)?;
+            host.draft.borrow_mut().hides_cookie = true;
+            Connection::open_shared(key, &rest, host)?.into()
+        }
+        _ => {
             let mut connection = Box::new(Connection::open(key, shared.side.own(host)?, host)?);
             if let Some((app, lens)) = app.zip(lens).filter(|_| has_heirs) {
                 tidewater_sqlite::guard_parents(&connection.handle, &app.made_again(&lens))?;
@@ -218,6 +240,7 @@ fn borrow_connection(
             connection
         }
     };
+    host.draft.borrow_mut().hides_cookie = left_out.is_some();
     host.capture.borrow_mut().start_from(connection.shape.clone());
     Ok(connection)
 }

@@ -4,7 +4,8 @@
 //! fingerprint, and remembered for the rest. The thread that serves requests works nothing out, and
 //! opens no connection.
 
-use crate::connection::{Connection, Key, PART_COOKIE};
+use crate::connection::{Connection, Key};
+use crate::engine::Shared;
 use crate::header::Fingerprint;
 use crate::host::Host;
 use crate::meter::Stop;
@@ -94,9 +95,9 @@ impl Engine {
             release.route.get_or_init(|| Route::new(app, header.version, to).ok());
         }
         let route = release.route.get()?.as_ref()?;
-        host.draft.borrow_mut().set_schema_cookie(PART_COOKIE).ok()?;
+        host.draft.borrow_mut().touch_first_page().ok()?;
         let known = release.surveys.lock().0.get(&header.fingerprint).cloned();
-        let fits = |it: &Survey| self.lend(host, &Part::default(), |to| it.shortcut.fits(to));
+        let fits = |it: &Survey| self.transact(host, &Part::default(), |to| it.shortcut.fits(to));
         let survey = match known.filter(|it| fits(it) == Ok(true)) {
             Some(survey) => survey,
             None if may_work => {
@@ -111,11 +112,12 @@ impl Engine {
     }
 
     fn survey(&self, host: &Host<'_>, app: &App, route: &Route) -> Result<Survey, Stop> {
-        let (shortcut, part) = self.lend(host, &Part::default(), |connection| {
+        let (shortcut, part) = self.transact(host, &Part::default(), |connection| {
             Ok((Shortcut::new(connection, app, route)?, Part::read(connection, Shape::may_read)?))
         })?;
         let own = self.0.side.own(host)?;
-        let shape = Arc::new(self.lend(host, &part, |connection| Shape::read(connection, own))?);
+        let shape =
+            Arc::new(self.transact(host, &part, |connection| Shape::read(connection, own))?);
         host.meter.carry_on(0)?;
         Ok(Survey { shortcut, shape, part, reached: OnceLock::new() })
     }
@@ -130,16 +132,20 @@ impl Engine {
         let Survey { shortcut, shape, part, reached } = survey;
         host.capture.borrow_mut().start_from(shape.clone());
         let sequences = || match shape.has_sequences && route.writes() {
-            true => self.lend(host, part, |connection| Sequences::read(connection, shape)),
+            true => self.transact(host, part, |connection| Sequences::read(connection, shape)),
             false => Ok(Sequences::default()),
         };
         let before = sequences()?;
-        let changes =
-            shortcut.take(route, &|part, work| self.lend(host, part, work), inputs, &mut &*host)?;
+        let changes = shortcut.take(
+            route,
+            &|part, work| self.transact(host, part, work),
+            inputs,
+            &mut &*host,
+        )?;
         let after = sequences()?;
         let fingerprint = match reached.get() {
             Some(known) => *known,
-            None => self.lend(host, part, |connection| shape.fingerprint(connection))?,
+            None => self.transact(host, part, |connection| shape.fingerprint(connection))?,
         };
         reached.get_or_init(|| fingerprint);
         {
@@ -155,23 +161,40 @@ impl Engine {
         request::collect(&self.0, host, shape)
     }
 
-    /// Runs `work` in a transaction of a connection that has loaded `part`. An error closes that.
-    fn lend<T>(
+    /// Runs `work` in a transaction of a connection that has loaded `part`.
+    fn transact<T>(
         &self,
         host: &Host<'_>,
         part: &Part,
         work: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<T> {
-        let mut connection = match self.0.pool.take(&Key::of_part(part)) {
+        self.0.lend(host, part, |connection| {
+            connection.prepare_cached("BEGIN IMMEDIATE")?.execute([])?;
+            let done = work(connection)?;
+            connection.prepare_cached("COMMIT")?.execute([])?;
+            host.draft.borrow_mut().commit();
+            Ok(done)
+        })
+    }
+}
+
+impl Shared {
+    /// Runs `work` on a connection that has loaded `part`. An error closes that.
+    pub fn lend<T>(
+        &self,
+        host: &Host<'_>,
+        part: &Part,
+        work: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<T>,
+    ) -> rusqlite::Result<T> {
+        host.draft.borrow_mut().hides_cookie = true;
+        let mut connection = match self.pool.take(&Key::of_part(part)) {
             Some(connection) => connection,
             None => Connection::open_part(part, host)?.into(),
         };
-        connection.handle.prepare_cached("BEGIN IMMEDIATE")?.execute([])?;
         let done = work(&connection.handle)?;
-        connection.handle.prepare_cached("COMMIT")?.execute([])?;
-        host.draft.borrow_mut().commit();
+        host.draft.borrow_mut().hides_cookie = false;
         connection.tainted |= host.meter.has_spoilt_connection();
-        self.0.pool.give_back(connection);
+        self.pool.give_back(connection);
         Ok(done)
     }
 }

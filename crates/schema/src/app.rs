@@ -257,16 +257,22 @@ impl App {
     /// Even an idle database should then try, so that the feed has its rows as they now read, and a
     /// failure is known before its version is retired.
     pub fn reads_rows(&self, from: Version) -> bool {
-        if from >= self.newest() || self.changes_data(from) {
-            return from < self.newest();
-        }
-        *self.0.tested.lock().entry(from).or_insert_with(|| {
-            if self.stored_from(from.next()).any(|it| !it.restated.is_empty()) {
-                return true;
-            }
+        self.is_known_to_read_rows(from).unwrap_or_else(|| {
             let storage = |version| Plan::storage_of(&*self.version(version)?).ok();
-            storage(from).zip(storage(self.newest())).is_some_and(|(old, new)| may_fail(&old, &new))
+            let storages = || storage(from).zip(storage(self.newest()));
+            let reads = self.stored_from(from.next()).any(|it| !it.restated.is_empty())
+                || storages().is_some_and(|(old, new)| may_fail(&old, &new));
+            self.0.tested.lock().insert(from, reads);
+            reads
         })
+    }
+
+    /// The answer of [`App::reads_rows`], if that needs no plan decoded.
+    pub fn is_known_to_read_rows(&self, from: Version) -> Option<bool> {
+        if from >= self.newest() || self.changes_data(from) {
+            return Some(from < self.newest());
+        }
+        self.0.tested.lock().get(&from).copied()
     }
 
     pub(crate) fn known_effects(&self) -> MutexGuard<'_, BTreeMap<Version, Arc<Effects>>> {

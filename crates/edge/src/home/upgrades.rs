@@ -314,6 +314,12 @@ impl Home<'_> {
         self.leader.sweep.note_started(id);
         self.spawn(id, work, move |home, upgraded| {
             home.leader.sweep.note_ended(id);
+            if id.is_none() {
+                let prepared = upgraded.as_ref().ok().and_then(|it| it.as_ref()?.0.as_ref());
+                home.leader
+                    .sweep
+                    .spend(home.env.since(started), prepared.map_or(0, Prepared::entry_bytes));
+            }
             match upgraded {
                 Ok(Some((Some(prepared), verdict))) => {
                     home.upgrade_in_turn(upgrade, prepared.want(), move |home, upgrade, _| {
@@ -400,6 +406,11 @@ impl Home<'_> {
         self.continue_sweep();
     }
 
+    fn resume_sweep(&mut self) {
+        self.leader.sweep.resume();
+        self.continue_sweep();
+    }
+
     fn continue_sweep(&mut self) {
         for _ in 0..SWEEP_LOOKS {
             if self.env.room.shortage().is_some() {
@@ -408,7 +419,18 @@ impl Home<'_> {
             let Some((db, database)) = self.leader.sweep.next(&self.replica.state) else { return };
             let app = database.identity.app.and_then(|app| self.leader.apps.get(app));
             let failed = database.identity.failed_upgrade.is_some();
-            let is_due = failed || app.is_some_and(|app| app.reads_rows(database.identity.version));
+            let version = database.identity.version;
+            if let Some(app) =
+                app.filter(|app| app.is_known_to_read_rows(version).is_none()).cloned()
+            {
+                self.leader.sweep.pause_at(db);
+                return self.spawn(
+                    None,
+                    move |_| app.reads_rows(version),
+                    |home, _| home.resume_sweep(),
+                );
+            }
+            let is_due = failed || app.is_some_and(|app| app.reads_rows(version));
             // Only its pages say whether history has those.
             let may_owe = app.is_some_and(|app| app.misses_defaults(Version(0), app.newest()));
             if !(is_due || may_owe) || self.leader.rewrites.has(db) || self.is_being_filled(db) {

@@ -5,6 +5,7 @@ use crate::support::Home;
 use std::sync::Arc;
 use tidewater_engine::*;
 use tidewater_model::Version;
+use tidewater_model::sql::{SqlRequest, Statement};
 use tidewater_schema::{Migration, publish};
 
 fn at_home() -> Allowance {
@@ -135,13 +136,13 @@ fn ordinary_releases_take_a_shortcut_with_or_without_own_tables() {
 #[test]
 fn what_a_database_does_not_fit_is_left_to_the_long_way() {
     for (own, sql) in [
-        ("", "CREATE UNIQUE INDEX one ON u(a)"),
+        ("SELECT 1", "CREATE UNIQUE INDEX one ON u(a)"),
         ("CREATE TABLE Tags(a)", "CREATE TABLE tags(b)"),
-        ("CREATE TRIGGER mine AFTER UPDATE ON u BEGIN DELETE FROM t; END", "UPDATE u SET a = 2"),
+        ("CREATE TRIGGER mine AFTER DELETE ON kept BEGIN DELETE FROM u; END", "DELETE FROM t"),
         ("CREATE VIEW mine AS SELECT a FROM u", "ALTER TABLE u RENAME a TO b"),
     ] {
-        let mut home = workspace(0, "");
-        assert!(own.is_empty() || home.sql(own).is_ok());
+        let mut home = workspace(0, "CREATE TABLE kept(of REFERENCES t ON DELETE CASCADE)");
+        home.sql(own).unwrap();
         release(home.app.as_mut().unwrap(), sql);
         assert!(home.checked_shortcut(Version(2)).is_none(), "{sql}");
     }
@@ -151,6 +152,7 @@ fn what_a_database_does_not_fit_is_left_to_the_long_way() {
 fn a_release_logs_little_however_wide_the_schema() {
     // The roots of the wider one pass a page of auto-vacuum's map.
     for mut home in [3, 268].map(|tables| workspace(tables, "")) {
+        let mut logged = Vec::new();
         for n in 0..4 {
             for sql in [
                 format!("ALTER TABLE u ADD c{n}"),
@@ -158,10 +160,46 @@ fn a_release_logs_little_however_wide_the_schema() {
                 format!("CREATE TABLE t{n}(id INTEGER PRIMARY KEY)"),
                 format!("UPDATE u SET c{n} = 1"),
             ] {
-                let bytes = upgrade(&mut home, &sql).expect(&sql).delta.0.len();
-                println!("{bytes} {sql}");
-                assert!(bytes < 6 * PAGE_BYTES, "{sql} logs {bytes} bytes");
+                logged.push(upgrade(&mut home, &sql).expect(&sql).delta.0.len());
             }
         }
+        assert!(logged.iter().all(|bytes| *bytes < 8000), "{logged:?}");
     }
+}
+
+/// Whether a pooled connection serves it, since a wide schema is never parsed inline.
+fn runs_inline(home: &mut Home, sql: &str) -> bool {
+    let request = SqlRequest::single(Statement::new(sql, Vec::new()));
+    matches!(home.attempt(&request, Budget::Inline), Outcome::Done(_))
+}
+
+#[test]
+fn databases_with_other_own_tables_share_a_connection_and_see_only_their_own() {
+    let mut one = workspace(20, "CREATE TABLE first(a UNIQUE); INSERT INTO first VALUES (1)");
+    let mut other = Home::new(&one.engine, one.app.clone());
+    other.sql("CREATE TABLE second(of UNIQUE REFERENCES t ON DELETE CASCADE)").unwrap();
+    other.sql("INSERT INTO t(n) VALUES (7)").unwrap();
+    other.sql("INSERT INTO second VALUES (1)").unwrap();
+    for (version, sql) in [(1, "ALTER TABLE t RENAME n TO k"), (3, "")] {
+        release(one.app.as_mut().unwrap(), sql);
+        other.app.clone_from(&one.app);
+        assert_eq!(other.value("SELECT of FROM Second"), 1.into());
+        assert!(!runs_inline(&mut other, "SELECT * FROM t"));
+        assert_eq!(one.value("SELECT sum(k) FROM t"), 6.into());
+        assert!(runs_inline(&mut other, "SELECT * FROM t"));
+        assert_eq!(other.value("SELECT sum(k) FROM t"), 7.into());
+        assert!(other.sql("SELECT * FROM first").unwrap_err().message.contains("no such table"));
+
+        let update = format!("UPDATE t SET {0} = {0}", if version == 1 { "n" } else { "k" });
+        let request = SqlRequest::single(Statement::new(update, Vec::new()));
+        let request = SqlRequest { version: Some(Version(version)), ..request };
+        one.request(request).unwrap().remove(0).unwrap();
+    }
+    let cookie = one.value("PRAGMA schema_version");
+    one.sql("INSERT INTO u VALUES (zeroblob(20000))").unwrap();
+    assert_eq!(one.value("PRAGMA schema_version"), cookie);
+    assert_eq!(one.value("PRAGMA integrity_check"), "ok".into());
+    assert_eq!(one.value("SELECT count(*) FROM pragma_table_info('fir' || 'st')"), 1.into());
+    other.sql("DELETE FROM t").unwrap();
+    assert_eq!(other.value("SELECT count(*) FROM second"), 0.into());
 }

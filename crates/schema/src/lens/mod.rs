@@ -162,7 +162,7 @@ impl Lens {
         self.tables.get(name)
     }
 
-    pub fn tables(&self) -> impl Iterator<Item = &Captured> {
+    pub fn tables(&self) -> impl ExactSizeIterator<Item = &Captured> {
         self.tables.values()
     }
 

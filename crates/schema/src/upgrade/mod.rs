@@ -331,9 +331,17 @@ impl<'a> Upgrader<'a> {
         let nothing = Storage::default();
         let spares = inputs.is_home || Plan::is_current(&*published(to)?);
         let goal = if from == Version(0) { &nothing } else { &last.storage };
+        let is_replay = !inputs.is_home && from > Version(0);
         let missed = &app.flaws().missed_defaults;
-        let way =
-            ReshapeOptions { merge: None, checks_keys: true, goal, spares, read: None, missed };
+        let way = ReshapeOptions {
+            merge: None,
+            checks_keys: true,
+            goal,
+            spares,
+            read: None,
+            missed,
+            is_replay,
+        };
         if spares && from > Version(0) && from < to {
             own_names::check(crate::text::read(self.connection)?, app, &shape.lens, [from, to])?;
         }
@@ -387,7 +395,6 @@ impl<'a> Upgrader<'a> {
                     None => repeatable.start(now, inputs.db, version),
                 }
                 tidewater_sqlite::seed_rowids(connection, version.0.into());
-                let is_replay = !inputs.is_home && from > Version(0);
                 change_counters.reset(is_replay && Plan::is_earlier(&*published(version)?));
                 let mut older = None;
                 if Plan::is_earlier(&*published(version)?) {

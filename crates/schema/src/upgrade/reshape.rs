@@ -30,6 +30,8 @@ pub struct ReshapeOptions<'a> {
     /// What older live versions read, if a merge of an earlier format must not overwrite that.
     pub read: Option<&'a Schema>,
     pub missed: &'a [MissedDefault],
+    /// It then numbers `sqlite_schema` as 0.2.0 did, whose migrations could read the last rowid there.
+    pub is_replay: bool,
 }
 
 pub fn reshape(
@@ -91,7 +93,9 @@ pub fn reshape(
     let mut rows = text::read(connection)?;
     follow_in_own(&mut rows, &present, [from, to], way.spares)?;
     rows = text::exchange(rows, &present, &to.lens.entries);
-    text::spread(&mut rows);
+    if !way.is_replay {
+        text::spread(&mut rows);
+    }
     text::write(connection, &rows)?;
     let cookie: i32 = connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?;
     connection.execute_batch(&format!("PRAGMA schema_version = {}", cookie.wrapping_add(1)))?;

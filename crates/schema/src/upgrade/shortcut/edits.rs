@@ -5,6 +5,9 @@ use rusqlite::Connection;
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+/// How far apart the rowids of appended rows are.
+const ROOM_AT_THE_END: i64 = 512;
+
 #[derive(Default)]
 pub struct Edits {
     deleted: Vec<i64>,
@@ -57,17 +60,28 @@ impl Edits {
 fn keep_rowids(old: &[Row], new: &mut [Row]) -> bool {
     let had: HashMap<_, _> = old.iter().map(|row| ((&*row.kind, &*row.name), row.rowid)).collect();
     let had = Vec::from_iter(new.iter().map(|row| *had.get(&(&*row.kind, &*row.name))?));
-    // From the end, since the rows that move are those that `CREATE` appended.
-    let mut next = i64::MAX;
-    for (row, had) in new.iter_mut().zip(had).rev() {
-        row.rowid = had.filter(|rowid| *rowid < next);
-        next = row.rowid.unwrap_or(next);
-    }
-    let mut last = 0;
+    new.iter_mut().for_each(|row| row.rowid = None);
+    longest_rise(&had).for_each(|at| new[at].rowid = had[at]);
+    let (mut last, highest) = (0, new.iter().filter_map(|row| row.rowid).max().unwrap_or(0));
     new.iter_mut().all(|row| {
-        let rowid = *row.rowid.get_or_insert(last + 1);
+        let step = if last < highest { 1 } else { ROOM_AT_THE_END };
+        let rowid = *row.rowid.get_or_insert(last + step);
         std::mem::replace(&mut last, rowid) < rowid
     })
+}
+
+/// The places of a longest increasing subsequence.
+fn longest_rise(numbers: &[Option<i64>]) -> impl Iterator<Item = usize> {
+    let (mut ends, mut before) = (Vec::<usize>::new(), vec![None; numbers.len()]);
+    for at in (0..numbers.len()).filter(|at| numbers[*at].is_some()) {
+        let length = ends.partition_point(|end| numbers[*end] < numbers[at]);
+        before[at] = ends[..length].last().copied();
+        match ends.get_mut(length) {
+            Some(end) => *end = at,
+            None => ends.push(at),
+        }
+    }
+    std::iter::successors(ends.last().copied(), move |at| before[*at])
 }
 
 /// The rows that some edits rely on. Where these have the same rowids, and all rows the same order,

@@ -15,6 +15,9 @@ pub struct Part {
 }
 
 impl Part {
+    /// How the names begin by which a statement could tell a part from the whole.
+    pub const SHOW_THE_SCHEMA: [&str; 3] = ["sqlite_", "pragma_", "dbstat"];
+
     /// A connection that `runs_migrations` keeps their clock, so it does no other work.
     fn new<'a>(rows: impl Iterator<Item = &'a Row>, runs_migrations: bool) -> Self {
         let rows = Vec::from_iter(rows.cloned());
@@ -27,6 +30,27 @@ impl Part {
     /// Some of a database's tables, with their indexes.
     pub fn read(connection: &Connection, has: impl Fn(&str) -> bool) -> rusqlite::Result<Self> {
         Ok(Self::of_tables(&text::read(connection)?, has))
+    }
+
+    /// All but these tables, named in lower case, with their indexes and triggers.
+    pub fn without(connection: &Connection, tables: &[String]) -> rusqlite::Result<Self> {
+        let (rows, tables) = (text::read(connection)?, HashSet::<_>::from_iter(tables));
+        let is_kept = |row: &&Row| !tables.contains(&row.table_name.to_ascii_lowercase());
+        Ok(Self::new(rows.iter().filter(is_kept), false))
+    }
+
+    /// Whether a view, a trigger, a virtual table or a foreign key has one of these names, in lower case.
+    pub fn may_name(&self, tables: &[String]) -> bool {
+        let tables = HashSet::<_>::from_iter(tables);
+        let named = |row: &Row| match (&row.sql, row.root_page) {
+            (Some(sql), 0) => names(sql),
+            _ => parents(row),
+        };
+        self.rows.iter().flat_map(named).any(|name| tables.contains(&name))
+    }
+
+    pub fn has_virtual_tables(&self) -> bool {
+        self.rows.iter().any(|row| row.kind == "table" && row.root_page == 0)
     }
 
     pub(super) fn of_tables(rows: &[Row], has: impl Fn(&str) -> bool) -> Self {
@@ -50,8 +74,7 @@ impl Part {
             (Vec::from_iter(statements.flat_map(names)), HashSet::new());
         waiting.push(COUNTERS.into());
         while let Some(name) = waiting.pop() {
-            let shows_schema =
-                ["sqlite_", "pragma_", "dbstat"].iter().any(|it| name.starts_with(it));
+            let shows_schema = Self::SHOW_THE_SCHEMA.iter().any(|it| name.starts_with(it));
             require(!shows_schema || name == COUNTERS, "it may read the schema")?;
             for row in belonging.remove(&name).unwrap_or_default() {
                 require(is_plain(row, lens), "it reaches an object that must be fitted")?;

@@ -1,0 +1,40 @@
+# Upgrades that cost the same at any width
+
+## The problem
+
+With 100 tables, a release of one index, one table or a small backfill cost each database 17 to 20 ms, and an index 79 KB of log.
+Every database described both schemas again, had SQLite parse the whole schema several times, and rewrote all of `sqlite_schema`.
+Only changes of text had a cheap path, and an own table lost that. A database with an own table also shared no connection, so
+among 3,000 of them nearly every read parsed 100 tables.
+
+## The decision
+
+A connection need not know the whole schema. A *part* is some rows of `sqlite_schema`, and a connection that has loaded one
+serves every database that has those rows. It is opened while the draft shows an empty `sqlite_schema`, and always reads a cookie of zero.
+
+- A *route* is worked out once for two versions, and a *shortcut* once for each fingerprint: the b-trees to make, the rows to put,
+  and the fingerprint that results.
+- A new index is an empty b-tree, a row, and `REINDEX` on a connection that knows its table alone.
+- A backfill runs on the part that it can reach through names, triggers and foreign keys.
+- Rows of `sqlite_schema` keep their order, which decides that of triggers and indexes. Their rowids have gaps, so a new row
+  moves no other. A database from before has its rows renumbered once.
+- A shortcut never judges. After any error the long way runs, and gives the cause. The engine's tests compare the two at every
+  upgrade that a request causes, so the generated migrations do too.
+- A request that names no own table gets a connection that has loaded all but those. This is for apps of over 16 tables, whose
+  schemas the serving thread now never parses. Workers open one connection for a key at a time, and take any that comes back meanwhile.
+- An edge's pool gets a quarter as much memory as its page cache.
+- The sweep decodes plans on a worker. In each 100 ms a group's sweep may use 25 ms, waits for a thread included, or 1 MB of log.
+
+## What was rejected, and what went wrong
+
+- Real DDL on a pooled connection changes its loaded schema, and scans all of `sqlite_schema`.
+- A larger pool alone would need over a gigabyte for 3,000 wide schemas.
+- Choosing the rows that keep their rowids greedily moved every index at a new database's first upgrade: 24 KB with 268 tables.
+  A longest increasing subsequence moves the few triggers instead.
+- Gaps in a replay changed what `last_insert_rowid()` gave a migration of 0.2.0, so a replay still numbers densely.
+
+## What still goes the long way
+
+Drops of tables and indexes, rebuilds, retypes, new constraints, DDL between two writes, writes that reach a virtual table or an
+own trigger, and eight or more backfills at once. A database with own tables reads its `sqlite_schema` at each upgrade, as its
+fingerprint covers all of that.
