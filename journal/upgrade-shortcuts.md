@@ -25,6 +25,21 @@ serves every database that has those rows. It is opened while the draft shows an
 - An edge's pool gets a quarter as much memory as its page cache.
 - The sweep decodes plans on a worker. In each 100 ms a group's sweep may use 25 ms, waits for a thread included, or 1 MB of log.
 
+## What it gained
+
+One run of the engine's example `wide`, on a busy machine. Each cell has the CPU and the delta for one database.
+
+| Release | The long way | The shortcut | Beside an own table |
+| --- | --- | --- | --- |
+| A column | 6.1 ms, 47 KB | 0.11 ms, 1.1 KB | 2.0 ms, 1.1 KB |
+| An index | 5.9 ms, 12 KB | 0.45 ms, 1.5 KB | 2.6 ms, 1.2 KB |
+| A table | 5.2 ms, 28 KB | 0.45 ms, 20 KB | 2.3 ms, 38 KB |
+| A backfill | 6.6 ms, 0.2 KB | 0.19 ms, 0.2 KB | 1.8 ms, 0.2 KB |
+
+The table probably pays for a renumbering, as a new database's indexes follow its tables with no gap. On a cluster, a read among 3,000
+databases with an own table went from five times a plain one's CPU to 1.13 times. The pool's size, the turns at opening and the sweep's
+budget were not measured by themselves.
+
 ## What was rejected, and what went wrong
 
 - Real DDL on a pooled connection changes its loaded schema, and scans all of `sqlite_schema`.
