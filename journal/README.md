@@ -107,6 +107,7 @@ bug, named after its symptom.
 ## Analysts
 
 - [Scanning live rows across databases](scans.md)
+- [Reading only what was asked for](reading-less.md)
 - [The feed across releases](feed-across-releases.md)
 - [Closing the dialect](dialect.md)
 - [Columns that hold several types, in a typed engine](mixed-columns.md)

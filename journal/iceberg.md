@@ -17,8 +17,7 @@ deletes would have been smaller to write, but would move the picking into every 
 are the lake's own, so renames need no rewrite. Each snapshot has no parent, so incremental reads and
 time travel are not offered there; `history.` and `at` do those.
 
-Manifests carry no column bounds yet, so a reader can't skip files by filter. Nor is a publication
-incremental: loading a table at a new snapshot picks all its live rows again.
+Bounds on `_db`, and publications that add only what changed, came [later](reading-less.md#iceberg).
 
 ## Files without the store's keys
 

@@ -187,7 +187,16 @@ impl Copy {
                 .map(|(place, _)| place)
                 .collect()
         };
-        for places in stale(self, false).chunks(TABLES_AT_ONCE) {
+        let all = stale(self, false);
+        if all.len() > TABLES_AT_ONCE {
+            let new = all.iter().map(|place| &self.tables[*place]).filter(|it| it.as_of.is_none());
+            wait(shared.fetch_ahead(
+                &self.database,
+                None,
+                &Vec::from_iter(new.map(|it| it.table.id)),
+            ));
+        }
+        for places in all.chunks(TABLES_AT_ONCE) {
             let scans = places.iter().map(|place| (&*self.database, self.tables[*place].table.id));
             let sized = places.iter().copied().zip(shared.scan_bytes(scans)?).collect::<Vec<_>>();
             // A large table is loaded by itself.

@@ -5,7 +5,7 @@
 use crate::{Shared, wait};
 use futures::future::try_join_all;
 use std::sync::Arc;
-use tidewater_lake::{Database, RowGroup};
+use tidewater_lake::{AHEAD_BYTES, Database, RowGroup};
 use tidewater_model::memory::{Claim, MEMORY};
 use tidewater_model::{Result, TableId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -70,6 +70,14 @@ impl Share {
 }
 
 impl Shared {
+    /// Call it before reading many tables in turn: their rows, or their changes `since` a state.
+    pub async fn fetch_ahead(&self, of: &Database, since: Option<&Database>, tables: &[TableId]) {
+        if tables.len() > 1 {
+            let _turn = self.room.parts.take(&of.name, AHEAD_BYTES).await;
+            self.lake.fetch_ahead(of, since, tables).await;
+        }
+    }
+
     /// About how much memory a scan of each of these takes.
     pub fn scan_bytes<'a>(
         &self,

@@ -213,6 +213,7 @@ async fn analysts_reads(lake: &Lake) {
         let (began, mut rows) = (Instant::now(), 0);
         for shard in ShardId::all(view.shards) {
             let scan = Scan {
+                focus: Default::default(),
                 cut: view.cut,
                 shard,
                 app: APP,

@@ -5,7 +5,7 @@
 //! the inserts of the one record that completes the copy.
 
 use crate::{Database, Lake};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_model::changes::{Change, Changes, Op, Row};
 use tidewater_model::home::WholeCopy;
 use tidewater_model::record::{Event, Record};
@@ -15,6 +15,9 @@ use tidewater_model::{AppId, Result, TableId};
 /// A copy that has no more than this needs no parts.
 const RECORD_BYTES: usize = 64 << 10;
 const PART_BYTES: usize = 16 << 20;
+/// Each table has parts of its own, so small ones wait for each other, and are stored side by side.
+const WAITING_BYTES: usize = 4 << 20;
+const PARTS_AT_ONCE: usize = 128;
 
 /// Some of one table's rows, and how many rows come before them.
 struct TableRows {
@@ -37,7 +40,7 @@ impl Lake {
                     .last()
                     .is_none_or(|it| it.table != table || it.changes.len() >= PART_BYTES)
                 {
-                    if bytes > RECORD_BYTES {
+                    if waiting.iter().map(|it| it.changes.len()).sum::<usize>() > WAITING_BYTES {
                         self.store_batches(copy, app, &mut waiting, &mut whole).await?;
                     }
                     waiting.push(TableRows { table, first: count, changes: Vec::new() });
@@ -63,14 +66,19 @@ impl Lake {
         batches: &mut Vec<TableRows>,
         whole: &mut WholeCopy,
     ) -> Result<()> {
-        for TableRows { first, changes, .. } in std::mem::take(batches) {
+        let store = |TableRows { first, changes, .. }| {
             let record = Record {
                 app: Some(app),
                 changes: Changes(changes.into()),
                 ..self.record_after(copy, copy.position().epoch, Event::Write)
             };
             let part = Part { record, name: copy.name.clone(), first_sequence: first };
-            whole.parts.extend(self.store_part(part).await?.part);
+            self.store_part(part)
+        };
+        let stores = Vec::from_iter(batches.drain(..).map(store));
+        let mut receipts = stream::iter(stores).buffered(PARTS_AT_ONCE);
+        while let Some(receipt) = receipts.try_next().await? {
+            whole.parts.extend(receipt.part);
         }
         Ok(())
     }

@@ -38,8 +38,9 @@ pub use inherited::{FindGap, awaits_comparison};
 pub use options::Options;
 pub use parts::StoredPart;
 pub use read::{
-    ALL_DATABASES, AddedDefault, App, Cut, DELETED_DATABASES, Database, Horizon, LiveRows,
-    LoggedRecord, OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Status, StoredRow, View,
+    AHEAD_BYTES, ALL_DATABASES, AddedDefault, App, Cut, DELETED_DATABASES, Database, Focus,
+    Horizon, LiveRows, LoggedRecord, OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Status,
+    StoredRow, View,
 };
 
 use object_store::ObjectStore;

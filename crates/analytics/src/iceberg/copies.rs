@@ -2,7 +2,8 @@
 
 use super::Catalog;
 use super::manifests::Entry;
-use super::publish::{Folder, being_rewritten};
+use super::publish::being_rewritten;
+use super::writes::Writes;
 use crate::tables::Namesakes;
 use tidewater_lake::{Picked, Scan};
 use tidewater_model::Result;
@@ -24,7 +25,7 @@ impl Catalog {
     /// Gives the entries of the data files that it wrote.
     pub async fn write_copies(
         &self,
-        folder: &Folder,
+        writes: &mut Writes,
         scan: &Scan,
         mut files: Vec<Picked>,
         namesakes: &Namesakes,
@@ -46,9 +47,8 @@ impl Catalog {
             let (lake, scan) = (self.engine.reader().lake.clone(), scan.clone());
             let copying = async move { lake.plain_copy(&scan, &lot, &suffixes).await };
             let copy = self.engine.on_own_threads(copying).await?.ok_or_else(being_rewritten)?;
-            let (url, bytes) = (folder.url(&name), copy.len() as u64);
-            self.put(folder, &name, copy.into()).await?;
-            entries.push(Entry { url, rows, bytes, deletes_from: None });
+            let (bytes, url) = (copy.len() as u64, writes.put(&name, copy.into()).await?);
+            entries.push(Entry { url, rows, bytes, deletes_from: None, names: None });
         }
         Ok(entries)
     }

@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use object_store::GetRange;
 use tidewater_auth::Grant;
-use tidewater_model::{Code, Result, check_name};
+use tidewater_model::{Code, Error, Result, check_name};
 
 pub async fn read(
     State(catalog): State<Catalog>,
@@ -31,7 +31,10 @@ pub async fn read(
     }
     let folder = Folder(format!("{app}/{publication}"));
     let lake = &catalog.engine.reader().lake;
-    let index = lake.object::<Index>(folder.path(INDEX_FILE)).await?.ok_or_else(gone)?;
+    // Later publications must not go on naming a file that is damaged.
+    let start_afresh = |_: &Error| catalog.editions.invalidate_all();
+    let index = lake.object::<Index>(folder.path(INDEX_FILE)).await;
+    let index = index.inspect_err(start_afresh)?.ok_or_else(gone)?;
 
     let head = method == Method::HEAD;
     let asked = headers.get(RANGE).filter(|_| !head).map(parse_range).transpose()?;
@@ -56,7 +59,8 @@ pub async fn read(
             (size, range, Body::from_stream(bytes.chain(stream::iter(rest))))
         }
         None => {
-            let Wrapped(bytes) = &*lake.object(folder.path(&file)).await?.ok_or_else(gone)?;
+            let object = lake.object(folder.path(&file)).await.inspect_err(start_afresh)?;
+            let Wrapped(bytes) = &*object.ok_or_else(gone)?;
             let range = range_of(bytes.len() as u64)?;
             let body = bytes.slice(range.start as usize..range.end as usize);
             (bytes.len() as u64, range, body.into())

@@ -14,6 +14,7 @@ use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
 use std::sync::Arc;
+use tidewater_lake::layout::Envelope;
 
 const DELETES_A_BATCH: usize = 65_536;
 const STATUS_ADDED: i32 = 1;
@@ -26,12 +27,15 @@ pub enum Content {
     PositionDeletes = 1,
 }
 
+#[derive(Clone)]
 pub struct Entry {
     pub url: String,
     pub rows: u64,
     pub bytes: u64,
     /// For position deletes, the data file that they are for.
     pub deletes_from: Option<String>,
+    /// For a data file, bounds on `_db`.
+    pub names: Option<[String; 2]>,
 }
 
 /// A manifest, as its list describes it.
@@ -82,11 +86,12 @@ pub fn manifest(
     ];
     let rows = entries.iter().map(|entry| {
         // Polars tells by these that the deletes are for one file.
-        let bounds = entry.deletes_from.as_deref().map(|url| {
-            Value::Array(vec![values([
-                ("key", FILE_PATH_ID.into()),
-                ("value", url.as_bytes().into()),
-            ])])
+        let of_path = entry.deletes_from.as_ref().map(|url| (FILE_PATH_ID, [url; 2]));
+        let of_names = entry.names.as_ref().map(|it| (Envelope::DbName.field_id(), it.each_ref()));
+        let [lower, upper] = [0, 1].map(|end| {
+            let (field, ends) = of_path.or(of_names)?;
+            let pair = values([("key", field.into()), ("value", ends[end].as_bytes().into())]);
+            Some(Value::Array(vec![pair]))
         });
         let file = values([
             ("content", (content as i32).into()),
@@ -95,8 +100,8 @@ pub fn manifest(
             ("partition", values([])),
             ("record_count", (entry.rows as i64).into()),
             ("file_size_in_bytes", (entry.bytes as i64).into()),
-            ("lower_bounds", bounds.clone().into()),
-            ("upper_bounds", bounds.into()),
+            ("lower_bounds", lower.into()),
+            ("upper_bounds", upper.into()),
             ("referenced_data_file", entry.deletes_from.as_deref().into()),
         ]);
         values([

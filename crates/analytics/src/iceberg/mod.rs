@@ -6,6 +6,7 @@
 
 mod appendices;
 mod copies;
+mod editions;
 mod files;
 mod manifests;
 mod publish;
@@ -13,6 +14,7 @@ mod rest;
 mod schema;
 mod series;
 mod sweep;
+mod writes;
 
 use crate::Engine;
 use axum::routing::get;
@@ -41,6 +43,7 @@ struct Catalog {
     /// `http` or `https`.
     scheme: &'static str,
     published: Cache<(AppId, TableId, SnapshotId), Arc<Published>>,
+    editions: editions::Editions,
     appendices: Cache<Vec<u8>, Bytes>,
 }
 
@@ -73,6 +76,7 @@ pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
         engine,
         scheme: if has_tls { "https" } else { "http" },
         published: published.build(),
+        editions: editions::cache(),
         appendices: appendices::cache(),
     };
     tokio::spawn(sweep::sweep(catalog.store().clone()));

@@ -5,20 +5,19 @@
 
 use super::appendices::Appendix;
 use super::manifests::{self, Content, Entry, Listed};
+use super::writes::Writes;
 use super::{Catalog, schema};
 use crate::computed::virtual_columns;
-use crate::notes::unreachable_store;
 use crate::sql::AppAt;
 use crate::tables::Namesakes;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tidewater_formats::{Format, stored};
+use tidewater_lake::layout::Shred;
 use tidewater_lake::manifest::{File, Stored};
-use tidewater_lake::{ALL_DATABASES, AddedDefault, Picked, Rows, Scan};
+use tidewater_lake::{ALL_DATABASES, AddedDefault, Rows, Scan};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result, ShardId, Timestamp};
 use tidewater_schema::sql::commas;
@@ -29,8 +28,6 @@ pub(super) const INDEX_FILE: &str = "files";
 const PAST_SNAPSHOT: i64 = i64::MAX;
 /// Its manifest list, which is never written. Readers show the name in their error.
 const PAST_FILE: &str = "earlier-moments-are-only-in-tidewater-sql.avro";
-const SHARDS_AT_ONCE: usize = 8;
-const WRITES_AT_ONCE: usize = 16;
 
 pub struct Published {
     pub metadata_url: String,
@@ -65,9 +62,9 @@ pub struct Index {
     /// When its snapshot was committed.
     pub time: Timestamp,
     /// The lake's file behind each `data-N.parquet`.
-    files: Vec<(ShardId, File)>,
+    pub files: Vec<(ShardId, File)>,
     /// What is served after each of them.
-    appendices: Vec<Option<Appendix>>,
+    pub appendices: Vec<Option<Appendix>>,
     pub namesakes: Namesakes,
 }
 
@@ -112,23 +109,17 @@ pub fn is_public(file: &str) -> bool {
 
 impl Catalog {
     pub async fn publish(&self, app: &AppAt, table: &Table) -> Result<Published> {
-        let (files, namesakes) = self.live_files(app, table).await?;
-        let (files, others): (Vec<_>, _) = files.into_iter().partition(|file| file.shredded);
         let fields = schema::fields(&app.app, table);
-        let defaults = Vec::from_iter(table.columns.iter().filter_map(AddedDefault::of));
-        let appendices =
-            self.appendices(&files, &schema::shreds(&fields), &defaults, &namesakes).await?;
         let schema = schema::to_json(&fields);
         let snapshot = app.view.cut.snapshot.0 as i64;
         let folder = Folder(format!("{}/{snapshot}-{:016x}", app.name(), rand::random::<u64>()));
+        let mut writes = Writes::new(self.store().clone(), folder);
 
-        let (mut data, deletes) = self.write_deletes(&folder, &files).await?;
-        for (entry, appendix) in data.iter_mut().zip(&appendices) {
-            entry.bytes += appendix.as_ref().map_or(0, |it| it.bytes);
-        }
-        let shreds = schema::shreds(&fields);
-        let scan = Scan { shreds, defaults, ..live_rows(app, table, ShardId::WHOLE) };
-        data.extend(self.write_copies(&folder, &scan, others, &namesakes).await?);
+        let key = (app.app.version.app, table.id, self.engine.reader().lake.reseeded_at());
+        let (last, scan) =
+            (self.editions.get(&key), live_rows(app, table, schema::shreds(&fields)));
+        let edition = self.next_edition(last.as_deref(), scan, app.view, &mut writes).await?;
+        let [data, deletes] = edition.entries();
         let mut listed = Vec::new();
         for (name, content, entries) in [
             ("data.avro", Content::Data, &data),
@@ -137,88 +128,35 @@ impl Catalog {
             if !entries.is_empty() {
                 let manifest = manifests::manifest(snapshot, &schema, content, entries);
                 let (bytes, files, rows) = (manifest.len(), entries.len(), rows_of(entries));
-                listed.push(Listed { url: folder.url(name), bytes, content, files, rows });
-                self.put(&folder, name, manifest).await?;
+                let url = writes.put(name, manifest).await?;
+                listed.push(Listed { url, bytes, content, files, rows });
             }
         }
-        self.put(&folder, "snapshot.avro", manifests::manifest_list(snapshot, &listed)).await?;
-        let files = files.iter().map(|picked| (picked.shard, picked.file().clone())).collect();
-        self.put_object(
-            &folder,
-            INDEX_FILE,
-            Index { time: app.view.time, files, appendices, namesakes },
-        )
-        .await?;
-
+        writes.put("snapshot.avro", manifests::manifest_list(snapshot, &listed)).await?;
         let last_column = schema::last_field_id(&app.app, table, &fields);
-        let metadata = table_metadata(app, table, &folder, schema, last_column, [&data, &deletes]);
-        self.put(&folder, "table.metadata.json", metadata.to_string().into()).await?;
-        Ok(Published { metadata_url: folder.url("table.metadata.json"), metadata })
-    }
-
-    async fn live_files(&self, app: &AppAt, table: &Table) -> Result<(Vec<Picked>, Namesakes)> {
-        let (reader, shards) = (self.engine.reader(), app.view.shards);
-        let scan = |shard| live_rows(app, table, shard);
-        let pick = |scan: Scan| {
-            let lake = reader.lake.clone();
-            self.engine.on_own_threads(async move { lake.pick(&scan).await })
-        };
-        let picks = stream::iter(ShardId::all(shards)).map(|shard| pick(scan(shard)));
-        let mut files: Vec<Picked> = picks.buffered(SHARDS_AT_ONCE).try_concat().await?;
-        let namesakes = reader.namesakes(&scan(ShardId::WHOLE), shards).await?;
-        files.retain(|file| file.keep.count_set_bits() > 0);
-        Ok((files, namesakes))
-    }
-
-    /// Gives the entries of the data files, and of the position deletes that it wrote for them.
-    async fn write_deletes(
-        &self,
-        folder: &Folder,
-        files: &[Picked],
-    ) -> Result<(Vec<Entry>, Vec<Entry>)> {
-        let (mut data, mut writes) = (Vec::new(), Vec::new());
-        for (number, file) in files.iter().enumerate() {
-            let url = folder.url(&format!("data-{number}.parquet"));
-            let (rows, keep) = (file.keep.len() as u64, file.keep.clone());
-            let dead = rows - keep.count_set_bits() as u64;
-            data.push(Entry { url: url.clone(), rows, bytes: file.bytes, deletes_from: None });
-            if dead > 0 {
-                writes.push(async move {
-                    let (name, deletes_from) =
-                        (format!("deletes-{number}.parquet"), Some(url.clone()));
-                    let encoding = async move { Ok(manifests::position_deletes(&url, &keep)) };
-                    let parquet = self.engine.on_own_threads(encoding).await?;
-                    let bytes = parquet.len() as u64;
-                    self.put(folder, &name, parquet).await?;
-                    Ok(Entry { url: folder.url(&name), rows: dead, bytes, deletes_from })
-                });
-            }
+        let metadata =
+            table_metadata(app, table, &writes.folder, schema, last_column, [&data, &deletes]);
+        let metadata_url = writes.put("table.metadata.json", metadata.to_string().into()).await?;
+        writes.finish().await?;
+        if last.is_none_or(|last| last.scan.cut.snapshot <= app.view.cut.snapshot) {
+            self.editions.insert(key, edition.into());
         }
-        let deletes: Result<_> = stream::iter(writes).buffered(WRITES_AT_ONCE).try_collect().await;
-        Ok((data, deletes?))
-    }
-
-    pub(super) async fn put(&self, folder: &Folder, file: &str, bytes: Vec<u8>) -> Result<()> {
-        self.put_object(folder, file, Wrapped(bytes.into())).await
-    }
-
-    async fn put_object(&self, folder: &Folder, file: &str, object: impl Stored) -> Result<()> {
-        let put = self.store().put(&folder.path(file), object.encode().into()).await;
-        put.map(drop).map_err(unreachable_store)
+        Ok(Published { metadata_url, metadata })
     }
 }
 
-fn live_rows(app: &AppAt, table: &Table, shard: ShardId) -> Scan {
+fn live_rows(app: &AppAt, table: &Table, shreds: Vec<Shred>) -> Scan {
     Scan {
         cut: app.view.cut,
-        shard,
+        shard: ShardId::WHOLE,
         app: app.app.version.app,
         table: table.id,
         rows: Rows::Live,
         databases: ALL_DATABASES,
         envelope: Vec::new(),
-        shreds: Vec::new(),
-        defaults: Vec::new(),
+        shreds,
+        defaults: table.columns.iter().filter_map(AddedDefault::of).collect(),
+        focus: Default::default(),
     }
 }
 

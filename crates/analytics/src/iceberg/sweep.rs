@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::{Timestamp, check_name};
 
-const KEPT_TIME: Duration = Duration::from_secs(3600);
+pub(super) const KEPT_TIME: Duration = Duration::from_secs(3600);
 
 pub async fn sweep(store: Arc<dyn ObjectStore>) {
     loop {
@@ -37,11 +37,13 @@ fn is_ours(path: &Path) -> bool {
     let is_number = |text: &str| text.parse::<u64>().is_ok_and(|number| number.to_string() == text);
     let is_nonce =
         |text| u64::from_str_radix(text, 16).is_ok_and(|it| format!("{it:016x}") == text);
-    let deletes = file.strip_prefix("deletes-").and_then(|rest| rest.strip_suffix(".parquet"));
+    let number = ["deletes-", "rows-"]
+        .into_iter()
+        .find_map(|it| file.strip_prefix(it)?.strip_suffix(".parquet"));
     let named = [INDEX_FILE, "data.avro", "deletes.avro", "snapshot.avro", "table.metadata.json"];
     let is_published =
         publication.split_once('-').is_some_and(|(at, nonce)| is_number(at) && is_nonce(nonce))
-            && (named.contains(&file) || deletes.is_some_and(is_number));
+            && (named.contains(&file) || number.is_some_and(is_number));
     let is_series = publication == series::FOLDER && is_number(file);
     check_name("app", app).is_ok() && (is_published || is_series)
 }
@@ -53,7 +55,13 @@ mod tests {
 
     #[tokio::test]
     async fn only_old_publications_are_deleted() {
-        let ours = ["files", "snapshot.avro", "table.metadata.json", "deletes-12.parquet"];
+        let ours = [
+            "files",
+            "snapshot.avro",
+            "table.metadata.json",
+            "deletes-12.parquet",
+            "rows-0.parquet",
+        ];
         let ours = ours.map(|file| format!("iceberg/crm/41-00c0ffee00c0ffee/{file}"));
         let theirs = [
             "iceberg/crm/2026-01/data.avro",

@@ -1,6 +1,6 @@
 //! A table of the lake, for DataFusion's planner.
 
-use super::pushdown::Bounds;
+use super::pushdown::{Bounds, in_both};
 use super::rekeyed::FeedKey;
 use super::remade::{Follower, Unseen};
 use super::{Column, LakeScan, Namesakes, Reader, ScanSpec, Slice, Source};
@@ -21,7 +21,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
-use tidewater_lake::{ALL_DATABASES, AddedDefault, App, Rows, Scan, View};
+use tidewater_lake::{ALL_DATABASES, AddedDefault, App, Focus, Rows, Scan, View};
 use tidewater_model::schema::Table;
 use tidewater_model::{ColumnId, DbId, Error, ShardId, StorageClass, TableId};
 use tidewater_schema::retyped_columns;
@@ -29,8 +29,8 @@ use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::TableDefinition;
 
-/// With more names than this, one pass over all databases beats finding each.
-const MAX_NAMES_TO_FIND: usize = 8;
+/// A scan of more databases keeps all its slices, so that a join can still go one slice at a time.
+const FEW_DATABASES: usize = 8;
 /// About a row group, which is the least that a partition can be given.
 const ROWS_A_PARTITION: u64 = 32_768;
 
@@ -228,22 +228,12 @@ impl LakeTable {
         Ok(slices.unwrap_or_default())
     }
 
-    async fn slices_named(
-        &self,
-        scan: &Scan,
-        names: &BTreeSet<String>,
-    ) -> Result<Vec<Slice>, Error> {
-        let (lake, shards) = (&self.reader.lake, ShardId::all(self.view.shards));
-        let names: BTreeSet<_> = names.iter().map(|it| Namesakes::name_in(it)).collect();
-        let names = &names;
-        let searches = shards.flat_map(|shard| names.iter().map(move |name| (shard, name)));
-        let found = searches.map(|(shard, name)| lake.databases_named(name, self.view.cut, shard));
-        let slice = async |db: DbId| {
-            let slice = Slice { shard: db.shard(self.view.shards), databases: db..=db, rows: 0 };
-            Ok::<_, Error>(Slice { rows: lake.estimate_rows(&slice.of(scan)).await?, ..slice })
-        };
-        let found = try_join_all(found.collect::<Vec<_>>()).await?.concat();
-        try_join_all(found.into_iter().map(slice).collect::<Vec<_>>()).await
+    /// Every database that has had one of the names, of any app.
+    async fn databases_named(&self, names: &BTreeSet<String>) -> Result<BTreeSet<DbId>, Error> {
+        let names = names.iter().map(|it| Namesakes::name_in(it)).collect();
+        let of_shard = |shard| self.reader.lake.databases_named(&names, self.view.cut, shard);
+        let searches = Vec::from_iter(ShardId::all(self.view.shards).map(of_shard));
+        Ok(try_join_all(searches).await?.into_iter().flatten().collect())
     }
 
     /// Refuses a scan that may follow the feed across a release that no change tells of.
@@ -275,6 +265,7 @@ impl LakeTable {
             envelope: envelope.into_iter().collect(),
             defaults: defaults.collect(),
             shreds: shreds.into_iter().collect(),
+            focus: Focus { databases: None, changes_until: bounds.until(self.view.cut) },
         }
     }
 }
@@ -324,14 +315,21 @@ impl TableProvider for LakeTable {
         let feed_key = self.check_feed(&mut scan).await.map_err(from_lake)?;
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
         let computed = self.computed(&ids, &mut scan).map_err(from_lake)?;
-        let names = bounds.names.as_ref().filter(|names| names.len() <= MAX_NAMES_TO_FIND);
-        let slices = match names {
-            Some(names) => self.slices_named(&scan, names).await,
-            None => self.all_slices(&scan, computed.as_ref()).await,
+        let named = match &bounds.names {
+            Some(names) => Some(self.databases_named(names).await.map_err(from_lake)?),
+            None => None,
         };
-        let slices = slices.map_err(from_lake)?;
+        let may_have_namesakes = named.as_ref().is_none_or(|named| named.len() > 1);
+        // A table's own column may have that name.
+        let numbered = bounds.ids.filter(|_| self.envelope_named("_db_id").is_some());
+        scan.focus.databases = in_both(named, numbered).map(Arc::new);
+        let mut slices = self.all_slices(&scan, computed.as_ref()).await.map_err(from_lake)?;
+        let is_narrowed = scan.focus.databases.as_ref().is_some_and(|it| it.len() <= FEW_DATABASES);
+        if is_narrowed {
+            slices.retain(|it| scan.focus.within(it.shard, &it.databases).has_any(&it.databases));
+        }
         let shows_names = self.kind != Kind::History && scan.envelope.contains(&Envelope::DbName);
-        let namesakes = match shows_names && (names.is_none() || slices.len() > 1) {
+        let namesakes = match shows_names && may_have_namesakes {
             true => self.reader.namesakes(&scan, self.view.shards).await.map_err(from_lake)?,
             false => Namesakes::default(),
         };
@@ -351,7 +349,7 @@ impl TableProvider for LakeTable {
             computed,
             feed_key,
             partitions,
-            is_narrowed: names.is_some(),
+            is_narrowed,
             in_stored_order: self.in_stored_order,
         };
         Ok(Arc::new(LakeScan::new(self.reader.clone(), spec)))

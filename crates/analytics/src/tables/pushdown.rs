@@ -7,13 +7,17 @@ use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use std::collections::BTreeSet;
-use tidewater_model::{SnapshotId, Timestamp};
+use tidewater_lake::Cut;
+use tidewater_model::{DbId, SnapshotId, Timestamp};
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Bounds {
     pub names: Option<BTreeSet<String>>,
+    pub ids: Option<BTreeSet<DbId>>,
     pub after_snapshot: Option<SnapshotId>,
     pub after_time: Option<Timestamp>,
+    last_snapshot: Option<i64>,
+    last_time: Option<i64>,
 }
 
 impl Bounds {
@@ -21,16 +25,36 @@ impl Bounds {
     pub fn of<'a>(filters: impl IntoIterator<Item = &'a Expr>) -> Self {
         let mut bounds = Self::default();
         for filter in filters {
-            bounds.names = match (bounds.names, names(filter)) {
-                (Some(these), Some(those)) => Some(&these & &those),
-                (these, those) => these.or(those),
-            };
+            let name = |value: &ScalarValue| Some(value.try_as_str()??.to_owned());
+            bounds.names = in_both(bounds.names, one_of(filter, "_db", name));
+            bounds.ids = in_both(bounds.ids, one_of(filter, "_db_id", database_id));
+            bounds.last_snapshot = least(bounds.last_snapshot, at_most(filter, "_snapshot"));
+            bounds.last_time = least(bounds.last_time, at_most(filter, "_time"));
             let snapshot = exceeds(filter, "_snapshot").map(|id| SnapshotId(id.max(0) as u64));
             bounds.after_snapshot = bounds.after_snapshot.max(snapshot);
             bounds.after_time = bounds.after_time.max(exceeds(filter, "_time").map(Timestamp));
         }
         bounds
     }
+
+    /// The part of a cut that has all the changes that pass, if there is an upper bound.
+    pub fn until(&self, cut: Cut) -> Option<Cut> {
+        self.last_snapshot.or(self.last_time)?;
+        let snapshot = self.last_snapshot.map_or(cut.snapshot, |id| SnapshotId(id.max(0) as u64));
+        Some(Cut { time: self.last_time.map(Timestamp), ..Cut::at(snapshot) })
+    }
+}
+
+/// `None` stands for everything.
+pub fn in_both<T: Ord + Clone>(
+    a: Option<BTreeSet<T>>,
+    b: Option<BTreeSet<T>>,
+) -> Option<BTreeSet<T>> {
+    a.into_iter().chain(b).reduce(|a, b| &a & &b)
+}
+
+fn least(a: Option<i64>, b: Option<i64>) -> Option<i64> {
+    a.into_iter().chain(b).min()
 }
 
 /// Whether a scan that has this filter knows from which snapshot or time on its changes are wanted.
@@ -39,19 +63,61 @@ pub fn has_lower_bound(filter: &Expr) -> bool {
     bounds.after_snapshot.is_some() || bounds.after_time.is_some()
 }
 
-fn names(filter: &Expr) -> Option<BTreeSet<String>> {
-    let text = |value: &ScalarValue| Some(value.try_as_str()??.to_owned());
+/// Values of which the column has one in every row that passes.
+fn one_of<T: Ord + Clone>(
+    filter: &Expr,
+    column: &str,
+    read: fn(&ScalarValue) -> Option<T>,
+) -> Option<BTreeSet<T>> {
     match filter {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
-            Some(&names(left)? | &names(right)?)
+            let mut either = one_of(left, column, read)?;
+            either.extend(one_of(right, column, read)?);
+            Some(either)
         }
-        Expr::InList(test) if !test.negated && is_column(&test.expr, "_db") => {
-            test.list.iter().map(|item| text(item.as_literal()?)).collect()
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            in_both(one_of(left, column, read), one_of(right, column, read))
         }
-        _ => match comparison(filter, "_db")? {
-            (Operator::Eq, value) => Some([text(value)?].into()),
+        Expr::InList(test) if !test.negated && is_column(&test.expr, column) => {
+            test.list.iter().map(|item| read(item.as_literal()?)).collect()
+        }
+        _ => match comparison(filter, column)? {
+            (Operator::Eq, value) => Some([read(value)?].into()),
             _ => None,
         },
+    }
+}
+
+fn database_id(value: &ScalarValue) -> Option<DbId> {
+    match *value {
+        ScalarValue::Int64(id) => Some(DbId(id? as u64)),
+        ScalarValue::UInt64(id) => id.map(DbId),
+        _ => None,
+    }
+}
+
+/// A number that the column is no greater than in any row that passes.
+fn at_most(filter: &Expr, column: &str) -> Option<i64> {
+    match filter {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            Some(at_most(left, column)?.max(at_most(right, column)?))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            least(at_most(left, column), at_most(right, column))
+        }
+        Expr::InList(test) if !test.negated && is_column(&test.expr, column) => {
+            let greater = |most: i64, item: &Expr| Some(most.max(floor(item.as_literal()?)?.0));
+            test.list.iter().try_fold(i64::MIN, greater)
+        }
+        _ => {
+            let (operator, value) = comparison(filter, column)?;
+            let (whole, exact) = floor(value)?;
+            match operator {
+                Operator::Lt => Some(whole.saturating_sub(exact.into())),
+                Operator::LtEq | Operator::Eq => Some(whole),
+                _ => None,
+            }
+        }
     }
 }
 
@@ -71,17 +137,24 @@ fn exceeds(filter: &Expr, column: &str) -> Option<i64> {
     }
 }
 
-fn below(operator: Operator, value: &ScalarValue) -> Option<i64> {
-    let (whole, exact) = match *value {
+/// A number or a time rounded down, and whether that lost nothing.
+fn floor(value: &ScalarValue) -> Option<(i64, bool)> {
+    Some(match *value {
         ScalarValue::Int64(n) | ScalarValue::TimestampMicrosecond(n, _) => (n?, true),
         ScalarValue::TimestampNanosecond(n, _) => (n?.div_euclid(1000), n? % 1000 == 0),
-        ScalarValue::Float64(x) => x.map(|x| (x.floor() as i64, x.fract() == 0.0))?,
+        ScalarValue::Float64(x) => {
+            x.filter(|x| !x.is_nan()).map(|x| (x.floor() as i64, x.fract() == 0.0))?
+        }
         ScalarValue::Decimal128(n, _, scale @ 0..) => {
             let (n, one) = (n?, 10i128.pow(scale as u32));
             (n.div_euclid(one).try_into().ok()?, n % one == 0)
         }
         _ => return None,
-    };
+    })
+}
+
+fn below(operator: Operator, value: &ScalarValue) -> Option<i64> {
+    let (whole, exact) = floor(value)?;
     match operator {
         Operator::Gt => Some(whole),
         Operator::GtEq | Operator::Eq => Some(whole.saturating_sub(exact.into())),

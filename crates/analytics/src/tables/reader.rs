@@ -15,7 +15,7 @@ use moka::future::Cache;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::layout::Shred;
-use tidewater_lake::{ALL_DATABASES, Cut, Lake, Picked, Rows, Scan};
+use tidewater_lake::{ALL_DATABASES, Cut, Focus, Lake, Picked, Rows, Scan};
 use tidewater_model::{AppId, Code, ColumnId, Error, ShardId, TableId, Timestamp, Version};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
@@ -48,9 +48,9 @@ pub fn compacted_away() -> Error {
 
 impl Reader {
     pub fn new(lake: Lake, disk: Arc<DiskManager>) -> Self {
-        let weigh = |_: &Vec<u8>, picks: &Picks| {
+        let weigh = |key: &Vec<u8>, picks: &Picks| {
             let bytes: usize = picks.iter().map(Picked::memory_bytes).sum();
-            u32::try_from(bytes + 256).unwrap_or(u32::MAX)
+            u32::try_from(key.len() + bytes + 256).unwrap_or(u32::MAX)
         };
         let picks = Cache::builder().max_capacity(CACHED_PICK_BYTES).weigher(weigh);
         let views = moka::sync::Cache::builder().max_capacity(CACHED_FACTS);
@@ -68,7 +68,12 @@ impl Reader {
         let checking = async {
             let of_shard = |shard| {
                 let lake = self.lake.clone();
-                let scan = Scan { shard, databases: ALL_DATABASES, ..scan.clone() };
+                let scan = Scan {
+                    shard,
+                    databases: ALL_DATABASES,
+                    focus: Focus::default(),
+                    ..scan.clone()
+                };
                 AbortOnDropHandle::new(tokio::spawn(async move { lake.databases_in(&scan).await }))
             };
             let shards =
@@ -112,7 +117,8 @@ fn picked_rows(file: &Picked, group: usize) -> usize {
 }
 
 fn key(scan: &Scan) -> Vec<u8> {
-    let rows = (scan.cut, scan.shard, scan.app, scan.table, &scan.databases);
+    let focus = scan.focus.within(scan.shard, &scan.databases);
+    let rows = (scan.cut, scan.shard, scan.app, scan.table, &scan.databases, focus.databases);
     postcard::to_stdvec(&rows).expect("writing to memory can't fail")
 }
 

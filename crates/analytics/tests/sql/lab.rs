@@ -252,8 +252,22 @@ impl Lab {
         now
     }
 
+    /// Holds back a database's unsent records, and sends those that were `held` before instead.
+    pub fn delay(&mut self, number: u64, held: Vec<Record>) -> Vec<Record> {
+        let records = &mut self.unsent.records;
+        let late = records.extract_if(.., |it| it.db == DbId(100 + number)).collect();
+        records.extend(held);
+        late
+    }
+
     pub async fn compact(&self) {
-        let request = Request::post("/v1/lake/compact").body(Body::empty()).unwrap();
+        self.manage("compact", json!({})).await;
+    }
+
+    pub async fn manage(&self, verb: &str, body: Json) {
+        let request =
+            Request::post(format!("/v1/lake/{verb}")).header("content-type", "application/json");
+        let request = request.body(Body::from(body.to_string())).unwrap();
         let reply = self.nodes[0].1.routes().oneshot(request).await.unwrap();
         assert!(reply.status().is_success(), "{reply:?}");
     }

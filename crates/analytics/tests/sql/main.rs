@@ -8,6 +8,7 @@ mod joins;
 mod lab;
 mod limits;
 mod mixed;
+mod pruning;
 mod refusals;
 mod repeatable;
 mod tables;

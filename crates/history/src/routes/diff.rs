@@ -16,7 +16,7 @@ use super::comparison::{Lineup, Pair, describe_objects, describe_tables, pair_up
 use super::former_names::FormerNames;
 use super::holdings::Holdings;
 use super::pairing::Side;
-use super::steps::is_written;
+use super::steps::fetch_written;
 use super::{At, json};
 use crate::{History, Shared, failed, wait};
 use axum::extract::{Query, State};
@@ -118,11 +118,10 @@ fn all(shared: &Shared, [from, to]: [Database; 2], options: &Options) -> Result<
     }
     let limit = options.limit.unwrap_or(200).min(MOST_ROWS);
     let (mut tables, mut room) = (Vec::new(), json::LISTED_BYTES);
+    let same = pairs.iter().filter(|pair| pair.same).flat_map(|pair| pair.held().sources());
+    let written = wait(fetch_written(shared, [&from.state, &to.state], &Vec::from_iter(same)));
     for pair in pairs {
-        // If its changes have expired, only its rows can tell.
-        let is_written =
-            |id| wait(is_written(shared, [&from.state, &to.state], id)).unwrap_or(true);
-        if !pair.same || pair.held().sources().into_iter().any(is_written) {
+        if !pair.same || pair.held().sources().iter().any(|id| written.contains(id)) {
             tables.extend(table(shared, pair, limit, &mut room)?);
         }
     }

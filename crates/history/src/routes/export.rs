@@ -8,7 +8,7 @@
 use super::At;
 use crate::load::Loader;
 use crate::reseed::home::{HomeCopy, app_in};
-use crate::{History, Shared, export, failed};
+use crate::{History, Shared, export, failed, tables, wait};
 use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
@@ -61,6 +61,8 @@ pub(super) async fn get(
 
 fn from_lake(shared: &Shared, database: &Database) -> Result<(File, Position)> {
     let release = shared.live_release(database.app, database.version)?;
+    let stored = tables::stored(release.app.as_ref(), database)?;
+    wait(shared.fetch_ahead(database, None, &Vec::from_iter(stored.iter().map(|it| it.id))));
     let file = export::write(shared, release.app.as_ref(), database, &|out, table| {
         let _turn = shared.turn_to_scan(&[(database, table.id)])?;
         let rows = shared.lake.rows(database, table.id);

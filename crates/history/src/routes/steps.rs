@@ -3,6 +3,7 @@
 use super::json;
 use crate::{Shared, items, wait};
 use futures::TryStreamExt;
+use futures::future::join_all;
 use std::iter::Peekable;
 use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::{Key, Op};
@@ -56,6 +57,23 @@ fn find(rows: &mut Rows, key: Key<'_>) -> Result<Option<StoredRow>> {
         }
     }
     Ok(None)
+}
+
+/// Those of the tables that may differ between two states. Their rows at both are fetched ahead.
+pub async fn fetch_written(
+    shared: &Shared,
+    mut span: [&Database; 2],
+    tables: &[TableId],
+) -> Vec<TableId> {
+    span.sort_by_key(|state| state.position());
+    shared.fetch_ahead(span[1], Some(span[0]), tables).await;
+    let mut written = Vec::new();
+    for table in tables {
+        // If its changes have expired, only its rows can tell.
+        written.extend(is_written(shared, span, *table).await.unwrap_or(true).then_some(*table));
+    }
+    join_all(span.map(|state| shared.fetch_ahead(state, None, &written))).await;
+    written
 }
 
 /// Whether any record between two states wrote to a table, which is much cheaper to ask than to read it.

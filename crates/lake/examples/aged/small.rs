@@ -9,7 +9,7 @@ use rand::Rng;
 use std::time::Duration;
 use tidewater_bench::rows::Place;
 use tidewater_lake::layout::Envelope;
-use tidewater_lake::{ALL_DATABASES, Cut, Options, Rows, Scan};
+use tidewater_lake::{ALL_DATABASES, Cut, Focus, Options, Rows, Scan};
 use tidewater_model::shipping::{GroupNews, Shipment};
 use tidewater_model::{ShardId, TableId, Timestamp};
 
@@ -104,7 +104,8 @@ impl Small {
 /// With every column, and nothing cached.
 async fn bytes_to_read(node: &Node, after: Timestamp, length: Duration) -> u64 {
     let (cold, head) = node.lake.as_stored().await.unwrap();
-    let cut = Cut { time: Some(after.plus(length)), ..Cut::at(head.snapshot) };
+    let cut = Cut::at(head.snapshot);
+    let changes_until = Some(Cut { time: Some(after.plus(length)), ..cut });
     let app = cold.app("bench", cut).await.unwrap().unwrap();
     let scan = Scan {
         cut,
@@ -116,6 +117,7 @@ async fn bytes_to_read(node: &Node, after: Timestamp, length: Duration) -> u64 {
         envelope: Envelope::ALL.into(),
         shreds: app.shreds[&TableId(1)].iter().copied().collect(),
         defaults: Vec::new(),
+        focus: Focus { databases: None, changes_until },
     };
     node.store.take_counts();
     cold.scan(scan).try_for_each(async |_| Ok(())).await.unwrap();

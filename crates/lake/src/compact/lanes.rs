@@ -114,7 +114,6 @@ impl Lake {
         let situation = Situation {
             horizon,
             slack,
-            defaults: table.defaults.clone(),
             may_have_ended: match lane {
                 // This shard doesn't hear of what ends in the others that have rows there.
                 _ if files.bases.first().is_some_and(Run::is_inherited) => true,

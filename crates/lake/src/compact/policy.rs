@@ -10,7 +10,7 @@
 use super::memory::{POOL_BYTES, bytes_to_merge};
 use crate::files::Style;
 use crate::manifest::{File, LaneFiles, Run, Span};
-use crate::{AddedDefault, Cut, Horizon, Options};
+use crate::{Cut, Horizon, Options};
 use std::time::Duration;
 use tidewater_model::{SnapshotId, Timestamp};
 
@@ -30,8 +30,6 @@ const SETTLED_SLACKS: u32 = 8;
 const SMALL_BYTES: u64 = 1 << 20;
 /// With less slack than this, cutting a run would make more garbage than it frees.
 const LEAST_SPLIT_TIME: Duration = Duration::from_secs(10 * 60);
-/// New defaults are written into a lane at most this often.
-const DEFAULTS_TIME: Duration = Duration::from_secs(4 * 60);
 /// However short the retention is, a base is cut again for what has ended at most this often.
 const LEAST_PURGE_TIME: Duration = Duration::from_secs(10);
 /// Old files are renewed about this much at a time, so that the lane's other tasks get their turn.
@@ -48,8 +46,6 @@ pub(super) struct Situation {
     pub base_rows: u64,
     /// The least between old bases, so that small tables too end up in large files.
     pub era_bytes: u64,
-    /// Those of the table's columns in the newest version.
-    pub defaults: Vec<AddedDefault>,
     /// Whether rows of this lane may have ended with their database or table, or values with
     /// their column.
     pub may_have_ended: bool,
@@ -58,7 +54,7 @@ pub(super) struct Situation {
 }
 
 impl Situation {
-    /// Of a lane in which nothing has ended, and no column has a default.
+    /// Of a lane in which nothing has ended.
     pub fn usual(options: &Options, now: Timestamp, horizon: Horizon, shown: SnapshotId) -> Self {
         Self {
             now,
@@ -68,7 +64,6 @@ impl Situation {
             longest_run: options.longest_run,
             base_rows: options.base_rows,
             era_bytes: options.file_bytes / 4,
-            defaults: Vec::new(),
             may_have_ended: false,
             forced: false,
         }
@@ -231,12 +226,7 @@ fn base(lane: &LaneFiles, at: &Situation) -> Option<Task> {
     let (base_rows, changes) = (from.map_or(0, Run::rows), rows(runs));
     let live = base_rows.saturating_add_signed(runs.iter().map(|run| run.growth).sum());
     let worthwhile = changes >= at.base_rows && base_rows + changes >= 2 * live;
-
-    let lacks_defaults =
-        from.into_iter().chain(runs).any(|run| at.defaults.iter().any(|it| run.defaults.lack(it)));
-    let born = from.and_then(|base| base.files.last()).map(|file| file.id.born);
-    let rested = at.forced || born.is_none_or(|born| at.now.since(born) >= DEFAULTS_TIME);
-    (worthwhile || (lacks_defaults && rested)).then(|| base_of(from, runs))
+    worthwhile.then(|| base_of(from, runs))
 }
 
 fn merge(lane: &LaneFiles, at: &Situation) -> Option<Task> {

@@ -171,7 +171,7 @@ impl OpenFile {
     }
 
     /// The first and last database of a row group. The database id is every file's first column.
-    fn databases(&self, group: usize) -> RangeInclusive<DbId> {
+    pub fn databases(&self, group: usize) -> RangeInclusive<DbId> {
         let bounds = match self.groups()[group].column(0).statistics() {
             Some(Statistics::Int64(ids)) => ids.min_opt().zip(ids.max_opt()),
             _ => None,
@@ -222,6 +222,11 @@ impl OpenFile {
             && self.bounds(group, Envelope::Table).is_none_or(|it| it.start() == it.end())
     }
 
+    /// What all of a row group costs, once the file is open.
+    pub fn bytes_to_fetch(&self, group: usize) -> u64 {
+        if self.whole_file().is_some() { 0 } else { self.groups()[group].compressed_size() as u64 }
+    }
+
     /// Fetches the database id, and the columns whose field ids are `wanted`.
     pub async fn fetch(
         self,
@@ -255,6 +260,14 @@ impl OpenFile {
             }
         }
         Ok(Fetched { file: self, group, columns, chunks: Chunks(chunks) })
+    }
+}
+
+impl File {
+    /// What opening it costs.
+    pub(crate) fn first_read_bytes(&self) -> u64 {
+        let Range { start, end } = tail_of(self).range;
+        end - start
     }
 }
 

@@ -1,10 +1,11 @@
 //! Gives the lake's objects to those who pass them on to outside readers, checked like any other read.
 
 use super::OpenFile;
-use crate::Lake;
 use crate::damage::Piece;
+use crate::layout::Envelope;
 use crate::manifest::{File, Stored};
 use crate::objects::{Fault, Outcome};
+use crate::{Lake, Picked};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -20,6 +21,19 @@ impl Lake {
     /// An object that never changes, or `None` if the store doesn't have it.
     pub async fn object<T: Stored>(&self, path: Path) -> Result<Option<Arc<T>>> {
         unless_gone(self.objects.get(path).await)
+    }
+
+    /// Bounds on the names of a file's databases, unless it is older than those.
+    pub async fn name_bounds(&self, picked: &Picked) -> Result<Option<[String; 2]>> {
+        let open = OpenFile::open(&self.objects, picked.shard, picked.file(), true).await?;
+        let of_groups = open.metadata().row_groups().iter().map(|group| {
+            let mut chunks = group.columns().iter();
+            let names = chunks.find(|it| it.column_descr().name() == Envelope::DbName.name())?;
+            let bounds = names.statistics()?;
+            bounds.min_bytes_opt().zip(bounds.max_bytes_opt())
+        });
+        let all = of_groups.reduce(|a, b| Some((a?.0.min(b?.0), a?.1.max(b?.1)))).flatten();
+        Ok(all.map(|(min, max)| [min, max].map(|name| String::from_utf8_lossy(name).into())))
     }
 
     /// Some bytes of a Parquet file, or `None` if it has been deleted. The first 8 MiB have been

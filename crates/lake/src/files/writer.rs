@@ -220,6 +220,13 @@ pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
                 .set_column_dictionary_enabled(path.clone(), true)
                 .set_column_dictionary_page_size_limit(path.clone(), bytes);
         }
+        // Outside engines skip row groups by these.
+        let is_shown =
+            Envelope::ALL.iter().all(|it| *it == Envelope::DbName || it.name() != field.name());
+        if style == Style::Plain && is_shown && *field.data_type() != DataType::BinaryView {
+            properties =
+                properties.set_column_statistics_enabled(path.clone(), EnabledStatistics::Chunk);
+        }
         properties = properties.set_column_encoding(path, encoding);
     }
     for column in [Envelope::DbId, Envelope::Table, Envelope::Rowid, Envelope::Time] {

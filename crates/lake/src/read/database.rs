@@ -201,14 +201,7 @@ impl Lake {
 
     /// A table's changes after `from` and up to `to`, in the same order.
     pub fn changes(&self, from: &Database, to: &Database, table: TableId) -> RowStream {
-        // The snapshot that brought one record may have brought the next.
-        let after_snapshot = Some(match from.cut.time {
-            Some(_) => SnapshotId(from.last.snapshot.0 - 1),
-            None => from.cut.last_unsplit(),
-        });
-        // That record may be long past retention, but the cut is not.
-        let after_time = from.cut.time;
-        let changes = self.stored(to, table, Rows::Changes { after_snapshot, after_time });
+        let changes = self.stored(to, table, changes_after(from));
         let lsn = from.position().lsn;
         changes.map_ok(move |rows| rows.into_iter().filter(|row| row.lsn > lsn).collect()).boxed()
     }
@@ -284,6 +277,17 @@ impl Lake {
         let target = Target { shard, lane, cut, rows, databases: db..=db };
         Ok(Want::new(target, envelope, Values::Encoded))
     }
+}
+
+/// Every change after a state, and perhaps a few before it.
+pub(super) fn changes_after(from: &Database) -> Rows {
+    // The snapshot that brought one record may have brought the next.
+    let after_snapshot = Some(match from.cut.time {
+        Some(_) => SnapshotId(from.last.snapshot.0 - 1),
+        None => from.cut.last_unsplit(),
+    });
+    // That record may be long past retention, but the cut is not.
+    Rows::Changes { after_snapshot, after_time: from.cut.time }
 }
 
 /// The columns that [`stored_rows`] needs.

@@ -1,6 +1,8 @@
 //! Reading the lake. Answers depend on the cut alone, never on which files hold it today.
 
+mod ahead;
 pub(crate) mod database;
+mod focus;
 mod heirs;
 pub(crate) mod merge;
 mod newest;
@@ -8,6 +10,7 @@ mod old_text;
 pub(crate) mod part;
 pub(crate) mod plan;
 mod record;
+mod repick;
 mod restated;
 pub(crate) mod scan;
 pub(crate) mod source;
@@ -15,5 +18,7 @@ mod types;
 mod versions;
 pub(crate) mod view;
 
+pub use ahead::AHEAD_BYTES;
+pub use focus::Focus;
 pub use part::{LiveRows, RowGroup};
 pub use types::*;

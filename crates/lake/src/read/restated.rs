@@ -14,7 +14,7 @@ use super::{Cut, Rows, Scan};
 use crate::Lake;
 use crate::files::{Columns, conform, log, shred};
 use crate::layout::{Envelope, op_number};
-use crate::manifest::Lane;
+use crate::manifest::{Lane, Span};
 use crate::objects::{Fault, Outcome};
 use arrow::array::{
     Array, ArrayRef, Int32Array, Int64Array, RecordBatch, TimestampMicrosecondArray, UInt32Array,
@@ -125,8 +125,9 @@ impl Lake {
         let rows = Rows::Changes { after_snapshot, after_time };
         let target = Target { lane: Lane::Log, rows, ..scan.want().target };
         let log = Want::new(target, &STORED_ROW, Values::Encoded);
-        let columns = Some(log::EVENT_COLUMNS.into());
-        let mut batches = read(self.objects.clone(), Want { app: Some(scan.app), columns, ..log });
+        let (columns, focus) = (Some(log::EVENT_COLUMNS.into()), scan.want().focus);
+        let mut batches =
+            read(self.objects.clone(), Want { app: Some(scan.app), columns, focus, ..log });
         while let Some(batch) = batches.try_next().await? {
             for row in log::events_in(&batch) {
                 let record = stored_rows(&batch.slice(row, 1))[0].logged_record()?;
@@ -134,7 +135,9 @@ impl Lake {
                     Event::Reseed(reseed) => !reseed.is_first,
                     event => *event == Event::Upgrade,
                 };
-                if may_rise && record.version >= *first {
+                let span = Span::at(record.snapshot, record.time);
+                let is_wanted = scan.focus.changes_until.is_none_or(|until| span.touches(until));
+                if may_rise && is_wanted && record.version >= *first {
                     found.entry(DbId(batch.databases()[row])).or_insert(record.snapshot);
                 }
             }
@@ -176,7 +179,7 @@ impl Lake {
         use Envelope as E;
         let log = Want::new(Target { lane: Lane::Log, ..scan.want().target }, &[], Values::NONE);
         let rowids = Some([log::POSITION_ROW..=log::POSITION_ROW].into());
-        let log = Want { app: Some(scan.app), rowids, ..log };
+        let log = Want { app: Some(scan.app), rowids, focus: scan.want().focus, ..log };
         let mut batches =
             self.rows_since(log, stretch, &[E::Lsn, E::Time, E::Snapshot, E::Version]);
         let (after_snapshot, after_time) = scan.rows.bounds();

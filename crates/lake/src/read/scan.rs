@@ -18,6 +18,7 @@ use arrow::datatypes::{UInt32Type, UInt64Type};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use rustc_hash::FxHashSet;
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::{Code, DbId, Result, ShardId};
@@ -25,10 +26,16 @@ use tidewater_model::{Code, DbId, Result, ShardId};
 impl Scan {
     pub(crate) fn want(&self) -> Want {
         let Self { shard, cut, rows, .. } = *self;
-        let (lane, databases) = (Lane::of(Some(self.app), self.table), self.databases.clone());
+        let lane = Lane::of(Some(self.app), self.table);
+        let focus = self.focus.within(shard, &self.databases);
+        let databases = focus.extent().unwrap_or_else(|| self.databases.clone());
         let values = Values::Typed(self.shreds.clone(), self.defaults.clone());
         let want = Want::new(Target { shard, lane, cut, rows, databases }, &self.envelope, values);
-        Want { app: (lane == Lane::Deleted).then_some(self.app), ..want }
+        Want { app: (lane == Lane::Deleted).then_some(self.app), focus, ..want }
+    }
+
+    pub(super) fn want_to_pick(&self) -> Want {
+        Want { purpose: Purpose::Pick, envelope: Vec::new(), values: Values::NONE, ..self.want() }
     }
 
     /// Whoever asks for the changes after a lost snapshot holds rows that no change will undo.
@@ -65,8 +72,8 @@ impl Lake {
     }
 
     async fn sources(&self, scan: &Scan) -> Result<Vec<Source>> {
-        let target = &scan.want().target;
-        let plan = |head: Arc<Head>| async move { target.plan(&self.objects, &head).await };
+        let want = &scan.want();
+        let plan = |head: Arc<Head>| async move { want.sources(&self.objects, &head).await };
         Ok(self.objects.planned(scan.cut.snapshot, plan).await?)
     }
 
@@ -106,8 +113,7 @@ impl Lake {
 
     /// The files that a scan reads, each with the rows that it returns from there.
     pub async fn pick(&self, scan: &Scan) -> Result<Vec<Picked>> {
-        let (envelope, values) = (Vec::new(), Values::NONE);
-        let want = &Want { purpose: Purpose::Pick, envelope, values, ..scan.want() };
+        let want = &scan.want_to_pick();
         let pick = |head: Arc<Head>| async move {
             scan.check_bound(&head)?;
             pick(&self.objects, &head, want).await
@@ -136,8 +142,13 @@ impl Lake {
         }
     }
 
-    /// The ids of a shard's databases that had this name by the cut, deleted ones included.
-    pub async fn databases_named(&self, name: &str, cut: Cut, shard: ShardId) -> Result<Vec<DbId>> {
+    /// The ids of a shard's databases that had any of these names by the cut, deleted ones included.
+    pub async fn databases_named(
+        &self,
+        names: &BTreeSet<&str>,
+        cut: Cut,
+        shard: ShardId,
+    ) -> Result<Vec<DbId>> {
         let databases = super::ALL_DATABASES;
         let target = Target { shard, lane: Lane::Created, cut, rows: Rows::Live, databases };
         let mut batches =
@@ -145,7 +156,10 @@ impl Lake {
         let mut found = Vec::new();
         while let Some(batch) = batches.try_next().await? {
             let rows = batch.names().iter().zip(batch.databases());
-            found.extend(rows.filter(|row| row.0 == Some(name)).map(|row| DbId(*row.1)));
+            found.extend(
+                rows.filter(|row| row.0.is_some_and(|name| names.contains(name)))
+                    .map(|row| DbId(*row.1)),
+            );
         }
 
         Ok(found)
@@ -157,6 +171,7 @@ impl Lake {
         let deleted = |head: Arc<Head>| async move { ended(&self.objects, &head, target).await };
         let deleted = self.objects.planned(scan.cut.snapshot, deleted).await?;
         let want = Want::new(target.clone(), &[Envelope::DbName, Envelope::App], Values::NONE);
+        let want = Want { focus: scan.want().focus, ..want };
         let (mut batches, mut found) = (read(self.objects.clone(), want), Vec::new());
         while let Some(batch) = batches.try_next().await? {
             let apps = batch.envelope(Envelope::App).as_primitive::<UInt32Type>();
@@ -230,19 +245,25 @@ impl Progress {
 async fn plan(
     objects: &Arc<Objects>,
     head: &Head,
-    Want { target, all_alive, .. }: &Want,
+    want: &Want,
 ) -> Outcome<(Vec<Source>, Option<Ended>)> {
-    if *all_alive || target.rows != Rows::Live || !target.lane.is_data() {
-        return Ok((target.plan(objects, head).await?, None));
+    let Want { target, all_alive, .. } = want;
+    let is_empty = !want.focus.has_any(&target.databases);
+    if *all_alive || is_empty || target.rows != Rows::Live || !target.lane.is_data() {
+        return Ok((want.sources(objects, head).await?, None));
     }
     let (sources, deleted) =
-        futures::try_join!(target.plan(objects, head), ended(objects, head, target))?;
+        futures::try_join!(want.sources(objects, head), ended(objects, head, target))?;
     let ended = move |db, _| deleted.contains(&db);
     Ok((sources, Some(Arc::new(ended))))
 }
 
 /// Those that have no live rows at a target's cut.
-async fn ended(objects: &Arc<Objects>, head: &Head, of: &Target) -> Outcome<FxHashSet<DbId>> {
+pub(super) async fn ended(
+    objects: &Arc<Objects>,
+    head: &Head,
+    of: &Target,
+) -> Outcome<FxHashSet<DbId>> {
     let mut ended = deleted(objects, head, of).await?;
     ended.extend(head.given_up_by(of.cut.snapshot));
     Ok(ended)
@@ -265,7 +286,7 @@ pub(crate) async fn deleted(
     Ok(deleted)
 }
 
-async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<Picked>> {
+pub(super) async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Outcome<Vec<Picked>> {
     let shard = want.target.shard;
     let (sources, ended) = plan(objects, head, want).await?;
     let files: Vec<_> =

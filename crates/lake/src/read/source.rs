@@ -2,10 +2,10 @@
 
 use super::part::meet;
 use super::plan::{Form, Source, Target};
-use super::{AddedDefault, Rows};
+use super::{AddedDefault, Focus, Rows};
 use crate::files::{Columns, OpenFile, conform, shred, slices};
 use crate::layout::{self, Envelope, Shred};
-use crate::manifest::Lane;
+use crate::manifest::{Head, Lane};
 use crate::objects::{Fault, Objects, Outcome};
 use arrow::array::{
     ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, TimestampMicrosecondArray,
@@ -15,6 +15,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use std::iter::repeat_n;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
@@ -44,6 +45,7 @@ pub(crate) struct Want {
     pub purpose: Purpose,
     /// No database of the target was deleted by its cut, which saves looking that up.
     pub all_alive: bool,
+    pub focus: Focus,
 }
 
 #[derive(Clone, Debug)]
@@ -81,7 +83,15 @@ impl Want {
             app: None,
             purpose: Purpose::Answer,
             all_alive: false,
+            focus: Focus::default(),
         }
+    }
+
+    pub async fn sources(&self, objects: &Objects, head: &Head) -> Outcome<Vec<Source>> {
+        if !self.focus.has_any(&self.target.databases) {
+            return Ok(Vec::new());
+        }
+        Ok(self.focus.prune(self.target.plan(objects, head).await?, self.target.rows))
     }
 
     /// Whether rows of several tables come, so that the table is part of the order.
@@ -220,6 +230,7 @@ impl SourceReader {
                     let groups = groups.filter(|(group, _)| {
                         let rowids = reader.want.rowids.as_deref();
                         open.may_hold(*group, databases)
+                            && reader.want.focus.has_any(&open.databases(*group))
                             && table.is_none_or(|table| open.may_hold_table(*group, table))
                             && rowids.is_none_or(|rowids| open.may_hold_any(*group, rowids))
                     });
@@ -339,6 +350,10 @@ impl SourceReader {
             self.filters_shard.then(|| {
                 let databases = batch.databases();
                 BooleanBuffer::collect_bool(databases.len(), |row| counts(DbId(databases[row])))
+            }),
+            self.want.focus.databases.as_ref().map(|wanted| {
+                let stretches = batch.databases().chunk_by(u64::eq);
+                stretches.flat_map(|it| repeat_n(wanted.contains(&DbId(it[0])), it.len())).collect()
             }),
             self.filters_lane().then(|| batch.lanes().map(|of| of == *lane).collect()),
             self.want.own_table.map(|table| batch.tables().iter().map(|t| *t == table.0).collect()),

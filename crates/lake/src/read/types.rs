@@ -80,6 +80,8 @@ pub struct Scan {
     pub shreds: Vec<Shred>,
     /// Filled into the rows that are older than their columns.
     pub defaults: Vec<AddedDefault>,
+    #[serde(default)]
+    pub focus: super::Focus,
 }
 
 /// For [`Scan::table`]: a change for each of the app's databases that was deleted.

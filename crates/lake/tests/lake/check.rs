@@ -6,7 +6,9 @@ use arrow::datatypes::{Float64Type, Int32Type, Int64Type, TimestampMicrosecondTy
 use futures::TryStreamExt;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_lake::layout::{Envelope, OPS, Shred};
-use tidewater_lake::{ALL_DATABASES, AddedDefault, Database, Lake, Rows, Scan, StoredRow};
+use tidewater_lake::{
+    ALL_DATABASES, AddedDefault, Database, Focus, Lake, Picked, Rows, Scan, StoredRow,
+};
 use tidewater_model::changes::{Change, Key, Op};
 use tidewater_model::record::Event;
 use tidewater_model::schema::Table;
@@ -162,9 +164,12 @@ pub async fn across_databases(lake: &Lake, world: &World, moment: Moment) -> Res
                 ],
                 shreds: shreds.iter().copied().collect(),
                 defaults: table.columns.iter().filter_map(AddedDefault::of).collect(),
+                focus: Focus::default(),
             };
-            let mut expected = Vec::new();
-            for (_, db) in world.databases.iter().filter(|(id, _)| id.shard(view.shards) == shard) {
+            let (mut expected, mut of_some) = (Vec::new(), Vec::new());
+            let some = Vec::from_iter(world.databases.keys().copied().step_by(2));
+            for (id, db) in world.databases.iter().filter(|(id, _)| id.shard(view.shards) == shard)
+            {
                 let mut log = prefix(db, moment);
                 if rows != Rows::Live {
                     log = &log
@@ -173,9 +178,33 @@ pub async fn across_databases(lake: &Lake, world: &World, moment: Moment) -> Res
                     continue;
                 }
                 let changes = replay(log, table, rows == Rows::Live).into_iter();
+                let before = expected.len();
                 expected.extend(changes.map(|seen| (db.name.clone(), as_valid_text(seen))));
+                of_some.extend(expected[before..].iter().filter(|_| some.contains(id)).cloned());
             }
             scan_both_ways(lake, &scan, table, expected).await?;
+            scan_both_ways(lake, &Scan { focus: Focus::on(some), ..scan }, table, of_some).await?;
+        }
+    }
+    Ok(())
+}
+
+pub type Picks = std::collections::BTreeMap<(ShardId, TableId), (SnapshotId, Vec<Picked>)>;
+
+/// A pick that starts from the last one gives what one from nothing does.
+pub async fn picking_again(lake: &Lake, last: &mut Picks) -> Result<()> {
+    let view = lake.view(None).await?;
+    let Some(app) = lake.app("app", view.cut).await? else { return Ok(()) };
+    let live = |files: &[Picked]| {
+        Vec::from_iter(files.iter().filter(|it| it.keep.count_set_bits() > 0).cloned())
+    };
+    for table in app.version.schema.tables.iter().map(|table| table.id) {
+        for shard in ShardId::all(view.shards) {
+            let scan = Scan { shard, table, ..crate::retention::scan(view.cut, Rows::Live) };
+            let (then, earlier) = last.remove(&(shard, table)).unwrap_or_default();
+            let picked = lake.pick_after(&scan, then, &earlier).await?;
+            assert_eq!(live(&picked), live(&lake.pick(&scan).await?), "after {then}: {scan:?}");
+            last.insert((shard, table), (view.cut.snapshot, picked));
         }
     }
     Ok(())

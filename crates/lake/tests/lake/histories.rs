@@ -85,6 +85,7 @@ pub async fn history_with(seed: u64, large_upgrades: bool, reshards: &[(usize, u
     .await;
     world.has_large_upgrades = large_upgrades;
     let began = world.clock.now();
+    let mut picks = check::Picks::new();
     for step in 0..80 {
         let actions = world.rng.random_range(0..60);
         world.act(actions);
@@ -100,6 +101,7 @@ pub async fn history_with(seed: u64, large_upgrades: bool, reshards: &[(usize, u
             2..8 => node.lake.maintain().await.unwrap(),
             _ => {}
         }
+        check::picking_again(&node.lake, &mut picks).await.unwrap();
         if step % 8 != 7 {
             continue;
         }

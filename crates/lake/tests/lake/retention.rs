@@ -23,7 +23,19 @@ pub fn scan(cut: Cut, rows: Rows) -> Scan {
     let (envelope, shreds, defaults) =
         (vec![Envelope::DbId, Envelope::Lsn], Vec::new(), Vec::new());
     let (shard, databases) = (ShardId::WHOLE, ALL_DATABASES);
-    Scan { cut, shard, app: APP, table: TABLES[0], rows, databases, envelope, shreds, defaults }
+    let focus = Default::default();
+    Scan {
+        cut,
+        shard,
+        app: APP,
+        table: TABLES[0],
+        rows,
+        databases,
+        envelope,
+        shreds,
+        defaults,
+        focus,
+    }
 }
 
 /// Of the first shard.

@@ -12,6 +12,7 @@ use crate::releases::{Carried, ReleaseReport, check_between};
 use crate::replays::Upgrades;
 use crate::room::SCAN_BYTES;
 use crate::routes::at_least;
+use crate::routes::steps::fetch_written;
 use crate::{Shared, failed, tables, wait};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -134,6 +135,8 @@ impl Files {
             refills,
             is_partial: true,
         };
+        let ids = Vec::from_iter(schema.tables.iter().map(|slot| slot.table.id));
+        wait(fetch_written(shared, [past, current], &ids));
         // Later rounds read little, and may be holding writers back.
         let _turn = shared.room.for_scans(&past.name, SCAN_BYTES);
         if files.catch_up(source, current.clone())?.is_none() {

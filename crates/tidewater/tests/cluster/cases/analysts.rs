@@ -20,6 +20,8 @@ cases! {
     promise_sort_with_a_large_limit_does_not_spill,
     range_past_the_largest_integer,
     recursive_union_of_nocase,
+    slow_history_of_a_slice_of_time_reads_all_history,
+    slow_query_for_a_few_databases_scans_them_all,
     star_with_using,
     stop_bit_or_fails_over_a_moving_frame,
     stop_column_named_time_2_makes_a_table_unreadable,

@@ -8,6 +8,8 @@ cases! {
     promise_feed_has_each_older_rows_update_once,
     promise_iceberg_gives_a_shared_row_once,
     promise_iceberg_has_the_rows_of_a_quiet_table,
+    slow_added_default_rewrites_every_live_row,
+    slow_iceberg_load_publishes_the_whole_table_again,
     stop_asyncpg_cannot_bind_a_parameter_that_is_used_twice,
     stop_asyncpg_cannot_bind_dates_to_a_series_or_a_list,
     stop_asyncpg_cannot_bind_ordinary_parameters,

@@ -46,6 +46,7 @@ cases! {
     promise_only_deleted_breaks_a_check_added_since,
     promise_only_deleted_breaks_a_check_whose_column_was_redefined,
     slow_cold_read_of_the_past_fetches_every_version,
+    slow_support_tools_fetch_one_table_after_another,
     stop_copy_is_given_up_while_a_lake_nodes_clock_is_slow,
     stop_dump_with_counters_of_a_dropped_table_cannot_be_imported,
     stop_export_cannot_be_imported_once_a_release_dropped_a_parent,
