@@ -19,13 +19,17 @@ impl Lake {
         files: &[Picked],
         suffixes: &Suffixes,
     ) -> Result<Option<Bytes>> {
-        let want = Want { envelope: Envelope::ALL.into(), values: Values::Encoded, ..scan.want() };
-        let (encoded, want) = (want.schema_with(&[]), Arc::new(want));
+        let mut want =
+            Want { envelope: Envelope::ALL.into(), values: Values::Encoded, ..scan.want() };
+        let encoded = want.schema_with(&[]);
         let schema = layout::schema(&Envelope::ALL, &scan.shreds);
         let mut writer =
             FileWriter::new(self.new_id(), schema.clone(), Style::Plain, self.options.group_rows);
         for file in files {
-            let reader = SourceReader::new(want.clone(), encoded.clone(), file.source.clone());
+            // The files are of several shards, and each lies in its own shard's folder.
+            want.target.shard = file.shard;
+            let reader =
+                SourceReader::new(Arc::new(want.clone()), encoded.clone(), file.source.clone());
             for (group, rows) in file.row_groups.iter().enumerate() {
                 let keep = file.keep.slice(rows.start, rows.len());
                 let Some(batch) = unless_gone(reader.picked(&self.objects, group, keep).await)?

@@ -30,6 +30,7 @@ cases! {
     stop_history_query_with_unnest_is_taken_for_a_feed,
     stop_history_refuses_the_bound_that_it_advised,
     stop_history_that_has_lost_nothing_is_refused_after_an_old_default,
+    stop_iceberg_cannot_load_a_quiet_table_of_a_megabyte,
     stop_iceberg_table_lists_a_snapshot_with_no_files,
     stop_idle_asyncpg_client_holds_up_a_stopping_lake_node,
     stop_jdbc_null_decimal_fails_a_prepared_statement,
