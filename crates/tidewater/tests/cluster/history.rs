@@ -249,10 +249,8 @@ fn a_fork_into_a_group_that_lacks_the_newest_version_is_migrated_once() {
     // The lake reaches the third region, but neither the publisher nor the catalog's leader does.
     cluster.cut_from(REGIONS[2], &REGIONS[..2]).unwrap();
     let publish = |client: &Client| client.publish("field", 2, "UPDATE jobs SET cost = cost * 100");
-    eventually("the catalog has the version", || {
-        publish(&client).unwrap_err();
-        client.get("/v1/apps/field/versions/2").ok()
-    });
+    let release = client.persistently(publish).unwrap();
+    assert!(release["groups_behind"].to_string().contains(REGIONS[2]), "{release}");
     lake.patiently(|lake| lake.post("/v1/history/acme/fork", fork.clone())).unwrap();
 
     cluster.heal().unwrap();
