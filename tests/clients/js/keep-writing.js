@@ -44,15 +44,14 @@ console.log("writing");
 await Promise.all(
   writers.map(async (db) => {
     let written = ways.length;
-    for (let last = false; !last; written++) {
-      last = stopped;
-      await ways[written % ways.length](db, written);
-    }
+    while (!stopped) await ways[written % ways.length](db, written++);
+    // One write may last through a kill, but a rolling restart must hold no writer up.
+    if (isStock) assert.ok(written >= 2 * ways.length);
+    for (const write of ways) await write(db, written++);
     const { rows } = await db.execute("SELECT n FROM marks ORDER BY rowid");
     assert.deepEqual(
       rows.map((row) => row.n),
       [...Array(written).keys()],
     );
-    assert.ok(written > ways.length);
   }),
 );

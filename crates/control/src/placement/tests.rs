@@ -105,7 +105,7 @@ impl World {
                         assert_eq!(to.iter().collect::<BTreeSet<_>>().len(), to.len());
                         let joiners = to.iter().filter(|member| !from.contains(member)).count();
                         assert!(
-                            joiners <= 1 || from.len() < to.len().max(MEMBERS),
+                            joiners <= 1 || from.len() < MEMBERS || resizes && to.len() == 5,
                             "{from:?} to {to:?}"
                         );
                         let region = &self.layout.groups[&group].route.region;
