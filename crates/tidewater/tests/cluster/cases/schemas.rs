@@ -77,6 +77,7 @@ cases! {
     wrong_late_upgrade_reads_the_time_of_a_move_after_a_recovery,
     wrong_late_upgrade_reads_the_wall_clock_after_a_restart,
     wrong_likely_with_a_collation_ignores_a_retype,
+    wrong_new_database_skips_a_migration_of_its_counters,
     wrong_new_trigger_reads_a_new_views_column_name_as_text,
     wrong_newer_clients_delete_leaves_a_dropped_tables_children_to_a_new_row,
     wrong_old_client_sees_a_deleted_jobs_photos_under_a_new_job,
