@@ -96,6 +96,7 @@ bug, named after its symptom.
 - [The lake at 80 TB, on paper](lake-scale.md)
 - [An aged lake](aged-lake.md)
 - [Doubling the shards while serving](resharding.md)
+- [Ingest on a store as slow as S3](ingest-on-s3.md)
 
 ## The past
 

@@ -1,6 +1,6 @@
 //! Whether a copy of the bucket has, undamaged, every object that its `head` leads to.
 
-use crate::files::OpenFile;
+use crate::files::{OpenFile, start_of};
 use crate::manifest::{File, Head, Kind, SHARDS_FOLDER, STAMPS_IN_PAGE};
 use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Objects, Outcome};
@@ -115,7 +115,7 @@ impl CheckedCopy {
             let path = file.id.path(Some(shard), Kind::Parquet);
             match sizes.get(&path) {
                 None => self.missing.push(path),
-                Some(size) if *size != file.bytes => self.damaged.push(path),
+                Some(size) if !fits(&file, *size) => self.damaged.push(path),
                 Some(_) if depth == Depth::Checksums => to_read.push((file, path)),
                 Some(_) => {}
             }
@@ -123,6 +123,12 @@ impl CheckedCopy {
         let read = async |(file, path)| (OpenFile::check(objects, shard, &file).await, path);
         self.read_all(objects, to_read.into_iter().map(read)).await
     }
+}
+
+/// Whether the size of a file's object is right. In a bundle, other files may follow it.
+fn fits(file: &File, size: u64) -> bool {
+    let end = start_of(file.id) + file.bytes;
+    size == end || (size > end && file.id.offset.is_some())
 }
 
 /// Those of the retained snapshots, newest first.

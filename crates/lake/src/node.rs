@@ -1,7 +1,7 @@
 //! The shell around [`protocol::Node`]: it feeds it calls and time, and does its I/O.
 
 use crate::canvass::ask_edges;
-use crate::files::{Columns, encode_fresh, log};
+use crate::files::{Columns, bundle, encode_fresh, log};
 use crate::idle::Idle;
 use crate::inherited::Held;
 use crate::layout::Envelope;
@@ -16,9 +16,10 @@ use crate::read::plan::Target;
 use crate::read::scan::{deleted, read};
 use crate::read::source::{Purpose, Values, Want};
 use crate::{ALL_DATABASES, Cut, Lake, Rows};
-use futures::{TryStreamExt, future::join_all};
+use futures::{TryStreamExt, future::try_join_all};
 use object_store::{ObjectStoreExt, PutOptions, path::Path};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -214,7 +215,9 @@ impl Lake {
                 Input::Tick
             }
             Output::Offer { to, number, mut offer } => {
-                offer.batches = self.still_stored(offer.batches).await;
+                if !self.are_still_stored(&offer.batches).await {
+                    offer.batches.clear();
+                }
                 Input::Answered(number, self.offer(to, offer).await)
             }
             Output::ReadHead => {
@@ -246,8 +249,8 @@ impl Lake {
             Output::Load(shard) => {
                 Input::Loaded(shard, logged("load a shard", self.load(shard).await))
             }
-            Output::Write { shard, id, records } => {
-                Input::Written(shard, logged("write a file", self.write(shard, id, records).await))
+            Output::Write { id, files } => {
+                Input::Written(id, logged("write a file", self.write(id, files).await))
             }
             Output::TryPut => Input::TriedPut(self.try_put().await),
             Output::Receipt(..) | Output::Answer(..) | Output::Beat(_) => Input::Tick,
@@ -274,17 +277,18 @@ impl Lake {
         is_sure && !jumps_for_nothing && !counts_afresh && !head.lacks(heard)
     }
 
-    /// Those whose files are known to be in the store. The others' records are sent again.
-    async fn still_stored(&self, batches: Vec<Batch>) -> Vec<Batch> {
-        let check = async |batch: Batch| {
+    /// Whether all of their files are known to be in the store. If not, none is offered, and their
+    /// records are sent again. A bundle that joined the lake in two commits could be deleted in between.
+    async fn are_still_stored(&self, batches: &[Batch]) -> bool {
+        let mut paths = BTreeSet::new();
+        for batch in batches {
             let files = batch.parts.iter().chain([&batch.written]).map(|it| it.fresh.file.id);
-            let paths = files.map(|id| id.path(Some(batch.shard), Kind::Parquet)).collect();
-            let missing = logged("find a file", self.objects.missing(paths).await)?;
-            self.note_lost_parts(missing.iter().filter_map(ObjectId::from_path));
-            (missing.is_empty() || planted("ignore-the-fence")).then_some(batch)
-        };
-        let checks: Vec<_> = batches.into_iter().map(check).collect();
-        join_all(checks).await.into_iter().flatten().collect()
+            paths.extend(files.map(|id| id.path(Some(batch.shard), Kind::Parquet)));
+        }
+        let missing = logged("find a file", self.objects.missing(Vec::from_iter(paths)).await);
+        let Some(missing) = missing else { return false };
+        self.note_lost_parts(missing.iter().filter_map(ObjectId::from_path));
+        missing.is_empty() || planted("ignore-the-fence")
     }
 
     pub(crate) async fn offer(&self, to: NodeId, offer: Offer) -> Option<Arc<Bulletin>> {
@@ -320,11 +324,19 @@ impl Lake {
         Ok(Checkpoint { snapshot: head.snapshot, mark, databases, deleted })
     }
 
-    async fn write(&self, shard: ShardId, id: ObjectId, records: Vec<Taken>) -> Outcome<Written> {
-        metrics::counter!("tidewater_lake_records_total").increment(records.len() as u64);
+    async fn write(
+        &self,
+        id: ObjectId,
+        files: Vec<(ShardId, Vec<Taken>)>,
+    ) -> Outcome<Vec<Written>> {
+        let first = files[0].0;
+        let encode = |(_, records): (_, Vec<Taken>)| {
+            metrics::counter!("tidewater_lake_records_total").increment(records.len() as u64);
+            self.on_own_thread(async move { Ok(encode_fresh(id, &records)) })
+        };
         let (written, bytes) =
-            self.on_own_thread(async move { Ok(encode_fresh(id, &records)) }).await?;
-        self.objects.put(&id.path(Some(shard), Kind::Parquet), bytes).await?;
+            bundle(try_join_all(Vec::from_iter(files.into_iter().map(encode))).await?);
+        self.objects.put(&written[0].fresh.file.id.path(Some(first), Kind::Parquet), bytes).await?;
         Ok(written)
     }
 }

@@ -24,7 +24,7 @@ use std::time::Duration;
 use tidewater_model::lineage::{ClusterId, Heard};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DAMAGED_OBJECT, Error, ShardId, SnapshotId, Timestamp};
-use tidewater_store::Limit;
+use tidewater_store::{Limit, MayRace};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -192,7 +192,8 @@ impl Objects {
 
     pub async fn put(&self, path: &Path, bytes: Bytes) -> Outcome<()> {
         metrics::counter!("tidewater_lake_written_bytes_total").increment(bytes.len() as u64);
-        self.note_put(request("put", path, self.store.put(path, bytes.into())).await.map(drop))
+        let put = self.store.put_opts(path, bytes.into(), racing(PutOptions::default()));
+        self.note_put(request("put", path, put).await.map(drop))
     }
 
     fn note_put<T>(&self, put: Outcome<T>) -> Outcome<T> {
@@ -362,7 +363,7 @@ impl Objects {
         let options = PutOptions { mode, extensions: HEAD_PUT.into(), ..PutOptions::default() };
         let put = request("put", &path, async {
             use object_store::Error::{AlreadyExists, Precondition};
-            match self.store.put_opts(&path, bytes.into(), options).await {
+            match self.store.put_opts(&path, bytes.into(), racing(options)).await {
                 Err(AlreadyExists { .. } | Precondition { .. }) => Ok(None),
                 put => put.map(Some),
             }
@@ -494,6 +495,12 @@ async fn request<T>(
             Code::Unavailable.error(message).into()
         }
     })
+}
+
+/// Only `head` changes, and its put is conditional, so a late copy of a put replaces nothing newer.
+fn racing(mut options: PutOptions) -> PutOptions {
+    options.extensions.insert(MayRace);
+    options
 }
 
 fn get_options(path: &Path) -> GetOptions {

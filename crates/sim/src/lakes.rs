@@ -8,9 +8,7 @@ use rand::Rng;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::manifest::Stored;
-use tidewater_lake::protocol::{
-    Bulletin, HeadRead, Input, Node, Now, Offer, Output, TICK, Written,
-};
+use tidewater_lake::protocol::{Bulletin, HeadRead, Input, Node, Now, Offer, Output, TICK};
 use tidewater_model::NodeId;
 use tidewater_model::lineage::ClusterId;
 use tidewater_model::shipping::{Part, Receipt, Shipment};
@@ -164,10 +162,10 @@ impl World {
                     move |it| Input::Loaded(shard, it.flatten()),
                 );
             }
-            Output::Write { shard, id, records } => self.ask_store(
+            Output::Write { id, files } => self.ask_store(
                 node,
-                move |store| store.write(id, records),
-                move |done| Input::Written(shard, done.map(|()| Written::default())),
+                move |store| store.write(id, files),
+                move |written| Input::Written(id, written),
             ),
             Output::TryPut => self.ask_store(node, |_| (), |done| Input::TriedPut(done.is_some())),
         }

@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 use tidewater_lake::StoredPart;
 use tidewater_lake::manifest::{Head, Mixed, ObjectId, Stored};
-use tidewater_lake::protocol::{Checkpoint, Commit, Condition, HeadRead, State, Tag, Taken};
+use tidewater_lake::protocol::{
+    Checkpoint, Commit, Condition, HeadRead, State, Tag, Taken, Written,
+};
 use tidewater_model::changes::Changes;
 use tidewater_model::record::{Event, PartKey, Record};
 use tidewater_model::shipping::Part;
@@ -47,8 +49,14 @@ impl Store {
         self.head.clone().map_or(HeadRead::Absent, |state| HeadRead::Found(state, self.tag()))
     }
 
-    pub fn write(&mut self, id: ObjectId, records: Vec<Taken>) {
-        assert!(self.files.insert(id, records).is_none(), "P5: a file was written twice");
+    pub fn write(&mut self, id: ObjectId, files: Vec<(ShardId, Vec<Taken>)>) -> Vec<Written> {
+        let write = |(place, (_, records))| {
+            let (id, mut written) = (ObjectId { offset: Some(place), ..id }, Written::default());
+            assert!(self.files.insert(id, records).is_none(), "P5: a file was written twice");
+            written.fresh.file.id = id;
+            written
+        };
+        (0..).zip(files).map(write).collect()
     }
 
     pub fn write_part(&mut self, mut part: Part) -> StoredPart {

@@ -7,12 +7,14 @@
 use crate::endpoint::Endpoint;
 use crate::failure::{failed, late, within};
 use crate::probe::{patiently, probe};
+use crate::stragglers::{Kind, MayRace, Stragglers};
 use crate::tries::{Limit, Tries};
 use crate::uploads::Uploads;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::*;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{fmt, io, sync::Arc, time::Duration};
 use tidewater_model::config::ClusterConfig;
 use tidewater_net::Net;
@@ -53,13 +55,14 @@ struct Client {
     /// Each key lives at one of these, chosen by its hash.
     endpoints: Arc<[Endpoint]>,
     uploads: Arc<Uploads>,
+    stragglers: Arc<Stragglers>,
     runtime: tokio::runtime::Handle,
 }
 
 impl Client {
     fn new(endpoints: Vec<Endpoint>) -> Self {
         let (uploads, runtime) = (Arc::new(Uploads::new()), tokio::runtime::Handle::current());
-        Self { endpoints: endpoints.into(), uploads, runtime }
+        Self { endpoints: endpoints.into(), uploads, stragglers: Arc::default(), runtime }
     }
 
     fn place(&self, key: &Path) -> usize {
@@ -83,8 +86,8 @@ impl Client {
     async fn get_whole(self, key: Path, options: GetOptions) -> Result<GetResult> {
         let endpoint = &self.endpoints[self.place(&key)];
         let get = async |time| {
-            let get = endpoint.request("get", endpoint.store.get_opts(&key, options.clone()));
-            let got = within(time, get).await?;
+            let get = || endpoint.request("get", endpoint.store.get_opts(&key, options.clone()));
+            let got = within(time, self.stragglers.race(Some(Kind::Get), get)).await?;
             self.uploads.note_read();
             if options.head {
                 return Ok(got);
@@ -100,18 +103,19 @@ impl Client {
     }
 
     async fn put_whole(self, key: Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {
-        let endpoint = &self.endpoints[self.place(&key)];
         let (bytes, mut tries) =
             (body.content_length(), Tries::up_to(opts.extensions.get().copied()));
+        let kind = opts.extensions.get::<MayRace>().and(Kind::of_put(bytes));
         loop {
-            metrics::counter!("tidewater_store_put_bytes_total").increment(bytes as u64);
             let upload = self.uploads.begin(bytes, tries.time()).await;
-            let put = endpoint.store.put_opts(&key, body.clone(), opts.clone());
+            let sent = AtomicU32::new(0);
+            let put = self.stragglers.race(kind, || self.put_once(&key, &body, &opts, &sent));
             let put = tokio::select! {
-                put = within(upload.timeout, endpoint.request("put", put)) => put,
+                put = within(upload.timeout, put) => put,
                 waited = self.uploads.until_lost(&upload) => Err(late(waited)),
             };
             self.uploads.end(upload, put.is_ok());
+            tries.are_in_doubt |= sent.load(Relaxed) > 1;
             match put {
                 Err(Error::AlreadyExists { .. } | Error::Precondition { .. })
                     if tries.are_in_doubt =>
@@ -121,6 +125,29 @@ impl Client {
                 Err(error) => tries.after(error).await?,
                 done => return done,
             }
+        }
+    }
+
+    /// `sent` counts the tries that race each other.
+    async fn put_once(
+        &self,
+        key: &Path,
+        body: &PutPayload,
+        opts: &PutOptions,
+        sent: &AtomicU32,
+    ) -> Result<PutResult> {
+        metrics::counter!("tidewater_store_put_bytes_total")
+            .increment(body.content_length() as u64);
+        sent.fetch_add(1, Relaxed);
+        let endpoint = &self.endpoints[self.place(key)];
+        let put = endpoint.store.put_opts(key, body.clone(), opts.clone());
+        match endpoint.request("put", put).await {
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. })
+                if sent.load(Relaxed) > 1 =>
+            {
+                self.clone().find_own_put(key.clone(), body.clone()).await
+            }
+            outcome => outcome,
         }
     }
 

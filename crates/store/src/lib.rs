@@ -13,6 +13,7 @@ mod listing;
 mod objects;
 mod probe;
 mod service;
+mod stragglers;
 mod tries;
 mod uploads;
 
@@ -21,4 +22,5 @@ pub use endpoint::EXTERNAL_STORE;
 pub use keys::make_keys;
 pub use probe::{ProbeError, patiently, probe};
 pub use service::serve;
+pub use stragglers::MayRace;
 pub use tries::Limit;

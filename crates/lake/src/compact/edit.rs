@@ -323,7 +323,9 @@ impl Lake {
 impl Revision {
     fn discard(&mut self, ids: impl IntoIterator<Item = ObjectId>, kind: Kind, grace: Duration) {
         let due = self.now.plus(grace);
-        self.manifest.replaced.extend(ids.into_iter().map(|id| Replaced { id, kind, due }));
+        // The shard whose file comes first in a bundle deletes it for all.
+        let ids = ids.into_iter().filter(|id| id.offset.is_none_or(|offset| offset == 0));
+        self.manifest.replaced.extend(ids.map(|id| Replaced { id, kind, due }));
     }
 
     /// The manifest that this one starts as a copy of.

@@ -8,12 +8,13 @@
 //! them has replaced it, and its grace there is over.
 
 use crate::manifest::{
-    APPS_FOLDER, Head, Kind, ObjectId, Replaced, SHARED_FOLDER, STAMP_FOLDER, STAMPS_IN_PAGE,
-    ShardManifest, shard_folder, stamp_page_path,
+    APPS_FOLDER, BUNDLE_FOLDER, Head, Kind, ObjectId, Replaced, SHARED_FOLDER, STAMP_FOLDER,
+    STAMPS_IN_PAGE, ShardManifest, shard_folder, stamp_page_path,
 };
 use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Outcome};
 use crate::protocol::Offer;
+use crate::read::plan::fresh_files;
 use crate::read::view::first_snapshot;
 use crate::{Horizon, Lake};
 use object_store::path::Path;
@@ -30,22 +31,47 @@ impl Lake {
     /// Deletes the replaced objects whose grace is over.
     pub(super) async fn delete_due(&self, shard: ShardId) -> Outcome<()> {
         let (now, jobs) = (self.options.now(), self.compactor.jobs_of(shard));
-        let manifest = self.manifest(&self.objects.latest(), shard).await?;
+        let head = self.objects.latest();
+        let manifest = self.manifest(&head, shard).await?;
         let due = || manifest.replaced.iter().filter(|object| object.due <= now);
         let deleted = jobs.deleted.lock().clone();
         let left: Vec<_> = due().filter(|object| !deleted.contains(&object.id)).copied().collect();
         // What is left of a listing that has gone is the sweep's.
         let listed = self.listed_in(shard, &left).await?;
         let is_its_own = |it: &&Replaced| it.id.heirs() == 1 || planted("delete-a-shared-file");
-        let paths = listed
-            .iter()
-            .chain(&left)
-            .filter(is_its_own)
-            .map(|it| it.id.path(Some(shard), it.kind));
-        let kept = self.objects.delete(paths.collect()).await?;
-        let gone = due().filter(|it| !kept.contains(&it.id.path(Some(shard), it.kind)));
+        let must_wait = |it: &&Replaced| it.id.offset.is_some() && !self.is_spent(&head, it.id);
+        let ready = listed.iter().chain(&left).filter(|it| is_its_own(it) && !must_wait(it));
+        let path = |it: &Replaced| it.id.path(Some(shard), it.kind);
+        let kept = self.objects.delete(ready.map(path).collect()).await?;
+        let gone = due().filter(|it| !must_wait(it) && !kept.contains(&path(it)));
         *jobs.deleted.lock() = Arc::new(gone.map(|object| object.id).collect());
         Ok(())
+    }
+
+    /// Whether a bundle's grace is over in every shard.
+    fn is_spent(&self, head: &Head, bundle: ObjectId) -> bool {
+        let grace = Duration::from_secs(self.options.in_force().grace_seconds);
+        head.is_unused_since(bundle, self.now().minus(grace)) || planted("delete-a-bundle-early")
+    }
+
+    async fn sweep_bundles(&self) -> Outcome<()> {
+        let mut listed = self.objects.list(BUNDLE_FOLDER).await?;
+        let head = self.objects.newest().await?;
+        listed.retain(|path| {
+            let id = ObjectId::from_path(path).map(|id| ObjectId { offset: Some(0), ..id });
+            let ours = id.filter(|id| id.path(None, Kind::Parquet) == *path);
+            ours.is_some_and(|id| is_fenced(&head, id) && self.is_spent(&head, id))
+        });
+        self.objects.delete(listed).await.map(drop)
+    }
+
+    async fn used_bundles(&self, head: &Head) -> Outcome<FxHashSet<ObjectId>> {
+        let mut used = FxHashSet::default();
+        for shard in head.shard_ids() {
+            let fresh = fresh_files(&self.objects, head, shard, |_| true).await?;
+            used.extend(fresh.iter().map(|mixed| mixed.file.id.object()));
+        }
+        Ok(used)
     }
 
     /// The objects that the listings among `replaced` stand for.
@@ -121,6 +147,7 @@ impl Lake {
     /// Sweeps what belongs to no shard: old indexes of apps, and stamps behind the horizon.
     /// Nothing says when these fell out of use, so their grace runs from when this node saw that.
     pub(super) async fn sweep_shared(&self) -> Outcome<()> {
+        self.sweep_bundles().await?;
         let listed = self.objects.list(SHARED_FOLDER).await?;
         let head = self.objects.newest().await?;
         let used = self.used_by_all_shards(&head).await?;
@@ -158,6 +185,7 @@ impl Lake {
                 }
                 used
             }
+            None if is_in(BUNDLE_FOLDER) => self.used_bundles(&head).await?,
             None if is_in(SHARED_FOLDER) => self.used_by_all_shards(&head).await?,
             None if is_in(STAMP_FOLDER) => return Ok(!is_expired_stamp_page(&head, path)),
             None => return Ok(is_in(APPS_FOLDER)),
@@ -166,15 +194,17 @@ impl Lake {
     }
 }
 
+fn is_fenced(head: &Head, id: ObjectId) -> bool {
+    id.born < head.fence || planted("sweep-without-the-fence")
+}
+
 fn orphans(
     head: &Head,
     shard: Option<ShardId>,
     mut listed: Vec<Path>,
     used: &FxHashSet<ObjectId>,
 ) -> Vec<Path> {
-    let is_orphan = |id: ObjectId| {
-        !used.contains(&id) && (id.born < head.fence || planted("sweep-without-the-fence"))
-    };
+    let is_orphan = |id: ObjectId| !used.contains(&id) && is_fenced(head, id);
     listed.retain(|path| {
         let is_ours = |id: &ObjectId| {
             [Kind::Parquet, Kind::Manifest].iter().any(|kind| id.path(shard, *kind) == *path)

@@ -52,6 +52,21 @@ pub(crate) fn encode_fresh(id: ObjectId, records: &[Taken]) -> (Written, Bytes) 
     encode(id, records, &rows, &made)
 }
 
+/// Lays several shards' files end to end, so that they take one put. Each is still read by itself.
+pub(crate) fn bundle(mut files: Vec<(Written, Bytes)>) -> (Vec<Written>, Bytes) {
+    if files.len() == 1 {
+        let (written, bytes) = files.remove(0);
+        return (vec![written], bytes);
+    }
+    let mut all = Vec::with_capacity(files.iter().map(|(_, bytes)| bytes.len()).sum());
+    let append = |(mut written, bytes): (Written, Bytes)| {
+        written.fresh.file.id.offset = Some(all.len().try_into().expect("a bundle is small"));
+        all.extend_from_slice(&bytes);
+        written
+    };
+    (files.into_iter().map(append).collect(), all.into())
+}
+
 /// A part has no rows of the log, and no time yet.
 pub(crate) fn encode_part(id: ObjectId, part: Part) -> (Written, Bytes) {
     let taken = [Taken { record: part.record, name: part.name.into() }];

@@ -17,8 +17,8 @@ mod writer;
 pub use appendix::{Lacking, Suffixes};
 pub(crate) use encoder::raw_bytes;
 pub use fresh::is_wide;
-pub(crate) use fresh::{encode_fresh, encode_part};
-pub(crate) use reader::OpenFile;
+pub(crate) use fresh::{bundle, encode_fresh, encode_part};
+pub(crate) use reader::{OpenFile, start_of};
 pub use unchecked::is_containing_panics;
 pub(crate) use writer::{FileWriter, GROUP_RAW_BYTES, Style};
 

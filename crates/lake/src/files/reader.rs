@@ -83,7 +83,7 @@ impl OpenFile {
         let (path, key) = (file.id.path(Some(shard), Kind::Parquet), CacheKey::Footer(file.id));
         let load = async {
             let piece = tail_of(file);
-            let is_small = piece.range.start == 0;
+            let is_small = piece.range.start == start_of(file.id);
             let tail = objects.pieces(&path, vec![piece]).await?.remove(0);
             let footer = containing(|| Footer::parse(&tail, is_small, file));
             let footer =
@@ -140,6 +140,7 @@ impl OpenFile {
     fn chunk(&self, group: usize, column: usize) -> Piece {
         let (start, length) = self.groups()[group].column(column).byte_range();
         let checksum = self.footer.checksums.get(group * self.footer.ids.len() + column);
+        let start = start_of(self.id) + start;
         Piece { range: start..start + length, checksum: checksum.copied() }
     }
 
@@ -150,7 +151,8 @@ impl OpenFile {
                 |at| Piece { range: at..file.bytes.min(at + UNCHECKED_BYTES), checksum: None };
             return (0..file.bytes).step_by(UNCHECKED_BYTES as usize).map(piece).collect();
         }
-        let magic = Piece { range: 0..MAGIC.len() as u64, checksum: Some(crc32fast::hash(MAGIC)) };
+        let range = start_of(file.id)..start_of(file.id) + MAGIC.len() as u64;
+        let magic = Piece { range, checksum: Some(crc32fast::hash(MAGIC)) };
         let columns = |group| (0..self.footer.ids.len()).map(move |it| self.chunk(group, it));
         let chunks = (0..self.groups().len()).flat_map(columns);
         [magic].into_iter().chain(chunks).chain([tail_of(file)]).collect()
@@ -259,6 +261,7 @@ impl OpenFile {
                 chunks.push((range.start, bytes));
             }
         }
+        chunks.iter_mut().for_each(|(start, _)| *start -= start_of(self.id));
         Ok(Fetched { file: self, group, columns, chunks: Chunks(chunks) })
     }
 }
@@ -271,11 +274,16 @@ impl File {
     }
 }
 
+/// Where a file lies in its object. Pieces are ranges of the object.
+pub(crate) fn start_of(id: ObjectId) -> u64 {
+    id.offset.unwrap_or(0).into()
+}
+
 fn tail_of(file: &File) -> Piece {
     let Tail { bytes, checksum } = file.tail;
     let is_old_and_small = checksum.is_none() && file.bytes <= WHOLE_FILE_BYTES;
     let start = if is_old_and_small { 0 } else { file.bytes - u64::from(bytes) };
-    Piece { range: start..file.bytes, checksum }
+    Piece { range: start_of(file.id) + start..start_of(file.id) + file.bytes, checksum }
 }
 
 /// Whether a file's row groups agree with its manifest. A file of 0.2.0 has no checksum to say so.

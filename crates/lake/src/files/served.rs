@@ -1,6 +1,6 @@
 //! Gives the lake's objects to those who pass them on to outside readers, checked like any other read.
 
-use super::OpenFile;
+use super::{OpenFile, start_of};
 use crate::damage::Piece;
 use crate::layout::Envelope;
 use crate::manifest::{File, Stored};
@@ -50,6 +50,7 @@ impl Lake {
                 let bytes = whole.slice(range.start as usize..range.end as usize);
                 return Ok(stream::iter([Ok(bytes)]).boxed());
             }
+            let range = start_of(file.id) + range.start..start_of(file.id) + range.end;
             let mut pieces = open.pieces(file);
             pieces.retain(|it| it.range.start < range.end && range.start < it.range.end);
             let objects = self.objects.clone();

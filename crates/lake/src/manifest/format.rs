@@ -14,6 +14,7 @@ use tidewater_model::{AppId, ShardId, SnapshotId, Timestamp, Version};
 pub const HEAD_PATH: &str = "head";
 pub const APPS_FOLDER: &str = "apps";
 pub const SHARDS_FOLDER: &str = "shards";
+pub const BUNDLE_FOLDER: &str = "shards/fresh";
 pub const SHARED_FOLDER: &str = "shared";
 pub const STAMP_FOLDER: &str = "stamps";
 
@@ -27,6 +28,9 @@ pub struct ObjectId {
     /// Of such a file's rows, only those of the shard that names it count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inherited: Option<Inherited>,
+    /// For a fresh file that lies in a bundle with other shards' files, the byte at which it starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub offset: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +54,7 @@ impl ObjectId {
     /// `shard` is the one that names it, or `None` for an object of the whole lake.
     pub fn path(self, shard: Option<ShardId>, kind: Kind) -> Path {
         let folder = match self.inherited {
+            _ if self.offset.is_some() => BUNDLE_FOLDER.into(),
             Some(Inherited { folder, .. }) => format!("{SHARDS_FOLDER}/{folder}"),
             None => shard.map_or(SHARED_FOLDER.into(), shard_folder),
         };

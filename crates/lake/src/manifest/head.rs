@@ -1,9 +1,10 @@
 //! `head`: the newest snapshot, swapped whole by one conditional put.
 
-use super::{Lineage, Mixed, ObjectId, Scrub, Span, Split};
+use super::{Lineage, Mixed, ObjectId, Scrub, Span, Split, Unused};
 use crate::Horizon;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use tidewater_model::{GroupId, NodeId, SnapshotId, Timestamp};
 
 pub const STAMPS_IN_PAGE: u64 = 256;
@@ -31,6 +32,8 @@ pub struct Head {
     pub splits: Vec<Split>,
     #[serde(default)]
     pub scrub: Scrub,
+    #[serde(default)]
+    pub unused: Vec<Unused>,
 }
 
 fn not_yet() -> Timestamp {
@@ -64,6 +67,9 @@ pub struct FreshPage {
     pub id: ObjectId,
     pub span: Span,
     pub totals: Totals,
+    /// When the first of the bundles that it names was born.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub oldest_bundle: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,11 +136,16 @@ impl Head {
         self.groups.iter().filter_map(since)
     }
 
-    /// A page that compaction is part of the way through still counts whole.
+    /// A page that compaction is part of the way through still counts whole, and with each
+    /// shard's file of a bundle apart.
     pub fn totals(&self) -> Totals {
+        let mut seen = BTreeSet::new();
         let of_shard = |shard: &ShardHead| {
             let pages = shard.pages.iter().map(|page| page.totals);
-            let fresh = shard.fresh.iter().map(|mixed| mixed.file.totals());
+            let fresh = shard.fresh.iter().map(|Mixed { file, .. }| Totals {
+                files: seen.insert(file.id.object()).into(),
+                ..file.totals()
+            });
             pages.chain(fresh).chain([shard.totals]).sum()
         };
         self.shards.iter().map(of_shard).sum()

@@ -142,7 +142,7 @@ impl<T: Heritage> Heritage for Vec<T> {
 impl Heritage for ShardHead {
     fn pass_on(&mut self, to: Inherited) {
         let Self { pages, fresh, manifest, totals, ingester: _, mark: _, taken_to: _ } = self;
-        for FreshPage { id, totals, span: _ } in pages {
+        for FreshPage { id, totals, span: _, oldest_bundle: _ } in pages {
             id.pass_on(to);
             totals.pass_on(to);
         }

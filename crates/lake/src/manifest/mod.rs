@@ -4,6 +4,7 @@
 //! the index of apps. Its size follows the number of shards and groups, not the length of history.
 
 mod apps;
+mod bundles;
 mod format;
 mod head;
 mod heirs;
@@ -13,10 +14,12 @@ mod shard;
 mod underway;
 
 pub use apps::{AppIndex, Apps, Directory, Held, Since};
+pub use bundles::Unused;
+pub(crate) use bundles::oldest_bundle;
 pub(crate) use format::checked;
 pub use format::{
-    APPS_FOLDER, HEAD_PATH, SHARDS_FOLDER, SHARED_FOLDER, STAMP_FOLDER, shard_folder,
-    short_stamp_page_path, stamp_page_path,
+    APPS_FOLDER, BUNDLE_FOLDER, HEAD_PATH, SHARDS_FOLDER, SHARED_FOLDER, STAMP_FOLDER,
+    shard_folder, short_stamp_page_path, stamp_page_path,
 };
 pub use format::{Kind, ObjectId, Stored, version_path};
 pub use head::{FreshPage, Group, Head, STAMPS_IN_PAGE, ShardHead, Stamp, Totals};

@@ -7,6 +7,7 @@ use super::{Bulletin, Commit, Condition, Draft, Now, Offer, Output, State, Tag};
 use crate::manifest::Head;
 use rand::Rng;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::NodeId;
 use tidewater_model::lineage::{ClusterId, Heard, Sender};
@@ -14,6 +15,8 @@ use tidewater_model::planted::planted;
 
 /// How long an offer waits for those of the other nodes.
 const GATHER_TIME: Duration = Duration::from_millis(150);
+/// Every node's rounds start at multiples of this on the committer's clock, so that their offers meet.
+const ROUND_TIME: Duration = Duration::from_millis(600);
 /// A node that hasn't been heard from for this long loses its shards.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Offers beyond this many are turned away, and come again.
@@ -30,13 +33,17 @@ pub(super) struct Committer<Caller> {
     base: Option<(State, Option<Tag>)>,
     members: BTreeMap<NodeId, Duration>,
     waiting: Vec<(Caller, Offer)>,
-    waiting_since: Duration,
+    /// When the waiting offers are committed, whoever is missing.
+    due: Duration,
+    next_round: Duration,
+    /// Until then more records are expected. A shredding waits for them, and so costs no commit.
+    busy_until: Duration,
     putting: Option<(State, Vec<Caller>)>,
 }
 
 impl<Caller> Committer<Caller> {
     pub fn new(me: NodeId, cluster: ClusterId, shards: u32) -> Self {
-        let (members, waiting, waiting_since) = Default::default();
+        let (members, waiting, due, next_round, busy_until) = Default::default();
         let (must_jump, replaces_a_lake, base, putting) = (false, false, None, None);
         Self {
             me,
@@ -47,7 +54,9 @@ impl<Caller> Committer<Caller> {
             base,
             members,
             waiting,
-            waiting_since,
+            due,
+            next_round,
+            busy_until,
             putting,
         }
     }
@@ -98,17 +107,33 @@ impl<Caller> Committer<Caller> {
         if !self.is_acting() || self.waiting.len() >= MAX_OFFERS {
             return out.push(Output::Answer(caller, None));
         }
-        if self.waiting.is_empty() {
-            self.waiting_since = now.elapsed;
+        if !offer.batches.is_empty() {
+            self.busy_until = now.elapsed + 2 * ROUND_TIME;
         }
+        if offer.from.is_some() {
+            let into_round = now.elapsed.as_micros() % ROUND_TIME.as_micros();
+            self.next_round = now.elapsed + ROUND_TIME - Duration::from_micros(into_round as u64);
+        }
+        let soon = now.elapsed + GATHER_TIME;
+        let due = if self.can_wait(&offer) { soon.max(self.busy_until) } else { soon };
+        self.due = if self.waiting.is_empty() { due } else { due.min(self.due) };
         self.waiting.push((caller, offer));
+    }
+
+    /// Other rewrites, and the shreddings of a backlog, have more waiting behind them.
+    fn can_wait(&self, offer: &Offer) -> bool {
+        let state = self.base.as_ref().map(|it| &it.0).or(self.putting.as_ref().map(|it| &it.0));
+        offer.rewrite.as_ref().zip(state).is_some_and(|(rewrite, state)| {
+            let shard = state.head.shard(rewrite.shard);
+            shard.is_ok_and(|shard| shard.taken_to < rewrite.taken_to && shard.pages.is_empty())
+        })
     }
 
     /// `tag` is `None` if the put failed or may have. Either way nothing is assumed: the writers
     /// offer again, and learn their fate from a later `head`.
-    pub fn put_done(&mut self, tag: Option<Tag>, out: &mut Vec<Output<Caller>>) {
+    pub fn put_done(&mut self, tag: Option<Tag>, now: Now, out: &mut Vec<Output<Caller>>) {
         let Some((state, callers)) = self.putting.take() else { return };
-        let bulletin = tag.is_some().then(|| Bulletin::of(&state).into());
+        let bulletin = tag.is_some().then(|| self.bulletin(&state, now));
         out.extend(callers.into_iter().map(|caller| Output::Answer(caller, bulletin.clone())));
         match tag {
             Some(tag) => self.base = Some((state, Some(tag))),
@@ -138,7 +163,7 @@ impl<Caller> Committer<Caller> {
         let has_begun_again = offers.iter().flat_map(|offer| &offer.senders).any(is_new);
         if !claiming && !naming && !moved && !has_begun_again && offers.iter().all(Offer::is_empty)
         {
-            let bulletin = Some(Bulletin::of(base).into());
+            let bulletin = Some(self.bulletin(base, now));
             return out.extend(callers.into_iter().map(|to| Output::Answer(to, bulletin.clone())));
         }
 
@@ -162,10 +187,13 @@ impl<Caller> Committer<Caller> {
         (self.base, self.putting) = (None, Some((state, callers)));
     }
 
+    fn bulletin(&self, state: &State, now: Now) -> Arc<Bulletin> {
+        Bulletin { rest: self.next_round.saturating_sub(now.elapsed), ..Bulletin::of(state) }.into()
+    }
+
     fn has_gathered(&self, now: Now) -> bool {
         let rounds = self.waiting.iter().filter(|(_, offer)| offer.from.is_some()).count();
-        !self.waiting.is_empty()
-            && (rounds >= self.members.len() || now.elapsed >= self.waiting_since + GATHER_TIME)
+        !self.waiting.is_empty() && (rounds >= self.members.len() || now.elapsed >= self.due)
     }
 }
 

@@ -7,7 +7,7 @@
 use super::{Batch, Offer, Rewrite, State};
 use crate::manifest::{
     Apps, Directory, FreshPage, Group, Head, Held, Kind, Lineage, ObjectId, STAMPS_IN_PAGE,
-    ShardHead, Since, Span, Stamp, Stored, short_stamp_page_path, stamp_page_path,
+    ShardHead, Since, Span, Stamp, Stored, oldest_bundle, short_stamp_page_path, stamp_page_path,
 };
 use bytes::Bytes;
 use object_store::path::Path;
@@ -146,7 +146,12 @@ impl Draft {
                 let (id, fresh) = (new_id(), std::mem::take(&mut shard.fresh));
                 let span = fresh.iter().map(|mixed| mixed.span).fold(fresh[0].span, Span::join);
                 let totals = fresh.iter().map(|mixed| mixed.file.totals()).sum();
-                shard.pages.push(FreshPage { id, span, totals });
+                shard.pages.push(FreshPage {
+                    id,
+                    span,
+                    totals,
+                    oldest_bundle: oldest_bundle(&fresh),
+                });
                 self.objects.push((id.path(Some(owner), Kind::Manifest), fresh.encode()));
             }
         }
@@ -164,6 +169,7 @@ impl Draft {
             self.head.apps = Some(id);
             self.objects.push((id.path(None, Kind::Manifest), directory.encode()));
         }
+        self.head.note_unused_bundles(self.stamp.time);
         self.end_losses_of_the_retired();
         let slowest = self.head.completeness().map(|(_, time)| time).min();
         self.stamp.complete_to = self.stamp.complete_to.max(slowest.unwrap_or_default());
@@ -227,7 +233,7 @@ impl Draft {
         if stale || (id.born < fence && !planted("ignore-the-fence")) {
             return;
         }
-        shard.mark = Some(id);
+        shard.mark = Some(id.object());
         // Parts may be older than the fence, as their pins have kept them.
         let files = || batch.parts.iter().chain([&batch.written]);
         for mut fresh in files().map(|written| written.fresh.clone()) {

@@ -1,4 +1,5 @@
 //! The ingester: takes each record exactly once, in rounds of one fresh file for each shard.
+//! A round's files share one object, called a bundle, unless they are large.
 //!
 //! A record is taken only if it follows its database's watermark. Watermarks move only
 //! once the committer has shown that the round's file is in a snapshot, and a sender hears of no
@@ -14,8 +15,6 @@ use std::time::Duration;
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{Code, NodeId, ShardId};
 
-/// The rest between rounds. Each node's starts with the same commit, so their offers meet.
-const PAUSE: Duration = Duration::from_millis(500);
 /// How long a round waits for shards that are loading. After that their records are sent again.
 const LOAD_WAIT: Duration = Duration::from_secs(2);
 /// With this much queued, the next round starts without a rest.
@@ -90,9 +89,19 @@ impl<Caller> Ingester<Caller> {
         };
     }
 
-    pub fn written(&mut self, id: ShardId, written: Option<Written>) {
-        if let Some(round) = &mut self.round {
-            round.written(id, written);
+    pub fn written(&mut self, id: ObjectId, written: Option<Vec<Written>>) {
+        let Some((round, bulletin)) = self.round.as_mut().zip(self.bulletin.as_ref()) else {
+            return;
+        };
+        round.written(id, written);
+        // News needs no file, so what has come meanwhile goes with this offer.
+        let is_news =
+            |it: &Queued<_>| it.shipment.records.is_empty() && it.shipment.versions.is_empty();
+        let (news, others) = self.queue.drain(..).partition(is_news);
+        self.queue = others;
+        for queued in news {
+            self.queued_bytes -= queued.bytes;
+            round.admit(queued, bulletin);
         }
     }
 
@@ -106,7 +115,7 @@ impl<Caller> Ingester<Caller> {
         if let Some(round) = self.round.take() {
             round.finish(&bulletin, &mut self.shards, out);
         }
-        self.rest_until = now.elapsed + PAUSE;
+        self.rest_until = now.elapsed + bulletin.rest;
         self.learn(bulletin);
         self.follow_bulletin(out);
     }

@@ -101,6 +101,9 @@ pub struct Bulletin {
     pub lineage: Option<Arc<Lineage>>,
     #[serde(default)]
     pub founding_shards: u32,
+    /// How long an ingester is to rest before its next round.
+    #[serde(default)]
+    pub rest: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -135,6 +138,7 @@ impl Bulletin {
             complete_to: vouched.fold(head.stamp().complete_to, Timestamp::max),
             lineage: head.lineage.clone(),
             founding_shards: head.founding_shards(),
+            rest: Duration::ZERO,
         }
     }
 

@@ -81,8 +81,8 @@ pub enum Input<Caller> {
     HeadPut(Option<Tag>),
     /// Answers [`Output::Load`].
     Loaded(ShardId, Option<Checkpoint>),
-    /// Answers [`Output::Write`].
-    Written(ShardId, Option<Written>),
+    /// Answers [`Output::Write`] with its files, in the same order.
+    Written(ObjectId, Option<Vec<Written>>),
     /// Answers [`Output::TryPut`] with whether it succeeded.
     TriedPut(bool),
 }
@@ -117,11 +117,10 @@ pub enum Output<Caller> {
     PutHead(Commit),
     /// Read `head`, and the shard's watermarks in that snapshot.
     Load(ShardId),
-    /// Store a fresh file. The records are in order of database and LSN.
+    /// Store a fresh file for each of these shards, in one object. The records are in order of database and LSN.
     Write {
-        shard: ShardId,
         id: ObjectId,
-        records: Vec<Taken>,
+        files: Vec<(ShardId, Vec<Taken>)>,
     },
     /// Put a small object that nothing reads.
     TryPut,
@@ -236,16 +235,16 @@ impl<Caller> Node<Caller> {
                     self.last_read = self.last_read.filter(|_| tag.is_none());
                     self.known = None;
                 }
-                self.committer.put_done(tag, out);
+                self.committer.put_done(tag, now, out);
             }
             Input::Loaded(shard, checkpoint) => {
                 self.store_works &= checkpoint.is_some();
                 self.ingester.loaded(shard, checkpoint);
             }
-            Input::Written(shard, written) => {
-                self.puts.end(Some(shard), written.is_some(), now.elapsed);
+            Input::Written(id, written) => {
+                self.puts.end(Some(id), written.is_some(), now.elapsed);
                 self.store_works &= written.is_some();
-                self.ingester.written(shard, written);
+                self.ingester.written(id, written);
             }
             Input::TriedPut(is_stored) => self.trials.end(is_stored, now.elapsed),
         }
@@ -260,7 +259,7 @@ impl<Caller> Node<Caller> {
         self.watch_head(now, out);
         for output in &out[earlier..] {
             match output {
-                Output::Write { shard, .. } => self.puts.begin(Some(*shard), now.elapsed),
+                Output::Write { id, .. } => self.puts.begin(Some(*id), now.elapsed),
                 Output::PutHead(_) => self.puts.begin(None, now.elapsed),
                 _ => {}
             }

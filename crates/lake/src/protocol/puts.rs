@@ -1,8 +1,8 @@
 //! How this node's puts have gone lately.
 
+use crate::manifest::ObjectId;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tidewater_model::ShardId;
 
 /// So many files in a row that could not be stored cost a node its shards, for `REST`.
 const FAILURES: u32 = 3;
@@ -13,7 +13,7 @@ const SLOWNESS_LASTS: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(super) struct Puts {
     /// When each that is under way began. `None` is a commit.
-    began: BTreeMap<Option<ShardId>, Duration>,
+    began: BTreeMap<Option<ObjectId>, Duration>,
     /// The longest of late, and when it ended.
     slowest: (Duration, Duration),
     failures: u32,
@@ -21,19 +21,19 @@ pub(super) struct Puts {
 }
 
 impl Puts {
-    pub fn begin(&mut self, shard: Option<ShardId>, now: Duration) {
-        self.began.insert(shard, now);
+    pub fn begin(&mut self, file: Option<ObjectId>, now: Duration) {
+        self.began.insert(file, now);
     }
 
-    pub fn end(&mut self, shard: Option<ShardId>, is_stored: bool, now: Duration) {
-        let took = self.began.remove(&shard).map_or(Duration::ZERO, |began| now - began);
+    pub fn end(&mut self, file: Option<ObjectId>, is_stored: bool, now: Duration) {
+        let took = self.began.remove(&file).map_or(Duration::ZERO, |began| now - began);
         // A commit that lost a race has gone all the way too.
-        if (is_stored || shard.is_none()) && took >= self.slowest(now) {
+        if (is_stored || file.is_none()) && took >= self.slowest(now) {
             self.slowest = (took, now);
         }
         if is_stored {
             (self.failures, self.resting_until) = (0, Duration::ZERO);
-        } else if shard.is_some() {
+        } else if file.is_some() {
             self.failures += 1;
             self.resting_until =
                 if self.failures >= FAILURES { now + REST } else { Duration::ZERO };

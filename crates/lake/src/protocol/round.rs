@@ -14,6 +14,9 @@ use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
 use tidewater_model::{AppId, DbId, Lsn, NodeId, ShardId, SnapshotId, Version};
 
+/// Shards share an object up to this much of records. Larger puts are quicker side by side.
+const BUNDLE_BYTES: usize = 8 << 20;
+
 /// A shard's committed watermarks, as of `snapshot`.
 pub(super) struct Shard {
     pub snapshot: SnapshotId,
@@ -39,11 +42,15 @@ pub(super) struct Queued<Caller> {
 
 impl<Caller> Queued<Caller> {
     pub fn new(caller: Caller, shipment: Shipment, since: Duration) -> Self {
-        let records = shipment.records.iter().map(|r| size_of::<Record>() + r.changes.0.len());
+        let records = shipment.records.iter().map(size_of_record);
         let versions = shipment.versions.iter().map(|(v, _)| v.bytes());
         let bytes = size_of::<Self>() + records.chain(versions).sum::<usize>();
         Self { caller, shipment, bytes, since }
     }
+}
+
+fn size_of_record(record: &Record) -> usize {
+    size_of::<Record>() + record.changes.0.len()
 }
 
 struct Waiter<Caller> {
@@ -90,19 +97,13 @@ impl<Caller> Round<Caller> {
         out: &mut Vec<Output<Caller>>,
     ) {
         let mut by_shard = BTreeMap::<ShardId, Vec<Record>>::new();
-        for Queued { caller, shipment, since, .. } in shipments {
-            self.waiters.push(Waiter::of(caller, &shipment, since));
-            if bulletin.rift(shipment.sender.as_ref()).is_some() {
-                continue;
-            }
-            self.offer.senders.extend(shipment.sender);
-            self.offer.versions.extend(shipment.versions);
-            self.offer.groups.extend(shipment.groups);
-            for record in shipment.records {
+        for queued in shipments {
+            for record in self.admit(queued, bulletin) {
                 by_shard.entry(bulletin.shard_of(record.db).0).or_default().push(record);
             }
         }
         let versions = self.settle_versions(bulletin);
+        let (mut bundles, mut room) = (Vec::<(ObjectId, Vec<_>)>::new(), 0);
         for (id, records) in by_shard {
             let Some(Some(shard)) = shards.get(&id) else { continue };
             let taken = take(records, shard, &versions);
@@ -119,11 +120,32 @@ impl<Caller> Round<Caller> {
             let parts = taken.iter().flat_map(parts_of).collect();
             let links = taken.iter().map(|t| (t.record.db, t.record.link())).collect();
             let built_on = shard.mark;
-            let flush = Flush { id: new_id(), built_on, advanced, taken: links, deleted, parts };
-            out.push(Output::Write { shard: id, id: flush.id, records: taken });
+            let bytes = taken.iter().map(|it| size_of_record(&it.record)).sum();
+            if room < bytes {
+                bundles.push((new_id(), Vec::new()));
+                room = BUNDLE_BYTES;
+            }
+            room = room.saturating_sub(bytes);
+            let (object, files) = bundles.last_mut().expect("the first file has begun one");
+            files.push((id, taken));
+            let flush = Flush { id: *object, built_on, advanced, taken: links, deleted, parts };
             self.flushes.insert(id, flush);
-            self.writing += 1;
         }
+        self.writing = bundles.len();
+        out.extend(bundles.into_iter().map(|(id, files)| Output::Write { id, files }));
+    }
+
+    /// Adds all of a shipment to the offer but its records, which it returns.
+    pub fn admit(&mut self, queued: Queued<Caller>, bulletin: &Bulletin) -> Vec<Record> {
+        let Queued { caller, shipment, since, .. } = queued;
+        self.waiters.push(Waiter::of(caller, &shipment, since));
+        if bulletin.rift(shipment.sender.as_ref()).is_some() {
+            return Vec::new();
+        }
+        self.offer.senders.extend(shipment.sender);
+        self.offer.versions.extend(shipment.versions);
+        self.offer.groups.extend(shipment.groups);
+        shipment.records
     }
 
     /// Puts the offer's versions in order, and returns each app's newest once it is committed.
@@ -141,11 +163,10 @@ impl<Caller> Round<Caller> {
     }
 
     /// A file that couldn't be written is left out, and its records are sent again.
-    pub fn written(&mut self, shard: ShardId, written: Option<Written>) {
+    pub fn written(&mut self, id: ObjectId, files: Option<Vec<Written>>) {
         self.writing -= 1;
-        if let Some(mut written) = written {
-            let flush = &self.flushes[&shard];
-            written.fresh.file.id = flush.id;
+        let flushes = self.flushes.iter().filter(|(_, flush)| flush.id == id);
+        for ((&shard, flush), written) in flushes.zip(files.unwrap_or_default()) {
             let (built_on, parts) = (flush.built_on, flush.parts.clone());
             self.offer.batches.push(Batch { shard, built_on, written, parts });
         }

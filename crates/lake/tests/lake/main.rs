@@ -1,6 +1,7 @@
 //! The lake's real nodes in one process, on a store in memory.
 
 mod backups;
+mod bundles;
 mod check;
 mod completeness;
 mod damage;

@@ -1,6 +1,6 @@
 //! Each planted bug must make a test of the lake fail.
 
-use crate::{completeness, faults, histories, reshard, retention};
+use crate::{bundles, completeness, faults, histories, reshard, retention};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use tidewater_lake::protocol::WRITER_TIME;
 use tidewater_model::planted::plant;
@@ -37,5 +37,6 @@ planted! {
     skip_missing_file: retention::scan_across_compaction();
     guess_completeness: completeness::cut_off_group();
     read_a_siblings_rows: reshard::one_heir_sleeps();
+    delete_a_bundle_early: bundles::one_shard_is_late();
     delete_a_shared_file: reshard::one_heir_sleeps();
 }
