@@ -51,6 +51,11 @@ impl ObjectId {
         Self::new(self.born, self.nonce)
     }
 
+    /// Tells files apart, whichever shard names them. Those of one bundle have the same nonce.
+    pub fn file_key(self) -> u64 {
+        self.nonce.wrapping_add(self.offset.unwrap_or(0).into())
+    }
+
     /// `shard` is the one that names it, or `None` for an object of the whole lake.
     pub fn path(self, shard: Option<ShardId>, kind: Kind) -> Path {
         let folder = match self.inherited {

@@ -21,7 +21,7 @@ use tidewater_model::{DbId, TableId};
 /// With rowids that all lie apart, this many take about 100 MB.
 const MOST_WORDS: usize = 3 << 20;
 
-/// A bit for each row of each file, by the file's nonce.
+/// A bit for each row of each file, by the file's key.
 pub(super) type Kept = FxHashMap<u64, BooleanBufferBuilder>;
 
 /// Sets the live rows' bits. `false` if it gave up, by when it has set no bit that it shouldn't.
@@ -71,8 +71,9 @@ impl Seen {
     ) {
         let (databases, rowids) = (batch.databases(), batch.longs(Envelope::Rowid));
         let ops = batch.ints(Envelope::Op);
-        let [nonces, places] = ORIGIN.map(|name| batch[name].as_primitive::<UInt64Type>().values());
-        let bits = kept.get_mut(&nonces[0]).expect("a file of the plan").as_slice_mut();
+        let [file_keys, places] =
+            ORIGIN.map(|name| batch[name].as_primitive::<UInt64Type>().values());
+        let bits = kept.get_mut(&file_keys[0]).expect("a file of the plan").as_slice_mut();
         let key = |row: usize| databases.get(row).map(|db| (*db, rowids[row])).or(next);
         let mut row = 0;
         while row < databases.len() {

@@ -295,22 +295,23 @@ pub(super) async fn pick(objects: &Arc<Objects>, head: &Head, want: &Want) -> Ou
     for (_, file) in &files {
         let mut bits = BooleanBufferBuilder::new(file.rows as usize);
         bits.append_n(file.rows as usize, false);
-        kept.insert(file.id.nonce, bits);
+        kept.insert(file.id.file_key(), bits);
     }
     let is_live = want.target.rows == Rows::Live;
     if !(is_live && mark_live(objects, want, (&sources, ended.as_ref()), &mut kept).await?) {
         let mut batches = merge(objects.clone(), want.clone(), sources.clone(), ended);
         while let Some(batch) = batches.try_next().await? {
-            let [nonces, rows] = ORIGIN.map(|it| batch[it].as_primitive::<UInt64Type>().values());
-            for (nonce, row) in nonces.iter().zip(rows) {
-                kept.get_mut(nonce).expect("a file of the plan").set_bit(*row as usize, true);
+            let [file_keys, rows] =
+                ORIGIN.map(|it| batch[it].as_primitive::<UInt64Type>().values());
+            for (file_key, row) in file_keys.iter().zip(rows) {
+                kept.get_mut(file_key).expect("a file of the plan").set_bit(*row as usize, true);
             }
         }
     }
     let mut picked = Vec::new();
     for (source, file) in &files {
         // Two heirs of the shard may name one file.
-        let Some(mut keep) = kept.remove(&file.id.nonce) else { continue };
+        let Some(mut keep) = kept.remove(&file.id.file_key()) else { continue };
         let open = OpenFile::open(objects, shard, file, true).await?;
         let (shredded, defaults) = match &source.form {
             Form::Run(defaults) => (!open.is_packed(), defaults.clone()),

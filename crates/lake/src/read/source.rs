@@ -23,7 +23,7 @@ use tidewater_model::{AppId, ColumnId, DbId, TableId};
 
 /// How many of a source's row groups are fetched at a time.
 const READ_AHEAD: usize = 3;
-/// An extra column: the file's nonce, and the row's number in the file.
+/// An extra column: the file's key, and the row's number in the file.
 pub(crate) const ORIGIN: [&str; 2] = ["_file", "_row"];
 
 pub(crate) type Batches = BoxStream<'static, Outcome<RecordBatch>>;
@@ -234,34 +234,38 @@ impl SourceReader {
                             && table.is_none_or(|table| open.may_hold_table(*group, table))
                             && rowids.is_none_or(|rowids| open.may_hold_any(*group, rowids))
                     });
-                    groups.map(|(group, rows)| Ok((open.clone(), file.id.nonce, group, rows.start)))
+                    groups.map(|(group, rows)| {
+                        Ok((open.clone(), file.id.file_key(), group, rows.start))
+                    })
                 });
                 Outcome::Ok(stream::iter(groups.collect::<Vec<Outcome<_>>>()))
             }
         });
         let fetching = reader.clone();
         let fetches =
-            groups.buffered(2).try_flatten().map_ok(move |(open, nonce, group, first)| {
+            groups.buffered(2).try_flatten().map_ok(move |(open, file_key, group, first)| {
                 let (objects, reader) = (objects.clone(), fetching.clone());
                 async move {
-                    Ok((open.fetch(&objects, group, |id| reader.reads(id)).await?, nonce, first))
+                    Ok((open.fetch(&objects, group, |id| reader.reads(id)).await?, file_key, first))
                 }
             });
-        let batches = fetches.try_buffered(READ_AHEAD).and_then(move |(fetched, nonce, first)| {
-            let reader = reader.clone();
-            let decoded = fetched.decode(&reader.want.target.databases, None);
-            std::future::ready(decoded.map(|decoded| {
-                // A file may have far fewer columns than are wanted.
-                let (mut row, width) = (first, reader.schema.fields().len());
-                row += decoded.as_ref().map_or(0, |(skipped, _)| *skipped);
-                let pieces = decoded.into_iter().flat_map(move |(_, batch)| slices(batch, width));
-                stream::iter(pieces.filter_map(move |piece| {
-                    let first = row;
-                    row += piece.num_rows();
-                    reader.wanted(piece, nonce, first).map(Ok)
+        let batches =
+            fetches.try_buffered(READ_AHEAD).and_then(move |(fetched, file_key, first)| {
+                let reader = reader.clone();
+                let decoded = fetched.decode(&reader.want.target.databases, None);
+                std::future::ready(decoded.map(|decoded| {
+                    // A file may have far fewer columns than are wanted.
+                    let (mut row, width) = (first, reader.schema.fields().len());
+                    row += decoded.as_ref().map_or(0, |(skipped, _)| *skipped);
+                    let pieces =
+                        decoded.into_iter().flat_map(move |(_, batch)| slices(batch, width));
+                    stream::iter(pieces.filter_map(move |piece| {
+                        let first = row;
+                        row += piece.num_rows();
+                        reader.wanted(piece, file_key, first).map(Ok)
+                    }))
                 }))
-            }))
-        });
+            });
         batches.try_flatten().boxed()
     }
 
@@ -279,12 +283,12 @@ impl SourceReader {
         Ok(decoded.and_then(|(_, batch)| self.shape(self.stamp(batch), None)))
     }
 
-    fn wanted(&self, batch: RecordBatch, nonce: u64, first_row: usize) -> Option<RecordBatch> {
+    fn wanted(&self, batch: RecordBatch, file_key: u64, first_row: usize) -> Option<RecordBatch> {
         let mut batch = self.stamp(batch);
         if self.want.purpose == Purpose::Pick {
             let rows = batch.num_rows();
             let numbers = UInt64Array::from_iter_values((first_row as u64..).take(rows));
-            let origin = ORIGIN.iter().zip([UInt64Array::from_value(nonce, rows), numbers]);
+            let origin = ORIGIN.iter().zip([UInt64Array::from_value(file_key, rows), numbers]);
             let field = |name: &str| Arc::new(Field::new(name, DataType::UInt64, false));
             batch = shred::replace(&batch, origin.map(|(name, c)| (field(name), Arc::new(c) as _)));
         }
