@@ -16,7 +16,7 @@ use tidewater_model::planted::planted;
 /// How long an offer waits for those of the other nodes.
 const GATHER_TIME: Duration = Duration::from_millis(150);
 /// Every node's rounds start at multiples of this on the committer's clock, so that their offers meet.
-const ROUND_TIME: Duration = Duration::from_millis(600);
+pub(super) const ROUND_TIME: Duration = Duration::from_millis(600);
 /// A node that hasn't been heard from for this long loses its shards.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Offers beyond this many are turned away, and come again.

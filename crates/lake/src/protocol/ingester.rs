@@ -5,6 +5,7 @@
 //! once the committer has shown that the round's file is in a snapshot, and a sender hears of no
 //! others. Whenever a shard's mark isn't the one that this node expects, it loads the shard again.
 
+use super::committer::ROUND_TIME;
 use super::round::{Queued, Round, Shard};
 use super::{Bulletin, Checkpoint, Now, Offer, Output, Written};
 use crate::manifest::ObjectId;
@@ -17,6 +18,10 @@ use tidewater_model::{Code, NodeId, ShardId};
 
 /// How long a round waits for shards that are loading. After that their records are sent again.
 const LOAD_WAIT: Duration = Duration::from_secs(2);
+/// A sender that just misses a slow round waits for all of it. So for each such time that a round's
+/// files took, the next starts one [`ROUND_TIME`] later, when those it answered have shipped again.
+const SLOW_WRITE: Duration = Duration::from_secs(3);
+const MOST_SKIPPED_ROUNDS: u32 = 2;
 /// With this much queued, the next round starts without a rest.
 const HURRY_BYTES: usize = 32 << 20;
 const ROUND_BYTES: usize = 128 << 20;
@@ -31,6 +36,9 @@ pub(super) struct Ingester<Caller> {
     queue: VecDeque<Queued<Caller>>,
     queued_bytes: usize,
     round: Option<Round<Caller>>,
+    round_began: Duration,
+    /// How many starts of a round to let pass after this one.
+    rounds_to_skip: u32,
     rest_until: Duration,
     /// Whether the store answers the node's reads and takes its puts.
     pub store_works: bool,
@@ -38,8 +46,18 @@ pub(super) struct Ingester<Caller> {
 
 impl<Caller> Ingester<Caller> {
     pub fn new(me: NodeId) -> Self {
-        let (bulletin, shards, queue, queued_bytes, rest_until, store_works) = Default::default();
-        Self { me, bulletin, shards, queue, queued_bytes, round: None, rest_until, store_works }
+        Self {
+            me,
+            bulletin: None,
+            shards: BTreeMap::new(),
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            round: None,
+            round_began: Duration::ZERO,
+            rounds_to_skip: 0,
+            rest_until: Duration::ZERO,
+            store_works: false,
+        }
     }
 
     /// `NOT_YET` tells an edge that the lake is only busy, so that it slows its writers. Without the
@@ -89,10 +107,14 @@ impl<Caller> Ingester<Caller> {
         };
     }
 
-    pub fn written(&mut self, id: ObjectId, written: Option<Vec<Written>>) {
+    pub fn written(&mut self, id: ObjectId, written: Option<Vec<Written>>, now: Now) {
         let Some((round, bulletin)) = self.round.as_mut().zip(self.bulletin.as_ref()) else {
             return;
         };
+        if written.is_some() {
+            let slowness = (now.elapsed - self.round_began).div_duration_f32(SLOW_WRITE);
+            self.rounds_to_skip = MOST_SKIPPED_ROUNDS.min(slowness as u32);
+        }
         round.written(id, written);
         // News needs no file, so what has come meanwhile goes with this offer.
         let is_news =
@@ -115,7 +137,8 @@ impl<Caller> Ingester<Caller> {
         if let Some(round) = self.round.take() {
             round.finish(&bulletin, &mut self.shards, out);
         }
-        self.rest_until = now.elapsed + bulletin.rest;
+        let skipped = std::mem::take(&mut self.rounds_to_skip) * ROUND_TIME;
+        self.rest_until = now.elapsed + bulletin.rest + skipped;
         self.learn(bulletin);
         self.follow_bulletin(out);
     }
@@ -179,7 +202,7 @@ impl<Caller> Ingester<Caller> {
             let new_id = || ObjectId::new(now.wall.max(bulletin.time), rng.random());
             round.fill(shipments, bulletin, &self.shards, new_id, out);
         }
-        self.round = Some(round);
+        (self.round, self.round_began) = (Some(round), now.elapsed);
     }
 }
 

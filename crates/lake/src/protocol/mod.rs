@@ -244,7 +244,7 @@ impl<Caller> Node<Caller> {
             Input::Written(id, written) => {
                 self.puts.end(Some(id), written.is_some(), now.elapsed);
                 self.store_works &= written.is_some();
-                self.ingester.written(id, written);
+                self.ingester.written(id, written, now);
             }
             Input::TriedPut(is_stored) => self.trials.end(is_stored, now.elapsed),
         }

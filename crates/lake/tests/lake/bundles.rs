@@ -2,13 +2,14 @@
 
 use crate::backups::flaws;
 use crate::histories::{log_a_megabyte, start};
+use crate::retention::scan;
 use crate::support::store::{Fate, Verb};
 use crate::support::{HOUR, Node};
 use crate::{check, run};
 use futures::TryStreamExt;
 use std::time::Duration;
-use tidewater_lake::Depth;
 use tidewater_lake::manifest::BUNDLE_FOLDER;
+use tidewater_lake::{Depth, Rows};
 use tidewater_model::{Moment, TableId};
 
 async fn bundles(node: &Node) -> usize {
@@ -83,4 +84,47 @@ pub async fn one_shard_is_late() {
 #[test]
 fn a_bundles_grace_runs_from_when_the_last_shard_has_shredded_it() {
     run(one_shard_is_late());
+}
+
+#[test]
+fn a_pick_across_shards_tells_the_files_of_one_bundle_apart() {
+    run(async {
+        let (node, mut world) = start(1, |options| options.config.shards = 4).await;
+        (0..24).for_each(|_| _ = world.create());
+        world.act(300);
+        world.settle(&node).await;
+        let scan = scan(node.lake.view(None).await.unwrap().cut, Rows::Live);
+        let batches: Vec<_> = node.lake.scan(scan.clone()).try_collect().await.unwrap();
+        let files = node.lake.pick(&scan).await.unwrap();
+        assert!(files.iter().filter(|it| it.path == files[0].path).count() > 1);
+        assert_eq!(
+            files.iter().map(|it| it.keep.count_set_bits()).sum::<usize>(),
+            batches.iter().map(|it| it.num_rows()).sum::<usize>()
+        );
+    });
+}
+
+#[test]
+fn shipments_that_come_within_a_second_of_a_slow_round_share_the_next() {
+    run(async {
+        let (node, mut world) = start(1, |_| {}).await;
+        node.store.set(|verb, path| {
+            match verb == Verb::Put && path.extension() == Some("parquet") {
+                true => Fate::Slow(Duration::from_secs(7)),
+                false => Fate::Done,
+            }
+        });
+        world.create();
+        world.ship(&node, true).await;
+        let [first, second] = [(); 2].map(|()| {
+            world.create();
+            world.shipment(true)
+        });
+        let later = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            node.ship(&second).await
+        };
+        let (first, second) = futures::join!(node.ship(&first), later);
+        assert_eq!(first.unwrap().snapshot, second.unwrap().snapshot);
+    });
 }
