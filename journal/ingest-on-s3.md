@@ -15,7 +15,8 @@ very busy machine. They are from before quiet tables had layers, and too short f
 
 The changes within a row were not measured apart. In the last two rows groups also sent their news as soon as a confirmation came.
 That was left out, as it shifted an edge's recovery from a full disk past the limit of its scenario, for a reason that wasn't found.
-Without it news can miss one more round, which is 0.6 s. That has not been measured.
+Without it news can miss one more round, which is 0.6 s. Measured so, and with layers, the median and p99 are 1.8 and 2.9 s at 0.5%,
+and 2.1 and 3.3 s at 5%, with 14.2 puts a second.
 
 - **Bundles.** A node's files lie end to end in one object, and an id has the offset of its file. One Parquet file for all shards
   would have had every shard decode all rows, as files are sorted by id and shards go by its hash. Past 8 MiB a round starts another object.
@@ -29,3 +30,14 @@ Of the last row's puts, 3.3 a second are bundles, 1.7 are of `head`, and 9.2 are
 to cut, and it also makes most of the 126 gets a second.
 
 A round of several objects still waits for all of them, so one very large transaction holds up its node's other shards.
+
+## A reseed on a slow store
+
+A reseed ships one group after another, so its time is a count of rounds. With puts of 7 s, four groups took 46 s before the home's catalog was
+saved first, which adds one put that is needed. Rounds on the committer's clock made that 88 s. A log of the puts showed why: the rest could be near
+zero, so each group's records just missed a round that held only the catalog's. Copies of requests were suspected, but delayed nothing there.
+
+Now a round whose files took 3 s skips one start, and two from 6 s. That gave 57 to 66 s, but one whole case still took 117 s. A group that rejoins
+waits for the answer to its news, which could also cost a slow round. So news gets rounds of its own during that rest.
+Four groups then took 48 and 50 s, and five took 58 s twice. The cost is up to 1.2 s of lag after a slow round, and up to 14 puts of `head`
+were seen in that time. A backlog of 32 MiB ends the rest. Reseeding groups side by side was not tried.

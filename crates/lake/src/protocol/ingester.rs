@@ -40,6 +40,8 @@ pub(super) struct Ingester<Caller> {
     /// How many starts of a round to let pass after this one.
     rounds_to_skip: u32,
     rest_until: Duration,
+    /// The end of the longer rest after a slow round. Until then, news gets rounds of its own.
+    only_news_until: Duration,
     /// Whether the store answers the node's reads and takes its puts.
     pub store_works: bool,
 }
@@ -56,6 +58,7 @@ impl<Caller> Ingester<Caller> {
             round_began: Duration::ZERO,
             rounds_to_skip: 0,
             rest_until: Duration::ZERO,
+            only_news_until: Duration::ZERO,
             store_works: false,
         }
     }
@@ -108,17 +111,20 @@ impl<Caller> Ingester<Caller> {
     }
 
     pub fn written(&mut self, id: ObjectId, written: Option<Vec<Written>>, now: Now) {
-        let Some((round, bulletin)) = self.round.as_mut().zip(self.bulletin.as_ref()) else {
-            return;
-        };
+        let Some(round) = &mut self.round else { return };
         if written.is_some() {
             let slowness = (now.elapsed - self.round_began).div_duration_f32(SLOW_WRITE);
             self.rounds_to_skip = MOST_SKIPPED_ROUNDS.min(slowness as u32);
         }
         round.written(id, written);
-        // News needs no file, so what has come meanwhile goes with this offer.
-        let is_news =
-            |it: &Queued<_>| it.shipment.records.is_empty() && it.shipment.versions.is_empty();
+        self.admit_news();
+    }
+
+    /// News needs no file, so what has come meanwhile goes with this round's offer.
+    fn admit_news(&mut self) {
+        let Some((round, bulletin)) = self.round.as_mut().zip(self.bulletin.as_ref()) else {
+            return;
+        };
         let (news, others) = self.queue.drain(..).partition(is_news);
         self.queue = others;
         for queued in news {
@@ -138,7 +144,10 @@ impl<Caller> Ingester<Caller> {
             round.finish(&bulletin, &mut self.shards, out);
         }
         let skipped = std::mem::take(&mut self.rounds_to_skip) * ROUND_TIME;
-        self.rest_until = now.elapsed + bulletin.rest + skipped;
+        if !skipped.is_zero() {
+            self.only_news_until = now.elapsed + bulletin.rest + skipped;
+        }
+        self.rest_until = now.elapsed + bulletin.rest;
         self.learn(bulletin);
         self.follow_bulletin(out);
     }
@@ -182,6 +191,13 @@ impl<Caller> Ingester<Caller> {
     }
 
     pub fn advance(&mut self, now: Now, rng: &mut impl Rng, out: &mut Vec<Output<Caller>>) {
+        if now.elapsed < self.only_news_until && self.queued_bytes < HURRY_BYTES {
+            if self.round.is_none() && self.queue.iter().any(is_news) {
+                self.round = Some(Round::new(self.me));
+                self.admit_news();
+            }
+            return;
+        }
         let loading = self.shards.values().any(Option::is_none);
         let due = match loading {
             true => now.elapsed >= self.rest_until + LOAD_WAIT,
@@ -204,6 +220,10 @@ impl<Caller> Ingester<Caller> {
         }
         (self.round, self.round_began) = (Some(round), now.elapsed);
     }
+}
+
+fn is_news<Caller>(queued: &Queued<Caller>) -> bool {
+    queued.shipment.records.is_empty() && queued.shipment.versions.is_empty()
 }
 
 pub(super) fn refusal<Caller>(caller: Caller, cause: &str) -> Output<Caller> {
