@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use tidewater_model::{DbId, Result, SnapshotId};
 
-/// By their files' nonces.
+/// By their files' file_keys.
 type Picks = FxHashMap<u64, Picked>;
 
 impl Lake {
@@ -60,26 +60,29 @@ async fn repick(
         ended(objects, head, &before),
         ended(objects, head, &want.target)
     )?;
-    let mut known = by_nonce(earlier.iter().filter(|it| it.source.span.within(then)).cloned());
+    let mut known = by_file_key(earlier.iter().filter(|it| it.source.span.within(then)).cloned());
     let mut changed = &had_ended ^ &have_ended;
-    let mut new_rows = rows_in(objects, want, &sources, |file| !known.contains_key(&file.id.nonce));
+    let mut new_rows =
+        rows_in(objects, want, &sources, |file| !known.contains_key(&file.id.file_key()));
     while let Some(batch) = new_rows.try_next().await? {
         changed.extend(batch.databases().chunk_by(u64::eq).map(|same| DbId(same[0])));
     }
 
     let want = Want { focus: Focus::on(changed), ..want.clone() };
-    let old_rows = rows_in(objects, &want, &sources, |file| known.contains_key(&file.id.nonce));
+    let old_rows =
+        rows_in(objects, &want, &sources, |file| known.contains_key(&file.id.file_key()));
     let (anew, ()) = futures::try_join!(pick(objects, head, &want), clear(&mut known, old_rows))?;
-    let mut anew = by_nonce(anew);
-    let joined = |file: &File| match (known.remove(&file.id.nonce), anew.remove(&file.id.nonce)) {
-        (Some(old), Some(new)) => Some(Picked { keep: &old.keep | &new.keep, ..new }),
-        (old, new) => old.or(new),
-    };
+    let mut anew = by_file_key(anew);
+    let joined =
+        |file: &File| match (known.remove(&file.id.file_key()), anew.remove(&file.id.file_key())) {
+            (Some(old), Some(new)) => Some(Picked { keep: &old.keep | &new.keep, ..new }),
+            (old, new) => old.or(new),
+        };
     Ok(sources.iter().flat_map(|source| &source.files).filter_map(joined).collect())
 }
 
-fn by_nonce(picks: impl IntoIterator<Item = Picked>) -> Picks {
-    picks.into_iter().map(|picked| (picked.file().id.nonce, picked)).collect()
+fn by_file_key(picks: impl IntoIterator<Item = Picked>) -> Picks {
+    picks.into_iter().map(|picked| (picked.file().id.file_key(), picked)).collect()
 }
 
 /// The database and the [`ORIGIN`] of each wanted row of some files, live or not, in no order.
@@ -101,16 +104,16 @@ fn rows_in(
 async fn clear(picks: &mut Picks, mut rows: Batches) -> Outcome<()> {
     let mut edited = FxHashMap::default();
     while let Some(batch) = rows.try_next().await? {
-        let [nonces, places] = ORIGIN.map(|it| batch[it].as_primitive::<UInt64Type>().values());
-        let bits = edited.entry(nonces[0]).or_insert_with(|| {
+        let [file_keys, places] = ORIGIN.map(|it| batch[it].as_primitive::<UInt64Type>().values());
+        let bits = edited.entry(file_keys[0]).or_insert_with(|| {
             let mut bits = BooleanBufferBuilder::new(0);
-            bits.append_buffer(&picks[&nonces[0]].keep);
+            bits.append_buffer(&picks[&file_keys[0]].keep);
             bits
         });
         places.iter().for_each(|place| bits.set_bit(*place as usize, false));
     }
-    for (nonce, mut bits) in edited {
-        picks.get_mut(&nonce).expect("only their files were read").keep = bits.finish();
+    for (file_key, mut bits) in edited {
+        picks.get_mut(&file_key).expect("only their files were read").keep = bits.finish();
     }
     Ok(())
 }
