@@ -75,6 +75,9 @@ impl RaftGroup {
         let is_voter = self.log.members().voters.contains(&cx.config.me);
         let committed = self.committed_id();
         let last = if is_voter { self.log.last() } else { committed };
+        // No client relies on what an incarnation commits before it is vouched for, so the group
+        // may go on if every copy of that is lost.
+        let committed = committed.min(self.history().served);
         let trust = self.trust(cx);
         Floor { nonce, term: self.term, last, committed, members, sufficient: false, trust }
     }

@@ -165,6 +165,11 @@ impl Cluster {
         self.history.get(&group).map_or(0, |history| history.len() as Index)
     }
 
+    /// For when every disk is put back to that index.
+    pub fn forget_commits_after(&mut self, group: GroupId, index: Index) {
+        self.history.entry(group).or_default().truncate(index as usize);
+    }
+
     pub fn write(&mut self, id: NodeId, group: GroupId) {
         let size = self.rng.random_range(1..200);
         let data: Bytes = (0..size).map(|_| self.rng.random::<u8>()).collect();

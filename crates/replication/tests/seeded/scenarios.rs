@@ -238,6 +238,36 @@ fn an_empty_disk_does_not_elect_the_member_that_missed_a_write() {
 }
 
 #[test]
+fn losing_every_copy_of_a_commit_stops_a_group_only_if_it_may_have_served() {
+    for is_vouched in [true, false] {
+        let mut cluster = group_of_three(6, ms(1));
+        let leader = cluster.leader(G).unwrap();
+        if is_vouched {
+            cluster.raft(leader).unwrap().vouch(G);
+            cluster.raft(leader).unwrap().record_vouching(G, tidewater_model::Timestamp(1));
+        }
+        cluster.run_for(ms(500));
+        let old = [A, B, C].map(|node| cluster.node(node).disk.copy());
+        let committed = cluster.committed(G);
+        request(&mut cluster);
+        cluster.run_for(ms(500));
+        [B, C].into_iter().for_each(|node| cluster.crash(node));
+        // They hear of the commit, but wait for each other and so can't elect its last holder.
+        cluster.cuts.extend([(B, C), (C, B)]);
+        for (node, disk) in [A, B, C].into_iter().zip(old).rev() {
+            cluster.run_for(ms(5000));
+            cluster.crash(node);
+            cluster.node(node).disk = disk;
+            cluster.start(node);
+        }
+        cluster.forget_commits_after(G, committed);
+        cluster.cuts.clear();
+        let elected = cluster.run_until(ms(20_000), |it| it.leader(G).is_some());
+        assert_eq!(elected.is_none(), is_vouched, "{}", cluster.describe(G));
+    }
+}
+
+#[test]
 fn a_spare_replaces_a_dead_member_from_a_copy() {
     let mut cluster = group_of_three(7, ms(1));
     request(&mut cluster);
