@@ -9,11 +9,15 @@ use crate::series::Series;
 use crate::storage::Storage;
 use crate::upgrade::wording::may_fail;
 use parking_lot::{Mutex, MutexGuard};
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::versions::{Image, StoredVersion};
 use tidewater_model::{AppId, Code, Result, Version};
+
+thread_local!(static APART: Cell<u64> = const { Cell::new(0) });
 
 /// Past this many, the lens on the oldest storage makes room.
 const CACHED_LENSES: usize = 256;
@@ -150,9 +154,11 @@ impl App {
 
     /// Shares all that it has, lenses included, with every equal app in the process that does so.
     pub fn share(&mut self) {
-        static KNOWN: Mutex<BTreeMap<(AppId, Version), Weak<Versions>>> =
-            Mutex::new(BTreeMap::new());
-        let Some(key) = self.last().map(|last| (last.app, last.version)) else { return };
+        type Key = ((u64, AppId), Version);
+        static KNOWN: Mutex<BTreeMap<Key, Weak<Versions>>> = Mutex::new(BTreeMap::new());
+        let Some(key) = self.last().map(|last| ((APART.get(), last.app), last.version)) else {
+            return;
+        };
         let is_equal = |known: &Arc<Versions>| known.series.has_same_versions(&self.0.series);
         let mut known = KNOWN.lock();
         if let Some(found) = known.get(&key).and_then(Weak::upgrade).filter(is_equal) {
@@ -161,6 +167,13 @@ impl App {
         }
         known.extract_if((key.0, Version(0))..key, |_, it| it.strong_count() == 0).for_each(drop);
         known.insert(key, Arc::downgrade(&self.0));
+    }
+
+    /// From now on this thread's apps share nothing with other threads'. What an app has ready decides
+    /// where a request runs, so simulations that shared one wouldn't replay.
+    pub fn keep_this_thread_apart() {
+        static NEXT: AtomicU64 = AtomicU64::new(1);
+        APART.set(NEXT.fetch_add(1, Relaxed));
     }
 
     /// The newest version, as it is stored.

@@ -44,6 +44,7 @@ pub struct Outcome {
 }
 
 pub fn run(seed: u64) -> Outcome {
+    tidewater_engine::App::keep_this_thread_apart();
     let (result, coverage) = coverage::measure(|| catch_unwind(AssertUnwindSafe(|| play(seed))));
     let result = result.map_err(|panic| match panic.downcast::<String>() {
         Ok(message) => *message,
