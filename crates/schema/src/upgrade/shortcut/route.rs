@@ -131,5 +131,8 @@ fn made(from: &NamedStorage, to: &NamedStorage) -> rusqlite::Result<Vec<Row>> {
     indexes.iter().try_for_each(|(_, entry)| scratch.execute(&entry.sql, []).map(drop))?;
     let mut rows = text::read(&scratch)?;
     rows.retain(|row| row.is_declared_index() || new_tables.contains(&row.table_name));
+    // They are added while the old objects still have their names.
+    let is_taken = |name| from.lens.entries.iter().any(|it| it.name.eq_ignore_ascii_case(name));
+    require(!rows.iter().any(|row| is_taken(&row.name)), "a name passes to a new b-tree")?;
     Ok(rows)
 }
