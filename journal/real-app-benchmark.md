@@ -63,3 +63,23 @@ cluster's time together cost nothing that shows:
 | Write p99, ms | 6.5, 6.3, 5.9 | 6.0, 6.7, 6.1 |
 | Read p99, ms | 4.3, 4.2, 4.0 | 4.1, 4.4, 4.2 |
 | Loading, s | 13.8, 12.0, 12.5 | 12.3, 13.0, 12.4 |
+
+## After the first speed work
+
+`63da5c81` has the new page cache, shortcuts for upgrades, versions as changes, cheap keys, HTTP/2 and the beat that grows with load. It ran in
+turn with `c12332ff` on a quiet machine of the same kind, as plain release builds with no profile guidance. `c12332ff` had stock clients.
+The generator now gives each of the app's edges three threads. No answer was wrong, and no run of the app counts, PostgreSQL's at 3,000 included.
+
+| System and rate | Writes a core-second | Write p99, ms | Read p99, ms | The worst second's p99, ms | From disk, MB/s |
+| --- | --- | --- | --- | --- | --- |
+| `c12332ff`, 1,000 | 145, 143, 145 | 2,916, 3,015, 3,670 | 2,834, 2,605, 3,392 | 5,866, 6,193, 7,045 | 788 |
+| `63da5c81`, 1,000 | 227, 212, 203 | 12, 46, 43 | 11, 33, 23 | 194, 520, 346 | 75 |
+| `63da5c81`, 3,000 | 336, 338, 327 | 432, 463, 365 | 270, 354, 277 | 1,401, 1,057, 1,286 | 185 |
+| PostgreSQL, 3,000 | 453, 406, 430 | 15, 23, 20 | 5, 10, 8 | 29, 41, 52 | 390 |
+| `c12332ff`, plain at 8,000 | 1,420, 1,304, 1,376 | 6.1, 6.6, 6.3 | 4.1, 4.4, 4.2 | 8, 11, 8 | |
+| `63da5c81`, plain at 8,000 | 1,107, 1,111, 1,153 | 6.3, 7.4, 6.3 | 4.3, 4.9, 4.2 | 30, 9, 7 | |
+
+- The edges take 4.5 cores at 7,000 requests a second, and 8.8 at 21,000. That is about 2.4 cores and 300 µs a request, where four times PostgreSQL needs 80 µs in all.
+- The front door alone costs 15 to 19 µs, and SQL was 3% of the first profile. In a later one, on a busy machine, system calls were 40% and fetching pages 11%.
+  So the suspects are the hand-off of cold requests to workers, waking threads, and small packets between peers. No profile was made on a quiet machine.
+- Plain traffic lost 19%, with the same medians. The suspects are the new planner of beats and threads, and pages that are cached without their zeros. Neither was isolated.

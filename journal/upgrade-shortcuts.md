@@ -53,3 +53,9 @@ budget were not measured by themselves.
 Drops of tables and indexes, rebuilds, retypes, new constraints, DDL between two writes, writes that reach a virtual table or an
 own trigger, and eight or more backfills at once. A database with own tables reads its `sqlite_schema` at each upgrade, as its
 fingerprint covers all of that.
+
+## A bug that the generated migrations missed
+
+A release that dropped a table and made another of that name took a shortcut. The new table's row was added while the old one still had the
+name, so it was taken for one of the old table's indexes, and the schema was malformed. Seven cases about the feed found it. A release that gives
+an old object's name to a new b-tree now takes the general path.
