@@ -4,14 +4,17 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import TypeVar
 
 sys.path.extend(str(Path(__file__).parents[1] / it) for it in ("cases", "cases/kits"))
 
 from connectors_kit import settle_iceberg
-from harness import Cluster, Json, cluster
+from harness import Cluster, cluster
 from iceberg_kit import fill_jobs, load
 from nodes import find, kill, start
 from support_kit import fill, tools
+
+T = TypeVar("T")
 
 
 def restart_lake(c: Cluster) -> None:
@@ -22,7 +25,7 @@ def restart_lake(c: Cluster) -> None:
     c.lake("field", "SELECT 1")
 
 
-def timed(name: str, work: Callable[..., Json | None], *arguments: object) -> Json | None:
+def timed(name: str, work: Callable[..., T], *arguments: object) -> T:
     began = time.monotonic()
     outcome = work(*arguments)
     print(f"{name}: {time.monotonic() - began:.2f} s", flush=True)
