@@ -13,6 +13,8 @@ use tidewater_model::{Code, GroupId, NodeId, Result, check_name};
 
 /// How often a node looks for nodes and write-offs that it missed hearing of, and how soon after a failed look.
 const LEARNING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(1));
+/// How long a node that is being added has to answer, and how often it is asked.
+const STARTING: (Duration, Duration) = (Duration::from_secs(5), Duration::from_millis(200));
 
 /// The catalog's voters that are silent or dead, if `node` is one of them and the rest are no majority.
 fn missing_from_the_catalog(
@@ -51,6 +53,18 @@ impl Control {
         })
     }
 
+    /// A script may add a node as soon as it has started its process.
+    async fn comes_up(&self, node: &NodeConfig) -> bool {
+        let deadline = tokio::time::Instant::now() + STARTING.0;
+        while !self.is_up(node).await {
+            if tokio::time::Instant::now() >= deadline {
+                return false;
+            }
+            tokio::time::sleep(STARTING.1).await;
+        }
+        true
+    }
+
     /// Also takes back a node that was drained. Returns once the node is in a group.
     pub(crate) async fn add_node(&self, name: &str) -> Result<()> {
         let (node, layout) = (self.node_named(name)?, self.layout().await?);
@@ -62,7 +76,7 @@ impl Control {
         if let Some(known) = layout.nodes.get(&node.id).filter(|it| it.state != NodeState::Active) {
             self.check_is_same_node(&known.config).await?;
         }
-        if !self.is_up(&node).await {
+        if !self.comes_up(&node).await {
             return Err(Code::Unavailable.error(format!("{name} isn't answering: start it first")));
         }
         let add = Sql::new(
