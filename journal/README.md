@@ -35,6 +35,7 @@ bug, named after its symptom.
 - [A reseed merges the two catalogs](merging-catalogs.md)
 - [Comparing a home with the lake, and mending the lake](verifying-the-lake.md)
 - [Whole copies, and keys in the feed](whole-copies.md)
+- [Each change's cause](causes.md)
 
 ## SQL and schemas
 

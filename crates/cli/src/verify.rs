@@ -17,7 +17,7 @@ pub struct Verify {
     /// Every database in the cluster
     #[arg(long)]
     all: bool,
-    /// Give the lake the home's rows where they differ. The change feed shows that as a write
+    /// Give the lake the home's rows where they differ. The change feed gives that the cause `reseed`
     #[arg(long)]
     mend: bool,
 }

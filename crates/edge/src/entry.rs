@@ -13,7 +13,7 @@ use tidewater_formats::{Unreadable, codec, earlier, stored::ENTRY};
 use tidewater_model::home::{GroupRoute, NewDatabase, WholeCopy};
 use tidewater_model::lineage::{Heard, Rift, Standing};
 use tidewater_model::mend::{Fix, Piece, Rejoin};
-use tidewater_model::record::Record;
+use tidewater_model::record::{Cause, Record};
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
@@ -213,14 +213,16 @@ pub struct Effect<'a> {
     pub delta: &'a [u8],
     #[serde(with = "serde_bytes")]
     pub checks: &'a [u8],
+    #[serde(default)]
+    pub cause: Option<Cause>,
 }
 
 impl<'a> Effect<'a> {
     pub fn new(commit: &'a Commit, checks: &'a [u8]) -> Self {
-        let Commit { delta, changes, own_schema, version, writer } = commit;
+        let Commit { delta, changes, own_schema, version, writer, cause } = commit;
         let own_schema = own_schema.clone();
-        let (version, writer) = (*version, *writer);
-        Self { version, writer, own_schema, changes: &changes.0, delta: &delta.0, checks }
+        let (version, writer, cause) = (*version, *writer, Some(*cause));
+        Self { version, writer, own_schema, changes: &changes.0, delta: &delta.0, checks, cause }
     }
 }
 

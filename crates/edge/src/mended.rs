@@ -6,7 +6,7 @@ use crate::replica::Replica;
 use crate::state::{Arriving, Database, Fate, Gone, Hidden, Identity};
 use tidewater_model::home::NewDatabase;
 use tidewater_model::mend::{Fix, Piece, Rebuilt, Recovered, Stub};
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::{Cause, Event, Record};
 use tidewater_model::{DbId, Epoch, GroupId, Position, Timestamp};
 
 impl Replica {
@@ -100,6 +100,7 @@ impl Replica {
             event: Event::Delete,
             own_schema: None,
             changes: Default::default(),
+            cause: Some(Cause::Reseed),
         });
     }
 

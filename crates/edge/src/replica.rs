@@ -21,7 +21,7 @@ use tidewater_model::changes::Changes;
 use tidewater_model::home::{NewDatabase, Verdict, WholeCopy};
 use tidewater_model::memory::NO_DATABASE;
 use tidewater_model::planted::planted;
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::{Cause, Event, Record};
 use tidewater_model::{DbId, Epoch, GroupId, Lsn, Position, Timestamp};
 use tidewater_replication::{IncarnationId, Index, LogId};
 
@@ -320,6 +320,7 @@ impl Replica {
         self.census.size_bytes += database.stored.bytes();
         self.buffer.push(Record {
             writer: effect.writer,
+            cause: database.cause(effect.cause),
             own_schema: effect.own_schema.clone(),
             changes: Changes(bytes.slice_ref(effect.changes)),
             ..database.append(db, self.state.time, event)
@@ -361,7 +362,7 @@ impl Replica {
         let name = database.identity.name.to_string();
         let event = Event::Complete { name, group: self.id, region: self.region(), parts };
         self.amend(db, |identity| identity.hidden = Hidden::No);
-        self.log_changes(db, event, changes);
+        self.log_changes(db, event, changes, Cause::Copy);
     }
 
     fn delete(&mut self, db: DbId) {
@@ -390,14 +391,15 @@ impl Replica {
 
     /// Gives a database that is here its next record, which changes no rows.
     pub fn log_event(&mut self, db: DbId, event: Event) {
-        self.log_changes(db, event, Changes::default());
+        self.log_changes(db, event, Changes::default(), Cause::Write);
     }
 
     /// Gives it a record that changes no pages.
-    fn log_changes(&mut self, db: DbId, event: Event, changes: Changes) {
+    fn log_changes(&mut self, db: DbId, event: Event, changes: Changes, cause: Cause) {
         let database = self.state.databases.get_mut(&db).expect("the database is here");
         database.position.lsn = database.position.lsn.next();
-        self.buffer.push(Record { changes, ..database.append(db, self.state.time, event) });
+        let record = database.append(db, self.state.time, event);
+        self.buffer.push(Record { changes, cause: Some(cause), ..record });
     }
 
     pub fn insert(&mut self, db: DbId, database: Database) {
@@ -455,7 +457,13 @@ impl Database {
             event,
             own_schema: None,
             changes,
+            cause: Some(Cause::Write),
         }
+    }
+
+    /// An import writes as a restore does, and only the database knows that it is being filled.
+    pub fn cause(&self, of_commit: Option<Cause>) -> Option<Cause> {
+        if self.identity.hidden == Hidden::No { of_commit } else { Some(Cause::Copy) }
     }
 }
 

@@ -82,6 +82,7 @@ impl Replica {
             (false, false) => Event::LargeWrite { parts },
         };
         self.buffer.push(Record {
+            cause: database.cause(effect.cause),
             own_schema: effect.own_schema.clone(),
             changes: Changes(Bytes::copy_from_slice(effect.changes)),
             ..database.append(db, self.state.time, event)

@@ -27,6 +27,7 @@ impl Commit {
             own_schema: None,
             version,
             writer: version,
+            cause: tidewater_model::record::Cause::Upgrade,
         })
     }
 }

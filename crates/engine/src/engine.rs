@@ -16,6 +16,7 @@ use crate::{Delta, Rewrite, Trail, request};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::changes::Changes;
+use tidewater_model::record::Cause;
 use tidewater_model::schema::Schema;
 use tidewater_model::sql::{Output, Session, SqlError, SqlRequest, TransactionId};
 use tidewater_model::{Error, Position, Result, Version};
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
 }
 
 /// Under any outcome but the first, nothing happened.
+#[allow(clippy::large_enum_variant, reason = "nearly every request is done, and a box would cost each")]
 pub enum Outcome {
     Done(Done),
     /// Run it again with [`Budget::Full`], on a thread that may block.
@@ -71,6 +73,7 @@ pub struct Commit {
     pub version: Version,
     /// The version that the writer spoke.
     pub writer: Version,
+    pub cause: Cause,
 }
 
 /// An open transaction, with its connection and its uncommitted pages. Dropping it rolls it back.

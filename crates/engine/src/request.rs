@@ -18,6 +18,7 @@ use crate::{
 };
 use std::sync::Arc;
 use tidewater_model::planted::planted;
+use tidewater_model::record::Cause;
 use tidewater_model::sql::{Access, SqlRequest, TransactionId};
 use tidewater_model::{Code, Version};
 use tidewater_schema::Lens;
@@ -291,7 +292,7 @@ fn serve(
     if may_keep || host.draft.borrow().is_written() {
         shared.side.remember(host, request, &results, &session)?;
     }
-    let commit = collect(shared, host, &shape_before)?;
+    let commit = collect(shared, host, &shape_before, request.access.cause())?;
     let transaction = open.map(|(id, connection)| {
         let uncommitted = std::mem::take(&mut host.draft.borrow_mut().uncommitted);
         let capture = host.capture.take();
@@ -347,6 +348,7 @@ pub fn collect(
     shared: &Shared,
     host: &Host<'_>,
     before: &Arc<Shape>,
+    cause: Cause,
 ) -> Result<Option<Commit>, Stop> {
     let mut changes = host.capture.borrow_mut().take_committed();
     if changes.0.is_empty() && !host.draft.borrow().is_written() {
@@ -365,5 +367,5 @@ pub fn collect(
     let is_empty = changes.0.is_empty() && delta.patches().next().is_none();
     let changes = changes.with_used_keys(host.capture.borrow_mut().used_key.take().as_slice());
     let own_schema = own_schema.filter(|_| !planted("log-no-own-schema"));
-    Ok((!is_empty).then_some(Commit { delta, changes, own_schema, version, writer }))
+    Ok((!is_empty).then_some(Commit { delta, changes, own_schema, version, writer, cause }))
 }

@@ -158,7 +158,7 @@ impl Engine {
         }
         // The meter keeps the verdict.
         _ = host.check_size();
-        request::collect(&self.0, host, shape)
+        request::collect(&self.0, host, shape, tidewater_model::record::Cause::Upgrade)
     }
 
     /// Runs `work` in a transaction of a connection that has loaded `part`.

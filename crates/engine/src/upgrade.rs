@@ -13,7 +13,7 @@ use crate::{App, Commit, Context, Engine, Rewrite, Scratch, examination, request
 use rustix::time::{ClockId, clock_gettime};
 use std::{sync::Arc, time::Duration};
 use tidewater_model::changes::Changes;
-use tidewater_model::record::Event;
+use tidewater_model::record::{Cause, Event};
 use tidewater_model::{Code, Error, Result, Timestamp, Version, limits};
 use tidewater_schema::{Captured, Failure, Fates, Inputs, Lens, Partings, Recorder};
 
@@ -379,7 +379,7 @@ impl Engine {
             capture.commit();
             draft.commit();
         }
-        Ok(match (request::collect(&self.0, host, &before)?, rows) {
+        Ok(match (request::collect(&self.0, host, &before, Cause::Upgrade)?, rows) {
             (Some(commit), Some(rows)) => {
                 Attempt::Rewritten(Rewrite::new(host, commit, rows).into())
             }

@@ -8,7 +8,7 @@ use crate::{Database, Lake};
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_model::changes::{Change, Changes, Op, Row};
 use tidewater_model::home::WholeCopy;
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::{Cause, Event, Record};
 use tidewater_model::shipping::Part;
 use tidewater_model::{AppId, Result, TableId};
 
@@ -70,6 +70,7 @@ impl Lake {
             let record = Record {
                 app: Some(app),
                 changes: Changes(changes.into()),
+                cause: Some(Cause::Copy),
                 ..self.record_after(copy, copy.position().epoch, Event::Write)
             };
             let part = Part { record, name: copy.name.clone(), first_sequence: first };

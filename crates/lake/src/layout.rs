@@ -43,6 +43,9 @@ pub enum Envelope {
     /// `BinaryView`, nullable: encoded fields that aren't shredded. In a shredded row that is only
     /// text with invalid UTF-8, whose typed column holds it with replacement characters.
     Residual,
+    /// `Int32`: an index into [`Cause::ALL`](tidewater_model::record::Cause::ALL). The files of 0.3.1
+    /// and earlier lack it, so it is null in their rows.
+    Cause,
 }
 
 /// Operations, by their number in [`Envelope::Op`].
@@ -57,7 +60,7 @@ pub const fn op_number(op: Op) -> i32 {
 }
 
 impl Envelope {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::DbId,
         Self::DbName,
         Self::App,
@@ -72,6 +75,7 @@ impl Envelope {
         Self::Writer,
         Self::Op,
         Self::Residual,
+        Self::Cause,
     ];
 
     pub fn field_id(self) -> i32 {
@@ -98,6 +102,7 @@ impl Envelope {
             Self::Writer => "_schema_version",
             Self::Op => "_op",
             Self::Residual => "_residual",
+            Self::Cause => "_cause",
         }
     }
 
@@ -108,10 +113,12 @@ impl Envelope {
             Self::App | Self::Table => DataType::UInt32,
             Self::Rowid | Self::Lsn | Self::Snapshot => DataType::Int64,
             Self::Key | Self::Residual => DataType::BinaryView,
-            Self::Sequence | Self::Version | Self::Writer | Self::Op => DataType::Int32,
+            Self::Sequence | Self::Version | Self::Writer | Self::Op | Self::Cause => {
+                DataType::Int32
+            }
             Self::Time => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
         };
-        let nullable = matches!(self, Self::App | Self::Key | Self::Residual);
+        let nullable = matches!(self, Self::App | Self::Key | Self::Residual | Self::Cause);
         with_id(Field::new(self.name(), data_type, nullable), self.field_id())
     }
 }

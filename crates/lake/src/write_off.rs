@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_model::home::{DatabaseInfo, GroupRoute, Verdict};
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::{Cause, Event, Record};
 use tidewater_model::shipping::{LONGEST_WAIT, Receipt, Shipment};
 use tidewater_model::{Code, DbId, Epoch, GroupId, NodeId, Position, Result, Timestamp};
 use tidewater_net::Service;
@@ -129,6 +129,7 @@ impl Lake {
             event,
             own_schema: None,
             changes: Default::default(),
+            cause: Some(Cause::Write),
         }
     }
 

@@ -30,6 +30,39 @@ pub struct Record {
     /// no longer listed was dropped, and its rows end here without deletes.
     pub own_schema: Option<Arc<Schema>>,
     pub changes: Changes,
+    /// `None` in a record of 0.3.1 or earlier, which didn't note it.
+    #[serde(default)]
+    pub cause: Option<Cause>,
+}
+
+/// Why a record's rows changed, by which a consumer tells new facts from old ones that come again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    /// A client's transaction. So is a move or a deletion, which lists no rows.
+    Write,
+    /// The app's migrations, also where they give a new database its first rows.
+    Upgrade,
+    Restore,
+    /// A fork or an import.
+    Copy,
+    /// The lake was made to agree with the home, whose rows did not change.
+    Reseed,
+}
+
+impl Cause {
+    /// By their numbers, which are stored.
+    pub const ALL: [Self; 5] =
+        [Self::Write, Self::Upgrade, Self::Restore, Self::Copy, Self::Reseed];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Write => "write",
+            Self::Upgrade => "upgrade",
+            Self::Restore => "restore",
+            Self::Copy => "copy",
+            Self::Reseed => "reseed",
+        }
+    }
 }
 
 impl Event {

@@ -1,5 +1,6 @@
 //! A request to run SQL on one database, and its reply, free of any wire protocol.
 
+use crate::record::Cause;
 use crate::{Code, Error, Position, Value, ValueRef, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,17 @@ pub enum Access {
     /// Like `Load`, for a transaction that is too large for memory. Its first request only begins it.
     /// It can't be undone in part, so any failure ends it.
     LargeLoad,
+}
+
+impl Access {
+    /// Of what it commits to a database that is not a copy being filled.
+    pub fn cause(self) -> Cause {
+        match self {
+            Self::ReadOnly | Self::ReadWrite => Cause::Write,
+            Self::Load | Self::LargeLoad => Cause::Restore,
+            Self::Fork => Cause::Copy,
+        }
+    }
 }
 
 /// What a connection would remember. The client carries it, so an idle session costs nothing.

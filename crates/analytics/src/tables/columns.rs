@@ -14,6 +14,7 @@ use std::sync::LazyLock;
 use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_lake::{App, DELETED_DATABASES};
 use tidewater_model::StorageClass;
+use tidewater_model::record::Cause;
 use tidewater_model::schema::{self, Generated, Table};
 use tidewater_schema::sql::affinity::Affinity;
 
@@ -40,7 +41,7 @@ pub enum Source {
     },
 }
 
-/// The table's own columns, then Tidewater's. `_db_id`, `_rowid` and `_seq` are there only if
+/// The table's own columns, then Tidewater's. `_db_id`, `_rowid`, `_seq` and `_cause` are there only if
 /// `named` says that the query names them.
 pub fn columns_of(
     app: &App,
@@ -59,11 +60,15 @@ pub fn columns_of(
         ("_op", Envelope::Op, history && has_rows),
         ("_snapshot", Envelope::Snapshot, history),
         ("_seq", Envelope::Sequence, history && named("_seq")),
+        ("_cause", Envelope::Cause, history && has_rows && named("_cause")),
         ("_rowid", Envelope::Rowid, !table.without_rowid && named("_rowid")),
     ];
-    // A column that was called `_db_id` before there was one of ours keeps its name.
-    let is_taken = table.columns.iter().any(|own| own.name.eq_ignore_ascii_case("_db_id"));
-    let envelope = Vec::from_iter(envelope.into_iter().filter(|it| it.0 != "_db_id" || !is_taken));
+    // A column that had one of these names before there was one of ours keeps it.
+    let is_taken = |name: &str| {
+        ["_db_id", "_cause"].contains(&name)
+            && table.columns.iter().any(|own| own.name.eq_ignore_ascii_case(name))
+    };
+    let envelope = Vec::from_iter(envelope.into_iter().filter(|it| !is_taken(it.0)));
     let is_reserved = |name: &str| envelope.iter().any(|ours| ours.0.eq_ignore_ascii_case(name));
     let own = table.columns.iter().map(|column| Column {
         name: match is_reserved(&column.name) {
@@ -129,7 +134,8 @@ fn source_of(app: &App, table: &Table, column: &schema::Column) -> Source {
 
 impl Column {
     pub fn field(&self) -> Field {
-        Field::new(&self.name, self.source.data_type(), !matches!(self.source, Source::Envelope(_)))
+        let is_known = matches!(self.source, Source::Envelope(it) if it != Envelope::Cause);
+        Field::new(&self.name, self.source.data_type(), !is_known)
     }
 }
 
@@ -154,7 +160,7 @@ impl Source {
 
     fn data_type(&self) -> DataType {
         match self {
-            Self::Envelope(Envelope::DbName | Envelope::Op) => DataType::Utf8View,
+            Self::Envelope(Envelope::DbName | Envelope::Op | Envelope::Cause) => DataType::Utf8View,
             Self::Envelope(Envelope::Time) => Envelope::Time.field().data_type().clone(),
             Self::Envelope(_) => DataType::Int64,
             Self::Typed(shred) => match shred.class {
@@ -195,6 +201,10 @@ impl Source {
             Self::Envelope(Envelope::Op) => {
                 let names = StringViewArray::from(vec!["insert", "update", "delete"]);
                 take(&names, stored(Envelope::Op.name())?, None)?
+            }
+            Self::Envelope(Envelope::Cause) => {
+                let names = StringViewArray::from_iter_values(Cause::ALL.map(Cause::name));
+                take(&names, stored(Envelope::Cause.name())?, None)?
             }
             Self::Envelope(column) => cast(stored(column.name())?, &self.data_type())?,
             Self::Typed(shred) => cast(stored(&shred.name())?, &self.data_type())?,

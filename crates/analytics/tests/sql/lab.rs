@@ -13,7 +13,7 @@ use tidewater_lake::{Lake, Options};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::config::{LAKE_REGION, Role};
 use tidewater_model::home::NodeStatus;
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::{Cause, Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::shipping::{GroupNews, Receipt, Shipment};
 use tidewater_model::versions::StoredVersion;
@@ -219,6 +219,7 @@ impl Lab {
             event,
             follows: Timestamp(0),
             own_schema: None,
+            cause: Some(Cause::Write),
             changes: Changes(changes.into()),
         });
     }

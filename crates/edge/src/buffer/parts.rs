@@ -36,6 +36,7 @@ pub fn blank(db: DbId, time: Timestamp) -> Record {
         event: Event::Part { key: PartKey(0), name: String::new(), first_sequence: 0 },
         own_schema: None,
         changes: Changes(Bytes::new()),
+        cause: None,
     }
 }
 

@@ -112,7 +112,8 @@ impl Home<'_> {
         let prepare = move |disk: &dyn Disk| {
             let (delta, changes) =
                 (Delta::unchanged(view.head.pages), still_due(&changes, &written));
-            let commit = Commit { delta, changes, own_schema, version, writer: version };
+            let cause = tidewater_model::record::Cause::Reseed;
+            let commit = Commit { delta, changes, own_schema, version, writer: version, cause };
             let is_needed = !commit.changes.0.is_empty() || commit.own_schema.is_some();
             is_needed.then(|| place.prepare(disk, view, &commit)).transpose()
         };

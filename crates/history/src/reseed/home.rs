@@ -91,7 +91,15 @@ impl HomeCopy {
             group,
             region: String::new(),
             first_lsn: Some(Lsn(1)),
-            last: LoggedRecord { position, time, snapshot, version, writer: version, event },
+            last: LoggedRecord {
+                position,
+                time,
+                snapshot,
+                version,
+                writer: version,
+                event,
+                cause: None,
+            },
             cut: Cut::at(snapshot),
         };
         let keys = shared.engine.used_keys(Context::new(&mut Reader::new(store), None))?;

@@ -66,6 +66,7 @@ mod tests {
             event: Event::Reseed(reseed.into()),
             own_schema: None,
             changes: Changes::default(),
+            cause: None,
         };
         for (count, records) in [(0, 1), (WITH_THE_ROWS, 1), (WITH_THE_ROWS + 1, 2), (600_000, 4)] {
             let key = |n| UsedKey { hash: (n as u128).to_le_bytes(), expires: Timestamp(5) };

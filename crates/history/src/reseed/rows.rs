@@ -11,7 +11,7 @@ use std::iter::Peekable;
 use tidewater_engine::App;
 use tidewater_lake::{Database, Lake, StoredRow};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
-use tidewater_model::record::{Event, Record, Reseed};
+use tidewater_model::record::{Cause, Event, Record, Reseed};
 use tidewater_model::schema::Table;
 use tidewater_model::{Epoch, Result, TableId, Timestamp, ValueRef};
 
@@ -187,6 +187,7 @@ impl Sides<'_> {
             event: Event::Reseed(reseed.clone().into()),
             own_schema: home.own_schema.clone(),
             changes: Changes::default(),
+            cause: Some(Cause::Reseed),
         };
         let Sink { counts, inline, parts, .. } = self.compare(Some(&record))?;
         record.event = Event::Reseed(Reseed { parts, ..reseed }.into());

@@ -5,7 +5,7 @@
 use crate::recover::Recovery;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_lake::{Database, Lake, manifest::Head};
-use tidewater_model::record::{Event, Record, Reseed};
+use tidewater_model::record::{Cause, Event, Record, Reseed};
 use tidewater_model::{Epoch, GroupId, Lsn, Result, Timestamp};
 
 /// Far more than one database can commit.
@@ -82,5 +82,6 @@ fn skip(head: &Head, database: &Database, group: GroupId, now: Timestamp) -> Rec
         event: Event::Reseed(reseed.into()),
         own_schema: None,
         changes: Default::default(),
+        cause: Some(Cause::Reseed),
     }
 }

@@ -180,6 +180,7 @@ fn describe(of: &Database, record: &LoggedRecord, is_check: bool) -> Value {
         "snapshot": record.snapshot,
         "schema_version": record.version,
         "writer_version": record.writer,
+        "cause": record.cause.map(|it| it.name()),
         "region": region,
     })
 }

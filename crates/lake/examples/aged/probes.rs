@@ -114,7 +114,7 @@ impl Contents {
                 Envelope::Lsn | Envelope::Snapshot => {
                     Arc::new(Int64Array::from_iter_values(each().map(|it| it.snapshot.0 as i64)))
                 }
-                Envelope::Sequence => Arc::new(Int32Array::from_value(0, rows)),
+                Envelope::Sequence | Envelope::Cause => Arc::new(Int32Array::from_value(0, rows)),
                 Envelope::Time => {
                     let times = each().map(|it| self.shape.time_of(it.snapshot).0);
                     Arc::new(

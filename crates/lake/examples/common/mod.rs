@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewater_bench::fleet::{Answer, Fleet};
 use tidewater_bench::rows::{COLUMNS, Cell, Place, TABLES};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::{Cause, Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::shipping::{GroupNews, Shipment};
 use tidewater_model::versions::StoredVersion;
@@ -54,6 +54,7 @@ impl Traffic {
             event,
             follows: Timestamp(0),
             own_schema: None,
+            cause: Some(Cause::Write),
             changes,
         }
     }

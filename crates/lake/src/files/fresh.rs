@@ -164,6 +164,9 @@ fn to_batch(rows: &[FreshRow<'_>], made: &[u8]) -> RecordBatch {
                     Fields::Made(place) => &made[place.clone()],
                 },
             ))),
+            Envelope::Cause => {
+                Arc::new(Int32Array::from_iter(records().map(|r| r.cause.map(|it| it as i32))))
+            }
         }
     };
     batch_of(layout::schema(&Envelope::ALL, &[]), Envelope::ALL.map(column).into(), rows.len())

@@ -208,6 +208,7 @@ impl StoredRow {
             snapshot: self.snapshot,
             version: self.version,
             writer: self.writer,
+            cause: self.cause,
             event: self.detail()?.unwrap_or(Event::Write),
         })
     }

@@ -24,7 +24,8 @@ pub(crate) use writer::{FileWriter, GROUP_RAW_BYTES, Style};
 
 use crate::layout::Envelope;
 use arrow::array::{
-    ArrayRef, AsArray, BinaryViewArray, RecordBatch, RecordBatchOptions, StringViewArray,
+    ArrayRef, AsArray, BinaryViewArray, Int32Array, RecordBatch, RecordBatchOptions,
+    StringViewArray,
 };
 use arrow::datatypes::{ArrowPrimitiveType, SchemaRef, TimestampMicrosecondType};
 use arrow::datatypes::{Int32Type, Int64Type, UInt32Type, UInt64Type};
@@ -59,6 +60,10 @@ pub(crate) trait Columns {
 
     fn ints(&self, column: Envelope) -> &[i32] {
         self.numbers::<Int32Type>(column)
+    }
+
+    fn causes(&self) -> &Int32Array {
+        self.envelope(Envelope::Cause).as_primitive()
     }
 
     fn binaries(&self, column: Envelope) -> &BinaryViewArray {

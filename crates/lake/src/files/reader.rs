@@ -330,7 +330,7 @@ impl Footer {
         });
         let schema = Schema::new(fields.collect::<Result<Vec<_>, _>>()?);
         let envelope = Envelope::ALL.map(Envelope::field_id);
-        if !ids.starts_with(&envelope) {
+        if !ids.starts_with(&envelope[..Envelope::Cause as usize]) {
             return Err(ParquetError::General("its envelope's columns are damaged".into()));
         }
         let schema = Arc::new(schema);

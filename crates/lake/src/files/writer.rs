@@ -203,14 +203,14 @@ pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
         .set_offset_index_disabled(true)
         .set_max_row_group_row_count(None)
         .set_data_page_row_count_limit(if is_packed { 4 * PAGE_ROWS } else { PAGE_ROWS });
-    for (place, field) in schema.fields().iter().enumerate() {
+    for field in schema.fields() {
         let encoding = match field.data_type() {
             DataType::Float64 => Encoding::PLAIN,
             DataType::Utf8View | DataType::BinaryView if style == Style::Plain => Encoding::PLAIN,
             DataType::Utf8View | DataType::BinaryView => Encoding::DELTA_LENGTH_BYTE_ARRAY,
             _ => Encoding::DELTA_BINARY_PACKED,
         };
-        let depth = if is_packed && place >= Envelope::ALL.len() { 2 } else { 1 };
+        let depth = if field.data_type().is_nested() { 2 } else { 1 };
         let path = ColumnPath::new(vec![field.name().clone(); depth]);
         // Dates, states and prices repeat, and a dictionary reads far faster than zstd's repeats.
         if style == Style::Plain && encoding == Encoding::PLAIN {

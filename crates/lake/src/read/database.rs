@@ -11,7 +11,7 @@ use crate::files::{Columns, log};
 use crate::layout::{Envelope, OPS};
 use crate::manifest::{Head, Lane};
 use crate::objects::Outcome;
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::{Array, AsArray, Int32Array, RecordBatch};
 use arrow::datatypes::UInt32Type;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -19,7 +19,7 @@ use futures::{StreamExt, TryStreamExt};
 use std::ops::RangeInclusive;
 use std::{collections::BTreeMap, sync::Arc};
 use tidewater_model::planted::planted;
-use tidewater_model::record::Event;
+use tidewater_model::record::{self, Event};
 use tidewater_model::{
     AppId, DbId, GroupId, Lsn, Moment, Result, SnapshotId, TableId, Timestamp, Version,
 };
@@ -291,13 +291,17 @@ pub(super) fn changes_after(from: &Database) -> Rows {
 }
 
 /// The columns that [`stored_rows`] needs.
-pub(crate) const STORED_ROW: [Envelope; 11] = {
+pub(crate) const STORED_ROW: [Envelope; 12] = {
     use Envelope::*;
-    [Table, Rowid, Key, Lsn, Sequence, Time, Snapshot, Version, Writer, Op, Residual]
+    [Table, Rowid, Key, Lsn, Sequence, Time, Snapshot, Version, Writer, Op, Residual, Cause]
 };
 
+fn cause_at(causes: &Int32Array, row: usize) -> Option<record::Cause> {
+    record::Cause::ALL.get(causes.value(row) as usize).copied().filter(|_| causes.is_valid(row))
+}
+
 pub(crate) fn stored_rows(batch: &RecordBatch) -> Vec<StoredRow> {
-    let (tables, times) = (batch.tables(), batch.times());
+    let (tables, times, causes) = (batch.tables(), batch.times(), batch.causes());
     let [rowids, lsns, snapshots] =
         [Envelope::Rowid, Envelope::Lsn, Envelope::Snapshot].map(|column| batch.longs(column));
     let [sequences, versions, writers, ops] =
@@ -313,6 +317,7 @@ pub(crate) fn stored_rows(batch: &RecordBatch) -> Vec<StoredRow> {
         snapshot: SnapshotId(snapshots[row] as u64),
         version: Version(versions[row] as u32),
         writer: Version(writers[row] as u32),
+        cause: cause_at(causes, row),
         rowid: rowids[row],
         key: key.map(Bytes::copy_from_slice),
         fields: Bytes::copy_from_slice(fields.unwrap_or_default()),

@@ -41,6 +41,7 @@ struct Restatement {
     time: Timestamp,
     snapshot: SnapshotId,
     version: Version,
+    cause: Option<i32>,
     next_sequence: i32,
 }
 
@@ -181,18 +182,19 @@ impl Lake {
         let rowids = Some([log::POSITION_ROW..=log::POSITION_ROW].into());
         let log = Want { app: Some(scan.app), rowids, focus: scan.want().focus, ..log };
         let mut batches =
-            self.rows_since(log, stretch, &[E::Lsn, E::Time, E::Snapshot, E::Version]);
+            self.rows_since(log, stretch, &[E::Lsn, E::Time, E::Snapshot, E::Version, E::Cause]);
         let (after_snapshot, after_time) = scan.rows.bounds();
         let (mut found, mut previous) = (BTreeMap::<_, Vec<_>>::new(), None);
         while let Some(batch) = batches.try_next().await? {
             let [lsns, snapshots] = [E::Lsn, E::Snapshot].map(|column| batch.longs(column));
-            let (times, reached) = (batch.times(), batch.ints(E::Version));
+            let (times, reached, causes) = (batch.times(), batch.ints(E::Version), batch.causes());
             for (row, db) in batch.databases().iter().copied().map(DbId).enumerate() {
                 let record = Restatement {
                     lsn: Lsn(lsns[row] as u64),
                     time: Timestamp(times[row]),
                     snapshot: SnapshotId(snapshots[row] as u64),
                     version: Version(reached[row] as u32),
+                    cause: causes.is_valid(row).then(|| causes.value(row)),
                     next_sequence: FIRST_SEQUENCE,
                 };
                 let passes_one = |(of, was): (DbId, Version)| {
@@ -298,6 +300,7 @@ fn as_updates(batch: &RecordBatch, picked: &[(u32, Restatement)]) -> RecordBatch
         (Envelope::Version, ints(|it| it.version.0 as i32)),
         (Envelope::Writer, ints(|it| it.version.0 as i32)),
         (Envelope::Op, ints(|_| op_number(Op::Update))),
+        (Envelope::Cause, Arc::new(Int32Array::from_iter(records().map(|it| it.cause)))),
     ];
     shred::replace(&batch, envelope.map(|(column, values)| (column.field().into(), values)))
 }

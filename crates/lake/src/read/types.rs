@@ -10,7 +10,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use tidewater_model::changes::{Key, Op, Row};
 use tidewater_model::lineage::Link;
-use tidewater_model::record::Event;
+use tidewater_model::record::{Cause, Event};
 use tidewater_model::schema::{AppVersion, Column, Schema};
 use tidewater_model::{
     AppId, ColumnId, DbId, GroupId, Lsn, Position, ShardId, SnapshotId, TableId, Timestamp, Value,
@@ -197,6 +197,7 @@ pub struct LoggedRecord {
     pub snapshot: SnapshotId,
     pub version: Version,
     pub writer: Version,
+    pub cause: Option<Cause>,
     pub event: Event,
 }
 
@@ -225,6 +226,7 @@ pub struct StoredRow {
     pub snapshot: SnapshotId,
     pub version: Version,
     pub writer: Version,
+    pub cause: Option<Cause>,
     pub(crate) rowid: i64,
     pub(crate) key: Option<bytes::Bytes>,
     pub(crate) fields: bytes::Bytes,

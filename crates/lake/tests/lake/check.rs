@@ -10,12 +10,12 @@ use tidewater_lake::{
     ALL_DATABASES, AddedDefault, Database, Focus, Lake, Picked, Rows, Scan, StoredRow,
 };
 use tidewater_model::changes::{Change, Key, Op};
-use tidewater_model::record::Event;
+use tidewater_model::record::{Cause, Event};
 use tidewater_model::schema::Table;
 use tidewater_model::*;
 
-/// A change as a reader sees it: LSN, commit time, writer, operation and values.
-type Seen = (Lsn, Timestamp, Version, Op, Vec<Value>);
+/// A change as a reader sees it: LSN, commit time, writer, operation, values and cause.
+type Seen = (Lsn, Timestamp, Version, Op, Vec<Value>, Option<Cause>);
 
 fn prefix(db: &Db, moment: Moment) -> &[Logged] {
     let length = db.log.partition_point(|logged| match moment {
@@ -37,7 +37,7 @@ fn replay(log: &[Logged], table: &Table, live: bool) -> Vec<Seen> {
                     if op == Op::Delete { Value::Null } else { column.added_default.clone() };
                 written.map_or(absent, |field| field.1.to_value())
             });
-            let seen = (record.lsn, record.time, record.writer, op, values.collect());
+            let seen = (record.lsn, record.time, record.writer, op, values.collect(), record.cause);
             by_key.entry(key).or_default().push(seen);
         }
     }
@@ -57,7 +57,7 @@ fn seen(batches: Vec<Vec<StoredRow>>, table: &Table) -> Vec<Seen> {
     batches
         .iter()
         .flatten()
-        .map(|row| (row.lsn, row.time, row.writer, row.op, values(row)))
+        .map(|row| (row.lsn, row.time, row.writer, row.op, values(row), row.cause))
         .collect()
 }
 
@@ -161,6 +161,7 @@ pub async fn across_databases(lake: &Lake, world: &World, moment: Moment) -> Res
                     Envelope::Time,
                     Envelope::Writer,
                     Envelope::Op,
+                    Envelope::Cause,
                 ],
                 shreds: shreds.iter().copied().collect(),
                 defaults: table.columns.iter().filter_map(AddedDefault::of).collect(),
@@ -271,6 +272,7 @@ fn typed(batch: &RecordBatch, table: &Table) -> Vec<(String, Seen)> {
         assert_eq!(held.next(), None, "a value has one class");
         value
     };
+    let causes = batch["_cause"].as_primitive::<Int32Type>();
     let row = |row| {
         let seen = (
             Lsn(batch["_lsn"].as_primitive::<Int64Type>().value(row) as u64),
@@ -278,6 +280,7 @@ fn typed(batch: &RecordBatch, table: &Table) -> Vec<(String, Seen)> {
             Version(batch["_schema_version"].as_primitive::<Int32Type>().value(row) as u32),
             OPS[batch["_op"].as_primitive::<Int32Type>().value(row) as usize],
             table.columns.iter().map(|column| value(column.id, row)).collect(),
+            causes.is_valid(row).then(|| Cause::ALL[causes.value(row) as usize]),
         );
         (batch["_db"].as_string_view().value(row).into(), seen)
     };

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
-use tidewater_model::record::{Event, Record};
+use tidewater_model::record::{Cause, Event, Record};
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::shipping::{GroupNews, Part, Receipt, Shipment};
 use tidewater_model::versions::{Chain, StoredVersion};
@@ -153,6 +153,7 @@ impl World {
             follows: Timestamp(0),
             own_schema: None,
             changes: Changes::default(),
+            cause: Some(Cause::Upgrade),
         };
         let (log, (own, own_tables_made, keys)) =
             (vec![Logged { record, group, landed: None }], Default::default());
@@ -175,6 +176,8 @@ impl World {
         (record.lsn, record.follows) = (record.lsn.next(), record.time);
         record.time = self.clock.advance(Duration::from_micros(self.rng.random_range(1..1000)));
         (record.own_schema, record.changes) = (None, Changes::default());
+        // Every cause in turn, and then none.
+        record.cause = Cause::ALL.get(record.lsn.0 as usize % (Cause::ALL.len() + 1)).copied();
         if record.event == Event::Upgrade && record.app.is_some() {
             record.version = Version(self.versions.len() as u32);
             if self.has_large_upgrades {

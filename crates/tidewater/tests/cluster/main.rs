@@ -6,6 +6,7 @@ mod balancer;
 mod capture;
 mod cases;
 mod catalog;
+mod causes;
 mod chinook;
 mod clients;
 mod commands;

@@ -7,7 +7,7 @@ use crate::leader::{Delivery, Due, Ready, Shipper};
 use crate::pages::{Fault, View, WholePages};
 use rand::Rng;
 use std::{ops::Range, time::Duration};
-use tidewater_engine::{PAGE_BYTES, PageFault, Rewrite};
+use tidewater_engine::{Commit, PAGE_BYTES, PageFault, Rewrite};
 use tidewater_model::record::{Event, PartKey, Record};
 use tidewater_model::shipping::{Part, Receipt};
 use tidewater_model::{DbId, Timestamp};
@@ -104,12 +104,12 @@ impl Home<'_> {
 
     fn read_part(&mut self) {
         let read = |rewrite: &mut Rewrite, _: &mut View, _: &dyn Disk| {
-            let (version, left) = (rewrite.commit.version, rewrite.rows.bytes());
-            Ok(rewrite.rows.pop()?.map(|it| (it.iter().count() as u32, it, version, left)))
+            let (Commit { version, cause, .. }, left) = (&rewrite.commit, rewrite.rows.bytes());
+            Ok(rewrite.rows.pop()?.map(|it| (it.iter().count() as u32, it, *version, *cause, left)))
         };
         self.with_made(read, |home, read| {
             let upgrade = home.running();
-            if let Some((count, changes, version, left)) = read {
+            if let Some((count, changes, version, cause, left)) = read {
                 let database = &home.replica.state.databases[&upgrade.db];
                 // A part's event only says that its changes are net, as a large write's are too.
                 let record = Record {
@@ -117,6 +117,7 @@ impl Home<'_> {
                     version,
                     writer: version,
                     changes,
+                    cause: database.cause(Some(cause)),
                     ..database.record(upgrade.db, Timestamp(0), Event::Upgrade)
                 };
                 let (name, now) = (database.identity.name.to_string(), home.env.now.steady);
