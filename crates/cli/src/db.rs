@@ -109,12 +109,8 @@ pub fn each(
         Some(db) => vec![db.clone()],
         None => List::default().fetch(remote)?.iter().map(|it| table::field(it, "name")).collect(),
     };
-    let work = |share: &[String]| Vec::from_iter(share.iter().flat_map(|db| work(db)));
-    Ok(std::thread::scope(|scope| {
-        let shares = names.chunks(names.len().div_ceil(at_once).max(1));
-        let threads: Vec<_> = shares.map(|share| scope.spawn(|| work(share))).collect();
-        threads.into_iter().flat_map(|thread| thread.join().expect("it doesn't panic")).collect()
-    }))
+    let reports = crate::fleet::for_each(remote, &names, at_once, |db| work(db).into());
+    Ok(reports.iter().flat_map(list).cloned().collect())
 }
 
 pub fn describe(database: &Value) -> String {
@@ -133,6 +129,10 @@ pub fn describe(database: &Value) -> String {
 }
 
 impl List {
+    pub fn of_app(app: &str) -> Self {
+        Self { app: Some(app.into()), ..Self::default() }
+    }
+
     pub fn fetch(&self, remote: &Remote) -> Result<Vec<Value>> {
         let limit = self.limit.unwrap_or(usize::MAX);
         let (mut databases, mut after) = (Vec::new(), Some(String::new()));

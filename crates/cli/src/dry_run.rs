@@ -61,6 +61,7 @@ fn forecast(reply: &Value) -> String {
             failed.len()
         ));
     }
+    parts.extend(changed_values(sample));
     if !failed.is_empty() {
         let columns =
             [("Database", "database"), ("Fails at", "failed_version"), ("Cause", "cause")];
@@ -75,6 +76,27 @@ fn forecast(reply: &Value) -> String {
             .push(format!("These groups didn't answer: {}.", field(reply, "groups_not_answering")));
     }
     parts.join("\n\n")
+}
+
+fn changed_values(sample: &[Value]) -> Option<String> {
+    let mut rows = Vec::new();
+    for trial in sample {
+        for value in list(&trial["values"]) {
+            let [before, after] =
+                ["before", "after"].map(|it| value[it].as_str().unwrap_or("no row"));
+            let column = value["column"].as_str().unwrap_or_default();
+            rows.push(json!([
+                trial["database"],
+                value["table"],
+                value["key"],
+                column,
+                before,
+                after
+            ]));
+        }
+    }
+    let headings = ["For example", "Table", "Key", "Column", "Before", "After"];
+    (!rows.is_empty()).then(|| table::rows(headings, &rows))
 }
 
 fn outlook(version: &Value) -> String {

@@ -7,6 +7,7 @@ mod audit;
 mod cluster;
 mod db;
 mod dry_run;
+mod fleet;
 mod history;
 mod hrana;
 mod lake;

@@ -14,7 +14,7 @@ use tidewater_model::Code;
 const WAIT_FOR_HISTORY: Duration = Duration::from_secs(30);
 /// The lake is usually this far behind at most, so a shorter wait needs no explanation.
 pub const QUIET_WAIT: Duration = Duration::from_secs(3);
-const PROGRESS_GAP: Duration = Duration::from_secs(2);
+pub const PROGRESS_GAP: Duration = Duration::from_secs(2);
 
 pub struct Remote {
     pub json: bool,

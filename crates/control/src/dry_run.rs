@@ -15,6 +15,8 @@ use tidewater_model::{Code, Result, Version};
 use tidewater_schema::{Outlook, outlooks};
 
 const MOST_SAMPLED: u32 = 10_000;
+/// Values are shown of so many databases. They are customers' data, so only an admin may ask.
+const MOST_SHOWN: usize = 3;
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -114,6 +116,8 @@ impl Control {
             }
         }
         forecast.sample.sort_by(|a, b| a.database.cmp(&b.database));
+        let with_values = forecast.sample.iter_mut().filter(|it| !it.values.is_empty());
+        with_values.skip(MOST_SHOWN).for_each(|it| it.values.clear());
         Ok(())
     }
 }

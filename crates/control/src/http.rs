@@ -3,6 +3,7 @@
 use crate::apps::Publication;
 use crate::databases::Filter;
 use crate::dry_run::Proposal;
+use crate::repair::Repair;
 use crate::{Control, Wanted};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, RawQuery, Request, State};
@@ -33,6 +34,7 @@ impl Control {
             .route("/v1/apps/{app}/versions/{version}", put(publish).get(version))
             .route("/v1/databases", get(list).post(create_many))
             .route("/v1/databases/{db}", put(create).get(describe).delete(delete))
+            .route("/v1/databases/{db}/mend", post(mend))
             .route("/v1/databases/{db}/move", post(move_database))
             .route("/v1/regions/{region}", get(progress))
             .route("/v1/regions/{region}/evacuate", post(evacuate))
@@ -123,6 +125,14 @@ async fn list_apps(State(control): State<Control>) -> Reply {
 
 async fn rollout(State(control): State<Control>, Segments(app): Name) -> Reply {
     reply(control.rollout(&app).await)
+}
+
+async fn mend(
+    State(control): State<Control>,
+    Segments(db): Name,
+    Body(repair): Body<Repair>,
+) -> Reply {
+    reply(control.repair(&db, repair).await)
 }
 
 async fn dry_run(

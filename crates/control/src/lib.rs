@@ -33,6 +33,7 @@ mod peers;
 mod placement;
 mod reach;
 mod ready;
+mod repair;
 mod reseed;
 mod retired;
 mod rollout;

@@ -44,6 +44,7 @@ mod reliability;
 mod repair;
 mod replica;
 mod rewritten;
+mod samples;
 mod scratch;
 mod scrub;
 mod sealed;

@@ -34,7 +34,10 @@ pub(crate) struct Shared {
 }
 
 /// Under any outcome but the first, nothing happened.
-#[allow(clippy::large_enum_variant, reason = "nearly every request is done, and a box would cost each")]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "nearly every request is done, and a box would cost each"
+)]
 pub enum Outcome {
     Done(Done),
     /// Run it again with [`Budget::Full`], on a thread that may block.

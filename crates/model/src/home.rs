@@ -96,6 +96,9 @@ pub enum GroupCall {
     Mend(Mend),
     /// Replies `TokenTerms`.
     TokenTerms(DbId),
+    /// Replies `Trials`, with one: the rows that the request would change, and how the database's
+    /// failed upgrade would go after that. Nothing is kept.
+    TryRepair(DbId, Box<SqlRequest>),
 }
 
 /// What a database's new token must say.
@@ -154,6 +157,19 @@ pub struct Trial {
     pub rows_changed: u64,
     pub failed_version: Option<Version>,
     pub cause: Option<String>,
+    /// A few of the values that would change.
+    #[serde(default)]
+    pub values: Vec<ChangedValue>,
+}
+
+/// A cell, or with no column a whole row. Values are for people: as in SQL, but cut short.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangedValue {
+    pub table: String,
+    pub key: String,
+    pub column: Option<String>,
+    pub before: Option<String>,
+    pub after: Option<String>,
 }
 
 /// A sampled database for which the node couldn't find out.

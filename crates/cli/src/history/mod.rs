@@ -3,12 +3,13 @@
 mod copy;
 mod report;
 mod source;
+mod undo;
 
 pub use copy::create_from;
 
 use crate::moment;
 use crate::remote::{Remote, name};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::{Value, json};
 use std::path::PathBuf;
 
@@ -27,10 +28,17 @@ pub enum Command {
     },
     /// Put a database back as it was. This is a new write, so it can be undone too
     Restore {
-        #[arg(value_parser = name)]
-        db: String,
-        #[arg(help = crate::moment::HELP)]
-        moment: String,
+        #[arg(value_parser = name, required_unless_present = "app")]
+        db: Option<String>,
+        #[arg(help = crate::moment::HELP, required_unless_present = "undo_upgrade")]
+        moment: Option<String>,
+        /// In place of a moment: undo what version N's migration did to rows, and keep every later write
+        #[arg(long, value_name = "N")]
+        #[arg(conflicts_with_all = ["moment", "only_deleted", "without_release", "with_release"])]
+        undo_upgrade: Option<u32>,
+        /// In place of a database: undo it in each of this app's that took the version
+        #[arg(long, value_parser = name, requires = "undo_upgrade", conflicts_with = "db")]
+        app: Option<String>,
         /// Say what would change, and change nothing
         #[arg(long, visible_alias = "dry-run")]
         preview: bool,
@@ -100,6 +108,15 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
             copy::export(remote, &source, &file, written_off)
         }
         Command::Restore {
+            db, app, undo_upgrade: Some(version), preview, table, limit, ..
+        } => {
+            let body = json!({"undo_upgrade": version, "preview": preview, "table": table, "limit": limit});
+            match app {
+                Some(app) => undo::all(remote, &app, &body),
+                None => undo::one(remote, &db.context("name a database")?, &body),
+            }
+        }
+        Command::Restore {
             db,
             moment,
             preview,
@@ -108,7 +125,9 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
             without_release,
             with_release,
             limit,
+            ..
         } => {
+            let (db, moment) = db.zip(moment).context("name a database and a moment")?;
             let body = json!({
                 "at": at(Some(&moment))?, "preview": preview, "table": table, "only_deleted": only_deleted,
                 "without_releases": without_release, "with_releases": with_release, "limit": limit,

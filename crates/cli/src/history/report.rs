@@ -51,7 +51,7 @@ fn cells(row: &Value, changes: &Value) -> Vec<Value> {
 }
 
 /// Text is quoted, so that '7' and 7 can be told apart.
-fn literal(value: &Value) -> String {
+pub fn literal(value: &Value) -> String {
     match value {
         Value::String(text) => format!("'{text}'"),
         _ => table::text(value),
@@ -65,15 +65,21 @@ fn counts(table: &Value) -> String {
     ["inserted", "updated", "deleted"].into_iter().filter_map(phrase).collect::<Vec<_>>().join(", ")
 }
 
+/// What a restore writes to one table.
+pub fn written(changes: &Value) -> Option<String> {
+    let (name, counts) = (table::text(&changes["table"]), counts(changes));
+    match list(&changes["rows"]).is_empty() {
+        false => Some(changed_rows(changes).trim_start().to_owned() + "\n"),
+        true => (!counts.is_empty()).then(|| format!("{name}: {counts}")),
+    }
+}
+
 pub fn restore(db: &str, reply: &Value, only: Option<&str>, only_deleted: bool) -> String {
     let mut lines: Vec<_> = list(&reply["schema"]).iter().map(table::text).collect();
     lines.extend(list(&reply["columns"]).iter().map(|line| table::text(line) + "."));
     for changes in list(&reply["tables"]) {
-        let (name, counts) = (table::text(&changes["table"]), counts(changes));
-        match list(&changes["rows"]).is_empty() {
-            false => lines.push(changed_rows(changes).trim_start().to_owned() + "\n"),
-            true => lines.extend((!counts.is_empty()).then(|| format!("{name}: {counts}"))),
-        }
+        let name = table::text(&changes["table"]);
+        lines.extend(written(changes));
         lines.extend(changes["left_out"].as_u64().map(|rows| {
             format!(
                 "{name}: {} left out. A deleted row stays out if a newer one has its key, a \
@@ -233,7 +239,7 @@ pub fn row(reply: &Value) -> String {
     }
 }
 
-fn draw(headings: &[&str], rows: &[Value]) -> String {
+pub fn draw(headings: &[&str], rows: &[Value]) -> String {
     table::rows(headings.iter().copied(), rows)
 }
 

@@ -49,6 +49,10 @@ impl Home<'_> {
                 return self.mend(call, what);
             }
             GroupCall::Trial { .. } => return self.trial(call),
+            GroupCall::TryRepair(db, _) => match self.amend(*db, |_| None) {
+                Ok(Need::Reply(_)) => return self.try_repair(call),
+                other => other,
+            },
             GroupCall::Move { .. } => return self.start_moves(call),
             GroupCall::Create(_) | GroupCall::Reserve { .. } => {
                 let databases = new_databases(&call.what);

@@ -1,21 +1,26 @@
-//! Tries versions that aren't published on a sample of an app's databases, and logs nothing.
+//! Tries versions that aren't published on a sample of an app's databases, or a repair on one whose
+//! upgrade has failed, and logs nothing.
 
 use super::Home;
-use crate::leader::{Call, Ticket, UpgradeFailure};
+use crate::leader::{Call, Ticket};
 use crate::pages::View;
+use crate::samples::Sampler;
 use crate::scratch::ScratchFolder;
 use crate::state::Hidden;
 use rand::seq::IteratorRandom;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_engine::{Allowance, App, Context, Engine, Upgraded};
+use tidewater_engine::{Allowance, App, Context, Engine, Outcome, Upgraded};
 use tidewater_model::changes::Changes;
 use tidewater_model::home::{GroupCall, GroupReply, Trial, Untried};
+use tidewater_model::sql::SqlRequest;
 use tidewater_model::versions::StoredVersion;
-use tidewater_model::{AppId, Code, DbId};
+use tidewater_model::{AppId, Code, DbId, Error, Version};
 use tidewater_replication::Disk;
 
 const MOST_SAMPLED: usize = 1000;
+/// Values are shown of so many of them.
+const MOST_SHOWN: usize = 3;
 /// No further database is tried after this long, so that the caller gets an answer.
 const TIME: Duration = Duration::from_secs(20);
 
@@ -29,9 +34,48 @@ impl Home<'_> {
             return self.refuse(call.id, Code::Conflict.error(message));
         };
         let sampled = self.sample(id, (*sample as usize).min(MOST_SAMPLED)).into_iter();
-        let sampled: Vec<_> = sampled.map(|(db, name)| (db, name, self.view_later(db))).collect();
-        let (engine, deadline) =
-            (self.env.engine.clone(), self.leader.deadlines.add(self.env.now.steady + TIME));
+        let sampled: Vec<_> = sampled.map(|db| (self.subject(db), self.view_later(db))).collect();
+        let trier = self.trier(app);
+        let work = move |disk: &dyn Disk| {
+            let mut shown = 0;
+            let trials = sampled.into_iter().map(|(subject, view)| {
+                let trial = trier.upgrade(subject, view, disk, shown < MOST_SHOWN)?;
+                shown += usize::from(!trial.values.is_empty());
+                Ok(trial)
+            });
+            trials.collect()
+        };
+        self.spawn(Some(call.id), work, move |home, trials| {
+            home.answer(&call, Ticket::default(), Ok(GroupReply::Trials(trials)));
+        });
+    }
+
+    pub(super) fn try_repair(&mut self, call: Call) {
+        let GroupCall::TryRepair(db, request) = call.what.clone() else {
+            unreachable!("only repairs come here")
+        };
+        let Some(app) = self.app_of(db).cloned() else {
+            return self.refuse(call.id, Code::Conflict.error("the database has no app"));
+        };
+        let (subject, view, trier) = (self.subject(db), self.view_later(db), self.trier(app));
+        let work = move |disk: &dyn Disk| {
+            let mut view = view();
+            let rows_changed = trier.write(db, &request, &mut view, disk)?;
+            Ok(trier.upgrade(subject, || view, disk, false).map(|it| Trial { rows_changed, ..it }))
+        };
+        self.spawn(Some(call.id), work, move |home, trial: Result<_, Error>| match trial {
+            Ok(trial) => home.answer(&call, Ticket::default(), Ok(GroupReply::Trials(vec![trial]))),
+            Err(error) => home.refuse(call.id, error),
+        });
+    }
+
+    fn subject(&self, db: DbId) -> Subject {
+        let name = self.replica.state.databases[&db].identity.name.to_string();
+        Subject { db, name, version: self.replica.state.databases[&db].identity.version }
+    }
+
+    fn trier(&mut self, app: App) -> Trier {
+        let deadline = self.leader.deadlines.add(self.env.now.steady + TIME);
         let ends = deadline.clone();
         let scratch = ScratchFolder::new(self.env, self.replica.id, move || !ends.has_passed());
         let allowance = Allowance {
@@ -39,27 +83,8 @@ impl Home<'_> {
             last_write: self.env.now.wall,
             ..self.allowance()
         };
-        let work = move |disk: &dyn Disk| {
-            let trials = sampled.into_iter().map(|(db, database, view)| {
-                let time_left = || match deadline.has_passed() {
-                    true => Err(format!("a dry run stops after {TIME:?}")),
-                    false => Ok(()),
-                };
-                let tried =
-                    time_left().and_then(|()| try_one(&engine, &allowance, &app, db, view(), disk));
-                match tried {
-                    Ok((rows_changed, failure)) => {
-                        let (failed_version, cause) = failure.unzip();
-                        Ok(Trial { database, rows_changed, failed_version, cause })
-                    }
-                    Err(why) => Err(Untried { database, reason: time_left().err().unwrap_or(why) }),
-                }
-            });
-            trials.collect()
-        };
-        self.spawn(Some(call.id), work, move |home, trials| {
-            home.answer(&call, Ticket::default(), Ok(GroupReply::Trials(trials)));
-        });
+        let is_late = Box::new(move || deadline.has_passed());
+        Trier { engine: self.env.engine.clone(), allowance, app, is_late }
     }
 
     /// Most of a sample is idle and not loaded, so the worker loads it, and the cache is left alone.
@@ -81,7 +106,7 @@ impl Home<'_> {
     }
 
     /// The largest database, which has the most rows that may not fit, and others at random.
-    fn sample(&mut self, app: AppId, count: usize) -> Vec<(DbId, String)> {
+    fn sample(&mut self, app: AppId, count: usize) -> Vec<DbId> {
         let all = self.replica.state.databases.iter();
         let all =
             all.filter(|(_, it)| it.identity.app == Some(app) && it.identity.hidden == Hidden::No);
@@ -89,36 +114,105 @@ impl Home<'_> {
         let others = all.filter(|(db, _)| largest.is_some_and(|(largest, _)| largest != *db));
         let others = others.choose_multiple(&mut self.env.random, count.saturating_sub(1));
         let chosen = others.into_iter().chain(largest);
-        chosen.map(|(db, database)| (*db, database.identity.name.to_string())).collect()
+        chosen.map(|(db, _)| *db).collect()
     }
 }
 
-/// Counts the rows that would change, or says why the node couldn't find out.
-fn try_one(
-    engine: &Engine,
-    allowance: &Allowance,
-    app: &App,
+/// A database that is tried.
+struct Subject {
     db: DbId,
-    mut view: View,
-    disk: &dyn Disk,
-) -> Result<(u64, UpgradeFailure), String> {
-    let mut pages = view.reader(disk);
-    let context = Context { db, ..Context::new(&mut pages, Some(app)) };
-    let upgraded = engine.upgrade_within(context, app.newest(), allowance);
-    let count = |changes: &Changes| changes.iter().count() as u64;
-    Ok(match (upgraded, pages.fault.take()) {
-        (_, Some(fault)) => return Err(fault.to_string()),
-        (Upgraded::Done { commit, failure }, None) => {
-            (commit.map_or(0, |commit| count(&commit.changes)), failure)
-        }
-        (Upgraded::Rewritten { mut rewrite, failure }, None) => {
-            let mut rows = count(&rewrite.commit.changes);
-            while let Some(changes) = rewrite.rows.pop().map_err(|error| error.to_string())? {
-                rows += count(&changes);
+    name: String,
+    version: Version,
+}
+
+/// What a worker needs for one call's trials.
+struct Trier {
+    engine: Engine,
+    allowance: Allowance,
+    app: App,
+    is_late: Box<dyn Fn() -> bool + Send>,
+}
+
+impl Trier {
+    /// Commits a request to the view alone, and counts the rows that it changes.
+    fn write(
+        &self,
+        db: DbId,
+        request: &SqlRequest,
+        view: &mut View,
+        disk: &dyn Disk,
+    ) -> Result<u64, Error> {
+        let (mut pages, now) = (view.reader(disk), self.allowance.last_write);
+        let context = Context::new(&mut pages, Some(&self.app));
+        let done =
+            match self.engine.run(request, Context { db, now, failed_upgrade: true, ..context }) {
+                Outcome::Done(done) => done,
+                Outcome::Refused(error) => return Err(error),
+                _ => {
+                    return Err(Code::Unavailable
+                        .error("the database has yet to be checked: read it, and try again"));
+                }
+            };
+        done.results.into_iter().try_for_each(|result| result.map(drop))?;
+        let Some(commit) = done.commit else { return Ok(0) };
+        view.apply(disk, &commit.delta)
+            .map_err(|fault| Code::Unavailable.error(fault.to_string()))?;
+        Ok(commit.changes.iter().count() as u64)
+    }
+
+    fn upgrade(
+        &self,
+        subject: Subject,
+        view: impl FnOnce() -> View,
+        disk: &dyn Disk,
+        shows_values: bool,
+    ) -> Result<Trial, Untried> {
+        let time_left = || match (self.is_late)() {
+            true => Err(format!("a dry run stops after {TIME:?}")),
+            false => Ok(()),
+        };
+        let tried = time_left().and_then(|()| self.try_one(&subject, view(), disk, shows_values));
+        tried.map_err(|why| Untried {
+            database: subject.name,
+            reason: time_left().err().unwrap_or(why),
+        })
+    }
+
+    /// Fails if the node couldn't find out.
+    fn try_one(
+        &self,
+        subject: &Subject,
+        mut view: View,
+        disk: &dyn Disk,
+        shows_values: bool,
+    ) -> Result<Trial, String> {
+        let (Self { engine, allowance, app, .. }, mut pages) = (self, view.reader(disk));
+        let context = Context { db: subject.db, ..Context::new(&mut pages, Some(app)) };
+        let upgraded = engine.upgrade_within(context, app.newest(), allowance);
+        pages.fault.take().map_or(Ok(()), |fault| Err(fault.to_string()))?;
+        let (mut sampler, mut rows_changed) = (Sampler::new(engine, app, subject.version), 0);
+        let mut note = |changes: &Changes, to| {
+            rows_changed += changes.iter().count() as u64;
+            if shows_values {
+                sampler.take(&mut pages, changes, to);
             }
-            (rows, failure)
-        }
-        (Upgraded::Refused(error), None) => return Err(error.message),
-        (Upgraded::OverBudget | Upgraded::TooLarge, None) => unreachable!("it had no limit"),
-    })
+        };
+        let failure = match upgraded {
+            Upgraded::Done { commit, failure } => {
+                commit.inspect(|commit| note(&commit.changes, commit.version));
+                failure
+            }
+            Upgraded::Rewritten { mut rewrite, failure } => {
+                note(&rewrite.commit.changes, rewrite.commit.version);
+                while let Some(changes) = rewrite.rows.pop().map_err(|error| error.to_string())? {
+                    note(&changes, rewrite.commit.version);
+                }
+                failure
+            }
+            Upgraded::Refused(error) => return Err(error.message),
+            Upgraded::OverBudget | Upgraded::TooLarge => unreachable!("it had no limit"),
+        };
+        let (database, (failed_version, cause)) = (subject.name.clone(), failure.unzip());
+        Ok(Trial { database, rows_changed, failed_version, cause, values: sampler.values })
+    }
 }

@@ -42,9 +42,12 @@ impl Audited {
             }
             ("PUT", ["v1", "history", db, "import", _]) => ("import", &[("db", db)]),
             ("DELETE", ["v1", "databases", db]) => ("delete", &[("db", db)]),
-            ("POST", ["v1", "databases", db, "move"]) => ("move", &[("db", db)]),
+            ("POST", ["v1", "databases", db, it @ ("move" | "mend")]) => (*it, &[("db", db)]),
             ("PUT", ["v1", "apps", app, "versions", _]) => ("release", &[("app", app)]),
             ("POST", ["v1", "cluster", "vouch"]) => ("vouch", &[]),
+            ("POST", ["v1", "apps", app, route @ "dry-run"]) => {
+                ("read", &[("app", app), ("route", route)])
+            }
             ("POST", ["v1", "tokens"]) => ("token", &[]),
             ("POST", ["v1", "tokens", "revoke"]) => ("revoke", &[]),
             ("POST", ["v1", "lake", it @ ("query" | "write-off" | "reseed" | "reshard")]) => {
@@ -84,7 +87,9 @@ impl Audited {
                 Code::BadRequest.error(format!("the body is not valid: {}", brief(&error)))
             })?;
         }
-        if entry.action == "restore" && asked.get("preview") == Some(&true.into()) {
+        let is_trial =
+            |(action, field)| entry.action == action && asked.get(field) == Some(&true.into());
+        if [("restore", "preview"), ("mend", "dry_run")].into_iter().any(is_trial) {
             entry.action = "read".into();
         }
         // These have no effect until their replies leave.

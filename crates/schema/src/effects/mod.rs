@@ -58,6 +58,22 @@ impl Effects {
         self.statements.iter().any(|it| it.own.deletes.contains(&table))
     }
 
+    /// Whether it may write to the table in any way.
+    pub fn writes(&self, table: TableId) -> bool {
+        self.statements.iter().any(|it| it.all.writes(table))
+    }
+
+    /// Whether it may update the column.
+    pub fn sets(&self, table: TableId, column: ColumnId) -> bool {
+        self.statements.iter().any(|it| it.all.updates.contains(&(table, column)))
+    }
+
+    /// Whether it may insert or remove rows of the table, as a rebuild's copy does too.
+    pub fn adds_or_removes(&self, table: TableId) -> bool {
+        let mut all = self.statements.iter().map(|it| &it.all);
+        all.any(|it| it.inserts.contains(&table) || it.removes.contains(&table))
+    }
+
     /// Whether it may update a column of the table's primary key.
     pub fn sets_key(&self, table: &Table) -> bool {
         let mut updates = self.statements.iter().flat_map(|it| &it.all.updates);

@@ -5,6 +5,7 @@
 
 use super::control::Running;
 use super::refills::Refills;
+use super::undo::{Findings, Undo};
 use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::load::{RowStream, key_values};
@@ -33,6 +34,8 @@ pub struct Files {
     pub state: Database,
     pub releases: Vec<ReleaseReport>,
     pub refills: Refills,
+    /// Set if `wanted` is `current` with an upgrade undone.
+    pub undone: Option<Findings>,
     is_partial: bool,
 }
 
@@ -44,6 +47,7 @@ pub struct Source<'a> {
     pub without_releases: &'a [Version],
     pub running: &'a Running,
     pub scope: &'a Scope,
+    pub undo: Option<Undo<'a>>,
 }
 
 fn has_same_schema(one: &Database, other: &Database) -> bool {
@@ -79,6 +83,19 @@ impl Files {
 
     pub fn open(source: Source<'_>, current: Database) -> Result<Self> {
         let Source { shared, past, without_releases, .. } = source;
+        if let Some(undo) = source.undo {
+            let (([file, wanted], findings), state) = (undo.files(source, &current)?, current);
+            let (releases, refills, undone) = (Vec::new(), Refills::default(), Some(findings));
+            return Ok(Self {
+                current: file,
+                wanted,
+                state,
+                releases,
+                refills,
+                undone,
+                is_partial: false,
+            });
+        }
         check_between(without_releases, past.version, current.version)?;
         if has_same_schema(past, &current)
             && let Some(files) = Self::partial(source, &current)?
@@ -106,7 +123,15 @@ impl Files {
         source.running.check()?;
         let refills = Refills::find(source, &current, &upgrades)?;
         let file = shared.copy(current.clone(), None).change(|copy| copy.open_as_file(shared))?;
-        Ok(Self { current: file, wanted, state: current, releases, refills, is_partial: false })
+        Ok(Self {
+            current: file,
+            wanted,
+            state: current,
+            releases,
+            refills,
+            undone: None,
+            is_partial: false,
+        })
     }
 
     /// `None` if too many rows have changed for that to be worth it.
@@ -133,6 +158,7 @@ impl Files {
             state,
             releases,
             refills,
+            undone: None,
             is_partial: true,
         };
         let ids = Vec::from_iter(schema.tables.iter().map(|slot| slot.table.id));
@@ -157,6 +183,11 @@ impl Files {
     pub fn catch_up(&mut self, source: Source<'_>, to: Database) -> Result<Option<Keys>> {
         if !has_same_schema(&self.state, &to) {
             return Ok(None);
+        }
+        if let Some(findings) = &self.undone {
+            let stand = findings.stand(source, [&self.state, &to])?;
+            self.state = to;
+            return Ok(stand.then(Keys::default));
         }
         let (Source { shared, past, running, .. }, changed) =
             (source, Arc::<Mutex<Keys>>::default());

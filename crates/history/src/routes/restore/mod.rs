@@ -1,4 +1,4 @@
-//! `POST /v1/history/DB/restore` with `{"at": MOMENT}`, and any of these:
+//! `POST /v1/history/DB/restore` with `{"at": MOMENT}` or `{"undo_upgrade": N}`, and any of these:
 //!
 //! | Field | Meaning |
 //! | --- | --- |
@@ -23,6 +23,11 @@
 //! tables `lacks` the dropped columns whose values didn't all arrive there.
 //! `lsn` and `moment` are the database's afterwards, and null in a preview.
 //!
+//! An undo takes no option about deleted rows or releases. `restored` is then the state before the
+//! upgrade and `upgraded` the one after it, or both are null if the database never took it. `left` has
+//! `{"table", "count", "key_columns", "rows"}` for what doesn't go back, with `{"key", "reason", "columns",
+//! "before", "upgraded", "now"}` for each listed row. `notes` says in sentences what else stays.
+//!
 //! Writers are held back only once the statements are made. Those run while the lake catches up with
 //! the last writes, which are then made up for. A restore that doesn't fit in the home's memory goes
 //! through its disk, as a large upgrade does.
@@ -36,6 +41,7 @@ mod reply;
 mod reuse;
 mod since;
 mod transaction;
+mod undo;
 
 use super::{At, at_least, bare, json, may_pass};
 use crate::releases::{ReleaseReport, TableReport, check_between};
@@ -58,13 +64,17 @@ use tidewater_model::sql::{Access, SqlRequest};
 use tidewater_model::{Code, Error, Lsn, Moment, Result, Version, limits};
 use tidewater_transfer::{Keys, Restore, Scope, Since, Sink, Summary};
 use transaction::{Script, Transaction, interrupted, settle};
+use undo::{Undo, Upgrade};
 
 const ATTEMPTS: usize = 4;
+/// How many of the rows that it leaves an undo lists for each table, unless it is told.
+const LEFT_ROWS: usize = 200;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Options {
-    at: At,
+    at: Option<At>,
+    undo_upgrade: Option<Version>,
     #[serde(default)]
     preview: bool,
     limit: Option<usize>,
@@ -92,31 +102,26 @@ pub(super) async fn post(
     let guard = StopOnDrop(running.clone());
     let reply = async {
         let control = &history.0.control;
-        let home = async {
-            match control.describe(&name).await {
-                Err(error) if error.code == Code::NotFound => Ok(None),
-                home => home.map(|home| Some(home.id)),
+        let (past, upgrade) = match (options.at, options.undo_upgrade) {
+            (Some(at), None) => (state_at(&history, &name, at).await?, None),
+            (None, Some(version)) => match upgrade_to(&history, &name, version, &options).await? {
+                (Some(upgrade), _) => (upgrade.before.clone(), Some(upgrade)),
+                (None, current) => return Ok(reply::never_upgraded(&current, options.preview)),
+            },
+            _ => {
+                return Err(Code::BadRequest.error("a restore takes either `at` or `undo_upgrade`"));
             }
         };
-        let (past, home) = tokio::try_join!(history.named(&name, Some(options.at)), home)?;
-        if home.is_none() {
-            let advice = format!("{name} has been deleted: bring it back with");
-            return Err(Code::NotFound.error(format!("{advice} {}", fork_command(&past))));
-        }
-        if home != Some(past.db) {
-            return Err(Code::Conflict.error(format!(
-                "{name} was another database then, which has been deleted: bring it back under a \
-                 new name, with {}",
-                fork_command(&past)
-            )));
-        }
         // Any request brings the database to its app's newest version, which the rows must be for.
         let read = SqlRequest::single(bare("SELECT 1"));
         let read = control.router().sql(&name, Some(past.db), read, Forward::Allowed).await?;
         let restore = move |shared: &Shared| {
             let without_releases = &options.without_releases;
             let scope = &Scope { table: options.table.clone(), only_deleted: options.only_deleted };
-            let source = Source { shared, past: &past, without_releases, running: &running, scope };
+            let listed = options.limit.unwrap_or(LEFT_ROWS).min(super::diff::MOST_ROWS);
+            let undo = upgrade.as_ref().map(|upgrade| Undo { upgrade, listed });
+            let source =
+                Source { shared, past: &past, without_releases, running: &running, scope, undo };
             let job = Job { source, options: &options, scope, id: &id, unsure: Mutex::default() };
             job.run(read.reply.position.lsn).map_err(|error| match error.code {
                 Code::TooLarge => too_large(&past, &error),
@@ -130,6 +135,57 @@ pub(super) async fn post(
         Err(cancelled) if error.code.is_transient() => cancelled,
         _ => error,
     })
+}
+
+/// It must be a state of the database that has the name now.
+async fn state_at(history: &History, name: &str, at: At) -> Result<Database> {
+    let home = async {
+        match history.0.control.describe(name).await {
+            Err(error) if error.code == Code::NotFound => Ok(None),
+            home => home.map(|home| Some(home.id)),
+        }
+    };
+    let (past, home) = tokio::try_join!(history.named(name, Some(at)), home)?;
+    if home.is_none() {
+        let advice = format!("{name} has been deleted: bring it back with");
+        return Err(Code::NotFound.error(format!("{advice} {}", fork_command(&past))));
+    }
+    if home != Some(past.db) {
+        return Err(Code::Conflict.error(format!(
+            "{name} was another database then, which has been deleted: bring it back under a \
+             new name, with {}",
+            fork_command(&past)
+        )));
+    }
+    Ok(past)
+}
+
+/// The upgrade that is to be undone, and the database's newest state.
+async fn upgrade_to(
+    history: &History,
+    name: &str,
+    version: Version,
+    options: &Options,
+) -> Result<(Option<Upgrade>, Database)> {
+    if options.only_deleted || options.without_releases.len() + options.with_releases.len() > 0 {
+        let message =
+            "`undo_upgrade` can't go with `only_deleted`, `with_releases` or `without_releases`";
+        return Err(Code::BadRequest.error(message));
+    }
+    let (control, lake) = (&history.0.control, &history.0.lake);
+    let home = control.describe(name).await?;
+    let Some(app) = &home.app else {
+        return Err(
+            Code::BadRequest.error(format!("{name} has no app, so it has no upgrade to undo"))
+        );
+    };
+    if !(Version(1)..=home.schema_version).contains(&version)
+        && control.versions(app).await?.stored(version).is_none()
+    {
+        return Err(Code::NotFound.error(format!("{app} has no version {version}")));
+    }
+    let current = at_least(lake, home.id, home.lsn).await?;
+    Ok((Upgrade::find(lake, &current, version).await?, current))
 }
 
 struct Job<'a> {
@@ -178,7 +234,7 @@ impl Job<'_> {
         };
         reply::name_dropped_tables(self.source.shared, &current, &mut summary.tables)?;
         let is_listed = self.options.limit.is_some();
-        Ok(json!({
+        let mut reply = json!({
             "restored": json::state(past),
             "current": json::state(&current),
             "schema": summary.schema,
@@ -188,7 +244,12 @@ impl Job<'_> {
             "applied": lsn.is_some_and(|lsn| lsn != current.position().lsn),
             "lsn": lsn,
             "moment": lsn.map(|lsn| json::moment(past, lsn)),
-        }))
+        });
+        if let Some((undo, findings)) = self.source.undo.zip(files.undone) {
+            reply["upgraded"] = json::state(&undo.upgrade.after);
+            (reply["left"], reply["notes"]) = (json!(findings.left), json!(findings.notes));
+        }
+        Ok(reply)
     }
 
     fn restore<'a>(
@@ -199,7 +260,10 @@ impl Job<'_> {
     ) -> Restore<'a> {
         let (current, wanted) = (&files.current.connection, &files.wanted.connection);
         let listed = self.options.limit.unwrap_or(0).min(super::diff::MOST_ROWS);
-        Restore { current, wanted, scope: self.scope, only, since, listed }
+        // An undo has kept to its scope in the wanted file.
+        let everything = const { &Scope { table: None, only_deleted: false } };
+        let scope = if files.undone.is_some() { everything } else { self.scope };
+        Restore { current, wanted, scope, only, since, listed }
     }
 
     fn plan(&self, files: &Files, only: Option<&Keys>, sink: Sink<'_>) -> Result<Summary> {
@@ -257,6 +321,9 @@ impl Job<'_> {
     /// with the same id.
     fn apply(&self, files: &mut Files) -> Result<(Summary, Lsn, bool)> {
         let (mut script, mut summary) = self.script(files, None)?;
+        if files.undone.is_some() && !summary.writes && self.unsure.lock().is_empty() {
+            return Ok((summary, files.state.position().lsn, false));
+        }
         let edge = &self.source.shared.control.router().net().config().edge;
         if summary.least_bytes <= edge.rewrite_above_bytes() as u64 {
             match self.write(files, (script, summary), Access::Load) {
@@ -284,6 +351,13 @@ impl Job<'_> {
         let (began, router) = (Instant::now(), shared.control.router());
         let mut transaction = Transaction::begin(router, (&past.name, past.db), access, running)?;
         let (time, lsn) = (transaction.time(), transaction.lsn);
+        // An undo's plan can't be made up for, so it is settled before any of it is played.
+        if files.undone.is_some() && lsn != files.state.position().lsn {
+            self.catch_up(files, lsn, &mut summary)?;
+            if !summary.keys.is_whole() {
+                (script, summary) = self.script(files, None)?;
+            }
+        }
         let is_behind = lsn != files.state.position().lsn;
         let ((played, playing), missed) = side_by_side(
             || (transaction.play(&mut script), began.elapsed()),

@@ -93,6 +93,16 @@ fn value(row: &[tidewater_model::Value], place: usize) -> ValueRef<'_> {
     row.get(place).map_or(ValueRef::Null, |it| it.as_ref())
 }
 
+/// For the undo of an upgrade that the database never took.
+pub fn never_upgraded(current: &Database, is_preview: bool) -> Value {
+    let lsn = Some(current.position().lsn).filter(|_| !is_preview);
+    json!({
+        "restored": null, "upgraded": null, "current": json::state(current),
+        "schema": [], "columns": [], "tables": [], "releases": [], "left": [], "notes": [],
+        "applied": false, "lsn": lsn, "moment": lsn.map(|lsn| json::moment(current, lsn)),
+    })
+}
+
 /// The refusal of a restore whose rows wouldn't survive their way through some releases.
 pub fn in_the_way(past: &Database, blocking: &[Version], all: &[ReleaseReport]) -> Error {
     let describe = |release: &ReleaseReport| {

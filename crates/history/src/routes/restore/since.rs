@@ -19,6 +19,10 @@ use tidewater_schema::sequence_table;
 use tidewater_transfer::{Since, Summary};
 
 pub fn since(source: Source<'_>, files: &Files) -> Result<Since> {
+    // Both of an undo's files are of today's rows and schema.
+    if files.undone.is_some() {
+        return Ok(Since::default());
+    }
     let (Source { shared, past, scope, .. }, current) = (source, &files.state);
     let mut since = Since { counters: counters(source, current)?, ..Since::default() };
     since.renamed = renamed_columns(source, current)?;

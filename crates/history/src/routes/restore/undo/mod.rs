@@ -1,0 +1,271 @@
+//! Undoing an upgrade: a restore to today's rows, less what one version's migration did to them.
+//!
+//! A cell or row goes back only if no record has changed it since, and if that breaks no constraint. The
+//! rest is listed. The columns and tables that the version added had no earlier values, and keep theirs.
+//!
+//! The work is done in a copy that has just the tables which it depends on. It stands for as long as
+//! none of those is written.
+
+mod indexes;
+mod later;
+mod references;
+mod revert;
+mod table;
+mod upgrade;
+
+pub use upgrade::Upgrade;
+
+use super::files::Source;
+use crate::copy::Copy;
+use crate::file::OpenFile;
+use crate::releases::{Stop, owner_name};
+use crate::routes::steps::is_written;
+use crate::{failed, tables, wait};
+use futures::future::try_join_all;
+use indexes::Indexes;
+use later::Later;
+use references::Reference;
+use revert::{Left, Reverting, Tried};
+use rusqlite::{Connection, Params, params_from_iter};
+use std::sync::Arc;
+use table::UpgradedTable;
+use tidewater_engine::App;
+use tidewater_lake::Database;
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, Error, Result, TableId, Value};
+use tidewater_schema::{HIDDEN, to_sqlite};
+use tidewater_transfer::Keys;
+use upgrade::Sides;
+
+/// A row that must stay may keep another from going back, and so on. After this many tries, a table in
+/// which that goes on stays as it is.
+const MOST_TRIES: usize = 32;
+
+/// An upgrade that is being undone, and how many of each table's rows that stay are listed.
+#[derive(Clone, Copy)]
+pub struct Undo<'a> {
+    pub upgrade: &'a Upgrade,
+    pub listed: usize,
+}
+
+/// What an undo has found beside its two files.
+#[derive(Default)]
+pub struct Findings {
+    pub left: Vec<Left>,
+    /// Sentences.
+    pub notes: Vec<String>,
+    /// The tables that it depends on.
+    read: Vec<TableId>,
+}
+
+impl Findings {
+    /// Whether they hold for the later of two states with one schema.
+    pub fn stand(&self, source: Source<'_>, span: [&Database; 2]) -> Result<bool> {
+        let written = self.read.iter().map(|table| is_written(source.shared, span, *table));
+        Ok(!wait(try_join_all(written))?.contains(&true))
+    }
+}
+
+impl Undo<'_> {
+    /// The database as it is, and as it is wanted.
+    pub fn files(self, source: Source<'_>, state: &Database) -> Result<([OpenFile; 2], Findings)> {
+        let (shared, release) = (source.shared, source.shared.release(state.app, state.version)?);
+        let app = release.app.as_ref().expect("only an app's database upgrades");
+        let mut copy = Copy::new(shared, Arc::new(state.clone()))?;
+        let (empty, stored) =
+            (OpenFile::new(shared, &copy.store)?, tables::stored(Some(app), state)?);
+        if !stored.iter().any(|it| source.scope.has(&it.name)) {
+            let table = source.scope.table.as_deref().unwrap_or_default();
+            return Err(Code::NotFound.error(format!("{} has no table {table}", state.name)));
+        }
+        let Some(sides) = self.upgrade.sides(shared, app)? else {
+            return Ok(([empty, OpenFile::new(shared, &copy.store)?], Findings::default()));
+        };
+        let mut work =
+            Work::new((self, source), (app, state), (&sides, &stored), &empty.connection)?;
+        let read = work.tables_to_read(&stored);
+        copy.load(shared, |_, it| it.id == TableId::SEQUENCE || read.contains(&it.id))?;
+        let current = OpenFile::new(shared, &copy.store)?;
+        let (wanted, tried) = work.revert(&copy, &current.connection)?;
+        let notes = work.notes(&sides, &stored, &tried)?;
+        Ok(([current, wanted], Findings { left: work.left(tried)?, notes, read }))
+    }
+}
+
+struct Work<'a> {
+    source: Source<'a>,
+    upgrade: &'a Upgrade,
+    app: &'a App,
+    state: &'a Database,
+    tables: Vec<Reverting<'a>>,
+    /// Those that may break, each with the ids of its parent that have passed to other rows.
+    references: Vec<(Reference<'a>, Keys)>,
+    indexes: Indexes,
+}
+
+impl<'a> Work<'a> {
+    fn new(
+        (Undo { upgrade, listed }, source): (Undo<'a>, Source<'a>),
+        (app, state): (&'a App, &'a Database),
+        (sides, stored): (&'a Sides, &'a [Table]),
+        schema: &Connection,
+    ) -> Result<Self> {
+        let (shared, mut tables) = (source.shared, Vec::new());
+        for table in written(sides, stored).filter(|it| !it.shadow && source.scope.has(&it.name)) {
+            let [Some(old), Some(new)] = [&sides.found, &sides.left].map(|it| within(it, table))
+            else {
+                continue;
+            };
+            let rows = UpgradedTable::new([old, new], table)?;
+            let later =
+                Later::read((shared, [&upgrade.after, state]), (app, upgrade.version), &rows)?;
+            if !(later.is_rekeyed && rows.has_same_rows()?) {
+                tables.push(Reverting::new(rows, later, listed));
+            }
+        }
+        let reverted = Vec::from_iter(tables.iter().map(|it| it.rows.table));
+        let (effects, mut references) = (app.effects(upgrade.version)?, Vec::new());
+        for key in Reference::all(schema, stored, &app.dropped_keys(state.version)?)? {
+            let [child, parent] = [&key.child, &key.parent].map(|end| {
+                reverted.iter().any(|it| it.id == end.table.id) && end.may_change(&effects)
+            });
+            let reused = (child && key.is_by_id())
+                .then(|| later::reused(shared, [&upgrade.before, state], key.parent.table));
+            let reused = reused.transpose()?.unwrap_or_default();
+            references.extend((child || parent).then_some((key, reused)));
+        }
+        let indexes = Indexes::over(schema, &reverted)?;
+        Ok(Self { source, upgrade, app, state, tables, references, indexes })
+    }
+
+    fn rows_of(&self, table: TableId) -> Option<&UpgradedTable<'a>> {
+        self.tables.iter().map(|it| &it.rows).find(|it| it.table.id == table)
+    }
+
+    fn tables_to_read(&self, stored: &[Table]) -> Vec<TableId> {
+        let ends = || self.references.iter().flat_map(|(it, _)| [it.child.table, it.parent.table]);
+        let is_read = |table: &&Table| {
+            self.rows_of(table.id).is_some()
+                || ends().any(|it| it.id == table.id)
+                || self.indexes.needs(table)
+        };
+        stored.iter().filter(is_read).map(|it| it.id).collect()
+    }
+
+    /// Tries in fresh copies until no row that goes back breaks a constraint.
+    fn revert(&mut self, copy: &Copy, current: &Connection) -> Result<(OpenFile, Vec<Tried>)> {
+        let mut tries = 0;
+        loop {
+            let wanted = OpenFile::new(self.source.shared, &copy.store)?;
+            let files = [current, &wanted.connection];
+            let run = |sql| wanted.connection.execute_batch(sql).map_err(failed);
+            // A statement that fails must be undone.
+            run("COMMIT; PRAGMA journal_mode = DELETE; PRAGMA synchronous = OFF;
+                 PRAGMA ignore_check_constraints = OFF; BEGIN")?;
+            self.indexes.install(&wanted.connection)?;
+            let (mut all, mut refused) = (Vec::new(), Vec::new());
+            for table in &self.tables {
+                let mut tried = table.try_in(files, self.source.running)?;
+                refused.extend(
+                    tried.refused.drain(..).map(|(id, why)| (table.rows.table.id, id, why)),
+                );
+                all.push(tried);
+            }
+            if refused.is_empty() {
+                for (key, reused) in &self.references {
+                    let ends = [key.child.table, key.parent.table].map(|it| self.rows_of(it.id));
+                    refused.extend(key.culprits(files, ends, reused)?);
+                }
+            }
+            tries += 1;
+            let mut is_settled = true;
+            for (table, id, why) in refused {
+                let table = self.tables.iter_mut().find(|it| it.rows.table.id == table);
+                is_settled &= !table.is_some_and(|it| it.refuse(&id, why, tries >= MOST_TRIES));
+            }
+            if is_settled {
+                // A full-text table writes its index at a commit.
+                return run("COMMIT; BEGIN").map(|()| (wanted, all));
+            }
+        }
+    }
+
+    fn left(&self, tried: Vec<Tried>) -> Result<Vec<Left>> {
+        let (named, mut all) =
+            (tables::as_last_named(Some(self.app), self.state.version)?, Vec::new());
+        for (reverting, Tried { mut left, reverted, .. }) in self.tables.iter().zip(tried) {
+            let table = reverting.rows.table;
+            let table = named.iter().find(|it| it.id == table.id).unwrap_or(table);
+            if reverting.later.is_rekeyed
+                && (left.count > 0 || (reverted > 0 && self.has_new_children(table)?))
+            {
+                let cause =
+                    "the upgrade gave them other keys or rowids, and they can't all go back";
+                return Err(unpaired(table, cause));
+            }
+            left.table.clone_from(&table.name);
+            all.extend((left.count > 0).then_some(left));
+        }
+        Ok(all)
+    }
+
+    /// Whether a row may have come to refer to the table by a key that the upgrade gave out.
+    fn has_new_children(&self, parent: &Table) -> Result<bool> {
+        let keys = self.references.iter().filter(|(it, _)| it.parent.table.id == parent.id);
+        let span = [&self.upgrade.after, self.state];
+        let written = keys.map(|(it, _)| is_written(self.source.shared, span, it.child.table.id));
+        Ok(wait(try_join_all(written))?.contains(&true))
+    }
+
+    fn notes(&self, sides: &Sides, stored: &[Table], tried: &[Tried]) -> Result<Vec<String>> {
+        let (version, mut notes) = (self.upgrade.version, Vec::new());
+        for table in written(sides, stored).filter(|it| self.source.scope.has(&it.name)) {
+            let name = owner_name(table);
+            if table.shadow && !self.indexes.is_followed(name) {
+                let advice = self.indexes.advice(name);
+                notes.push(format!("The virtual table {name} stays as it is{advice}"));
+            } else if !table.shadow && within(&sides.found, table).is_none() {
+                notes.push(format!("Version {version} added {name}, which keeps its rows"));
+            }
+        }
+        for (Reverting { rows, .. }, tried) in self.tables.iter().zip(tried) {
+            let name = &rows.table.name;
+            for column in tried.filled.iter().map(|place| &rows.column(*place).name) {
+                notes.push(format!(
+                    "Version {version} added {name}.{column}, which keeps its values"
+                ));
+            }
+            for later in self.app.changing_rows(version).take_while(|it| *it <= self.state.version)
+            {
+                if tried.reverted > 0 && self.app.effects(later)?.writes(rows.table.id) {
+                    notes.push(format!(
+                        "Version {later} changed {name} too, and doesn't run again on what goes back"
+                    ));
+                }
+            }
+        }
+        notes.retain(|note| !note.contains(HIDDEN));
+        notes.dedup();
+        Ok(notes)
+    }
+}
+
+fn written<'a>(sides: &Sides, stored: &'a [Table]) -> impl Iterator<Item = &'a Table> {
+    stored.iter().filter(|it| it.id != TableId::SEQUENCE && sides.written.contains(&it.id))
+}
+
+fn within<'a>(stop: &'a Stop, table: &Table) -> Option<(&'a Connection, &'a Table)> {
+    Some((&stop.file.connection, stop.tables.iter().find(|it| it.id == table.id)?))
+}
+
+fn parameters(values: &[Value]) -> impl Params {
+    params_from_iter(values.iter().map(|it| to_sqlite(it.as_ref())))
+}
+
+fn unpaired(table: &Table, cause: &str) -> Error {
+    Code::Conflict.error(format!(
+        "the rows of {} can't be matched with those from before the upgrade, as {cause}. Nothing was \
+         changed: undo the other tables with --table, and take these rows from an export of an earlier moment",
+        table.name
+    ))
+}

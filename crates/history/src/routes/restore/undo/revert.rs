@@ -1,0 +1,244 @@
+//! Puts one table's cells and rows back in a copy of the database, and lists those that stay.
+
+use super::later::{Fate, Later};
+use super::parameters;
+use super::table::{Change, Id, Part, Row, UpgradedTable, digest};
+use crate::failed;
+use crate::routes::json;
+use crate::routes::restore::control::Running;
+use rusqlite::{Connection, ErrorCode};
+use serde::Serialize;
+use serde_json::json;
+use std::collections::HashMap;
+use tidewater_model::{Result, Value};
+use tidewater_schema::HIDDEN;
+use tidewater_schema::sql::{cause, commas, mentions, quote};
+
+/// A table stops listing its rows once they take this many bytes.
+const LISTED_BYTES: usize = 1 << 20;
+
+/// One table's rows that don't go back, or not wholly.
+#[derive(Default, Serialize)]
+pub struct Left {
+    pub table: String,
+    pub count: u64,
+    key_columns: Vec<String>,
+    rows: Vec<serde_json::Value>,
+    #[serde(skip)]
+    bytes: usize,
+}
+
+pub struct Reverting<'a> {
+    pub rows: UpgradedTable<'a>,
+    pub later: Later,
+    /// The rows whose going back breaks a constraint, with its message.
+    refused: HashMap<u64, String>,
+    /// Set once the search for those has been given up.
+    all_refused: Option<String>,
+    listed: usize,
+    /// A table's own conflict clause could delete another row. Ours would hold for its triggers too.
+    on_conflict: &'static str,
+}
+
+/// What one try has found.
+#[derive(Default)]
+pub struct Tried {
+    pub left: Left,
+    /// Unless this is empty, the copy is of no use.
+    pub refused: Vec<(Id, String)>,
+    pub reverted: u64,
+    /// The columns that the upgrade added and filled.
+    pub filled: Vec<usize>,
+    /// Rows that may fit once the others have gone back, each with whether it is there now.
+    waiting: Vec<(Id, bool, Row)>,
+    /// How many rows with no key were taken to be back already, by their values.
+    seen: HashMap<u64, u32>,
+}
+
+impl<'a> Reverting<'a> {
+    pub fn new(rows: UpgradedTable<'a>, later: Later, listed: usize) -> Self {
+        let on_conflict = if mentions(&rows.table.sql, "CONFLICT") { "OR ABORT" } else { "" };
+        Self { rows, later, refused: HashMap::new(), all_refused: None, listed, on_conflict }
+    }
+
+    /// Leaves a row as it is in later tries, or else all rows. Says whether that is news.
+    pub fn refuse(&mut self, id: &Id, why: String, all: bool) -> bool {
+        if self.all_refused.is_some() || self.refused.contains_key(&id.digest()) {
+            return false;
+        }
+        self.all_refused =
+            all.then(|| format!("too many of the table's rows depend on one with: {why}"));
+        self.refused.insert(id.digest(), why).is_none()
+    }
+
+    pub fn try_in(&self, [current, wanted]: [&Connection; 2], running: &Running) -> Result<Tried> {
+        let mut tried = Tried::default();
+        self.rows.each_change(|change| {
+            running.check()?;
+            let now = self.rows.now.find(current, &change.id)?;
+            let Some((now, target)) = self.judge(&change, now, &mut tried) else { return Ok(()) };
+            tried.reverted += 1;
+            let failure = match (&now, &target) {
+                (_, None) => self.delete(wanted, &change.id)?,
+                (Some(now), Some(target)) => self.update(wanted, &change.id, [now, target])?,
+                (None, Some(row)) if self.rows.has_rowid(wanted, &row[0])? => Some(String::new()),
+                (None, Some(row)) => self.insert(wanted, row)?,
+            };
+            match (failure, target) {
+                (Some(_), Some(row)) => tried.waiting.push((change.id, now.is_some(), row)),
+                (Some(why), None) => tried.refused.push((change.id, why)),
+                (None, _) => {}
+            }
+            Ok(())
+        })?;
+        self.try_waiting(wanted, &mut tried)?;
+        Ok(tried)
+    }
+
+    /// Rows that trade unique values can only go back together.
+    fn try_waiting(&self, wanted: &Connection, tried: &mut Tried) -> Result<()> {
+        for (id, ..) in tried.waiting.iter().filter(|(_, is_there, _)| *is_there) {
+            tried.refused.extend(self.delete(wanted, id)?.map(|why| (id.clone(), why)));
+        }
+        tried.waiting.sort_by_key(|(_, is_there, _)| !is_there);
+        for (id, _, mut row) in tried.waiting.drain(..) {
+            if !self.rows.has_id && self.rows.has_rowid(wanted, &row[0])? {
+                row[0] = Value::Null;
+            }
+            tried.refused.extend(self.insert(wanted, &row)?.map(|why| (id, why)));
+        }
+        Ok(())
+    }
+
+    /// The row as it is and as it is to be, if those differ.
+    fn judge(
+        &self,
+        change: &Change,
+        mut now: Option<Row>,
+        tried: &mut Tried,
+    ) -> Option<(Option<Row>, Option<Row>)> {
+        let filled = Vec::from_iter(self.rows.cells(change).filter(|at| self.rows.is_added(*at)));
+        let is_held = self.later.is_rekeyed && !filled.is_empty();
+        for place in filled {
+            tried.filled.extend((!tried.filled.contains(&place)).then_some(place));
+        }
+        let (mut back, mut left) = (Vec::new(), Vec::new());
+        let is_keyless = change.id.is_rowid() && change.new.is_none();
+        for part in self.later.parts(&self.rows, change) {
+            let is_back = part.is_alike(change.old.as_ref(), now.as_ref());
+            match self.later.fate(self.rows.table, change, part, now.as_ref()) {
+                Fate::Undone | Fate::Settled => {}
+                // The row that was deleted since may be one that would come back under its old key.
+                Fate::Written if self.later.is_rekeyed && !is_keyless => left.push(part),
+                _ if is_back || (is_keyless && self.has_come_back(change, tried)) => {}
+                _ if is_keyless => back.push(part),
+                Fate::Intact if !is_held => back.push(part),
+                _ => left.push(part),
+            }
+        }
+        // Whatever has its rowid now is another row.
+        now = now.filter(|_| !is_keyless);
+        let refusal = self.refused.get(&change.id.digest()).or(self.all_refused.as_ref());
+        let refusal = refusal.filter(|_| !back.is_empty()).inspect(|_| left.append(&mut back));
+        if !left.is_empty() {
+            let why = match (&change.new, &now) {
+                (None, _) => "its key has been used since",
+                (_, None) => "it has been deleted since",
+                _ => "it has been written since",
+            };
+            let why = refusal.map_or(why, String::as_str);
+            self.list(&mut tried.left, (change, now.as_ref()), &left, why);
+        }
+        let mut target = now.clone();
+        for part in &back {
+            match (part, target.as_mut().zip(change.old.as_ref())) {
+                (Part::Cell(place), Some((row, old))) => row[*place] = old[*place].clone(),
+                (Part::Row, Some((row, old))) => row[1..].clone_from_slice(&old[1..]),
+                (_, None) => target.clone_from(&change.old),
+            }
+        }
+        (!back.is_empty()).then_some((now, target))
+    }
+
+    fn has_come_back(&self, change: &Change, tried: &mut Tried) -> bool {
+        let Some(values) = change.old.as_ref().map(|old| digest(&old[1..])) else { return false };
+        let inserted = self.later.times_inserted(values);
+        inserted > 0
+            && *tried.seen.entry(values).and_modify(|seen| *seen += 1).or_insert(1) <= inserted
+    }
+
+    fn list(
+        &self,
+        left: &mut Left,
+        (change, now): (&Change, Option<&Row>),
+        parts: &[Part],
+        why: &str,
+    ) {
+        left.count += 1;
+        if left.rows.len() >= self.listed || left.bytes > LISTED_BYTES {
+            return;
+        }
+        let name = |place: &usize| match &self.rows.column(*place).name {
+            name if name.starts_with(HIDDEN) => "(a dropped column)".to_owned(),
+            name => name.clone(),
+        };
+        left.key_columns = match &self.rows.key[..] {
+            [] => vec!["rowid".into()],
+            key => key.iter().map(name).collect(),
+        };
+        let is_left = |at: &usize| parts.contains(&Part::Row) || parts.contains(&Part::Cell(*at));
+        let places = Vec::from_iter((1..=self.rows.columns.len()).filter(is_left));
+        let values = |row: Option<&Row>| {
+            row.map(|row| Vec::from_iter(places.iter().map(|at| json::value(row[*at].as_ref()))))
+        };
+        let row = json!({
+            "key": Vec::from_iter(change.id.values().iter().map(|it| json::value(it.as_ref()))),
+            "reason": why,
+            "columns": Vec::from_iter(places.iter().map(name)),
+            "before": values(change.old.as_ref()),
+            "upgraded": values(change.new.as_ref()),
+            "now": values(now),
+        });
+        left.bytes += row.to_string().len();
+        left.rows.push(row);
+    }
+
+    fn delete(&self, file: &Connection, id: &Id) -> Result<Option<String>> {
+        let (table, test) = (quote(&self.rows.table.name), self.rows.now.test(id));
+        run(file, &format!("DELETE FROM {table} WHERE {test}"), id.values())
+    }
+
+    fn update(&self, file: &Connection, id: &Id, [now, row]: [&Row; 2]) -> Result<Option<String>> {
+        let (mut values, mut sets) = (id.values().to_vec(), Vec::new());
+        for place in (1..row.len()).filter(|at| !Part::Cell(*at).is_alike(Some(now), Some(row))) {
+            values.push(row[place].clone());
+            sets.push(format!("{} = ?{}", quote(&self.rows.column(place).name), values.len()));
+        }
+        let (table, test) = (quote(&self.rows.table.name), self.rows.now.test(id));
+        let sql = format!("UPDATE {} {table} SET {} WHERE {test}", self.on_conflict, commas(sets));
+        run(file, &sql, &values)
+    }
+
+    fn insert(&self, file: &Connection, row: &Row) -> Result<Option<String>> {
+        let first = usize::from(self.rows.table.without_rowid || self.rows.has_id);
+        let names = self.rows.columns.iter().map(|it| quote(&it.name));
+        let names = commas([self.rows.now.rowid.to_owned()].into_iter().chain(names).skip(first));
+        let (table, places) = (quote(&self.rows.table.name), commas(vec!["?"; row.len() - first]));
+        let sql = format!("INSERT {} INTO {table}({names}) VALUES ({places})", self.on_conflict);
+        run(file, &sql, &row[first..])
+    }
+}
+
+/// Gives the cause if the row doesn't fit.
+fn run(file: &Connection, sql: &str, values: &[Value]) -> Result<Option<String>> {
+    let Err(error) = file.prepare_cached(sql).map_err(failed)?.execute(parameters(values)) else {
+        return Ok(None);
+    };
+    match error.sqlite_error_code() {
+        // The last is what an index's expression gives, as for text that isn't JSON.
+        Some(ErrorCode::ConstraintViolation | ErrorCode::TypeMismatch | ErrorCode::Unknown) => {
+            Ok(Some(cause(&error)))
+        }
+        _ => Err(failed(error)),
+    }
+}

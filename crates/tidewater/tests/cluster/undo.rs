@@ -1,0 +1,324 @@
+//! Undoing an upgrade puts back what it changed, and loses no later write.
+
+use crate::support::*;
+use serde_json::{Value, json};
+use std::cell::Cell;
+use tidewater_dev::{Client, Cluster, Failure};
+
+const PRICES: &str = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, price INTEGER, note TEXT)";
+const DAMAGE: &str = "UPDATE jobs SET price = price / 100";
+
+/// A database with an app of its own, both under one name.
+struct Workspace {
+    client: Client,
+    name: &'static str,
+    version: Cell<u32>,
+}
+
+impl Workspace {
+    fn new(cluster: &Cluster, name: &'static str, schema: &str, rows: &str) -> Self {
+        let made = Self { client: cluster.client(), name, version: Cell::new(0) };
+        made.publish(schema);
+        made.client.persistently(|it| it.create(name, REGIONS[0], Some(name))).unwrap();
+        made.write(rows);
+        made
+    }
+
+    fn publish(&self, sql: &str) {
+        self.version.update(|it| it + 1);
+        self.client.persistently(|it| it.publish(self.name, self.version.get(), sql)).unwrap();
+    }
+
+    fn release(&self, sql: &str) {
+        self.publish(sql);
+        let newest = format!("{}/schema/{}", self.name, self.version.get());
+        self.client.persistently(|it| it.sql(&newest, "SELECT 1")).unwrap();
+    }
+
+    /// Each statement is a record.
+    fn write(&self, sql: &str) {
+        sql.split(';').for_each(|sql| self.client.script(self.name, sql).unwrap());
+    }
+
+    fn read(&self, sql: &str) -> Value {
+        self.client.sql(self.name, sql).unwrap()
+    }
+
+    fn restore(&self, body: Value) -> Result<Value, Failure> {
+        let path = format!("/v1/history/{}/restore", self.name);
+        self.client.patiently(|it| it.post(&path, body.clone()))
+    }
+
+    /// Gives each row that is left as its table and key, and sees that a repeat changes nothing.
+    fn undo(&self, version: u32) -> Value {
+        let [first, again] =
+            [(); 2].map(|()| self.restore(json!({"undo_upgrade": version})).unwrap());
+        assert_eq!((&again["applied"], left(&again)), (&json!(false), left(&first)), "{again}");
+        assert_eq!(self.read("PRAGMA integrity_check"), json!([["ok"]]));
+        assert_eq!(self.read("PRAGMA foreign_key_check"), json!([]));
+        left(&first)
+    }
+}
+
+fn left(reply: &Value) -> Value {
+    let of_table = |table: &Value| {
+        let rows = table["rows"].as_array().unwrap().iter();
+        Vec::from_iter(rows.map(|row| json!([table["table"], row["key"][0]])))
+    };
+    reply["left"].as_array().unwrap().iter().flat_map(of_table).collect()
+}
+
+fn jobs(count: u32) -> String {
+    format!(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {count})
+         INSERT INTO jobs(id, price) SELECT i, 100 * i + 50 FROM n"
+    )
+}
+
+#[test]
+fn only_cells_that_nobody_has_written_since_go_back() {
+    let cluster = cluster(1);
+    let it = Workspace::new(&cluster, "acme", PRICES, &jobs(7));
+    it.release(DAMAGE);
+    it.write(
+        "UPDATE jobs SET note = 'later' WHERE id = 1; UPDATE jobs SET price = 9 WHERE id IN (2, 3);
+         UPDATE jobs SET price = 3 WHERE id = 3; DELETE FROM jobs WHERE id IN (4, 7);
+         REPLACE INTO jobs VALUES (5, 5, 'saved'); INSERT INTO jobs VALUES (NULL, 7, 'stranger')",
+    );
+    let all = "SELECT * FROM jobs";
+    let (damaged, moment) = (it.read(all), now());
+    let preview = it.restore(json!({"undo_upgrade": 2, "preview": true})).unwrap();
+    assert_eq!((&preview["tables"][0]["updated"], it.read(all)), (&json!(3), damaged));
+    let listed = json!({
+        "key": [2], "reason": "it has been written since", "columns": ["price"],
+        "before": [250], "upgraded": [2], "now": [9],
+    });
+    assert_eq!(preview["left"][0]["rows"][0], listed);
+
+    let stay = json!([["jobs", 2], ["jobs", 3], ["jobs", 4], ["jobs", 7]]);
+    assert_eq!(it.undo(2), stay);
+    let mended = json!([
+        [1, 150, "later"],
+        [2, 9, null],
+        [3, 3, null],
+        [5, 550, "saved"],
+        [6, 650, null],
+        [7, 7, "stranger"]
+    ]);
+    assert_eq!(it.read(all), mended);
+
+    // It can be undone and done again, but never takes a value that a client has chosen.
+    it.restore(json!({"at": moment})).unwrap();
+    assert_eq!((it.undo(2), it.read(all)), (stay, mended));
+    it.write("UPDATE jobs SET price = 6 WHERE id = 6");
+    it.undo(2);
+    assert_eq!(it.read("SELECT price FROM jobs WHERE id = 6"), json!([[6]]));
+}
+
+#[test]
+fn rows_that_triggers_and_cascades_changed_go_back_unless_a_foreign_key_would_break() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE sites(id INTEGER PRIMARY KEY, name); CREATE TABLE log(what);
+        CREATE TABLE kinds(name TEXT PRIMARY KEY) WITHOUT ROWID;
+        CREATE TABLE visits(code TEXT PRIMARY KEY, site REFERENCES sites ON DELETE CASCADE, kind REFERENCES kinds);
+        CREATE TRIGGER gone AFTER DELETE ON sites BEGIN INSERT INTO log VALUES ('-' || old.name); END;
+        CREATE TRIGGER came AFTER INSERT ON sites BEGIN INSERT INTO log VALUES ('+' || new.name); END";
+    let rows = "INSERT INTO sites VALUES (1, 'a'), (2, 'b'), (3, 'c');
+        INSERT INTO visits(code, site) VALUES ('va', 1), ('vb', 2), ('vc', 3);
+        CREATE TABLE mine(site REFERENCES sites ON DELETE SET NULL); INSERT INTO mine VALUES (2), (3)";
+    let it = Workspace::new(&cluster, "acme", schema, rows);
+    it.release("DELETE FROM sites WHERE id > 1; INSERT INTO kinds VALUES ('used'), ('unused')");
+    it.write("INSERT INTO sites(name) VALUES ('new'); INSERT INTO visits VALUES ('vn', 2, 'used')");
+    assert_eq!(it.undo(2), json!([["sites", 2], ["kinds", "used"], ["visits", "vb"], ["mine", 1]]));
+    let visits = "SELECT code, name FROM visits JOIN sites ON id = site ORDER BY 1";
+    assert_eq!(it.read(visits), json!([["va", "a"], ["vc", "c"], ["vn", "new"]]));
+    assert_eq!(it.read("SELECT * FROM kinds"), json!([["used"]]));
+    assert_eq!(it.read("SELECT * FROM mine"), json!([[null], [3]]));
+    assert_eq!(it.read("SELECT group_concat(what, '') FROM log"), json!([["+a+b+c+new"]]));
+}
+
+#[test]
+fn no_row_goes_back_at_the_cost_of_another_or_twice() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE steps(id INTEGER PRIMARY KEY, place UNIQUE ON CONFLICT REPLACE);
+        CREATE TABLE spans(id INTEGER PRIMARY KEY, low, high, CHECK (low <= high)); CREATE TABLE log(what)";
+    let rows = "INSERT INTO steps VALUES (1, 1), (2, 2), (3, 3), (4, 4);
+        INSERT INTO spans VALUES (1, 5, 9), (2, 5, 9); INSERT INTO log VALUES ('a'), ('a'), ('b')";
+    let it = Workspace::new(&cluster, "acme", schema, rows);
+    it.release(
+        "UPDATE steps SET place = -place; UPDATE steps SET place = iif(id < 3, 3 - id, id + 1);
+         UPDATE spans SET low = 0; DELETE FROM log",
+    );
+    it.write("INSERT INTO steps VALUES (5, 3); UPDATE spans SET high = 1 WHERE id = 2; INSERT INTO log VALUES ('c')");
+    assert_eq!(it.undo(2), json!([["steps", 3], ["steps", 4], ["spans", 2]]));
+    assert_eq!(
+        it.read("SELECT * FROM steps ORDER BY id"),
+        json!([[1, 1], [2, 2], [3, 4], [4, 5], [5, 3]])
+    );
+    assert_eq!(it.read("SELECT * FROM spans"), json!([[1, 5, 9], [2, 0, 1]]));
+    assert_eq!(it.read("SELECT * FROM log ORDER BY 1"), json!([["a"], ["a"], ["b"], ["c"]]));
+}
+
+#[test]
+fn it_follows_renames_rebuilds_and_retypes_and_keeps_what_the_version_added() {
+    let cluster = cluster(1);
+    let it = Workspace::new(&cluster, "acme", PRICES, &jobs(3));
+    it.release("ALTER TABLE jobs ADD tax; UPDATE jobs SET price = price / 100, tax = id");
+    it.release(
+        "CREATE TABLE next(note TEXT, id INTEGER PRIMARY KEY, tax, cost TEXT);
+         INSERT INTO next SELECT note, id, tax, price FROM jobs; DROP TABLE jobs;
+         ALTER TABLE next RENAME TO jobs; UPDATE jobs SET note = 'n'",
+    );
+    it.release("ALTER TABLE jobs RENAME TO orders; ALTER TABLE orders ADD urgent DEFAULT 0");
+    it.write(
+        "UPDATE orders SET cost = 'free' WHERE id = 2; UPDATE orders SET urgent = 1 WHERE id = 3",
+    );
+    let notes =
+        it.restore(json!({"undo_upgrade": 2, "preview": true})).unwrap()["notes"].to_string();
+    assert!(notes.contains("added orders.tax") && notes.contains("Version 3 changed"), "{notes}");
+    assert_eq!(it.undo(2), json!([["orders", 2]]));
+    let expected = json!([["n", 1, 1, 150, 0], ["n", 2, 2, "free", 0], ["n", 3, 3, 350, 1]]);
+    assert_eq!(it.read("SELECT * FROM orders"), expected);
+}
+
+#[test]
+fn rows_that_got_other_keys_go_back_all_together_or_not_at_all() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE users(email TEXT PRIMARY KEY COLLATE NOCASE, name);
+        CREATE TABLE log(what, cost); CREATE TABLE copied(what)";
+    let rows = "INSERT INTO users VALUES ('Ann@X', 'Ann'), ('Bo@X', 'Bo');
+        INSERT INTO log(rowid, what, cost) VALUES (2, 'a', 1), (3, 'b', 2);
+        INSERT INTO copied(rowid, what) VALUES (2, 'a'), (3, 'b')";
+    let release = "UPDATE users SET email = lower(email);
+        CREATE TABLE next(what, cost NOT NULL); INSERT INTO next SELECT what, cost FROM log;
+        DROP TABLE log; ALTER TABLE next RENAME TO log; UPDATE log SET cost = 0;
+        CREATE TABLE next(what NOT NULL); INSERT INTO next SELECT what FROM copied;
+        DROP TABLE copied; ALTER TABLE next RENAME TO copied";
+    let [quiet, busy] = ["quiet", "busy"].map(|name| Workspace::new(&cluster, name, schema, rows));
+    let all = "SELECT * FROM users UNION ALL SELECT * FROM log ORDER BY 2";
+    let before = quiet.read(all);
+    quiet.release(release);
+    quiet.write("UPDATE copied SET what = 'c' WHERE what = 'b'");
+    assert_eq!((quiet.undo(2), quiet.read(all)), (json!([]), before));
+    assert_eq!(quiet.read("SELECT * FROM copied"), json!([["a"], ["c"]]));
+
+    busy.release(release);
+    busy.write("UPDATE users SET name = 'Anna' WHERE name = 'Ann'");
+    let refusal = busy.restore(json!({"undo_upgrade": 2})).unwrap_err();
+    assert!(refusal.code == "CONFLICT" && refusal.message.contains("users"), "{refusal}");
+    busy.restore(json!({"undo_upgrade": 2, "table": "log"})).unwrap();
+    assert_eq!(busy.read(all), json!([["a", 1], ["b", 2], ["ann@x", "Anna"], ["bo@x", "Bo"]]));
+}
+
+#[test]
+fn a_search_index_that_triggers_keep_follows_the_rows() {
+    let cluster = cluster(1);
+    let schema = format!(
+        "{PRICES}; CREATE TABLE log(what);
+         CREATE VIRTUAL TABLE words USING fts5(note, content = jobs, content_rowid = id);
+         CREATE TRIGGER added AFTER INSERT ON jobs WHEN new.price > 0 BEGIN
+           INSERT INTO words(rowid, note) VALUES (new.id, new.note); END;
+         CREATE TRIGGER changed AFTER UPDATE OF note ON jobs WHEN new.price > 0 BEGIN
+           INSERT INTO words(words, rowid, note) VALUES ('delete', old.id, old.note);
+           INSERT INTO log VALUES (new.note);
+           INSERT INTO words(rowid, note) VALUES (new.id, new.note); END"
+    );
+    let rows = "INSERT INTO jobs VALUES (1, 1, 'pump'), (2, 1, 'pump'), (3, 0, 'pump')";
+    let it = Workspace::new(&cluster, "acme", &schema, rows);
+    it.release("UPDATE jobs SET note = 'oops'");
+    it.write("UPDATE jobs SET note = 'valve' WHERE id = 2");
+    assert_eq!(it.undo(2), json!([["jobs", 2]]));
+    let found = ["pump", "valve", "oops"]
+        .map(|word| it.read(&format!("SELECT rowid FROM words('{word}')")));
+    assert_eq!(found, [json!([[1]]), json!([[2]]), json!([])]);
+    assert_eq!(it.read("SELECT * FROM log"), json!([["valve"]]));
+}
+
+#[test]
+fn one_version_is_undone_of_several_that_one_record_passed() {
+    let cluster = cluster(1);
+    let it = Workspace::new(
+        &cluster,
+        "acme",
+        PRICES,
+        &(jobs(2) + "; INSERT INTO jobs VALUES (3, 150, '')"),
+    );
+    it.publish("CREATE UNIQUE INDEX once ON jobs(price); UPDATE jobs SET price = price + 1000");
+    it.publish(DAMAGE);
+    it.publish("UPDATE jobs SET note = 'fourth'");
+    assert_eq!(it.restore(json!({"undo_upgrade": 3})).unwrap()["upgraded"], Value::Null);
+    it.read("SELECT 1");
+    printed(&cluster, &["schema", "mend", "acme", "DELETE FROM jobs WHERE id = 3"]);
+    let preview = it.restore(json!({"undo_upgrade": 3, "preview": true})).unwrap();
+    assert_eq!(["restored", "upgraded"].map(|it| preview[it]["schema_version"].clone()), [1, 4]);
+    assert_eq!(it.undo(3), json!([]));
+    assert_eq!(it.read("SELECT * FROM jobs"), json!([[1, 1150, "fourth"], [2, 1250, "fourth"]]));
+}
+
+#[test]
+fn a_large_undo_loses_no_write_that_races_with_it() {
+    const ROWS: u32 = 6000;
+    let cluster = cluster_with(&["--regions", "1", "--latency", "0", "--buffer", "4MiB"]);
+    let it = Workspace::new(&cluster, "acme", PRICES, &jobs(ROWS));
+    let client = &it.client;
+    let write = |sql: &str| eventually("the buffer has room", || client.sql("acme", sql).ok());
+    for part in 0..4 {
+        write(&format!("UPDATE jobs SET note = hex(randomblob(200)) WHERE id % 4 = {part}"));
+    }
+    it.release(DAMAGE);
+    let (parts, mut written) = (|| counted(&cluster, "tidewater_lake_upgrade_parts_total"), 0);
+    let of_upgrade = parts();
+    std::thread::scope(|scope| {
+        let undo = |it: &Client| it.post("/v1/history/acme/restore", json!({"undo_upgrade": 2}));
+        let undo = scope.spawn(move || client.patiently(undo).unwrap());
+        while !undo.is_finished() {
+            written += 1;
+            write(&format!("UPDATE jobs SET price = -1 WHERE id = {written}"));
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+    });
+    let counts = "SELECT sum(price = -1), sum(price = 100 * id + 50) FROM jobs";
+    assert_eq!(it.read(counts), json!([[written, ROWS - written]]));
+    assert!(0 < of_upgrade && of_upgrade < parts());
+}
+
+#[test]
+fn the_command_undoes_a_version_in_every_database_that_took_it() {
+    let cluster = cluster(1);
+    let it = Workspace::new(&cluster, "acme", PRICES, &jobs(2));
+    let add = |name| {
+        it.client.create(name, REGIONS[0], Some("acme")).unwrap();
+        it.client.script(name, &jobs(2)).unwrap();
+    };
+    add("bolt");
+    it.release(DAMAGE);
+    it.client.script("bolt", "UPDATE jobs SET price = 7 WHERE id = 2").unwrap();
+    add("late");
+    let all = ["db", "restore", "--app", "acme", "--undo-upgrade", "2"];
+    let said = printed(&cluster, &[&all[..], &["--preview"]].concat());
+    assert!(
+        said.contains("2 databases took version 2. This would put back 3 rows, and leave 1 row"),
+        "{said}"
+    );
+    let reply = printed_json(&cluster, &all);
+    assert_eq!(
+        (&reply["databases"][1]["db"], left(&reply["databases"][1])),
+        (&json!("bolt"), json!([["jobs", 2]]))
+    );
+    let prices = ["acme", "bolt", "late"]
+        .map(|db| it.client.sql(db, "SELECT sum(price) FROM jobs").unwrap());
+    assert_eq!(prices, [400, 157, 400].map(|sum| json!([[sum]])));
+    let said = printed(&cluster, &["db", "restore", "bolt", "--undo-upgrade", "2"]);
+    assert!(said.contains("jobs: 1 row left") && said.contains("bolt is unchanged"), "{said}");
+
+    for (body, code) in [
+        (json!({"undo_upgrade": 3}), "NOT_FOUND"),
+        (json!({"undo_upgrade": 0}), "NOT_FOUND"),
+        (json!({"undo_upgrade": 2, "at": "now"}), "BAD_REQUEST"),
+        (json!({"undo_upgrade": 2, "only_deleted": true}), "BAD_REQUEST"),
+        (json!({"undo_upgrade": 2, "table": "job"}), "NOT_FOUND"),
+        (json!({}), "BAD_REQUEST"),
+    ] {
+        assert_eq!(it.restore(body.clone()).unwrap_err().code, code, "{body}");
+    }
+}
