@@ -139,6 +139,7 @@ bug, named after its symptom.
 - [Reading the code against what it relies on](review-against-specs.md)
 - [The benchmark](benchmark.md)
 - [A benchmark of a real app](real-app-benchmark.md)
+- [Measuring outages on the real app](outage-scenarios.md)
 - [The baseline](baseline.md)
 - [Climbing to the full size](full-size.md)
 - [The runs behind 0.2.0's figures](figures-0.2.0.md)

@@ -18,8 +18,7 @@ that releases, creates and cold pages cost far more, but no command measured tha
 | PostgreSQL's keys | Its own `uuid`, with indexes built concurrently | Text keys and blocking builds would be unfair to it |
 | Pinning | `taskset` | The `thread` feature of `rustix` would rebuild all that uses `tempfile`, DataFusion included, for one call |
 
-Databases are made at version 78, so their pages haven't aged through the earlier releases. Scenarios and evacuations still
-run only the plain traffic, since they need a `dev` cluster, which has no TLS.
+Databases are made at version 78, so their pages haven't aged through the earlier releases.
 
 ## The first figures
 

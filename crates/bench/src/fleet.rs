@@ -374,6 +374,19 @@ impl Fleet {
         wrong + changed.count() as u64 + u64::from(present != count)
     }
 
+    /// Takes the revisions that an earlier run has left in the rows that differ from the preload.
+    pub fn adopt(&self, db: u32, table: usize, changed: &[Vec<Cell<'_>>]) {
+        let (states, shape) =
+            (&mut self.states[db as usize].lock()[table], &self.rows.tables[table]);
+        let number = shape.written_columns().position(|it| it == shape.order()).expect("a column");
+        for row in changed {
+            if let (Cell::Integer(id), Cell::Integer(revision)) = (&row[number], &row[1]) {
+                states.resize(states.len().max(*id as usize + 1), RowState::default());
+                states[*id as usize].revision = *revision as u32;
+            }
+        }
+    }
+
     pub fn totals(&self, table: usize) -> Totals {
         let mut totals = Totals::default();
         for (db, states) in (0..).zip(&self.states) {

@@ -18,7 +18,7 @@ use tokio_rustls::TlsConnector;
 /// Starts the message of a request that reached no server.
 pub const CANT_CONNECT: &str = "can't connect";
 const DIALS_AT_ONCE: usize = 2;
-const REPLY_TIME: Duration = Duration::from_secs(30);
+pub const REPLY_TIME: Duration = Duration::from_secs(30);
 /// A server may be closing a connection that has idled longer.
 const IDLE_TIME: Duration = Duration::from_secs(10);
 

@@ -28,6 +28,7 @@ mod traffic;
 mod versions;
 
 use anyhow::{Result, ensure};
+use app::surroundings::Releases;
 use clap::value_parser;
 use cores::Cores;
 use fleet::{Fleet, Totals};
@@ -39,14 +40,15 @@ use std::process::ExitCode;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tidewater::Tidewater;
-use tidewater::scenario::{Figures, Scenario};
-use tidewater_model::Timestamp;
+use tidewater::scenario::{self, Figures, Scenario};
 use traffic::{Load, Target, Traffic};
 
 const POSTGRES_CONNECTIONS: [usize; 4] = [32, 64, 128, 256];
-/// The app's rows take this many times the page caches of its three edges together.
+/// The app's rows take this many times the page caches of its edges together.
 const DATA_TO_CACHES: u64 = 4;
 const LEAST_PAGE_CACHE: u64 = 16 << 20;
+/// With `--start-at`, each rate's traffic begins this long after the last one's was due to end.
+const BETWEEN_RATES: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -77,16 +79,22 @@ pub struct Options {
     /// End with one line of JSON
     #[arg(long)]
     json: bool,
-    /// Offer this many writes a second, instead of finding the highest rate
-    #[arg(long, value_parser = value_parser!(u32).range(1..))]
-    rate: Option<u32>,
+    /// Offer this many writes a second, instead of finding the highest rate. Several are run in turn
+    #[arg(long, value_delimiter = ',', value_parser = value_parser!(u32).range(1..))]
+    rate: Vec<u32>,
+    /// Ship one of the app's releases this often [default: twice in a run, and never under an event]
+    #[arg(long, value_name = "SECONDS", requires = "rate", value_parser = value_parser!(u64).range(1..=86_400))]
+    release_every: Option<u64>,
     /// Evacuate the first region under the traffic, with its databases filled to this mean size
     #[arg(long, value_name = "KB", num_args = 0..=1, default_missing_value = "300")]
     #[arg(requires = "rate", conflicts_with = "against", value_parser = value_parser!(u64).range(1..1_000_000))]
     evacuate: Option<u64>,
     /// Make something fail or overload under the traffic, in a run of about a minute
-    #[arg(long, value_enum, requires = "rate", conflicts_with_all = ["against", "evacuate", "only"])]
+    #[arg(long, value_enum, requires = "rate", conflicts_with_all = ["against", "evacuate"])]
     scenario: Option<Scenario>,
+    /// How long an edge that returns stays away [default: a quarter of the run, up to 15]
+    #[arg(long, value_name = "SECONDS", requires = "scenario", value_parser = value_parser!(u64).range(1..=86_400))]
+    absence: Option<u64>,
     /// Reads to each write
     #[arg(long, default_value_t = 6)]
     reads: u16,
@@ -102,8 +110,8 @@ pub struct Options {
     /// Print the figures of each second
     #[arg(long)]
     each_second: bool,
-    /// Regions in the benchmark's own cluster. The app's traffic has one [default: 3]
-    #[arg(long, conflicts_with = "url")]
+    /// Regions in the benchmark's own cluster [default: 3, or 1 for the app's traffic without --evacuate]
+    #[arg(long, conflicts_with = "url", value_parser = value_parser!(u32).range(1..=64))]
     regions: Option<u32>,
     /// The most threads that may serve on each edge of the benchmark's own cluster [default: its share of the cores]
     #[arg(long, conflicts_with = "url", value_name = "N", value_parser = value_parser!(u16).range(1..))]
@@ -129,6 +137,12 @@ pub struct Options {
     /// Use only these regions
     #[arg(long, value_delimiter = ',', value_name = "REGION")]
     only: Vec<String>,
+    /// Load the databases and stop, so that later runs can use them with --loaded
+    #[arg(long, requires_all = ["url", "seed"], conflicts_with_all = ["rate", "against", "loaded"])]
+    load_only: bool,
+    /// Use the databases that an earlier run has left, given its --seed, --databases, --rows and --only
+    #[arg(long, requires_all = ["url", "seed"], conflicts_with = "against")]
+    loaded: bool,
     /// After loading, wait for this time, so that several generators run together
     #[arg(long, requires = "rate", value_name = "TIME")]
     start_at: Option<jiff::Timestamp>,
@@ -151,6 +165,9 @@ pub struct Options {
 struct Report {
     #[serde(flatten)]
     run: Measurement,
+    /// With several rates, the run at each. The other figures are of the last.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    series: Vec<Measurement>,
     wrong: u64,
     seed: u64,
     databases: u32,
@@ -193,7 +210,13 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     if options.paths.is_wanted() {
         return paths::run(options, seed);
     }
+    options.check()?;
     let cores = &options.set_cores_aside()?;
+    if options.load_only {
+        let target = Tidewater::start(options, options.secure_setup(cores), seed)?;
+        options.load(&target, options.fleet(seed), seed)?;
+        return target.lag_seconds().map(|_| ExitCode::SUCCESS);
+    }
     if options.peer_only {
         let peer = options.measure_postgres(seed, cores, &Measurement::default())?;
         if options.json {
@@ -211,7 +234,7 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     }
     let peer = report.comparison.as_ref().map(|peer| ("PostgreSQL", &peer.postgres));
     for (name, run) in [("Tidewater", &report.run)].into_iter().chain(peer) {
-        if !run.within_limits && options.scenario.is_none() {
+        if !run.within_limits && !options.has_event() {
             println!(
                 "{name} broke a limit (p99 of writes and of reads 10 ms, lag 30 s, no failures), \
                  so its run doesn't count."
@@ -234,6 +257,30 @@ impl Options {
         self.scenario.is_some() || self.evacuate.is_some()
     }
 
+    /// Refuses at once what would otherwise fail after the load.
+    fn check(&self) -> Result<()> {
+        let is_single = self.has_event() || self.against.is_some();
+        ensure!(
+            self.rate.len() < 2 || !is_single,
+            "--scenario, --evacuate and --against take one --rate"
+        );
+        let floods = matches!(self.scenario, Some(Scenario::HotWorkspace | Scenario::Overload));
+        ensure!(
+            !floods || self.traffic() == Traffic::Plain,
+            "this scenario sends only plain traffic"
+        );
+        let is_scripted = !floods && self.scenario.is_some_and(|it| it != Scenario::Watch);
+        ensure!(!is_scripted || self.url.is_none(), "with --url, use --scenario watch");
+        ensure!(self.evacuate.is_none() || self.regions() > 1, "--evacuate needs a second region");
+        Ok(())
+    }
+
+    /// In the benchmark's own cluster.
+    fn regions(&self) -> u32 {
+        let is_one = self.traffic() == Traffic::App && self.evacuate.is_none();
+        self.regions.unwrap_or(if is_one { 1 } else { 3 })
+    }
+
     /// How many databases there are, and their mean number of rows.
     fn size(&self) -> (u32, u32) {
         let usual = if self.traffic() == Traffic::App { (3000, 800) } else { (100_000, 100) };
@@ -244,7 +291,9 @@ impl Options {
     fn page_cache_bytes(&self) -> Option<u64> {
         let data = u64::from(self.size().0) * u64::from(self.size().1) * app::ROW_BYTES;
         let is_ours = self.traffic() == Traffic::App && self.url.is_none();
-        is_ours.then_some((data / DATA_TO_CACHES / 3).max(LEAST_PAGE_CACHE))
+        is_ours.then_some(
+            (data / DATA_TO_CACHES / u64::from(3 * self.regions())).max(LEAST_PAGE_CACHE),
+        )
     }
 
     fn set_cores_aside(&self) -> Result<Cores> {
@@ -252,8 +301,6 @@ impl Options {
             ensure!(self.cores.is_none(), "--cores goes with --traffic app");
             return Ok(Cores::default());
         }
-        ensure!(!self.has_event(), "--scenario and --evacuate don't take --traffic app");
-        ensure!(self.regions.is_none_or(|count| count == 1), "--traffic app has one region");
         match self.url {
             Some(_) => Ok(Cores::default()),
             None => Cores::set_aside(self.cores.map(usize::from)),
@@ -267,46 +314,75 @@ impl Options {
 
     fn secure_setup(&self, cores: &Cores) -> nodes::Setup {
         let cache = self.page_cache_bytes().map(|bytes| ("page_cache", bytes as i64));
-        let threads = [("threads", self.edge_threads(cores.count(), 3) as i64)];
+        let threads =
+            [("threads", self.edge_threads(cores.count(), 3 * self.regions() as usize) as i64)];
         let edge = cache.into_iter().chain(threads).map(|(key, n)| (key.into(), n.into()));
         let (program, cores) = (self.program.clone(), cores.clone());
-        nodes::Setup { secure: true, has_distant_store: true, program, cores, edge: edge.collect() }
+        nodes::Setup {
+            secure: true,
+            has_distant_store: true,
+            further_regions: self.regions() - 1,
+            program,
+            cores,
+            edge: edge.collect(),
+        }
+    }
+
+    /// Returns how many rows of an earlier load are wrong.
+    fn load(&self, target: &Tidewater, fleet: &Fleet, seed: u64) -> Result<u64> {
+        let (started, threads) = (Instant::now(), self.threads());
+        let verb = if self.loaded { "Reading" } else { "Loading" };
+        eprintln!("{verb} {} databases of Tidewater, with seed {seed}", fleet.databases());
+        let wrong = match self.loaded {
+            true => target.adopt_homes(fleet, threads)?,
+            false => target.load(fleet, threads).map(|()| 0)?,
+        };
+        if let Some(kilobytes) = self.evacuate {
+            target.pad(fleet, threads, kilobytes * 1000)?;
+        }
+        eprintln!("  loaded in {:.1?}", started.elapsed());
+        target.follow_releases(fleet)?;
+        target.digest().map(|()| wrong)
+    }
+
+    /// Keeps several generators in step, through each rate of a series.
+    fn wait_for_turn(&self, turn: usize, load: &Load) {
+        let Some(first) = self.start_at else { return };
+        let start = first + (traffic::warm_up(load.time) + load.time + BETWEEN_RATES) * turn as u32;
+        match Duration::try_from(jiff::Timestamp::now().duration_until(start)) {
+            Ok(wait) => std::thread::sleep(wait),
+            Err(_) => eprintln!("  this run was due at {start}, and starts late"),
+        }
     }
 
     fn measure_tidewater(&self, seed: u64, cores: &Cores) -> Result<Report> {
         let (fleet, threads, databases) = (self.fleet(seed), self.threads(), self.size().0);
         let target = Tidewater::start(self, self.secure_setup(cores), seed)?;
-        eprintln!("Loading {databases} databases into Tidewater, with seed {seed}");
-        let started = Instant::now();
-        target.load(fleet, threads)?;
-        if let Some(kilobytes) = self.evacuate {
-            target.pad(fleet, threads, kilobytes * 1000)?;
-        }
-        eprintln!("  loaded in {:.1?}", started.elapsed());
-        target.digest()?;
         let mut driver = self.driver(&target, fleet);
+        driver.wrong = self.load(&target, fleet, seed)?;
         driver.settle()?;
         target.set_store_slow(true);
-        if let Some(time) = self.start_at {
-            std::thread::sleep(Timestamp(time.as_microsecond()).since(Timestamp::now()));
-        }
-        let mut scenario = None;
-        let (run, evacuation) = match (self.rate, self.scenario) {
-            (Some(rate), Some(chosen)) => {
-                let load = Load { writes_per_second: rate.into(), ..driver.load };
-                let (run, figures, wrong) = target.play(chosen, fleet, load, self.each_second)?;
-                figures.iter().for_each(|(name, value)| println!("{name:<28} {value}"));
-                (driver.wrong, scenario) = (driver.wrong + wrong, Some(figures));
-                (run, None)
+        self.wait_for_turn(0, &driver.load);
+        let (mut scenario, mut evacuation, mut series) = (None, None, Vec::new());
+        let run = if let Some(chosen) = self.scenario {
+            let absence = self.absence.map(Duration::from_secs);
+            let (run, figures) = target.play(chosen, absence, &mut driver)?;
+            scenario::print(scenario.insert(figures));
+            run
+        } else if self.evacuate.is_some() {
+            let (run, figures) = target.evacuate(&mut driver)?;
+            println!("Evacuation: {}", evacuation.insert(figures));
+            run
+        } else if self.rate.len() > 1 {
+            for (turn, rate) in self.rate.iter().enumerate() {
+                if turn > 0 {
+                    self.wait_for_turn(turn, &driver.load);
+                }
+                series.push(driver.run((*rate).into(), driver.load.time)?);
             }
-            (Some(rate), None) if self.evacuate.is_some() => {
-                let load = Load { writes_per_second: rate.into(), ..driver.load };
-                let (run, evacuation, wrong) = target.evacuate(fleet, load)?;
-                println!("Evacuation: {evacuation}");
-                driver.wrong += wrong;
-                (run, Some(evacuation))
-            }
-            _ => (self.measure(&mut driver)?, None),
+            series[series.len() - 1].clone()
+        } else {
+            self.measure(&mut driver)?
         };
         let lake = target.lake_status()?;
         let edges_disk_bytes = target.data_folders().iter().map(|it| files::disk_bytes(it)).sum();
@@ -314,12 +390,14 @@ impl Options {
 
         eprintln!("Checking homes and lake against what was acknowledged");
         let mut wrong = driver.wrong + target.audit_homes(fleet, threads)?;
+        target.follow_releases(fleet)?;
         let expected_totals = fleet.all_totals();
         if !self.no_lake_audit {
             wrong += target.audit_lake(fleet, &expected_totals)?;
         }
         Ok(Report {
             run,
+            series,
             wrong,
             seed,
             databases,
@@ -363,7 +441,7 @@ impl Options {
     }
 
     fn best_connections(&self, driver: &mut Driver<Postgres>) -> Result<usize> {
-        let rate = self.rate.map_or_else(|| driver.highest_trial(), |rate| Ok(rate.into()))?;
+        let rate = self.rate().map_or_else(|| driver.highest_trial(), Ok)?;
         let mut trials = Vec::new();
         for connections in POSTGRES_CONNECTIONS {
             eprintln!("  with {connections} connections:");
@@ -378,9 +456,13 @@ impl Options {
         Ok(best)
     }
 
+    fn rate(&self) -> Option<f64> {
+        self.rate.first().copied().map(f64::from)
+    }
+
     fn measure(&self, driver: &mut Driver<impl Target>) -> Result<Measurement> {
-        match self.rate {
-            Some(rate) => driver.run(rate.into(), driver.load.time),
+        match self.rate() {
+            Some(rate) => driver.run(rate, driver.load.time),
             None => driver.highest(),
         }
     }
@@ -393,11 +475,15 @@ impl Options {
 
     fn driver<'a, T>(&self, target: &'a T, fleet: &'static Fleet) -> Driver<'a, T> {
         let load = Load {
-            writes_per_second: 0.0,
+            writes_per_second: self.rate().unwrap_or(0.0),
             reads_per_write: self.reads.into(),
             time: Duration::from_secs(self.seconds),
             threads: self.threads(),
             traffic: self.traffic(),
+            releases: self
+                .release_every
+                .map(Duration::from_secs)
+                .map_or(Releases::Twice, Releases::Every),
             gives_up: false,
         };
         Driver { target, fleet, load, each_second: self.each_second, wrong: 0 }

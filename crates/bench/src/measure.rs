@@ -15,6 +15,9 @@ const TRIAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Measurement {
+    /// When the warm-up ended, in seconds since 1970, and how long the run lasted from then.
+    pub began_at: f64,
+    pub seconds: f64,
     pub offered_writes_per_second: f64,
     pub writes_per_second: f64,
     pub reads_per_second: f64,
@@ -127,7 +130,7 @@ impl<T: Target> Driver<'_, T> {
         let (outcome, lag, releases, past) = std::thread::scope(|scope| {
             let lag = scope.spawn(|| watch_lag(target, stop));
             let releases =
-                has_releases.then(|| scope.spawn(|| ship_releases(target, fleet, time, stop)));
+                has_releases.then(|| scope.spawn(|| ship_releases(target, fleet, load, stop)));
             let past = fleet.is_app().then(|| {
                 scope.spawn(|| keep_files_cold(target, stop));
                 scope.spawn(|| target.read_the_past(fleet, stop))
@@ -136,7 +139,7 @@ impl<T: Target> Driver<'_, T> {
             stop.now();
             (outcome, result_of(Some(lag)), result_of(releases), result_of(past))
         });
-        let (Outcome { seconds, elapsed, cpu_seconds, device_bytes, gave_up }, mut past) =
+        let (Outcome { seconds, began, elapsed, cpu_seconds, device_bytes, gave_up }, mut past) =
             (outcome?, past?);
         let elapsed = elapsed.as_secs_f64();
 
@@ -146,10 +149,12 @@ impl<T: Target> Driver<'_, T> {
             let figures = summarise(tally, 1.0);
             p99s.push(figures.p99_ms());
             if self.each_second {
-                eprintln!("  second {second:>4}: {figures}");
+                let at = began + Duration::from_secs(second as u64);
+                eprintln!("  second {second:>4}, {at:.0}: {figures}");
             }
         }
         let mut run = summarise(&total, elapsed);
+        (run.began_at, run.seconds) = (began.as_duration().as_secs_f64(), elapsed);
         run.cores = cpu_seconds.into_iter().map(|(role, cpu)| (role, cpu / elapsed)).collect();
         let cores: f64 = run.cores.values().sum();
         run.writes_per_core_second = (cores > 0.0).then(|| (run.writes_per_second / cores).round());

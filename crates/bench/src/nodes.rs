@@ -1,4 +1,4 @@
-//! One region's three edges, a lake node and a store on this machine, with or without TLS and
+//! Three edges in each region, a lake node and a store on this machine, with or without TLS and
 //! tokens. `tidewater dev` has no TLS, so these are started as an operator would start them.
 
 use crate::cores::Cores;
@@ -6,6 +6,8 @@ use crate::distant_store::DistantStore;
 use crate::http::Endpoint;
 use crate::{cpu, files};
 use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
@@ -18,11 +20,13 @@ use tidewater_net::loopback::{self, Ports};
 
 pub const REGION: &str = "here";
 pub const APP: &str = "bench";
+/// Between regions, as `tidewater dev` has it.
+const LATENCY_MS: (u32, u32) = (60, 200);
 const LONGEST_WAIT_SECONDS: u32 = 300;
 
 pub struct Nodes {
     /// In the order of the configuration's nodes.
-    processes: Vec<Process>,
+    processes: Vec<Mutex<Option<Process>>>,
     config: ClusterConfig,
     setup: Setup,
     pub distant_store: Option<DistantStore>,
@@ -38,6 +42,8 @@ pub struct Setup {
     pub secure: bool,
     /// Puts a [`DistantStore`] before the store of a secure cluster.
     pub has_distant_store: bool,
+    /// Those beyond [`REGION`].
+    pub further_regions: u32,
     /// Another build of Tidewater.
     pub program: Option<PathBuf>,
     pub cores: Cores,
@@ -58,13 +64,17 @@ impl Nodes {
     pub fn start(setup: Setup) -> Result<Self> {
         let secure = setup.secure;
         let folder = tempfile::Builder::new().prefix("tidewater-").tempdir()?;
-        let edges = (1..=3).map(|n| (format!("edge-{n}"), Role::Edge, REGION));
+        let further = (1..=setup.further_regions).map(|n| format!("there{n}"));
+        let regions: Vec<_> = [REGION.into()].into_iter().chain(further).collect();
+        let edges = (1..).zip(regions.iter().flat_map(|region| [region.as_str(); 3]));
+        let edges = edges.map(|(n, region)| (format!("edge-{n}"), Role::Edge, region));
         let central = [("lake", Role::Lake), ("store", Role::Store)];
         let central = central.map(|(name, role)| (name.into(), role, LAKE_REGION));
         let (mut config, mut ports) = loopback::cluster(folder.path(), edges.chain(central))?;
         if secure {
             config = ClusterConfig::of_nodes(config.nodes, config.keys, None);
         }
+        config.latency_ms = (regions.len() > 1).then_some(LATENCY_MS);
         tidewater_dev::make_keys(&config)?;
         let mut distant_store = None;
         if setup.has_distant_store {
@@ -77,8 +87,8 @@ impl Nodes {
         let admin_token = secure.then_some(token);
         let admin = Client::trusting(&config.url(&config.nodes[0]), authority(&config).as_deref())?;
         let admin = admin_token.iter().fold(admin, |admin, token| admin.with_token(token));
-        let mut nodes = Self {
-            processes: Vec::new(),
+        let nodes = Self {
+            processes: config.nodes.iter().map(|_| Mutex::default()).collect(),
             config,
             setup,
             distant_store,
@@ -87,18 +97,44 @@ impl Nodes {
             _ports: ports,
             folder,
         };
-        nodes.processes =
-            nodes.config.nodes.iter().map(|it| nodes.spawn(it)).collect::<Result<_>>()?;
+        (0..nodes.processes.len()).try_for_each(|index| nodes.start_node(index))?;
         nodes.wait_until_ready()?;
         Ok(nodes)
     }
 
-    fn spawn(&self, node: &NodeConfig) -> Result<Process> {
+    /// A node, and its place in the configuration.
+    pub fn node_at(&self, url: &str) -> Result<(usize, &NodeConfig)> {
+        let mut nodes = self.config.nodes.iter().enumerate();
+        nodes.find(|(_, node)| self.config.url(node) == url).context("no such node")
+    }
+
+    pub fn signal_node(&self, index: usize, signal: Signal) -> Result<()> {
+        let pid = self.pid(index).and_then(|pid| Pid::from_raw(pid as i32));
+        Ok(kill_process(pid.context("the node is down")?, signal)?)
+    }
+
+    /// Returns once its process is gone.
+    pub fn end_node(&self, index: usize, signal: Signal) -> Result<()> {
+        self.signal_node(index, signal)?;
+        let mut process = self.processes[index].lock().take().context("the node is down")?;
+        // Closing this would cut a graceful stop short.
+        let _input = process.0.stdin.take();
+        Ok(process.0.wait().map(drop)?)
+    }
+
+    fn pid(&self, index: usize) -> Option<u32> {
+        self.processes[index].lock().as_ref().map(|process| process.0.id())
+    }
+
+    pub fn start_node(&self, index: usize) -> Result<()> {
+        let node = &self.config.nodes[index];
+        let level = std::env::var("TIDEWATER_LOG").unwrap_or_else(|_| "error".into());
         let program = self.setup.program.clone().map_or_else(std::env::current_exe, Ok)?;
         let mut command = self.setup.cores.command(program);
         command.args(["node", tidewater_dev::END_WITH_PARENT, "--name", &node.name, "--config"]);
-        command.arg(self.folder.path().join("cluster.toml")).env("TIDEWATER_LOG", "error");
-        Ok(Process(command.stdin(Stdio::piped()).spawn()?))
+        command.arg(self.folder.path().join("cluster.toml")).env("TIDEWATER_LOG", level);
+        *self.processes[index].lock() = Some(Process(command.stdin(Stdio::piped()).spawn()?));
+        Ok(())
     }
 
     fn wait_until_ready(&self) -> Result<()> {
@@ -148,10 +184,10 @@ impl Nodes {
     /// the way to its home are in memory.
     pub fn chill_edges(&mut self) -> Result<()> {
         let edges = self.urls().len();
-        drop(self.processes.drain(..edges));
+        self.processes[..edges].fill_with(Mutex::default);
         for (index, edge) in self.config.with_role(Role::Edge).enumerate() {
             files::forget(&edge.dir)?;
-            self.processes.insert(index, self.spawn(edge)?);
+            self.start_node(index)?;
         }
         self.wait_until_ready()?;
         // Every group has a leader once the lake can be read at the present.
@@ -161,8 +197,8 @@ impl Nodes {
     /// So that it has nothing in its memory.
     pub fn restart_lake(&mut self) -> Result<()> {
         let index = self.urls().len();
-        drop(self.processes.remove(index));
-        self.processes.insert(index, self.spawn(&self.config.nodes[index])?);
+        self.processes[index] = Mutex::default();
+        self.start_node(index)?;
         self.admin.persistently(|admin| admin.get("/v1/lake"))?;
         // It reads its shards' manifests as it takes them up again.
         std::thread::sleep(Duration::from_secs(3));
@@ -189,13 +225,18 @@ impl Nodes {
     }
 
     pub fn device_bytes(&self) -> u64 {
-        self.processes.iter().map(|process| cpu::tree_device_bytes(process.0.id())).sum()
+        (0..self.processes.len())
+            .filter_map(|index| self.pid(index))
+            .map(cpu::tree_device_bytes)
+            .sum()
     }
 
     pub fn cpu_seconds(&self) -> Vec<(String, f64)> {
         let role = |node: &NodeConfig| format!("{:?}", node.role).to_lowercase();
-        let nodes = self.config.nodes.iter().zip(&self.processes);
-        nodes.map(|(node, process)| (role(node), cpu::tree_seconds(process.0.id()))).collect()
+        let nodes = self.config.nodes.iter().enumerate();
+        nodes
+            .filter_map(|(index, node)| Some((role(node), cpu::tree_seconds(self.pid(index)?))))
+            .collect()
     }
 
     /// Returns once the lake has every write so far.
@@ -209,7 +250,8 @@ impl Nodes {
 /// Only what differs from the defaults, so that other builds of Tidewater can read it.
 fn settings(config: &ClusterConfig, edge: &toml::Table) -> Result<String> {
     let mut settings = toml::Table::try_from(config)?;
-    settings.retain(|key, _| ["catalog", "keys", "dev", "store", "node"].contains(&key));
+    settings
+        .retain(|key, _| ["catalog", "keys", "dev", "latency_ms", "store", "node"].contains(&key));
     settings.insert("edge".into(), edge.clone().into());
     Ok(toml::to_string(&settings)?)
 }
@@ -222,7 +264,7 @@ fn checkpoints(edge: &Client) -> u64 {
     counter(edge, "tidewater_checkpoints_total")
 }
 
-fn counter(node: &Client, name: &str) -> u64 {
+pub fn counter(node: &Client, name: &str) -> u64 {
     let metrics = node.get("/metrics").unwrap_or_default();
     let mut lines = metrics.as_str().unwrap_or_default().lines();
     let line = lines.find(|line| line.starts_with(name));

@@ -2,12 +2,16 @@
 
 pub mod evacuation;
 mod failures;
+mod machines;
 mod overload;
 pub mod scenario;
+mod stage;
 mod support;
+mod timeline;
+mod watch;
 
 use crate::app::{self, releases};
-use crate::app_server::{APP_SERVERS_IN_A_REGION, AppServer, Leaders, needs_key};
+use crate::app_server::{APP_SERVERS_IN_A_REGION, AppServer, Leaders, Message, needs_key};
 use crate::fleet::{Answer, Failure, Fleet, Request, Totals};
 use crate::http::{Endpoint, Pool};
 use crate::nodes::{Nodes, Setup};
@@ -16,7 +20,7 @@ use crate::rows::{Cell, migration};
 use crate::table::{Content, Table};
 use crate::traffic::{self, PastReads, Stop, Target, Traffic, on_threads};
 use crate::{Options, cpu, hrana};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use std::collections::HashMap;
@@ -53,6 +57,8 @@ pub struct Tidewater {
 /// What the app servers have learned, which they keep from one run to the next.
 struct AppServers {
     databases: u32,
+    /// Those of every region, since a database may move to any.
+    edges: Vec<(String, Endpoint)>,
     leaders: parking_lot::Mutex<Vec<Leaders>>,
 }
 
@@ -76,12 +82,21 @@ struct Layout {
     /// Each write has an idempotency key.
     has_keys: bool,
     /// The first region's edges that a scenario has found not to be ready.
-    shunned: [AtomicBool; 3],
+    shunned: Vec<AtomicBool>,
 }
 
 impl Layout {
     fn region_of(&self, db: u32) -> usize {
         db as usize % self.regions.len()
+    }
+
+    /// Scenarios know an edge by its place among these.
+    fn edges(&self) -> impl Iterator<Item = &Endpoint> {
+        self.regions.iter().flat_map(|(_, edges)| edges)
+    }
+
+    fn first_edge_of(&self, region: usize) -> usize {
+        self.regions[..region].iter().map(|(_, edges)| edges.len()).sum()
     }
 
     /// A random edge of a region. It is a shunned one only if they all are.
@@ -122,7 +137,7 @@ impl Tidewater {
         };
         let admin = Client::trusting(url.expect("a cluster").trim_end_matches('/'), ca.as_deref())?;
         let admin = token.iter().fold(admin, |admin, token| admin.with_token(token));
-        if is_app {
+        if is_app && newest_version(&admin, &options.app)? == 0 {
             // Only an app that exists can have a token.
             publish(&admin, &options.app, &app::tables(), 1)?;
         }
@@ -131,27 +146,34 @@ impl Tidewater {
             token => token,
         };
 
-        let app_servers = (is_app && !options.stock_clients)
-            .then(|| AppServers { databases: options.size().0, leaders: Default::default() });
-        let ids = if app_servers.is_some() { edge_ids(&admin)? } else { HashMap::new() };
-        let mut regions = std::collections::BTreeMap::<String, Vec<_>>::new();
+        let mut edges = Vec::new();
         let cluster = admin.patiently(|admin| admin.get("/v1/cluster"))?;
         for node in cluster["nodes"].as_array().context("a list of nodes")? {
             let text = |field: &str| node[field].as_str().unwrap_or_default().to_owned();
-            let wanted = options.only.is_empty() || options.only.contains(&text("region"));
-            if node["role"] == "edge" && wanted {
+            if node["role"] == "edge" {
                 let endpoint = Endpoint::new(&text("url"), token.as_deref(), ca.as_deref())?;
-                let id = ids.get(&text("url")).copied().unwrap_or_default();
-                regions.entry(text("region")).or_default().push(endpoint.of_node(id));
+                edges.push((text("region"), endpoint));
             }
         }
-        ensure!(!regions.is_empty(), "the cluster has no edges in those regions");
+        let mut regions = std::collections::BTreeMap::<String, Vec<_>>::new();
+        for (region, edge) in edges.iter().cloned() {
+            if options.only.is_empty() || options.only.contains(&region) {
+                regions.entry(region).or_default().push(edge);
+            }
+        }
+        let first = regions.values().next().context("the cluster has no edges in those regions")?;
+        let shunned = first.iter().map(|_| AtomicBool::default()).collect();
+        let app_servers = (is_app && !options.stock_clients).then(|| {
+            let (databases, edges) = (options.size().0, with_ids(&admin, edges)?);
+            anyhow::Ok(AppServers { databases, edges, leaders: Default::default() })
+        });
+        let app_servers = app_servers.transpose()?;
         let layout = Layout {
             prefix: format!("w{:08x}", seed as u32),
             regions: regions.into_iter().collect(),
             statements: options.traffic().statements(Dialect::Sqlite),
             has_keys: is_app,
-            shunned: Default::default(),
+            shunned,
         };
         let (app, layout) = (options.app.clone(), Arc::new(layout));
         Ok(Self { own, secure, admin, app, layout, app_servers })
@@ -159,7 +181,8 @@ impl Tidewater {
 
     pub fn load(&self, fleet: &Fleet, threads: usize) -> Result<()> {
         if fleet.is_app() {
-            (2..=app::FIRST_VERSION).try_for_each(|version| self.release(fleet, version))?;
+            let mut missing = newest_version(&self.admin, &self.app)? + 1..=app::FIRST_VERSION;
+            missing.try_for_each(|version| self.release(fleet, version))?;
         } else {
             self.admin.persistently(|admin| admin.publish(&self.app, 1, &migration()))?;
         }
@@ -202,6 +225,26 @@ impl Tidewater {
 
     /// Returns how many rows differ from what was acknowledged.
     pub fn audit_homes(&self, fleet: &Fleet, threads: usize) -> Result<u64> {
+        self.read_homes(fleet, threads, false)
+    }
+
+    /// Goes on from what earlier runs with this seed have left. Returns how many rows they can't have.
+    pub fn adopt_homes(&self, fleet: &Fleet, threads: usize) -> Result<u64> {
+        let last = format!("/v1/databases/{}-{}", self.layout.prefix, fleet.databases() - 1);
+        let found = self.admin.patiently(|admin| admin.get(&last));
+        found.context("--loaded needs the --seed, --databases and --rows of an earlier run")?;
+        self.read_homes(fleet, threads, true)
+    }
+
+    /// An earlier run or another generator may have shipped releases.
+    pub fn follow_releases(&self, fleet: &Fleet) -> Result<()> {
+        if fleet.is_app() {
+            fleet.set_newest_version(newest_version(&self.admin, &self.app)?);
+        }
+        Ok(())
+    }
+
+    fn read_homes(&self, fleet: &Fleet, threads: usize, adopts: bool) -> Result<u64> {
         let sql = fleet.rows.tables.iter().map(|table| {
             let (name, order) = (&table.name, table.order());
             let columns = table.written_columns().collect::<Vec<_>>().join(", ");
@@ -218,11 +261,15 @@ impl Tidewater {
                 [(changed.as_str(), vec![preloaded]), (count.as_str(), Vec::new())]
             });
             let audit = |answers: Vec<Answer<'_>>| {
-                let audit_table = |(at, (table, _)): (usize, &(usize, _))| match answers[2 * at + 1]
-                    .rows[0][0]
-                {
-                    Cell::Integer(count) => fleet.audit(db, *table, &answers[2 * at].rows, count),
-                    _ => 1,
+                let audit_table = |(at, (table, _)): (usize, &(usize, _))| {
+                    let changed = &answers[2 * at].rows;
+                    if adopts {
+                        fleet.adopt(db, *table, changed);
+                    }
+                    match answers[2 * at + 1].rows[0][0] {
+                        Cell::Integer(count) => fleet.audit(db, *table, changed, count),
+                        _ => 1,
+                    }
                 };
                 tables.iter().enumerate().map(audit_table).sum::<u64>()
             };
@@ -306,12 +353,13 @@ impl Tidewater {
         Edges { layout: self.layout.clone(), pools, app_servers: Vec::new() }
     }
 
-    /// One thread's share of each region's app servers.
-    async fn start_app_servers(&self, all: &AppServers, threads: usize) -> Edges {
-        let regions = &self.layout.regions;
-        let start = |_| AppServer::connect(regions.iter().flat_map(|it| &it.1), all.take());
-        let count = regions.len() * APP_SERVERS_IN_A_REGION.div_ceil(threads);
-        let app_servers = futures::future::join_all((0..count).map(start)).await;
+    /// One thread's share of each region's app servers, or else of the stock clients' `connections`.
+    async fn clients(&self, threads: usize, connections: usize, retry_for: Duration) -> Edges {
+        let Some(all) = &self.app_servers else { return self.edges(threads, connections).await };
+        let count = APP_SERVERS_IN_A_REGION.div_ceil(threads);
+        let regions = self.layout.regions.iter().flat_map(|it| std::iter::repeat_n(&it.0, count));
+        let starts = regions.map(|it| AppServer::connect(it, &all.edges, all.take(), retry_for));
+        let app_servers = futures::future::join_all(starts).await;
         Edges { layout: self.layout.clone(), pools: Vec::new(), app_servers }
     }
 
@@ -334,13 +382,26 @@ impl Tidewater {
     }
 }
 
-/// The id by which replies name each edge, by its URL.
-fn edge_ids(admin: &Client) -> Result<HashMap<String, u64>> {
+/// Gives each edge the id by which replies name it.
+fn with_ids(admin: &Client, edges: Vec<(String, Endpoint)>) -> Result<Vec<(String, Endpoint)>> {
     let listed = admin.patiently(|admin| admin.get("/db/any/edges"));
     let listed =
         listed.context("this build of Tidewater may have no HTTP/2: add --stock-clients")?;
-    let edges = listed["edges"].as_array().into_iter().flatten();
-    Ok(edges.filter_map(|it| Some((it["url"].as_str()?.into(), it["id"].as_u64()?))).collect())
+    let listed = listed["edges"].as_array().into_iter().flatten();
+    let ids: HashMap<_, _> =
+        listed.filter_map(|it| it["url"].as_str().zip(it["id"].as_u64())).collect();
+    let with_id = |(region, edge): (String, Endpoint)| {
+        let id = ids.get(&*edge.url).copied().unwrap_or_default();
+        (region, edge.of_node(id))
+    };
+    Ok(edges.into_iter().map(with_id).collect())
+}
+
+/// It is 0 if there is no such app.
+fn newest_version(admin: &Client, app: &str) -> Result<u32> {
+    let apps = admin.persistently(|admin| admin.get("/v1/apps"))?;
+    let found = apps["apps"].as_array().into_iter().flatten().find(|it| it["name"] == app);
+    Ok(found.and_then(|it| it["newest"].as_u64()).unwrap_or(0) as u32)
 }
 
 /// An app server has one token for all of its app's databases.
@@ -367,10 +428,7 @@ impl Target for Tidewater {
     type Client = Edges;
 
     async fn client(&self, threads: usize) -> Result<Edges> {
-        Ok(match &self.app_servers {
-            Some(all) => self.start_app_servers(all, threads).await,
-            None => self.edges(threads, CONNECTIONS).await,
-        })
+        Ok(self.clients(threads, CONNECTIONS, Duration::ZERO).await)
     }
 
     fn cpu_seconds(&self) -> Vec<(String, f64)> {
@@ -428,12 +486,8 @@ impl Edges {
         let (Layout { regions, prefix, .. }, region) = (&*self.layout, self.layout.region_of(db));
         let in_a_region = self.app_servers.len() / regions.len();
         let server = &self.app_servers[region * in_a_region + rand::random_range(0..in_a_region)];
-        let first_edge = || {
-            let before: usize = regions[..region].iter().map(|(_, edges)| edges.len()).sum();
-            before + self.layout.pick_edge(region)
-        };
         let path = format!("/db/{prefix}-{db}/{view}v2/pipeline");
-        match server.post(db, first_edge, &path, key, body).await {
+        match server.post(db, &Message { path, key, body: body.into() }).await {
             Ok(reply) => on_outcome(hrana::decode((reply.status, &reply.body))),
             Err(failure) => on_outcome(Err(failure)),
         }

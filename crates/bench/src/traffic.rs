@@ -1,7 +1,7 @@
 //! Open-loop traffic: requests fall due at random whatever the server does, and are timed from
 //! then.
 
-use crate::app;
+use crate::app::{self, surroundings::Releases};
 use crate::fleet::{Answer, Failure, Fleet, Request};
 use crate::orm::{self, Dialect};
 use crate::rows::{Kind, TABLES};
@@ -74,6 +74,11 @@ pub trait Target: Sync {
     /// How far behind the changes' consumer is. It may wait to find out.
     fn lag_seconds(&self) -> Result<f64>;
 
+    /// Whether the traffic must go on, though its time is up.
+    fn wants_more(&self) -> bool {
+        false
+    }
+
     /// What its server processes have read from disks so far.
     fn device_bytes(&self) -> u64 {
         0
@@ -135,6 +140,7 @@ pub struct Load {
     pub time: Duration,
     pub threads: usize,
     pub traffic: Traffic,
+    pub releases: Releases,
     /// Ends the run once so many requests have been slow that its p99 can't be within the limit.
     pub gives_up: bool,
 }
@@ -229,6 +235,7 @@ pub fn on_threads<T: Send>(
 pub struct Outcome {
     /// For each second, the requests that fell due in it.
     pub seconds: Vec<Tally>,
+    pub began: jiff::Timestamp,
     /// Until the last of them was answered.
     pub elapsed: Duration,
     pub cpu_seconds: BTreeMap<String, f64>,
@@ -249,7 +256,7 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
         let client = target.client(load.threads).await.map(Rc::new);
         all.wait();
         let tallies = match &client {
-            Ok(client) => offer_share(client, fleet, load, warm_up, &slow).await,
+            Ok(client) => offer_share(target, client, fleet, load, warm_up, &slow).await,
             Err(error) => Err(anyhow::anyhow!("can't connect: {error:#}")),
         };
         all.wait();
@@ -260,6 +267,7 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
         let sending = scope.spawn(|| on_threads(load.threads, send));
         all.wait();
         std::thread::sleep(warm_up);
+        let began = jiff::Timestamp::now();
         let (start, before, read) = (Instant::now(), target.cpu_seconds(), target.device_bytes());
         all.wait();
         let gave_up = load.gives_up && slow.are_too_many(&load);
@@ -277,16 +285,18 @@ pub fn offer<T: Target>(target: &T, fleet: &'static Fleet, load: Load) -> Result
         let mut seconds = vec![Tally::default(); load.time.as_secs() as usize];
         for tallies in sending.join().expect("the client threads")? {
             let (warming, measured) = tallies.split_at(warm_up.as_secs() as usize);
+            seconds.resize_with(seconds.len().max(measured.len()), Tally::default);
             seconds.iter_mut().zip(measured).for_each(|(sum, tally)| sum.add(tally));
             seconds[0].wrong += warming.iter().map(|tally| tally.wrong).sum::<u64>();
         }
         seconds.truncate(elapsed.as_secs() as usize + 1);
-        Ok(Outcome { seconds, elapsed, cpu_seconds, device_bytes, gave_up })
+        Ok(Outcome { seconds, began, elapsed, cpu_seconds, device_bytes, gave_up })
     })
 }
 
-async fn offer_share<C: Client + 'static>(
-    client: &Rc<C>,
+async fn offer_share<T: Target>(
+    target: &T,
+    client: &Rc<T::Client>,
     fleet: &'static Fleet,
     load: Load,
     warm_up: Duration,
@@ -300,10 +310,13 @@ async fn offer_share<C: Client + 'static>(
     let mut offset = Duration::ZERO;
     loop {
         offset += Duration::from_secs_f64(random.sample::<f64, _>(rand_distr::Exp1) / per_second);
-        if offset >= time || load.gives_up && slow.are_too_many(&load) {
+        if offset >= time && !target.wants_more() || load.gives_up && slow.are_too_many(&load) {
             break;
         }
         let (due, second) = (start + offset, offset.as_secs() as usize);
+        if offset >= time {
+            seconds.borrow_mut().resize_with(second + 1, Tally::default);
+        }
         timer.wait_until(due).await?;
         let Ok(permit) = in_flight.clone().try_acquire_owned() else {
             seconds.borrow_mut()[second].refused += 1;

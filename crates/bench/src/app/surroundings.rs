@@ -3,22 +3,41 @@
 use super::LAST_VERSION;
 use crate::files;
 use crate::fleet::Fleet;
-use crate::traffic::{Stop, Target, warm_up};
+use crate::traffic::{Load, Stop, Target, warm_up};
 use anyhow::{Result, ensure};
 use std::time::{Duration, Instant};
 
 const FORGET_EVERY: Duration = Duration::from_secs(1);
 
-/// Ships a release a third of the way through a run, and another after two thirds. Gives the
-/// milliseconds that each took. Clients move up a version once it has been shipped.
+#[derive(Clone, Copy)]
+pub enum Releases {
+    None,
+    /// A third of the way through a run, and after two thirds.
+    Twice,
+    Every(Duration),
+}
+
+impl Releases {
+    /// For a scenario, whose figures would otherwise be a release's too.
+    pub fn only_if_asked(self) -> Self {
+        if matches!(self, Self::Twice) { Self::None } else { self }
+    }
+}
+
+/// Gives the milliseconds that each release took. Clients move up a version once it has been shipped.
 pub fn ship_releases(
     target: &impl Target,
     fleet: &Fleet,
-    run: Duration,
+    load: Load,
     stop: &Stop,
 ) -> Result<Vec<f64>> {
-    let (start, mut times) = (Instant::now() + warm_up(run), Vec::new());
-    for due in [start + run / 3, start + run * 2 / 3] {
+    let (start, mut times) = (Instant::now() + warm_up(load.time), Vec::new());
+    let (gap, count) = match load.releases {
+        Releases::None => return Ok(times),
+        Releases::Twice => (load.time / 3, 2),
+        Releases::Every(gap) => (gap, u32::MAX),
+    };
+    for due in (1..=count).map(|number| start + gap * number) {
         if stop.comes_within(due.saturating_duration_since(Instant::now())) {
             break;
         }

@@ -1,23 +1,21 @@
 //! `tidewater bench --evacuate`: empties the first region under the usual traffic.
 //!
-//! Clients keep sending to the old region's nodes. Waits here are timed from when a request is sent.
+//! Clients stay where they are. The app's servers follow their databases, and stock clients keep
+//! sending to the old region's edges.
 
+use super::stage::Stage;
+use super::timeline::ms;
 use super::{Edges, Tidewater};
-use crate::fleet::{Answer, Failure, Fleet, Request};
+use crate::app::FIRST_VERSION;
+use crate::fleet::Fleet;
 use crate::hrana;
 use crate::measure::{Driver, Measurement};
-use crate::rows::{Cell, TABLES};
-use crate::traffic::{Client, Load, Target};
+use crate::rows::Cell;
 use anyhow::Result;
-use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, LogNormal};
 use serde::Serialize;
 use serde_json::json;
-use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
 
 const ATTACHMENTS: &str = "CREATE TABLE attachments (id INTEGER PRIMARY KEY, body BLOB)";
 const ATTACHMENT_BYTES: u64 = 256 << 10;
@@ -42,22 +40,18 @@ pub struct Evacuation {
     lag_max_seconds: f64,
 }
 
-#[derive(Default)]
-struct Waits {
-    counting: AtomicBool,
-    longest: Mutex<HashMap<u32, Duration>>,
-    staying: Mutex<Vec<Duration>>,
-}
-
-struct Timed<T>(T, Arc<Waits>);
-
 impl Tidewater {
     /// Fills the first region's databases with incompressible bytes, up to skewed sizes.
     pub fn pad(&self, fleet: &Fleet, threads: usize, mean_bytes: u64) -> Result<()> {
-        self.admin.persistently(|admin| admin.publish(&self.app, 2, ATTACHMENTS))?;
+        let mut table = format!("feature_{FIRST_VERSION}");
+        if !fleet.is_app() {
+            self.admin.persistently(|admin| admin.publish(&self.app, 2, ATTACHMENTS))?;
+            table = "attachments".into();
+        }
+        let sql = &*format!("INSERT OR IGNORE INTO {table} (id, body) VALUES (?, randomblob(?))");
         let sizes = LogNormal::new((mean_bytes as f64 / SKEW).ln(), (2.0 * SKEW.ln()).sqrt())?;
         let pad = async |edges: &Edges, db: u32| {
-            let rows: u32 = (0..TABLES.len()).map(|table| fleet.preloaded(db, table)).sum();
+            let rows: u32 = fleet.rows.preloaded[db as usize].iter().sum();
             let has = u64::from(rows) * STORED_BYTES.0 + STORED_BYTES.1;
             let size = sizes.sample(&mut SmallRng::seed_from_u64(db.into())) as u64;
             let missing = if self.layout.region_of(db) == 0 { size.saturating_sub(has) } else { 0 };
@@ -65,7 +59,6 @@ impl Tidewater {
             for start in (0..=missing).step_by(ATTACHMENT_BYTES as usize) {
                 let cells = [start, ATTACHMENT_BYTES.min(missing - start)];
                 let cells = cells.map(|number| Cell::Integer(number as i64)).into();
-                let sql = "INSERT OR IGNORE INTO attachments VALUES (?, randomblob(?))";
                 edges.insist(db, &hrana::encode([(sql, cells)]), |_| ()).await?;
             }
             Ok(0)
@@ -73,96 +66,38 @@ impl Tidewater {
         self.for_each_database(fleet, threads, pad).map(drop)
     }
 
-    /// Runs `load` once as it is, and then for as long as the evacuation takes. Returns the last
-    /// stretch's figures, the evacuation's, and how many answers were wrong.
-    pub fn evacuate(
-        &self,
-        fleet: &'static Fleet,
-        load: Load,
-    ) -> Result<(Measurement, Evacuation, u64)> {
-        let target = Timed(self, Arc::<Waits>::default());
-        let mut driver = Driver { target: &target, fleet, load, each_second: false, wrong: 0 };
-        let (waits, path) = (&target.1, format!("/v1/regions/{}", self.layout.regions[0].0));
-        waits.counting.store(true, Relaxed);
-        let mut run = driver.run(load.writes_per_second, load.time)?;
-        let usual = p99_ms(std::mem::take(&mut waits.staying.lock()));
-        waits.longest.lock().clear();
-
-        eprintln!("Evacuating {}", self.layout.regions[0].0);
-        let (mut failed, mut lag_max_seconds) = (0, 0.0f64);
-        let seconds = std::thread::scope(|scope| {
-            let evacuation = scope.spawn(|| {
-                let started = Instant::now();
-                let evacuate = format!("{path}/evacuate");
-                let done = self.admin.persistently(|admin| admin.post(&evacuate, json!({})));
-                waits.counting.store(false, Relaxed);
-                done.map(|_| started.elapsed().as_secs_f64())
-            });
-            while !evacuation.is_finished() {
-                run = driver.run(load.writes_per_second, load.time)?;
-                failed += run.refused + run.unknown;
-                lag_max_seconds = lag_max_seconds.max(run.lag_max_seconds);
-            }
-            anyhow::Ok(evacuation.join().expect("the evacuating thread")?)
+    /// Runs the traffic for its time, and then for as long as the evacuation takes.
+    pub fn evacuate(&self, driver: &mut Driver<Self>) -> Result<(Measurement, Evacuation)> {
+        let (stage, (name, edges)) = (Stage::new(self, driver.fleet)?, &self.layout.regions[0]);
+        let (timeline, path) = (&stage.timeline, format!("/v1/regions/{name}"));
+        let (run, (calm, during, waits)) = stage.play(driver, driver.load.time, |calm| {
+            eprintln!("Evacuating {name}");
+            timeline.take_longest_waits();
+            let admin = self.admin.with_timeout(None);
+            admin.persistently(|admin| admin.post(&format!("{path}/evacuate"), json!({})))?;
+            Ok((calm.clone(), calm.end..timeline.now(), timeline.take_longest_waits()))
         })?;
 
         let region = self.admin.persistently(|admin| admin.get(&path))?;
         let [moved, bytes] = ["moved", "moved_bytes"].map(|key| region[key].as_u64().unwrap_or(0));
-        let longest: Vec<_> = waits.longest.lock().values().copied().collect();
+        let moving = (0..).zip(waits).filter(|(db, _)| self.layout.region_of(*db) == 0);
+        let mut waits: Vec<_> = moving.map(|(_, wait)| wait).filter(|it| !it.is_zero()).collect();
+        waits.sort_unstable();
+        let seconds = (during.end - during.start).as_secs_f64();
+        let staying = |span| timeline.summary(span, |edge| edge >= edges.len()).p99_ms;
         let evacuation = Evacuation {
             moved,
             seconds,
             homes_per_minute: (60.0 * moved as f64 / seconds).round(),
             bytes_per_second: (bytes as f64 / seconds).round(),
             mean_bytes: bytes / moved.max(1),
-            longest_wait_max_ms: p99_ms(longest.iter().max().into_iter().copied().collect()),
-            longest_wait_p99_ms: p99_ms(longest),
-            staying_p99_ms: [usual, p99_ms(std::mem::take(&mut waits.staying.lock()))],
-            failed,
-            lag_max_seconds,
+            longest_wait_max_ms: waits.last().copied().map_or(0.0, ms),
+            longest_wait_p99_ms: waits.get(waits.len() * 99 / 100).copied().map_or(0.0, ms),
+            failed: timeline.summary(during.clone(), |_| true).failed,
+            staying_p99_ms: [calm, during].map(staying),
+            lag_max_seconds: run.lag_max_seconds,
         };
-        Ok((run, evacuation, driver.wrong))
-    }
-}
-
-pub fn p99_ms(mut waits: Vec<Duration>) -> f64 {
-    waits.sort_unstable();
-    waits.get(waits.len() * 99 / 100).map_or(0.0, |wait| wait.as_micros() as f64 / 1000.0)
-}
-
-impl Target for Timed<&Tidewater> {
-    type Client = Timed<Edges>;
-
-    async fn client(&self, threads: usize) -> Result<Self::Client> {
-        Ok(Timed(self.0.client(threads).await?, self.1.clone()))
-    }
-
-    fn cpu_seconds(&self) -> Vec<(String, f64)> {
-        self.0.cpu_seconds()
-    }
-
-    fn lag_seconds(&self) -> Result<f64> {
-        self.0.lag_seconds()
-    }
-}
-
-impl Client for Timed<Edges> {
-    async fn send(
-        &self,
-        fleet: &Fleet,
-        request: &Request,
-        on_outcome: impl FnOnce(Result<Answer<'_>, Failure>),
-    ) {
-        let (Self(edges, waits), db) = (self, request.place.db);
-        let (counting, sent) = (waits.counting.load(Relaxed), Instant::now());
-        edges.send(fleet, request, on_outcome).await;
-        if counting && edges.layout.region_of(db) == 0 {
-            let mut longest = waits.longest.lock();
-            let longest = longest.entry(db).or_default();
-            *longest = sent.elapsed().max(*longest);
-        } else if counting {
-            waits.staying.lock().push(sent.elapsed());
-        }
+        Ok((run, evacuation))
     }
 }
 

@@ -1,11 +1,10 @@
 //! `tidewater bench --scenario`: what can be made to go wrong under the traffic.
 
 use super::Tidewater;
-use crate::fleet::Fleet;
-use crate::measure::Measurement;
-use crate::traffic::Load;
+use crate::measure::{Driver, Measurement};
 use anyhow::Result;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Scenario {
@@ -13,11 +12,15 @@ pub enum Scenario {
     Kill,
     /// An edge is killed, and comes back
     Return,
+    /// It comes back after its peers have dropped the log that it missed
+    LateReturn,
+    /// It comes back with an empty disk
+    Rebuild,
     /// Each edge of a region is stopped and started in turn
     Restart,
     /// An edge is starved of CPU, and stays so
     Slow,
-    /// Nothing is done, and you bring about a fault of the second edge, as with --url
+    /// Nothing is done, and you bring about faults of the first region's edges, as with --url
     Watch,
     /// One workspace is offered ten times what it can take
     HotWorkspace,
@@ -29,18 +32,29 @@ pub enum Scenario {
 pub type Figures = BTreeMap<&'static str, serde_json::Value>;
 
 impl Tidewater {
-    /// Returns the run's figures, the scenario's, and how many answers were wrong.
+    /// Returns the run's figures and the scenario's. An edge that returns is away for `absence`.
     pub fn play(
         &self,
         scenario: Scenario,
-        fleet: &'static Fleet,
-        load: Load,
-        each_second: bool,
-    ) -> Result<(Measurement, Figures, u64)> {
-        match scenario {
-            Scenario::HotWorkspace => self.flood_one(fleet, load),
-            Scenario::Overload => self.flood_all(fleet, load),
-            failure => self.suffer(failure, fleet, load, each_second),
+        absence: Option<Duration>,
+        driver: &mut Driver<Self>,
+    ) -> Result<(Measurement, Figures)> {
+        let (run, figures, wrong) = match scenario {
+            Scenario::HotWorkspace => self.flood_one(driver.fleet, driver.load)?,
+            Scenario::Overload => self.flood_all(driver.fleet, driver.load)?,
+            Scenario::Watch => return self.watch(driver),
+            failure => return self.suffer(failure, absence, driver),
+        };
+        driver.wrong += wrong;
+        Ok((run, figures))
+    }
+}
+
+pub fn print(figures: &Figures) {
+    for (name, value) in figures {
+        match value.as_array() {
+            Some(list) => list.iter().for_each(|item| println!("{name:<28} {item}")),
+            None => println!("{name:<28} {value}"),
         }
     }
 }

@@ -19,6 +19,9 @@ const EVERY: Duration = Duration::from_secs(1);
 /// A question is asked once this many later ones have been noted.
 const BACKLOG: usize = 4;
 
+/// How far another machine's clock may be from the cluster's time.
+const CLOCK_SLACK: Duration = Duration::from_millis(100);
+
 /// A row at a moment, and the revisions that it can have had then.
 struct Question {
     request: Request,
@@ -32,8 +35,9 @@ impl Tidewater {
         let ask = async |_| {
             let (edges, mut random) = (self.edges(1, 1).await, SmallRng::from_os_rng());
             let (mut questions, mut reads) = (VecDeque::new(), PastReads::default());
-            while !stop.comes_within(EVERY) {
-                questions.push_back(Question::about_now(fleet, &mut random));
+            let slack = if self.machines().is_ok() { Duration::ZERO } else { CLOCK_SLACK };
+            while !stop.comes_within(EVERY - 2 * slack) {
+                questions.push_back(Question::about_now(fleet, &mut random, slack));
                 if questions.len() > BACKLOG {
                     let (question, start) = (questions.pop_front().expect("some"), Instant::now());
                     reads.wrong += u64::from(!question.is_answered_rightly(fleet, &edges).await?);
@@ -47,11 +51,13 @@ impl Tidewater {
 }
 
 impl Question {
-    fn about_now(fleet: &Fleet, random: &mut SmallRng) -> Self {
+    fn about_now(fleet: &Fleet, random: &mut SmallRng, slack: Duration) -> Self {
         let (db, table) = fleet.pick_table(random);
         let place = fleet.pick_row(random, db, table);
         let before = fleet.read(Kind::Get, place, Span::Row);
+        std::thread::sleep(slack);
         let moment = Timestamp::now();
+        std::thread::sleep(slack);
         let possible = before.revisions[0]..=fleet.highest_revision(place);
         let request = app::sent_as(fleet, Shape::Plain(Kind::Get), FIRST_VERSION, before);
         Self { request, moment, possible }

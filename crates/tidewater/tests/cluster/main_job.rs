@@ -66,6 +66,18 @@ fn the_benchmark_kills_an_edge_and_finds_nothing_wrong() {
 }
 
 #[test]
+fn the_real_apps_servers_fail_no_request_when_an_edge_is_killed_and_returns() {
+    let scenario = ["--traffic", "app", "--scenario", "return"];
+    let report = bench(&[&["--seconds", "8", "--rows", "20"], &scenario[..]].concat())();
+    assert_eq!(
+        (&report["wrong"], &report["scenario"]["failed"]),
+        (&json!(0), &json!(0)),
+        "{report}"
+    );
+    assert!(report["scenario"]["member_after_ms"].as_f64().unwrap() > 0.0, "{report}");
+}
+
+#[test]
 fn the_benchmark_floods_one_workspace_and_then_all_and_finds_nothing_wrong() {
     for (scenario, served) in
         [("hot-workspace", "hot_served_per_second"), ("overload", "served_per_second")]

@@ -1,0 +1,159 @@
+//! One app server that uses the package in `clients/node`, and does no more than that does.
+//!
+//! It has one HTTP/2 connection to each edge that it uses. It learns a database's leader only from its
+//! own replies, and until then asks a random edge of its region. What it sends in one turn leaves
+//! together, as in Node. Only under a scenario does it repeat a request as the package would, since in
+//! any other run a failure must show.
+
+mod edge;
+
+use crate::fleet::Failure;
+use crate::http::{CANT_CONNECT, Endpoint};
+use bytes::Bytes;
+use edge::Edge;
+use rand::seq::IteratorRandom;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+/// The least that a run stands for.
+pub const APP_SERVERS_IN_A_REGION: usize = 8;
+/// The package's default for `retryFor`.
+pub const RETRY_FOR: Duration = Duration::from_secs(30);
+const NOT_APPLIED: [u16; 4] = [421, 425, 429, 503];
+const UNKNOWN: [u16; 2] = [502, 504];
+const FIRST_SILENCE: Duration = Duration::from_millis(1500);
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+
+/// For each database, 0 or the place of its leader among the edges, counted from 1. It outlasts a
+/// run, as an app server does.
+pub type Leaders = Arc<[AtomicU16]>;
+
+pub struct AppServer {
+    region: String,
+    edges: Vec<Rc<Edge>>,
+    leaders: Leaders,
+    retry_for: Duration,
+}
+
+pub struct Message {
+    pub path: String,
+    pub key: Option<uuid::Uuid>,
+    pub body: Bytes,
+}
+
+pub struct Reply {
+    pub status: u16,
+    pub body: Bytes,
+    leader: Option<u64>,
+}
+
+impl AppServer {
+    /// `edges` are those of every region. It connects to its own region's at once.
+    pub async fn connect(
+        region: &str,
+        edges: &[(String, Endpoint)],
+        leaders: Leaders,
+        retry_for: Duration,
+    ) -> Self {
+        let edges: Vec<_> = edges.iter().map(|(region, edge)| Edge::new(region, edge)).collect();
+        let near = edges.iter().filter(|edge| edge.region == region);
+        futures::future::join_all(near.filter_map(|edge| edge.dial_if_due(true))).await;
+        Self { region: region.into(), edges, leaders, retry_for }
+    }
+
+    /// Every request of the benchmark is a lone read or has a key, so any may be repeated.
+    pub async fn post(&self, db: u32, message: &Message) -> Result<Reply, Failure> {
+        let deadline = Instant::now() + self.retry_for;
+        let (mut tries, mut failed, mut may_be_applied) = (0, None, false);
+        loop {
+            failed = self.pick(db, failed).await;
+            let outcome = match failed {
+                Some(edge) => self.try_at(edge, db, message, tries).await,
+                None => Err(Failure::Refused(format!("{CANT_CONNECT}: no edge answers"))),
+            };
+            let (is_unknown, is_refused) = match &outcome {
+                Ok(reply) => (UNKNOWN.contains(&reply.status), NOT_APPLIED.contains(&reply.status)),
+                Err(Failure::Unknown(_)) => (true, false),
+                Err(Failure::Refused(_)) => (false, true),
+            };
+            if !(is_unknown || is_refused) || Instant::now() >= deadline {
+                return match may_be_applied && !outcome.as_ref().is_ok_and(Reply::settles) {
+                    true => {
+                        Err(Failure::Unknown("one try had no reply, and the last failed".into()))
+                    }
+                    false => outcome,
+                };
+            }
+            may_be_applied |= is_unknown && message.key.is_some();
+            if tries > 0 {
+                let pause = Duration::from_millis((10 << tries.min(7)).min(1000));
+                tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            }
+            tries += 1;
+        }
+    }
+
+    async fn try_at(
+        &self,
+        edge: usize,
+        db: u32,
+        message: &Message,
+        tries: u32,
+    ) -> Result<Reply, Failure> {
+        let silence = match self.retry_for.is_zero() {
+            true => Duration::MAX,
+            false => FIRST_SILENCE * (1 << tries.min(3)),
+        };
+        let reply = self.edges[edge].send(message, silence).await?;
+        if let Some(place) = self.edges.iter().position(|it| Some(it.node()) == reply.leader) {
+            self.leaders[db as usize].store(place as u16 + 1, Relaxed);
+        }
+        Ok(reply)
+    }
+
+    /// The best edge that is connected. `failed` is the one that this request tried last.
+    async fn pick(&self, db: u32, failed: Option<usize>) -> Option<usize> {
+        let answers = |place: usize| self.edges[place].is_answering();
+        let is_other = |place| Some(place) != failed && answers(place);
+        for _ in 0..RETRY_FOR.div_duration_f64(LOOK_AGAIN) as u32 {
+            let best = self.nearest(db, |place| is_other(place) && self.edges[place].is_sound());
+            let best = best.or_else(|| self.nearest(db, is_other));
+            if let Some(place) = best.or_else(|| failed.filter(|place| answers(*place))) {
+                return Some(place);
+            }
+            self.edges.iter().for_each(|edge| drop(edge.dial_if_due(true)));
+            tokio::time::sleep(LOOK_AGAIN).await;
+        }
+        None
+    }
+
+    /// It dials the better edges that it passes over, for later requests.
+    fn nearest(&self, db: u32, is_fit: impl Fn(usize) -> bool) -> Option<usize> {
+        let leader = usize::from(self.leaders[db as usize].load(Relaxed)).checked_sub(1);
+        if leader.is_some_and(&is_fit) {
+            return leader;
+        }
+        let region = leader.map_or(&self.region, |leader| &self.edges[leader].region);
+        [Some(region), None].into_iter().find_map(|region| {
+            let is_there = |place: &usize| region.is_none_or(|it| self.edges[*place].region == *it);
+            let there = (0..self.edges.len()).filter(is_there);
+            let there = there.inspect(|place| drop(self.edges[*place].dial_if_due(false)));
+            there.filter(|place| is_fit(*place)).choose(&mut rand::rng())
+        })
+    }
+}
+
+impl Reply {
+    /// Whether it speaks for the earlier tries too. A refusal may come before its key is looked up.
+    fn settles(&self) -> bool {
+        crate::hrana::decode((self.status, &self.body)).is_ok()
+    }
+}
+
+/// The package's rule: whatever isn't a lone `SELECT` may write.
+pub fn needs_key<'a>(mut statements: impl Iterator<Item = &'a str>) -> bool {
+    let is_select = |sql: &str| sql.get(..6).is_some_and(|it| it.eq_ignore_ascii_case("select"));
+    !statements.next().is_some_and(is_select) || statements.next().is_some()
+}
