@@ -37,6 +37,7 @@ mod open_bug;
 mod openapi;
 mod paths;
 mod plain;
+mod real_machines;
 mod reals;
 mod records;
 mod restores;
