@@ -7,6 +7,7 @@
 - **Fix:** Three more forms count as lower bounds. One is an aggregate's `FILTER` on `_snapshot`. One is `>=` with a subquery's `min` or `max`
   to which something is added. One is an anti join that takes a table's changes up to a snapshot away from its own history.
 - **Second fix:** `NOT IN`, counts, outer joins, `OFFSET` and the same on `_time` are [judged too](../feed-across-releases.md#leaving-out-earlier-changes).
+- **Third fix:** So is a `UNION ALL` of the earlier changes and all of them, under a count or a tag that keeps just those which come once (`bounds/stacking.rs`).
 - **Left open** (`wrong_feed_that_turns_pages_or_adds_up_totals_is_not_checked`): `LIMIT 100 OFFSET 100` in the order of the changes, and
   `sum(cost) FILTER (WHERE _time > T)`. Take a consumer that read the first page, or the sum up to T, before the release, and an analyst who
   read it afterwards or never. They now send the same text, with the same token, to the same snapshot, and the analyst's answer is right. All that differs is what

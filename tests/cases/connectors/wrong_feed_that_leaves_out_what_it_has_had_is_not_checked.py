@@ -12,7 +12,17 @@ COUNT = f"(SELECT count(*) {HAD} AND o._lsn = h._lsn)"
 JOINED = f"{ALL} LEFT JOIN history.jobs o ON o._lsn = h._lsn AND o.{{by}} <= {{seen}}"
 LATER = "FILTER (WHERE _time > {time})"
 NUMBER = "row_number() OVER (ORDER BY _snapshot, _lsn)"
+TWICE = f"SELECT id, note FROM ({ALL} UNION ALL SELECT id, note {HAD}) u"
+SIDES = f"""SELECT id, note FROM (SELECT id, note, -1 AS sign, 'had' AS side {HAD}
+    UNION ALL SELECT id, note, 1, 'now' FROM history.jobs) u GROUP BY 1, 2"""
 FEEDS = [
+    f"{TWICE} GROUP BY 1, 2 HAVING count(*) = 1",
+    f"{TWICE} GROUP BY 1, 2 HAVING count(id) < 2",
+    f"{TWICE} GROUP BY 1, 2 HAVING count(*) % 2 <> 0",
+    f"{TWICE} QUALIFY count(*) OVER (PARTITION BY id, note) = 1",
+    f"{SIDES} HAVING count(DISTINCT side) = 1",
+    f"{SIDES} HAVING sum(sign) > 0",
+    f"{SIDES} HAVING min(side) = 'now'",
     f"{ALL} EXCEPT SELECT id, note {HAD}",
     f"{ALL} WHERE {{by}} <= {{far}} EXCEPT SELECT id, note {HAD}",
     f"{ALL} WHERE NOT EXISTS (SELECT 1 {HAD} AND o._lsn = h._lsn)",
@@ -43,6 +53,12 @@ FROM_ANYWHERE = [
     "SELECT array_agg(note) FILTER (WHERE _lsn > 2) FROM history.jobs",
 ]
 REPORTS = [
+    f"{TWICE} GROUP BY 1, 2 ORDER BY count(*)",
+    f"{TWICE} GROUP BY 1, 2 HAVING count(*) = 2",
+    f"{TWICE} GROUP BY 1, 2 HAVING count(*) > 0",
+    f"{SIDES} HAVING max(side) = 'now'",
+    f"{SIDES} HAVING sum(sign) = 0",
+    f"SELECT id FROM (SELECT id FROM jobs UNION ALL SELECT id {HAD}) u GROUP BY 1 HAVING count(*) = 1",
     f"{ALL} WHERE id IN (SELECT id {HAD})",
     f"{ALL} WHERE id = 7 OR id IN (SELECT id {HAD})",
     f"{ALL} WHERE id NOT IN (SELECT id FROM history.jobs WHERE _op = 'delete')",

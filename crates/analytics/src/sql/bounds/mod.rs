@@ -9,6 +9,7 @@
 
 mod origin;
 mod skipping;
+mod stacking;
 
 use crate::dialect::{implicit_cast, written_cast};
 use crate::tables::{Kind, LakeTable, Unseen, has_lower_bound};
@@ -22,6 +23,7 @@ use datafusion::logical_expr::{
 };
 use origin::{Bound, Origin, Scope};
 use skipping::{aggregate_if_none, is_limited};
+use stacking::{stack, tally};
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
@@ -96,8 +98,8 @@ impl Finder {
             LogicalPlan::TableScan(scan) => return Ok(self.scanned(scan)),
             LogicalPlan::SubqueryAlias(_)
             | LogicalPlan::Subquery(_)
-            | LogicalPlan::Union(_)
             | LogicalPlan::RecursiveQuery(_) => return Ok(scope.stacked()),
+            LogicalPlan::Union(union) => return stack(union, &capped, scope),
             LogicalPlan::Projection(it) => it.expr.iter().collect(),
             LogicalPlan::Window(it) => it.window_expr.iter().collect(),
             LogicalPlan::Aggregate(it) => {
@@ -179,7 +181,11 @@ impl Finder {
         Ok(match bare {
             _ if origin.looked_up.is_empty() => origin,
             Expr::Column(_) | Expr::AggregateFunction(_) | Expr::WindowFunction(_) => origin,
-            _ => Origin { if_none: scope.if_none(bare), ..origin },
+            _ => Origin {
+                if_none: scope.if_none(bare),
+                if_repeated: scope.if_repeated(bare),
+                ..origin
+            },
         })
     }
 
@@ -250,10 +256,14 @@ impl Finder {
             }
         }
         all.if_none = of_each.and_then(|it| aggregate_if_none((call, function), it, scope));
+        if filter.is_none() {
+            tally(&mut all, (call, function), arguments, scope);
+        }
         all.is_highest |= function == "max";
         Ok(match function {
             "count" => {
-                Origin { looked_up: all.looked_up, if_none: all.if_none, ..Origin::default() }
+                let Origin { looked_up, if_none, if_repeated, .. } = all;
+                Origin { looked_up, if_none, if_repeated, ..Origin::default() }
             }
             _ if PICKING.contains(&function) => all,
             _ => all.scrambled(),

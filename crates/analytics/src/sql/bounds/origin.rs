@@ -1,5 +1,6 @@
 //! What a value of a plan says about the positions of changes.
 
+use super::stacking::Stacked;
 use crate::tables::Since;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::arrow::temporal_conversions::MICROSECONDS_IN_DAY;
@@ -42,6 +43,10 @@ pub struct Origin {
     pub looked_up: BTreeSet<Bound>,
     /// What it is if none of those was found.
     pub if_none: Option<ScalarValue>,
+    /// What it is if a `UNION ALL` has put one of those beside the row.
+    pub if_repeated: Option<ScalarValue>,
+    /// Set if it is a column of such a union.
+    pub stacked: Option<Stacked>,
 }
 
 impl Origin {
@@ -63,6 +68,7 @@ impl Origin {
         self.is_highest |= other.is_highest;
         self.floors.extend(other.floors);
         self.ceilings.extend(other.ceilings);
+        (self.if_repeated, self.stacked) = (None, None);
         Self { is_date: false, is_database: false, numbers: BTreeSet::new(), if_none: None, ..self }
     }
 
@@ -151,8 +157,21 @@ impl Scope {
 
     /// What an expression is for a row that found no earlier change, if that alone decides it.
     pub fn if_none(&self, expr: &Expr) -> Option<ScalarValue> {
+        self.supposing(expr, |it| it.if_none)
+    }
+
+    /// Likewise for a row that a `UNION ALL` has repeated.
+    pub fn if_repeated(&self, expr: &Expr) -> Option<ScalarValue> {
+        self.supposing(expr, |it| it.if_repeated)
+    }
+
+    fn supposing(
+        &self,
+        expr: &Expr,
+        value: fn(Origin) -> Option<ScalarValue>,
+    ) -> Option<ScalarValue> {
         let replace = |part: Expr| {
-            Ok(match part.try_as_col().and_then(|it| self.find(it)?.if_none) {
+            Ok(match part.try_as_col().and_then(|it| value(self.find(it)?)) {
                 Some(value) => Transformed::yes(lit(value)),
                 None => Transformed::no(part),
             })

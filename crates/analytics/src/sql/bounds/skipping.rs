@@ -72,6 +72,7 @@ impl Finder {
                 self.judge_exclusion(&it.left, scope);
                 self.judge_exclusion(&it.right, scope);
             }
+            _ if scope.if_repeated(condition) == Some(true.into()) => {}
             _ if scope.if_none(condition) == Some(true.into()) => {
                 self.note(scope.read_by(condition).looked_up);
             }
@@ -195,7 +196,7 @@ fn ordered(condition: &Expr) -> Option<(&Expr, bool, &Expr)> {
 
 /// Whether rows with these upper bounds may be past `bound`. With the same on both sides, a join asks
 /// how things stood by then, as for each row's last change.
-fn may_pass(caps: &[Bound], bound: &Bound) -> bool {
+pub(super) fn may_pass(caps: &[Bound], bound: &Bound) -> bool {
     caps.iter().filter(|cap| cap.0 == bound.0).all(|cap| match (cap.1, bound.1) {
         (Since::Snapshot(cap), Since::Snapshot(bound)) => cap > bound,
         (Since::Time(cap), Since::Time(bound)) => cap > bound,
@@ -203,7 +204,7 @@ fn may_pass(caps: &[Bound], bound: &Bound) -> bool {
     })
 }
 
-fn reads_history(plan: &LogicalPlan, table: TableId) -> Result<bool> {
+pub(super) fn reads_history(plan: &LogicalPlan, table: TableId) -> Result<bool> {
     plan.exists(|node| {
         let LogicalPlan::TableScan(scan) = node else { return Ok(false) };
         Ok(LakeTable::of(scan).is_some_and(|it| it.kind == Kind::History && it.id() == table))
