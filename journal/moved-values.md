@@ -21,8 +21,12 @@ with just a part of its values, must be that one. If no column is left over, it 
 
 Leaving such a release out left the new table empty, so that is refused too, and the refusal doesn't advise it.
 
-**Limits.** Counts don't prove a conversion. A column that is renamed, converted and damaged passes if the copy also fills a new column with
-as many different values. So does one whose values were given to the wrong rows. The old one is still named under `dropped`.
+**Counts alone** passed two kinds of damage. A new column such as `'N' || id` stood in for one that was cut short, and a default for NULL made up for two
+values that became one. So `schema/src/effects/lineage.rs` now says which columns a plain copy or update computes each value from. It only rules columns out, and
+knows nothing past a join, a subquery or a trigger. A column that is computed from the old one alone is also compared row by row, if the rows kept their key.
+
+**Limits.** Where a conversion reads other columns or tables too, counts are all there is. `substr(payer, 1, 1) || id` and `payer || id` both give each row another
+value, and only an inverse would tell them apart. Values that a join gave to the wrong rows pass likewise. The old column is still named under `dropped`.
 
 **Costs.** Some sound moves now need `--with-release`: one to another table that leaves a column behind and adds a new one, splits a column into parts that each
 have fewer different values, or keeps only a summary of a table. The record errs towards more, so a backfill that joins by

@@ -36,7 +36,7 @@ pub use app::App;
 pub use aside::PutAside;
 pub use counter_names::counter_names;
 pub use describe::{COUNTERS, OwnSchema, from_sqlite, making_counters, sequence_table, to_sqlite};
-pub use effects::{Access, Effects, Flow, GivenRowids, Tables, Touch, rehearse};
+pub use effects::{Access, Effects, Flow, GivenRowids, Lineage, Tables, Touch, rehearse};
 pub use keys::{DroppedKey, Fate, Fates, LooseKey};
 pub use lens::{Captured, CapturedColumn, Lens};
 pub use names::HIDDEN;

@@ -11,6 +11,14 @@ LOSSY = {
     "beside-a-new-column": [
         copy(OTHER + ", code", "id, iif(id = 1, payer, ''), cost, 'N' || id") + DROP
     ],
+    "converted-beside-a-new-column": [
+        copy(OTHER + ", code", "id, substr(payer, 1, 1), cost, 'N' || id") + DROP
+    ],
+    "column-beside-a-new-one": [
+        """ALTER TABLE invoices ADD tens; ALTER TABLE invoices ADD code;
+        UPDATE invoices SET tens = cost / 8 + 1, code = 'N' || id; ALTER TABLE invoices DROP cost;"""
+    ],
+    "alike-and-filled": [copy(OTHER, "id, ifnull(substr(payer, 1, 1), '?'), cost") + DROP],
     "filtered": [copy(OTHER, "id + 10, upper(payer), cost * 100", "id <> 2") + DROP],
     "distinct": [copy("payer", "DISTINCT payer") + DROP],
     "as-select": ["CREATE TABLE bills AS SELECT * FROM invoices WHERE cost < 9;" + DROP],

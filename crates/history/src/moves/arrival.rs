@@ -1,11 +1,11 @@
 //! Looks for each moved column's values in the tables that they may have gone to.
 //!
 //! A column has arrived if another has all its values, in the same rows. Failing that it may have been
-//! converted, if it was read and a column that is no other's has gained as many values, and as many
-//! different ones. If no column is left that could have taken them, it was simply dropped.
+//! converted, if a column that may be computed from it, and is no other's, has gained as many values, and
+//! as many different ones. If no column is left that could have taken them, it was simply dropped.
 
 use super::Move;
-use super::values::{Spread, Values};
+use super::values::{Keyed, Spread, Values};
 use crate::releases::{Stop, owner_name};
 use crate::routes::json::is_keyed_by_rowid;
 use std::cmp::Reverse;
@@ -183,7 +183,7 @@ impl<'a> Search<'a> {
     fn lacking(&self, column: &Column, places: &mut [Place<'a>]) -> Result<Vec<&'a Table>> {
         let had = self.had(column, &[])?;
         let spread = had.spread();
-        let holds = |place: &Place<'_>| self.is_read(column) && place.gained.covers(spread);
+        let holds = |place: &Place<'_>| self.may_feed(column, place) && place.gained.covers(spread);
         let (mut likely, mut others) = (Vec::new(), Vec::new());
         for (at, place) in places.iter().enumerate().filter(|(_, it)| !it.is_taken) {
             if !self.may_be_meant_for(place, column) {
@@ -204,12 +204,46 @@ impl<'a> Search<'a> {
         }
         // No other column makes up for one that has its name, or just a part of its values.
         let choices = if likely.is_empty() { others } else { likely };
-        let fitting = choices.iter().copied().filter(|at| holds(&places[*at]));
-        if let Some(at) = fitting.min_by_key(|at| (!places[*at].is_id(), places[*at].gained)) {
+        let mut fitting = Vec::new();
+        for at in choices.iter().copied().filter(|at| holds(&places[*at])) {
+            fitting.extend((!self.blurs(column, &places[at])?).then_some(at));
+        }
+        if let Some(at) =
+            fitting.into_iter().min_by_key(|at| (!places[*at].is_id(), places[*at].gained))
+        {
             places[at].is_taken = true;
             return Ok(Vec::new());
         }
         Ok(choices.iter().flat_map(|at| &places[*at].columns).map(|(heir, _)| *heir).collect())
+    }
+
+    /// New ids stand for the old, whatever they are made from.
+    fn may_feed(&self, column: &Column, place: &Place<'_>) -> bool {
+        let mut inputs = place.columns.iter().map(|it| self.moved.lineage.inputs(it.0.id, it.1.id));
+        self.is_read(column)
+            && (place.is_id()
+                || self.is_key(column)
+                || inputs.any(|it| it.is_none_or(|it| it.contains(&column.id))))
+    }
+
+    /// Whether a conversion of just this column gives two of its values one result. Counts miss that
+    /// where it also fills blanks. It takes rows that have kept their key.
+    fn blurs(&self, column: &Column, place: &Place<'_>) -> Result<bool> {
+        let [(heir, new)] = place.columns[..] else { return Ok(false) };
+        let inputs = |new: &Column| self.moved.lineage.inputs(heir.id, new.id);
+        let is_from = |new: &Column, old: &Column| inputs(new) == Some(&[old.id].into());
+        let old_key = Vec::from_iter(stored(self.old).filter(|it| self.is_key(it)));
+        let new_key = old_key.iter().map(|old| {
+            let stays =
+                |it: &Column| heir.id == self.old.id && it.id == old.id && inputs(it).is_none();
+            stored(heir).find(|it| stays(it) || is_from(it, old))
+        });
+        let Some(new_key) = new_key.collect::<Option<Vec<_>>>() else { return Ok(false) };
+        if old_key.is_empty() || !is_from(new, column) {
+            return Ok(false);
+        }
+        let had = Keyed::read((&self.before.file.connection, self.old), column, &old_key)?;
+        Ok(Keyed::read((&self.after.file.connection, heir), new, &new_key)?.blurs(&had))
     }
 
     /// A table may lose a column that nobody read, and gain another.

@@ -13,7 +13,7 @@ use crate::tables;
 use tidewater_engine::App;
 use tidewater_model::schema::{Schema, Table};
 use tidewater_model::{Result, Version};
-use tidewater_schema::Flow;
+use tidewater_schema::{Flow, Lineage};
 
 pub struct Move {
     /// The first release that copies the values, and the one that drops them.
@@ -22,6 +22,7 @@ pub struct Move {
     /// Where they may be, as `dropped_in` has those tables.
     heirs: Vec<Table>,
     flow: Flow,
+    lineage: Lineage,
 }
 
 impl Move {
@@ -48,7 +49,8 @@ impl Move {
                 let is_heir = |it: &&Table| tables::is_visible(it) && flow.reaches(it.id);
                 let heirs = Vec::from_iter(new.tables.iter().filter(is_heir).cloned());
                 if let Some(copied_in) = copied_in.filter(|_| !heirs.is_empty()) {
-                    moves.push(Self { copied_in, dropped_in, heirs, flow });
+                    let lineage = Lineage::of(app, flow.table, [copied_in, dropped_in])?;
+                    moves.push(Self { copied_in, dropped_in, heirs, flow, lineage });
                 }
             }
         }

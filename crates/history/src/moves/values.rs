@@ -29,25 +29,11 @@ impl Spread {
 
 impl Values {
     /// Each value is taken together with what its row has in the columns `beside`.
-    pub fn read(
-        (file, table): (&Connection, &Table),
-        column: &Column,
-        beside: &[&Column],
-    ) -> Result<Self> {
-        let names = [column].into_iter().chain(beside.iter().copied()).map(|it| quote(&it.name));
-        let select = format!("SELECT {} FROM {}", commas(names), quote(&table.name));
-        let mut select = file.prepare(&select).map_err(failed)?;
-        let (mut rows, mut hashes, mut bytes) = (select.raw_query(), Vec::new(), Vec::new());
-        while let Some(row) = rows.next().map_err(failed)? {
-            let value = |at| from_sqlite(row.get_ref_unwrap(at));
-            if !is_blank(value(0)) {
-                bytes.clear();
-                (0..=beside.len()).for_each(|at| value(at).encode(&mut bytes));
-                let mut hasher = DefaultHasher::new();
-                hasher.write(&bytes);
-                hashes.push(hasher.finish());
-            }
-        }
+    pub fn read(from: (&Connection, &Table), column: &Column, beside: &[&Column]) -> Result<Self> {
+        let mut hashes = Vec::new();
+        each_hash(from, column, beside, |value, key| {
+            hashes.extend(value.map(|it| it ^ key.rotate_left(1)))
+        })?;
         hashes.sort_unstable();
         Ok(Self(hashes))
     }
@@ -79,4 +65,52 @@ impl Values {
     pub fn lists(&self, other: &Self) -> bool {
         other.0.iter().all(|hash| self.0.binary_search(hash).is_ok())
     }
+}
+
+/// For each row, in order, the hashes of its key and of a value that isn't blank.
+pub struct Keyed(Vec<(u64, Option<u64>)>);
+
+impl Keyed {
+    pub fn read(from: (&Connection, &Table), column: &Column, key: &[&Column]) -> Result<Self> {
+        let mut rows = Vec::new();
+        each_hash(from, column, key, |value, key| rows.push((key, value)))?;
+        rows.sort_unstable();
+        Ok(Self(rows))
+    }
+
+    /// Whether it has the same keys, and one value where `old` had two.
+    pub fn blurs(&self, old: &Self) -> bool {
+        if !self.0.iter().map(|it| it.0).eq(old.0.iter().map(|it| it.0)) {
+            return false;
+        }
+        let pairs = self.0.iter().zip(&old.0).filter_map(|(new, old)| Some((new.1, old.1?)));
+        let mut pairs = Vec::from_iter(pairs);
+        pairs.sort_unstable();
+        pairs.windows(2).any(|it| it[0].0 == it[1].0 && it[0].1 != it[1].1)
+    }
+}
+
+/// Gives `take` a hash of each row's value, unless that is blank, and one of its columns `beside`.
+fn each_hash(
+    (file, table): (&Connection, &Table),
+    column: &Column,
+    beside: &[&Column],
+    mut take: impl FnMut(Option<u64>, u64),
+) -> Result<()> {
+    let names = [column].into_iter().chain(beside.iter().copied()).map(|it| quote(&it.name));
+    let select = format!("SELECT {} FROM {}", commas(names), quote(&table.name));
+    let mut select = file.prepare(&select).map_err(failed)?;
+    let (mut rows, mut bytes) = (select.raw_query(), Vec::new());
+    while let Some(row) = rows.next().map_err(failed)? {
+        let value = |at| from_sqlite(row.get_ref_unwrap(at));
+        let [own, others] = [0..1, 1..1 + beside.len()].map(|places| {
+            bytes.clear();
+            places.for_each(|at| value(at).encode(&mut bytes));
+            let mut hasher = DefaultHasher::new();
+            hasher.write(&bytes);
+            hasher.finish()
+        });
+        take((!is_blank(value(0))).then_some(own), others);
+    }
+    Ok(())
 }

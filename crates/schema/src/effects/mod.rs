@@ -7,12 +7,14 @@ mod access;
 mod compiling;
 mod flow;
 mod idle;
+mod lineage;
 mod rehearsal;
 mod rules;
 mod unsettled;
 
 pub use access::{Access, Tables, Touch};
 pub use flow::Flow;
+pub use lineage::Lineage;
 pub use rehearsal::{GivenRowids, rehearse};
 
 use crate::App;

@@ -1,0 +1,9 @@
+# A restore replayed a move whose damage left as many different values
+
+- **Found by:** reading the code.
+- **How it showed:** A release cut a column short as it moved it, and a restore went through that release without a word.
+- **Cause:** Any column that had gained enough different values counted as the converted one.
+- **Fix:** It must be [computed from the old one](../moved-values.md), and is compared row by row if it is computed from nothing else.
+- **Left open** (`wrong_restore_replays_a_move_that_hides_its_damage_in_other_values`): a conversion that mixes in another column or table. Its
+  results differ in every row, whether or not they still hold the old value. Refusing them all would refuse each sound merge of two columns, and each lookup.
+- **Test:** `wrong_restore_replays_a_move_that_loses_values`.
