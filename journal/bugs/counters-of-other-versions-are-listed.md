@@ -7,5 +7,7 @@
 - **Fix:** A client's statement reads a subquery in its place, as it does for `sqlite_schema`, which leaves out the names that only
   other versions have (`lens/listing.rs`). The target of a write stays the table, so a reset reaches every name.
   An app's views get the same subquery, in the lens only, so no stored text changes.
-- **Left as it was:** A migration, a trigger, a view that a table's trigger reads, a database's own view, and a query with both `*` and `rowid` see all the names.
+- **Second fix:** Triggers and a database's own views get it too. A table's triggers go by the newest names, through hidden copies of their views. A stored
+  text still finds a name that it spells out, since one text serves every version (`triggers_and_own_views_find_each_counter_once`).
+- **Left as it was:** A migration sees all the names, as its replay must give the rows that it gave. So does a query with both `*` and `rowid`.
 - **Test:** The case, and `old_clients::each_version_lists_just_its_own_counters`.

@@ -24,7 +24,8 @@ key is retyped (`stop_retyping_a_key_without_rowid_runs_out_of_time`).
 It also copied values that earlier releases had left stale. A load now runs the formula with each input that may be JSON taken both ways. If no way
 gives the lake's value, it takes the plain result, as the home did (`the_past_has_no_stale_json_value_in_a_row_that_holds_json`). An import into an app
 is refused for such a value, or its past would differ from its home. It costs an insert in memory for each way tried, and over ten such inputs
-aren't tried. Where 0.3.0 quoted what had been nested, its row is the very one that a sound write leaves, so the lake can't tell. Comparing the two forms
+aren't tried. Where 0.3.0 quoted what had been nested, its row is the very one that a sound write leaves, so the lake can't tell
+(`wrong_past_keeps_stale_json_that_equals_the_nested_form`, which is expected to fail). Comparing the two forms
 without their quotes was not taken, as it would spoil sound columns that are derived from JSON, such as its length.
 
 **A quoted word** in a formula is text until a column of that name is added, and older rows keep what the text gave. So a column whose formula

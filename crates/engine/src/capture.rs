@@ -26,6 +26,8 @@ pub struct Capture {
     pub reconfigured: bool,
     /// What the transaction has done to the parents of the lens's loose keys.
     pub fates: Fates,
+    /// Whether the database may still have children that 0.3.1 or earlier left behind.
+    pub seeks_orphans: bool,
     /// At the start of the transaction.
     start: Mark,
     savepoints: Vec<Mark>,
@@ -118,8 +120,14 @@ impl Capture {
         if change.is_blob_write() {
             self.now.overwritten.push((table.id, change.old_rowid));
         }
-        for key in lens.iter().flat_map(|it| it.loose_keys()).filter(|it| it.parent == table.id) {
-            note_fate(&mut self.fates, key, table, change)?;
+        for key in lens.iter().flat_map(|it| it.loose_keys()) {
+            let seeks_orphans = self.seeks_orphans && key.may_have_orphans;
+            if key.parent == table.id && (seeks_orphans || !key.is_declared) {
+                note_fate(&mut self.fates, key, table, change)?;
+            }
+            if seeks_orphans && change.op != Op::Delete && change.has_foreign_keys_on() {
+                note_new_key(&mut self.fates, key, table, change)?;
+            }
         }
         let before = self.uncommitted.len();
         self.encoder.encode(table, change, &mut self.uncommitted)?;
@@ -195,19 +203,48 @@ fn note_fate(
             fates.note(key, Fate::Picked, &[ValueRef::Integer(change.new_rowid)]);
         }
     } else if change.has_foreign_keys_on() {
-        let old = key.places.iter().map(|&at| as_read(parent, at, change.old_value(at)));
-        let old: Vec<_> = old.collect::<Option<_>>()?;
-        let new = key.places.iter().map(|&at| as_read(parent, at, change.new_value(at)));
-        let new = if change.op == Op::Update { new.collect::<Option<_>>()? } else { Vec::new() };
-        let is_key = |values: &[_]| !values.is_empty() && !values.contains(&ValueRef::Null);
-        if is_key(&old) && old != new {
-            match is_key(&new) {
-                true => fates.note(key, Fate::Changed, &[old, new].concat()),
-                false => fates.note(key, Fate::Deleted, &old),
-            }
+        let [old, new] = values_at(&key.places, parent, change)?;
+        fates.note_change(key, &old, &new);
+    }
+    Some(())
+}
+
+/// Notes a parent or a child that gets a key which it didn't have.
+fn note_new_key(
+    fates: &mut Fates,
+    key: &LooseKey,
+    table: &Captured,
+    change: &RowChange<'_>,
+) -> Option<()> {
+    if key.parent == table.id
+        && let [old, new] = values_at(&key.places, table, change)?
+        && old != new
+    {
+        fates.note(key, Fate::Taken, &new);
+    }
+    if key.child == table.id {
+        let [old, new] = values_at(&key.child_places, table, change)?;
+        let [was, is] = match table.without_rowid {
+            true => values_at(&key.identity_places, table, change)?,
+            false => [change.old_rowid, change.new_rowid].map(|it| vec![ValueRef::Integer(it)]),
+        };
+        if old != new || was != is {
+            fates.note(key, Fate::Claimed, &is);
         }
     }
     Some(())
+}
+
+/// Before and after. A side on which there is no row has none.
+fn values_at<'v>(
+    places: &[usize],
+    table: &Captured,
+    change: &'v RowChange<'_>,
+) -> Option<[Vec<ValueRef<'v>>; 2]> {
+    let unless = |op| places.iter().filter(move |_| change.op != op);
+    let old = unless(Op::Insert).map(|&at| as_read(table, at, change.old_value(at)));
+    let new = unless(Op::Delete).map(|&at| as_read(table, at, change.new_value(at)));
+    Some([old.collect::<Option<_>>()?, new.collect::<Option<_>>()?])
 }
 
 fn first_breach(lens: &Lens, table: &Captured, change: &RowChange<'_>) -> Option<Error> {

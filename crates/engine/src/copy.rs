@@ -57,7 +57,7 @@ impl Engine {
             }
             let fingerprint = Shape::read(&handle, own)?.fingerprint(&handle)?;
             let mut draft = host.draft.borrow_mut();
-            draft.header.is_examined = false;
+            (draft.header.is_examined, draft.header.has_no_orphans) = (false, false);
             draft.header.has_checked_entries &= !is_inherited;
             draft.header.fingerprint = fingerprint;
             draft.commit();

@@ -43,6 +43,8 @@ pub struct Header {
     /// When the last of the side file's keys expires, once that is known.
     pub side_keys_until: Option<Timestamp>,
     pub kept_roots: Roots,
+    /// It was found to have no children that 0.3.1 or earlier left behind in a dropped table or column.
+    pub has_no_orphans: bool,
 }
 
 impl Header {

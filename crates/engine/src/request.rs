@@ -218,6 +218,8 @@ fn borrow_connection(
         guards_parents: has_heirs,
     };
     host.capture.borrow_mut().lens.clone_from(&lens);
+    host.capture.borrow_mut().seeks_orphans =
+        !settings.loading && !host.draft.borrow().header.has_no_orphans;
     let fits = |connection: &Connection| !is_unchecked || connection.matches_database();
     let pooled = match host.meter.is_inline() {
         true => shared.pool.take(&key).ok_or(None),

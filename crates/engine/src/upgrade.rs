@@ -375,6 +375,7 @@ impl Engine {
             draft.header.is_examined |= is_new || examines;
             draft.header.has_logged_defaults |= is_new || inputs.is_home;
             draft.header.has_heirs = header.has_heirs;
+            draft.header.has_no_orphans = false;
             draft.header.has_checked_entries |= examines || !before.has_suspect_index;
             capture.commit();
             draft.commit();

@@ -109,6 +109,10 @@ impl Storage {
         self.tables.iter().find(|table| table.id == id)
     }
 
+    pub fn unique_indexes(&self, table: TableId) -> impl Iterator<Item = &StoredIndex> {
+        self.indexes.iter().filter(move |index| index.table == table && index.unique)
+    }
+
     /// By the last version that knew the column.
     pub fn affinity(&self, table: TableId, column: ColumnId) -> Option<Affinity> {
         let table = self.table(table)?;

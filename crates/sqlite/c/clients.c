@@ -123,3 +123,11 @@ static void twCheckNewerKeys(
 static int twIsHiddenKey(const FKey *pFKey){
   return tidewater_is_hidden(pFKey->pFrom->aCol[pFKey->aCol[0].iFrom].zCnName);
 }
+
+_Static_assert(OE_Ignore==4 && OE_Replace==5 && OE_Default==11, "src/clients.rs has these numbers");
+
+static int twFires(Parse *pParse, const Trigger *pTrigger, int onError){
+  const Upsert *p = pParse->twUpsert;
+  return tidewater_fires(pTrigger->zName, twGoesByNewest(pParse), onError,
+      p!=0, p && p->pUpsertTarget, p && p->isDoUpdate);
+}

@@ -26,6 +26,25 @@ pub fn collating_for_client(collation: &str) -> String {
     format!("COLLATE {HIDDEN}{collation}")
 }
 
+/// What a statement says to do about a conflict, if that isn't to fail.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum OnConflict {
+    /// It leaves that to the key.
+    Unsaid = b'u',
+    /// `OR IGNORE`, or `DO NOTHING` for every key.
+    Skip = b's',
+    /// `REPLACE`, or any other upsert.
+    Overwrite = b'o',
+}
+
+const ONLY_ON: &str = "__hidden__on_";
+
+/// Begins the name of a `BEFORE` trigger that only a client's own statements of these kinds fire.
+pub fn only_on(kinds: &[OnConflict]) -> String {
+    format!("{ONLY_ON}{}_", String::from_iter(kinds.iter().map(|it| char::from(*it as u8))))
+}
+
 /// # Safety
 ///
 /// `name` must be a C string that outlives the result.
@@ -91,4 +110,31 @@ extern "C" fn tidewater_resolves_conflicts(
     skips_or_replaces: c_int,
 ) -> c_int {
     (is_update == 0 && is_in_trigger == 0 && (is_upsert != 0 || skips_or_replaces != 0)).into()
+}
+
+/// Whether a statement fires a trigger, as far as [`only_on`] has a say.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tidewater_fires(
+    trigger: *const c_char,
+    is_in_trigger: c_int,
+    on_error: c_int,
+    is_upsert: c_int,
+    has_target: c_int,
+    does_update: c_int,
+) -> c_int {
+    const IGNORE: c_int = 4;
+    const REPLACE: c_int = 5;
+    const DEFAULT: c_int = 11;
+    // SAFETY: SQLite's names are C strings.
+    let kinds = (!trigger.is_null()).then(|| unsafe { after(ONLY_ON, trigger) });
+    let Some(kinds) = kinds.flatten() else { return 1 };
+    let said = match (is_upsert != 0, on_error) {
+        _ if is_in_trigger != 0 => return 0,
+        (true, _) if has_target == 0 && does_update == 0 => OnConflict::Skip,
+        (true, _) | (_, REPLACE) => OnConflict::Overwrite,
+        (_, IGNORE) => OnConflict::Skip,
+        (_, DEFAULT) => OnConflict::Unsaid,
+        _ => return 0,
+    };
+    kinds.iter().take_while(|it| **it != b'_').any(|it| *it == said as u8).into()
 }

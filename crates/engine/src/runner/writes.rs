@@ -169,6 +169,15 @@ impl Runner<'_, '_> {
             self.start_writing(true)?;
             let (handle, settings) = (&self.connection.handle, self.connection.key.settings);
             settings.setting_aside(handle, || fates.settle(handle, lens.loose_keys()))?;
+            if fates.has_taken() {
+                let mut keys = lens.loose_keys().iter();
+                let found = keys.try_fold(false, |found, key| match found {
+                    true => Ok(true),
+                    false => key.has_orphans(handle),
+                })?;
+                self.host.draft.borrow_mut().header.has_no_orphans = !found;
+                self.host.capture.borrow_mut().seeks_orphans = found;
+            }
             self.own_sql(&["COMMIT"])?;
             self.end_transaction()?;
         }
@@ -266,6 +275,7 @@ impl Runner<'_, '_> {
         }
         // They may be from the past, where nothing is repaired.
         if self.connection.key.settings.loading && draft.is_written() {
+            draft.header.has_no_orphans = false;
             draft.header.is_examined &=
                 !self.shape().may_have_lost_words && !self.rules.may_have_heirs;
         }

@@ -3,7 +3,7 @@
 use super::ForeignKey;
 use crate::App;
 use crate::names::Names;
-use crate::plan::Plan;
+use crate::plan::{KEYED, Plan};
 use crate::storage::Storage;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema, Table};
@@ -27,6 +27,8 @@ pub struct Dropped {
     pub last_known: Version,
     /// Whether the stored version lacks the child table, and not just the key's columns.
     pub with_table: bool,
+    /// Whether 0.3.1 or earlier dropped it. Those let any client delete a parent and leave its children.
+    pub may_have_orphans: bool,
 }
 
 impl App {
@@ -63,7 +65,9 @@ impl App {
             let keys = known.map_or_else(|| self.last_keys(last_known), Ok)?;
             for key in keys.iter().filter(|key| key.fits(storage)).cloned() {
                 let with_table = newest.schema.table(key.child).is_none();
-                found.push(Dropped { key, last_known, with_table });
+                let next = self.stored(last_known.next());
+                let may_have_orphans = next.is_some_and(|it| it.plan_format <= KEYED);
+                found.push(Dropped { key, last_known, with_table, may_have_orphans });
             }
             self.known_last_keys().insert(last_known, keys);
         }

@@ -4,7 +4,7 @@
 //! No b-tree depends on any of this, so only that client's lens has it.
 
 use super::entries::{TriggerRenderer, trigger_entry};
-use super::merged_keys;
+use super::key_guards;
 use super::newer_keys::mark_newer_keys;
 use crate::App;
 use crate::keys::{ForeignKey, OnDelete, UniqueKey};
@@ -53,7 +53,7 @@ impl FormerRules {
         // This comes after the foreign keys, since a former key can't be a parent's.
         let had = Plan::storage_of(client)?;
         rules.give_conflict_targets(&had);
-        rules.triggers.extend(merged_keys::guards(&rules.storage, &had, &client.schema));
+        rules.triggers.extend(key_guards::guards(&rules.storage, &had, &client.schema));
         mark_newer_keys(&mut rules.storage, &had, &client.schema);
         // Until here, each column's collation is the one that its keys have.
         rules.give_collations(&client.schema);

@@ -1,11 +1,11 @@
 //! What a client reads in `sqlite_schema`: its own version's definitions, and the database's own.
 //! Likewise in `sqlite_sequence`.
 
-use super::trigger_views::reached;
 use crate::COUNTERS;
-use crate::sql::{Edits, Tokens, commas, literal, mentioned, mentions, target};
+use crate::names::HIDDEN;
+use crate::sql::{Edits, Tokens, commas, literal, mentions, target};
 use crate::storage::Storage;
-use crate::text::Entry;
+use crate::text::{self, Entry, Row};
 use std::collections::HashSet;
 use tidewater_model::schema::{ObjectKind, Schema};
 use tidewater_sqlite::declared::Declarations;
@@ -62,10 +62,10 @@ impl Listing {
     }
 }
 
-/// The names that other versions have for the tables with `AUTOINCREMENT`, as a list in SQL. Queries
-/// leave their counters out. Writes reach all, so resetting a table's counters works in any version.
+/// The names that other versions have for the tables with `AUTOINCREMENT`. Queries leave their
+/// counters out. Writes reach all, so resetting a table's counters works in any version.
 #[derive(Debug)]
-pub struct OtherCounters(String);
+pub struct OtherCounters(Vec<String>);
 
 impl OtherCounters {
     pub fn new(storage: &Storage, client: &Schema) -> Option<Self> {
@@ -74,24 +74,58 @@ impl OtherCounters {
             table.and_then(|it| storage.table(it.id)).is_some_and(|it| !it.counters.is_empty())
         };
         let names = storage.tables.iter().flat_map(|table| &table.counters);
-        let others = commas(names.filter(|name| !is_own(name)).map(|name| literal(name)));
+        let others = Vec::from_iter(names.filter(|name| !is_own(name)).cloned());
         (!others.is_empty()).then_some(Self(others))
     }
 
-    /// Has the client's views leave them out too. A view that a table's trigger reads stays as it is,
-    /// since that trigger may look for the newest version's name.
-    pub fn hide_in_views(&self, entries: &mut [Entry], client: &Schema) {
-        let is_on_view = |it: &Entry| {
-            let mut views = client.objects.iter().filter(|it| it.kind == ObjectKind::View);
-            views.any(|view| view.name.eq_ignore_ascii_case(&it.table_name))
-        };
-        let triggers = entries.iter().filter(|it| it.kind == "trigger" && !is_on_view(it));
-        let shared = reached(client, mentioned(triggers.map(|it| &it.sql)));
-        for view in entries.iter_mut().filter(|it| it.kind == "view" && is_on_view(it)) {
-            if mentions(&view.sql, COUNTERS) && shared.iter().all(|it| it.name != view.name) {
-                view.sql = self.hide_in(&view.sql);
+    /// Has the app's views and triggers leave them out too. A table's triggers, and the hidden views that
+    /// those read, go by the newest version's names.
+    pub fn hide_in_app(entries: &mut [Entry], storage: &Storage, [newest, client]: [&Schema; 2]) {
+        let [of_newest, of_client] = [newest, client].map(|it| Self::new(storage, it));
+        if of_newest.is_none() && of_client.is_none() {
+            return;
+        }
+        let views = Vec::from_iter(client.objects.iter().filter(|it| it.kind == ObjectKind::View));
+        let mut texts = Vec::new();
+        for (at, Entry { kind, name, table_name, sql, .. }) in entries.iter().enumerate() {
+            let is_clients = views.iter().any(|it| it.name.eq_ignore_ascii_case(table_name));
+            if let Some(others) = if is_clients { &of_client } else { &of_newest }
+                && reads_counters(kind, sql)
+            {
+                let readers = entries.iter().map(|it| &*it.sql);
+                let readers = readers.filter(|it| name.starts_with(HIDDEN) && mentions(it, name));
+                texts.push((at, others.unasked_by(readers.chain([&**sql])).hide_in(sql)));
             }
         }
+        texts.into_iter().for_each(|(at, sql)| entries[at].sql = sql);
+    }
+
+    /// Does so for a database's own views and triggers. Returns whether any reads the counters.
+    pub fn hide_in_own(&self, rows: &mut [Row], of_app: &[Entry]) -> bool {
+        let (mut texts, is_listed) = (Vec::new(), text::listed(of_app));
+        for (at, row) in rows.iter().enumerate() {
+            let Some(sql) = row.sql.as_deref().filter(|_| !is_listed(row)) else { continue };
+            if reads_counters(&row.kind, sql) {
+                let readers = rows.iter().filter_map(|it| it.sql.as_deref());
+                let unasked = self.unasked_by(readers.filter(|it| mentions(it, &row.name)));
+                texts.push((at, unasked.hide_in(sql)));
+            }
+        }
+        let changed = !texts.is_empty();
+        texts.into_iter().for_each(|(at, sql)| rows[at].sql = Some(sql));
+        changed
+    }
+
+    /// A stored text serves several versions, so it still finds a name that it spells as a string.
+    fn unasked_by<'a>(&self, texts: impl Iterator<Item = &'a str>) -> Self {
+        let mut names = self.0.clone();
+        for tokens in texts.map(Tokens::new) {
+            let is_string = |at| {
+                tokens.is_literal(at) || tokens.follows(at, &["=", "=="]) && !tokens.is(at + 1, ".")
+            };
+            names.retain(|name| !tokens.all().any(|at| is_string(at) && tokens.name(at) == *name));
+        }
+        Self(names)
     }
 
     pub fn hide_in(&self, sql: &str) -> String {
@@ -102,15 +136,19 @@ impl OtherCounters {
         let is_star =
             |at| tokens.is(at, "*") && tokens.follows(at, &["SELECT", "DISTINCT", "ALL", ",", "."]);
         let columns = commas(rowids.map(|name| format!("rowid AS {name}")).chain(["*".into()]));
-        if columns != "*" && tokens.all().any(is_star) {
+        if self.0.is_empty() || columns != "*" && tokens.all().any(is_star) {
             return sql.to_owned();
         }
         let query = format!(
             "(SELECT {columns} FROM main.{COUNTERS} WHERE (name IN ({})) IS NOT TRUE)",
-            self.0
+            commas(self.0.iter().map(|name| literal(name)))
         );
         replace_sources(&tokens, &[COUNTERS], &query)
     }
+}
+
+fn reads_counters(kind: &str, sql: &str) -> bool {
+    matches!(kind, "view" | "trigger") && mentions(sql, COUNTERS)
 }
 
 /// Has a statement read `query` wherever it reads a table of one of these names.

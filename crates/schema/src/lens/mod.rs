@@ -7,8 +7,8 @@
 mod captured;
 mod entries;
 mod former_rules;
+mod key_guards;
 mod listing;
-mod merged_keys;
 mod newer_keys;
 mod own_ddl;
 mod search;
@@ -47,6 +47,8 @@ pub struct Lens {
     writer: Version,
     /// Whether `writer` is the version that the database is stored at.
     is_newest: bool,
+    /// If not, it serves a migration, whose replay must give the rows that it gave.
+    serves_clients: bool,
     tables: HashMap<String, Captured>,
     differences: TableMappings,
     /// In lower case.
@@ -81,12 +83,11 @@ impl Lens {
         let rules = FormerRules::of(app, storage, [newest, client])?;
         let mut entries = entries(&rules.storage, &newest.schema, &client.schema);
         entries.extend(rules.triggers.into_iter().chain(strays::guards(app, newest, client)));
-        if let Some(others) = OtherCounters::new(storage, &client.schema) {
-            others.hide_in_views(&mut entries, &client.schema);
-        }
+        OtherCounters::hide_in_app(&mut entries, storage, [&newest.schema, &client.schema]);
         let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
         Ok(Self {
             loose_keys: LooseKey::among(&dropped, storage, &client.schema),
+            serves_clients: true,
             ..Self::with_entries(storage, [&newest.schema, &client.schema], client.version, entries)
         })
     }
@@ -192,6 +193,9 @@ impl Lens {
     /// it. It writes inside a savepoint, and leaves `sqlite_schema` saying what it said.
     pub fn fit(&self, connection: &Connection) -> rusqlite::Result<()> {
         declare(connection, self.declarations.as_ref())?;
+        for trigger in self.entries.iter().filter(|it| !self.is_newest && it.kind == "trigger") {
+            key_guards::define_next_spelling(connection, &trigger.sql)?;
+        }
         let stored = self.stored.as_ref().unwrap_or(&self.entries);
         let rows = text::read(connection)?;
         let mut renamed = rows.clone();
@@ -200,7 +204,10 @@ impl Lens {
         if self.stored.is_some() {
             own.follow(stored, &self.entries)?;
         }
-        let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences) || mended;
+        let others = self.other_counters.as_ref().filter(|_| self.serves_clients);
+        let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences)
+            | others.is_some_and(|others| others.hide_in_own(&mut renamed, stored))
+            | mended;
         if self.stored.is_none() && !rewrote && !text::is_outdated(&rows, stored) {
             return Ok(());
         }

@@ -3,7 +3,7 @@
 use crate::keys::UniqueKey;
 use crate::sql::Tokens;
 use crate::sql::definition::ClauseKind;
-use crate::storage::{Clause, Storage, StoredIndex};
+use crate::storage::{Clause, Storage};
 use tidewater_model::schema::Schema;
 use tidewater_sqlite::clients::NEWER_KEY;
 
@@ -12,10 +12,7 @@ pub fn mark_newer_keys(storage: &mut Storage, had: &Storage, client: &Schema) {
     for at in 0..storage.tables.len() {
         let table = &storage.tables[at];
         let Some(old) = client.table(table.id).and(had.table(table.id)) else { continue };
-        let is_key = |index: &&StoredIndex| index.table == table.id && index.unique;
-        if old == table
-            && had.indexes.iter().filter(is_key).eq(storage.indexes.iter().filter(is_key))
-        {
+        if old == table && had.unique_indexes(table.id).eq(storage.unique_indexes(table.id)) {
             continue;
         }
         let known = Vec::from_iter(UniqueKey::all(had, old).map(|(key, _)| key));

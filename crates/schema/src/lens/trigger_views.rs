@@ -4,10 +4,11 @@
 //! Only SQLite knows what a name refers to. So in a scratch database each view stands as a table,
 //! which can be renamed, beside a view of its query.
 
+use crate::COUNTERS;
 use crate::names::{HIDDEN, INTERNAL, Names};
 use crate::publish::{marking_renames, scratch, spelled_out};
 use crate::sql::{Edits, Tokens, commas, mentioned, quote, target};
-use crate::storage::Storage;
+use crate::storage::{Storage, StoredTable};
 use std::collections::{HashMap, HashSet};
 use tidewater_model::schema::{Object, ObjectKind, Schema};
 
@@ -49,8 +50,13 @@ impl TriggerViews {
         let words = mentioned(objects.iter().map(|object| &object.sql));
         let mut tables =
             newest.tables.iter().filter(|it| words.contains(&it.name.to_ascii_lowercase()));
+        let is_counted_otherwise = |table: &StoredTable| {
+            let [new, old] = [newest, client].map(|it| it.table(table.id).map(|it| &it.name));
+            !table.counters.is_empty() && new != old
+        };
         if objects.is_empty()
             || (objects == reached(client, words.clone())
+                && !(words.contains(COUNTERS) && storage.tables.iter().any(is_counted_otherwise))
                 && tables.all(|table| client.table(table.id) == Some(table)))
         {
             return Ok(Self::default());

@@ -13,6 +13,7 @@ use crate::sql::definition::{ClauseKind, is_constant};
 use crate::sql::{commas, quote, same_value};
 use crate::storage::{StoredColumn, StoredTable, TreeKey};
 use rusqlite::{Connection, params_from_iter};
+use tidewater_model::planted::planted;
 use tidewater_model::schema::Generated;
 use tidewater_model::{ColumnId, Value};
 
@@ -71,7 +72,8 @@ impl Rebuild<'_> {
                 && self.old.column(it.id).is_some_and(is_stored)
                 && !changed.contains(&it.id)
         };
-        if self.merge.is_none() && !renumbers(self.old, self.new) {
+        let minds_stored = !planted("copy-computes-stored-columns-unseen");
+        if minds_stored && self.merge.is_none() && !renumbers(self.old, self.new) {
             for column in self.new.columns.iter().filter(is_kept) {
                 columns.push(self.new_name(column.id));
                 values.push(format!("old.{}", self.old_name(column.id)));
@@ -87,7 +89,7 @@ impl Rebuild<'_> {
         let run = || self.connection.execute(&copy, params_from_iter(parameters));
         tidewater_sqlite::giving_stored(self.connection, run)?;
         // Even a value that is given passes through its column's affinity, which `STRICT` decides.
-        let has_stored = self.new.columns.iter().any(is_stored);
+        let has_stored = minds_stored && self.new.columns.iter().any(is_stored);
         if self.merge.is_some() || has_stored || computes_values(self.old, self.new) {
             self.compare(target, touched)?;
         }

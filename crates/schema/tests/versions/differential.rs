@@ -49,16 +49,16 @@ const KEYS: &[&str] = &[
     "id INTEGER PRIMARY KEY, a {a}, b {b}, n INT, g AS (n % 5 + (a > 8)) UNIQUE)",
 ];
 /// For each unique key but `id`: a part of its definition, and when two rows have it alike. `a0` has
-/// the older type and `a1` the newer. Formulas and filters go by the newer for every version.
+/// the older type and `a1` the newer.
 const ALIKE: &[(&str, &str)] = &[
     (" UNIQUE, b", "t.a$ = u.a$"),
     ("NULL PRIMARY KEY", "t.a$ = u.a$"),
     ("KEY (b DESC, a)", "t.a$ = u.a$ AND t.b$ = u.b$"),
-    ("UNIQUE (a, b)", "u.a$ = ifnull(t.a$, 'x') AND t.b$ = u.b$"),
-    ("INDEX u0", "t.b$ = u.b$ AND t.a1 > 8 AND u.a1 > 8"),
-    ("INDEX u1", "t.n % 7 = u.n % 7 AND (t.a1 < t.b1) = (u.a1 < u.b1)"),
-    ("INDEX u2", "t.n % 4 = u.n % 4 AND t.b1 = 7 AND u.b1 = 7"),
-    ("g AS", "t.n % 5 + (t.a1 > 8) = u.n % 5 + (u.a1 > 8)"),
+    ("UNIQUE (a, b)", "t.a$ = u.a$ AND t.b$ = u.b$"),
+    ("INDEX u0", "t.b$ = u.b$ AND t.a$ > 8 AND u.a$ > 8"),
+    ("INDEX u1", "t.n % 7 = u.n % 7 AND (t.a$ < t.b$) = (u.a$ < u.b$)"),
+    ("INDEX u2", "t.n % 4 = u.n % 4 AND t.b$ = 7 AND u.b$ = 7"),
+    ("g AS", "t.n % 5 + (t.a$ > 8) = u.n % 5 + (u.a$ > 8)"),
 ];
 const INDEXES: &[&str] = &[
     "INDEX i0 ON t(a)",
@@ -222,8 +222,9 @@ impl Trial {
         quoted[1..quoted.len() - 1].to_owned()
     }
 
-    /// Whether `write` has this row conflict with another by the newer types, and in no key by the older.
-    fn meets_a_stranger(&self, id: i32, write: &str) -> bool {
+    /// Whether `query` finds anything. `typed` has the rows after `write` and `was` those before it, in
+    /// both versions' types.
+    fn finds(&self, write: &str, query: &str) -> bool {
         let [[a0, b0], [a1, b1]] = self.types;
         let declared = Stock::new(&format!(
             "CREATE TABLE t(id INTEGER PRIMARY KEY, a, b, n);
@@ -234,17 +235,39 @@ impl Trial {
         for row in select.query_map([], |row| row.get::<_, String>(0)).unwrap() {
             declared.run(&format!("INSERT INTO t VALUES ({})", row.unwrap())).unwrap();
         }
-        declared
-            .run(&format!("{write}; INSERT INTO typed SELECT id, n, a, b, a, b FROM t"))
-            .unwrap();
+        let a = if self.schema.contains("DEFAULT 'x'") { "ifnull(a, 'x')" } else { "a" };
+        let fill = format!("INSERT INTO typed SELECT id, n, {a}, b, {a}, b FROM t");
+        let was = format!("CREATE TABLE was(id, n, a0 {a0}, b0 {b0}, a1 {a1}, b1 {b1})");
+        declared.run(&format!("{was}; {}; {write}; {fill}", fill.replace("typed", "was"))).unwrap();
+        !declared.run(query).unwrap().is_empty()
+    }
+
+    /// For each key but `id`, when `t` and `u` have it alike by one version's types.
+    fn alike(&self, version: &str) -> Vec<String> {
         let keys = ALIKE.iter().filter(|it| self.schema.contains(it.0)).map(|it| it.1);
-        let alike = Vec::from_iter(keys.chain(["0"])).join(" OR ");
-        let [older, newer] = ["0", "1"].map(|version| alike.replace('$', version));
+        keys.chain(["0"]).map(|it| it.replace('$', version)).collect()
+    }
+
+    /// Whether `write` has this row conflict with another by the newer types, and in no key by the older.
+    fn meets_a_stranger(&self, id: i32, write: &str) -> bool {
+        let [older, newer] = ["0", "1"].map(|version| self.alike(version).join(" OR "));
         let select = format!(
             "SELECT 1 FROM typed t, typed u
              WHERE t.id = {id} AND u.id <> {id} AND ({newer}) AND ({older}) IS NOT TRUE"
         );
-        !declared.run(&select).unwrap().is_empty()
+        self.finds(write, &select)
+    }
+
+    /// Whether it gives the row a key that others have by the older types, and the newer find none of them.
+    fn adds_a_twin(&self, id: i32, write: &str) -> bool {
+        let newer = self.alike("1").join(" OR ");
+        self.alike("0").iter().any(|older| {
+            let select = format!(
+                "SELECT count(*) FROM typed t, was u WHERE t.id = {id} AND {older}
+                 HAVING NOT max((u.id = {id} OR {newer}) IS TRUE)"
+            );
+            self.finds(write, &select)
+        })
     }
 
     /// Whether the row that an upsert finds meets one as it gets this `b`.
@@ -287,13 +310,16 @@ impl Trial {
         let meets_a_stranger = version == 0
             && (self.meets_a_stranger(id, &write)
                 || kind == 2 && self.upsert_meets_one(&row, &stored[1]));
+        let adds_a_twin = version == 0 && (1..=4).contains(&kind) && self.adds_a_twin(id, &write);
+        let had = self.fleet.sql(1, "SELECT id, a, b, n FROM t");
+        let story = format!("{sql} on {had}, typed {:?} in {}", self.types, self.schema);
         let ours = self.fleet.try_sql(version as u32 + 1, &sql).map_err(cause);
-        if meets_a_stranger {
-            assert_eq!(ours, Err(Some("UNIQUE constraint failed".into())), "{sql}");
+        if meets_a_stranger || adds_a_twin {
+            assert_eq!(ours, Err(Some("UNIQUE constraint failed".into())), "{story}");
             return;
         }
         let theirs = rows(&self.newest, &statement(&stored)).map_err(cause);
-        assert_eq!(ours, theirs, "{sql} in version {}", version + 1);
+        assert_eq!(ours, theirs, "version {}: {story}", version + 1);
 
         let after = hidden(self);
         let mut replaced: Vec<_> = before

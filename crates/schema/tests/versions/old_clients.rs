@@ -233,3 +233,126 @@ fn an_old_insert_seeks_its_retyped_key() {
         assert_eq!(insert.get_status(rusqlite::StatementStatus::FullscanStep), 0, "{old} to {new}");
     }
 }
+
+#[test]
+fn an_old_write_takes_no_row_that_only_a_newer_formula_or_filter_matches() {
+    for rest in [
+        "); CREATE UNIQUE INDEX i ON t(max(code, 0))",
+        "); CREATE UNIQUE INDEX i ON t(n) WHERE t.code = 7",
+        ", tag AS ('#' || code) UNIQUE)",
+        ", low AS (lower(code)), tag TEXT AS (low || n) STORED, UNIQUE (tag))",
+        ", low AS (lower(code))); CREATE UNIQUE INDEX i ON t(trim(low), n)",
+    ] {
+        let mut fleet =
+            Fleet::new(&format!("CREATE TABLE t(id INTEGER PRIMARY KEY, code TEXT, n{rest}"));
+        fleet.sql(1, "INSERT INTO t VALUES (1, '007', 1), (2, '8', 1)");
+        fleet.publish("ALTER TABLE t ALTER COLUMN code TO code INT");
+        for sql in [
+            "REPLACE INTO t VALUES (3, '7', 1)",
+            "INSERT OR IGNORE INTO t VALUES (3, '7', 1)",
+            "INSERT INTO t VALUES (3, '7', 1) ON CONFLICT DO UPDATE SET n = 2",
+            "UPDATE OR REPLACE t SET code = '7' WHERE id = 2",
+        ] {
+            assert!(fleet.try_sql(1, sql).is_err_and(|it| it.contains("UNIQUE")), "{rest}: {sql}");
+        }
+        fleet.sql(1, "REPLACE INTO t VALUES (1, '07', 1), (3, '9', 1)");
+        let rows = fleet.sql(1, "SELECT id, code FROM t ORDER BY id");
+        assert_eq!(rows, "1|'07' 2|'8' 3|'9'", "{rest}");
+    }
+}
+
+#[test]
+fn an_old_write_that_means_a_row_which_only_its_own_type_matches_stores_no_second_one() {
+    for (rest, newer) in [
+        (", UNIQUE (code))", "TEXT"),
+        (", UNIQUE (code))", "BLOB"),
+        (", PRIMARY KEY (n, code DESC)) WITHOUT ROWID", "TEXT"),
+        (", UNIQUE (code COLLATE NOCASE, n))", "TEXT"),
+        ("); CREATE UNIQUE INDEX i ON t(code) WHERE n NOTNULL", "TEXT"),
+        ("); CREATE UNIQUE INDEX i ON t(n) WHERE code = 7", "TEXT"),
+        (", tag AS ('#' || code) UNIQUE)", "TEXT"),
+    ] {
+        for spelling in ["'007'", "' +7.0 '", "'.7E1'", "'70e-1'"] {
+            let mut fleet = Fleet::new(&format!("CREATE TABLE t(code INT, n INT, v{rest}"));
+            fleet.publish(&format!(
+                "ALTER TABLE t ALTER COLUMN code TO code {newer}; ALTER TABLE t ALTER COLUMN n TO n TEXT"
+            ));
+            fleet.sql(2, &format!("INSERT INTO t VALUES ({spelling}, '01', 1), ('0070', 1, 2)"));
+            for sql in [
+                "REPLACE INTO t VALUES (7, 1, 3)",
+                "INSERT INTO t VALUES (7, 1, 3) ON CONFLICT DO UPDATE SET v = 3",
+                "UPDATE OR REPLACE t SET code = 7 WHERE v = 2",
+            ] {
+                let outcome = fleet.try_sql(1, sql);
+                let is_refused = outcome.as_ref().is_err_and(|it| it.contains("UNIQUE"));
+                assert!(is_refused, "{rest}, {spelling}: {sql}: {outcome:?}");
+            }
+            fleet.sql(1, "INSERT OR IGNORE INTO t VALUES (7, 1, 3), (8, 1, 4)");
+            fleet.sql(1, "INSERT INTO t VALUES (7, 1, 3) ON CONFLICT DO NOTHING");
+            fleet.sql(1, "REPLACE INTO t VALUES (700, 1, 5)");
+            assert_eq!(fleet.sql(1, "SELECT v FROM t ORDER BY v"), "1 2 4 5", "{rest}, {spelling}");
+            fleet.sql(1, "UPDATE OR REPLACE t SET code = 7, n = 1 WHERE code = 7");
+            fleet.sql(1, "REPLACE INTO t VALUES (7, 1, 6)");
+            assert_eq!(fleet.sql(1, "SELECT v FROM t WHERE code = 7"), "6");
+        }
+    }
+}
+
+#[test]
+fn an_old_replace_seeks_the_other_spellings_of_its_key() {
+    for (key, spelled) in [
+        ("(code)", "printf('%07d', i)"),
+        ("(team, code)", "-i"),
+        ("(code, team) WHERE gone IS NULL", "i"),
+        ("(kind, code COLLATE NOCASE DESC)", "i || '.0'"),
+    ] {
+        let mut fleet = Fleet::new(&format!(
+            "CREATE TABLE t(code INT, team INT, gone INT, kind); CREATE UNIQUE INDEX i ON t{key}"
+        ));
+        let retype = |name| format!("ALTER TABLE t ALTER COLUMN {name} TO {name} TEXT;");
+        fleet.publish(&["code", "team", "gone"].map(retype).concat());
+        let numbers = "WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 2 FROM n LIMIT 20000)";
+        fleet.sql(2, &format!("{numbers} INSERT INTO t SELECT {spelled}, 1, NULL, 1 FROM n"));
+        fleet.sql(1, "SELECT 1");
+        for code in [0, 10, 12346, -12346] {
+            let mut replace =
+                fleet.connection.prepare("REPLACE INTO t VALUES (?, 1, NULL, 1)").unwrap();
+            replace.execute([code]).unwrap();
+            let steps = replace.get_status(rusqlite::StatementStatus::VmStep);
+            println!("{key}: {steps} steps for {code}");
+            assert!(steps < 4000);
+        }
+    }
+}
+
+#[test]
+fn triggers_and_own_views_find_each_counter_once() {
+    let log = |from| format!("INSERT INTO log SELECT name FROM {from};");
+    let mut fleet = Fleet::new(&format!(
+        "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT); CREATE TABLE log(name);
+         CREATE TABLE asks(a); CREATE VIEW shared AS SELECT * FROM sqlite_sequence;
+         CREATE TRIGGER t AFTER INSERT ON asks BEGIN {0} {1} END;
+         CREATE VIEW front AS SELECT 1 AS a; CREATE TRIGGER u INSTEAD OF INSERT ON front BEGIN {0} END",
+        log("sqlite_sequence"),
+        log("shared")
+    ));
+    fleet.sql(1, "CREATE VIEW mine AS SELECT name FROM sqlite_sequence");
+    fleet.sql(1, "CREATE VIEW last AS SELECT seq FROM sqlite_sequence WHERE name = 'jobs'");
+    fleet.sql(1, "CREATE TABLE own(a)");
+    fleet.sql(
+        1,
+        &format!("CREATE TRIGGER v AFTER INSERT ON own BEGIN {} END", log("sqlite_sequence")),
+    );
+    fleet.publish("ALTER TABLE jobs RENAME TO tasks");
+    fleet.sql(2, "INSERT INTO tasks VALUES (7)");
+    for (version, name) in [(1, "'jobs'"), (2, "'tasks'")] {
+        for view in ["mine", "shared"] {
+            assert_eq!(fleet.sql(version, &format!("SELECT name FROM {view}")), name, "{view}");
+        }
+        assert_eq!(fleet.sql(version, "SELECT * FROM last"), "7");
+        for (table, logged) in [("asks", "'tasks' 'tasks'"), ("front", name), ("own", name)] {
+            fleet.sql(version, &format!("INSERT INTO {table} VALUES (1)"));
+            assert_eq!(fleet.sql(version, "DELETE FROM log RETURNING name"), logged, "{table}");
+        }
+    }
+}

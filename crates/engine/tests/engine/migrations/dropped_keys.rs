@@ -90,13 +90,22 @@ fn a_child_that_can_do_without_a_parent_stays_and_fires_no_trigger() {
 
 #[test]
 fn an_own_key_to_a_dropped_table_refuses_no_newer_clients_delete() {
-    for option in ["", "DEFERRABLE INITIALLY DEFERRED"] {
+    for (option, left) in [
+        ("", "Integer(1)"),
+        ("DEFERRABLE INITIALLY DEFERRED", "Integer(1)"),
+        ("ON DELETE RESTRICT", "Integer(1)"),
+        ("ON DELETE SET NULL NOT NULL", "Integer(1)"),
+        ("ON DELETE SET NULL", "Null"),
+    ] {
         let mut pair = jobs("INT NOT NULL UNIQUE REFERENCES jobs");
         let own = format!("CREATE TABLE own(job REFERENCES photos(job) {option})");
         run(&mut pair, &format!("{own}; INSERT INTO own VALUES (1)"));
         pair.publish("DROP TABLE photos", false).unwrap();
         run(&mut pair, "DELETE FROM jobs");
         assert_eq!(first_reads(&mut pair, "SELECT name FROM jobs"), "");
+        run(&mut pair, "INSERT INTO jobs(name) VALUES ('Cy'), ('Di')");
+        assert_eq!(first_reads(&mut pair, OWNERS), "", "{option}");
+        assert_eq!(first_reads(&mut pair, "SELECT * FROM own"), left, "{option}");
         pair.assert_history_agrees();
     }
 }
@@ -168,4 +177,28 @@ fn many_parents_go_at_once_after_a_rebuild_and_a_rename() {
     pair.publish("ALTER TABLE jobs RENAME TO tasks", false).unwrap();
     run(&mut pair, "DELETE FROM tasks WHERE id > 2");
     assert_eq!(first_reads(&mut pair, OWNERS), "a Ann, b Bob");
+}
+
+#[test]
+fn children_follow_a_virtual_key_or_go_with_it() {
+    let script =
+        "DELETE FROM jobs WHERE name = 'Ann'; UPDATE jobs SET team = 'x' WHERE name = 'Bob';
+        UPDATE jobs SET name = 'CY' WHERE name = 'Cy'; REPLACE INTO jobs(name) VALUES ('DI');
+        UPDATE jobs SET name = NULL WHERE name = 'Ed'";
+    for is_release in [false, true] {
+        let mut pair = Pair::new(
+            "CREATE TABLE jobs(low AS (lower(name)), name, id AS (low || ifnull(team, '')) UNIQUE, team);
+             CREATE TABLE photos(job NOT NULL REFERENCES jobs(id), url)",
+            "INSERT INTO jobs(name) VALUES ('Ann'), ('Bob'), ('Cy'), ('Di'), ('Ed');
+             INSERT INTO photos SELECT id, substr(id, 1, 1) FROM jobs",
+        );
+        pair.publish("DROP TABLE photos", false).unwrap();
+        match is_release {
+            true => pair.publish(script, false).unwrap(),
+            false => run(&mut pair, script),
+        }
+        run(&mut pair, "INSERT INTO jobs(name) VALUES ('ann'), ('bob'), ('ed')");
+        assert_eq!(first_reads(&mut pair, OWNERS), "b Bob, c CY, d DI");
+        pair.assert_history_agrees();
+    }
 }
