@@ -26,3 +26,8 @@ INSERT INTO unverified SELECT 2, max(id) FROM databases HAVING max(id) > 1;
 CREATE TABLE updates (at INTEGER PRIMARY KEY) STRICT;
 
 INSERT INTO updates SELECT CAST(unixepoch('subsec') * 1000000 AS INTEGER) FROM unverified;
+
+-- One row. `decided` rises first when an update is finalized, and `in_force` once all else has.
+CREATE TABLE cluster_version (decided INTEGER NOT NULL, in_force INTEGER NOT NULL) STRICT;
+
+INSERT INTO cluster_version VALUES (1, 1);

@@ -27,6 +27,11 @@ pub enum Command {
     ///
     /// This is final. Use it only for a machine that is gone, or whose disk is.
     DeclareDead(Node),
+    /// End an update of Tidewater, after which it can't be rolled back
+    ///
+    /// Until then, updated nodes send and store only what the version before understands. It is
+    /// refused while a node that the cluster needs is down, or has not been updated.
+    Finalize,
     /// Promise that no disk was put back and no write-off has begun, so that groups serve on your word
     ///
     /// A group whose members have all restarted waits for a lake node to say the first. An edge that
@@ -71,6 +76,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Add(node) => (node, "add", "has joined. Load evens out over the next minutes"),
         Command::Drain(node) => (node, "drain", "is in no group, and can be switched off"),
         Command::DeclareDead(node) => (node, "declare-dead", "is dead. Others will take its place"),
+        Command::Finalize => return finalize(remote),
         Command::Vouch { region, keys } => return vouch(remote, region, keys),
         Command::WriteOff { recover_to, yes, switched_off } => {
             return write_off(remote, &recover_to, yes, switched_off);
@@ -78,6 +84,14 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
     };
     let reply = remote.post(&format!("/v1/nodes/{node}/{verb}"), json!({}))?;
     remote.show(&reply, |_| format!("{node} {outcome}."))
+}
+
+fn finalize(remote: &Remote) -> Result<()> {
+    let reply = remote.post("/v1/cluster/finalize", json!({}))?;
+    remote.show(&reply, |reply| match (&reply["previous_version"], &reply["version"]) {
+        (previous, now) if previous == now => format!("The cluster is already at version {now}."),
+        (previous, now) => format!("The cluster has gone from version {previous} to {now}."),
+    })
 }
 
 fn vouch(remote: &Remote, region: Option<String>, keys: Option<PathBuf>) -> Result<()> {

@@ -41,12 +41,13 @@ const LOAD: [(&str, &str); 4] = [
     ("Lag", "lag_seconds"),
 ];
 
-const NODES: [(&str, &str); 13] = [
+const NODES: [(&str, &str); 14] = [
     ("Node", "name"),
     ("Role", "role"),
     ("Region", "region"),
     ("Zone", "zone"),
     ("Up", "up"),
+    ("Version", "version"),
     ("State", "state"),
     ("Groups", "groups"),
     ("Leads", "leading"),
@@ -90,6 +91,7 @@ fn report(status: &Value, with_groups: bool) -> String {
             (seconds * 1000.0).ceil()
         ),
     });
+    parts.extend(status["version"].as_u64().map(|it| format!("The cluster is at version {it}.")));
     let evacuating =
         list(&status["regions"]).iter().filter(|region| region["state"] == "evacuating");
     parts.extend(evacuating.map(crate::region::progress));

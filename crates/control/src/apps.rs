@@ -171,7 +171,9 @@ impl Control {
             self.check_nothing_is_stuck(name, app.id, before).await?;
         }
         let earliest = last.map_or(Timestamp::default(), |last| Timestamp(last.published_at.0 + 1));
-        let published_at = self.catalog().now().await?.max(earliest);
+        let catalog = self.catalog();
+        let (now, cluster_version) = futures::try_join!(catalog.now(), self.cluster_version())?;
+        let published_at = now.max(earliest);
         let migration = Migration {
             app: app.id,
             app_name: name.into(),
@@ -180,6 +182,7 @@ impl Control {
             retire_before,
             published_at,
             secret: rand::random(),
+            cluster_version,
         };
         let earlier = app.versions.clone();
         workers::run(Priority::Client, move || Engine::new().publish(&earlier, &migration)).await

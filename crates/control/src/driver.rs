@@ -13,7 +13,7 @@ use crate::survey::Survey;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
-use tidewater_catalog::Sql;
+use tidewater_catalog::{Sql, Timeouts};
 use tidewater_model::config::Role;
 use tidewater_model::{GroupId, NodeId, Result};
 use tokio::sync::Notify;
@@ -51,6 +51,7 @@ pub(crate) enum Job {
     FinishMoves { source: GroupId, target: GroupId },
     FreeStranded { source: GroupId, target: GroupId },
     Spread(String),
+    Finalize,
 }
 
 impl std::fmt::Display for Job {
@@ -67,6 +68,7 @@ impl std::fmt::Display for Job {
                 write!(f, "moving from group {source} to group {target}")
             }
             Self::Spread(app) => write!(f, "publishing {app}"),
+            Self::Finalize => write!(f, "spreading the cluster's version"),
         }
     }
 }
@@ -145,8 +147,11 @@ impl Driver {
         jobs.extend(jobs_in(&layout));
         self.start(&jobs, &layout, &BTreeMap::new());
 
-        let (survey, profiles) =
-            futures::join!(control.survey_all(&layout), control.compare_settings(&layout));
+        let (survey, profiles, listed) = futures::join!(
+            control.survey_all(&layout),
+            control.compare_settings(&layout),
+            control.listed_version(Timeouts::STATUS)
+        );
         control.correct_hosts(&layout, &profiles).await?;
         // A catalog that was put back would found groups under ids that are in use.
         // The lake can't tell if it has lost as much, but the edges still have those groups.
@@ -169,6 +174,8 @@ impl Driver {
         let mut late = self.repairs(&layout, &survey);
         let shifts = self.shifts(&layout, &survey);
         late.extend(shifts.keys().cloned().map(Job::Balance));
+        let versions = listed.map(|it| control.versions_seen(it, &layout, &survey, &profiles));
+        late.extend(versions.is_ok_and(|it| !it.next_steps().is_empty()).then_some(Job::Finalize));
         self.start(&late, &layout, &shifts);
 
         jobs.append(&mut late);
@@ -331,6 +338,7 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift])
         Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
         Job::Spread(app) => control.spread_to_all(&app).await,
+        Job::Finalize => control.finish_finalizing().await,
     }
 }
 

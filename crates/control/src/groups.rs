@@ -32,7 +32,7 @@ impl Control {
                 .bind(GroupId::CATALOG)
                 .bind(json(&config.founders())),
         ];
-        tables::prepare(self.router(), first_rows).await
+        tables::prepare(self.router(), first_rows, self.founding_version()).await
     }
 
     /// Writes down a change that placement has decided on, unless the catalog has moved on since.
@@ -81,8 +81,12 @@ impl Control {
             let has = has.into_iter().map(|(app, _, newest)| (app, newest)).collect();
             self.give_all_versions(route.group, has).await
         };
-        let ready = futures::try_join!(give, self.registered(route.group));
-        let (versions, ()) =
+        let ready = futures::try_join!(
+            give,
+            self.registered(route.group),
+            self.give_cluster_version(route.group)
+        );
+        let (versions, (), ()) =
             ready.map_err(|e| told.into_iter().find_map(Result::err).unwrap_or(e))?;
         let open = Sql::new(
             "UPDATE groups SET state = (

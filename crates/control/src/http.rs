@@ -25,6 +25,7 @@ impl Control {
             .route("/ready", get(ready))
             .route("/v1/openapi.json", get(openapi))
             .route("/v1/cluster", get(cluster))
+            .route("/v1/cluster/finalize", post(finalize))
             .route("/v1/cluster/vouch", post(vouch))
             .route("/v1/status", get(status))
             .route("/v1/apps", get(list_apps))
@@ -113,6 +114,15 @@ async fn vouch(
     Body(Vouch { region, proof }): Body<Vouch>,
 ) -> Reply {
     reply(control.vouch(region, proof.as_deref()).await)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Finalize {}
+
+async fn finalize(State(control): State<Control>, Body(Finalize {}): Body<Finalize>) -> Reply {
+    let (previous, version) = control.finalize().await?;
+    Ok(Json(json!({"version": version, "previous_version": previous})))
 }
 
 async fn status(State(control): State<Control>) -> Json<Value> {

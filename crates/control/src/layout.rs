@@ -178,6 +178,14 @@ impl Layout {
             && (seems_lost || route.members.iter().all(is_heard))
     }
 
+    /// An edge that has not joined has no say, and may never have been started.
+    pub fn has_say(&self, node: &NodeConfig) -> bool {
+        match node.role {
+            Role::Edge => self.nodes.is_empty() || self.nodes.contains_key(&node.id),
+            role => role == Role::Lake,
+        }
+    }
+
     /// Whether the cluster has not let a node go: by a drain, a death or an evacuation.
     pub fn is_needed(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_none_or(|Node { config, state }| {

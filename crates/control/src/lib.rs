@@ -16,6 +16,7 @@ mod driver;
 mod dry_run;
 mod earlier;
 mod evacuation;
+mod finalize;
 mod gauges;
 mod groups;
 mod http;
@@ -73,6 +74,7 @@ struct Shared {
     versions: quick_cache::sync::Cache<String, tidewater_schema::App>,
     driver: driver::Signals,
     read_lake: OnceLock<checkup::LakeReader>,
+    head_version: OnceLock<finalize::HeadVersion>,
     readiness: ready::Readiness,
     crashes: OnceLock<&'static [String]>,
     catalog_mark: parking_lot::Mutex<tidewater_model::Timestamp>,
@@ -95,6 +97,7 @@ impl Control {
             crashes,
             catalog_mark,
             regions: Default::default(),
+            head_version: OnceLock::new(),
         }));
         control.serve_creates(batches);
         control.serve_peers();

@@ -11,7 +11,8 @@ use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::home::{NodeCall, NodeStatus};
 use tidewater_model::{Code, GroupId, NodeId, Result, check_name};
 
-/// How often a node looks for nodes and write-offs that it missed hearing of, and how soon after a failed look.
+/// How often a node looks for nodes, write-offs and a version that it missed hearing of, and how soon after
+/// a failed look.
 const LEARNING: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(1));
 /// How long a node that is being added has to answer, and how often it is asked.
 const STARTING: (Duration, Duration) = (Duration::from_secs(5), Duration::from_millis(200));
@@ -37,7 +38,8 @@ impl Control {
             let sql = Sql::new("SELECT config FROM nodes WHERE added");
             let added = self.catalog().read(sql, |row| row.json::<NodeConfig>()).await;
             let learnt = added.map(|nodes| self.net().learn_nodes(nodes)).is_ok()
-                && self.learn_write_offs().await.is_ok();
+                && self.learn_write_offs().await.is_ok()
+                && self.cluster_version().await.is_ok();
             tokio::time::sleep(if learnt { LEARNING.0 } else { LEARNING.1 }).await;
         }
     }

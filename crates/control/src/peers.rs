@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tidewater_model::config::{NodeConfig, Role};
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_net::Service;
 
@@ -29,6 +30,8 @@ enum PeerCall {
     CatalogMark(Timestamp),
     /// Tells the driver to replace those of these that are down, without its usual wait.
     Replace(BTreeSet<NodeId>),
+    /// As `Profile`, once a lake node has tried to write this version in `head`.
+    FinalizeHead(ClusterVersion),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -67,6 +70,10 @@ impl Control {
             PeerCall::Troubles => reply.troubles = self.0.driver.troubles.lock().clone(),
             PeerCall::CheckUp(peers) => reply.checkup = self.check_up(peers).await,
             PeerCall::Profile => reply.checkup.profile = Some(self.own_profile()),
+            PeerCall::FinalizeHead(version) => {
+                self.raise_head_version(version).await;
+                reply.checkup.profile = Some(self.own_profile());
+            }
             PeerCall::RoundTrips(nodes) => {
                 reply.round_trips = join_all(nodes.iter().map(|node| self.round_trip(*node))).await;
             }
@@ -104,6 +111,17 @@ impl Control {
     pub(crate) async fn profile_of(&self, node: NodeId) -> Option<Profile> {
         let time = ANSWER_TIME + 4 * self.net().round_trip(node);
         self.call_peer(node, PeerCall::Profile, time).await?.checkup.profile
+    }
+
+    /// Returns the version that `head` then has.
+    pub(crate) async fn finalize_head_at(
+        &self,
+        lake: NodeId,
+        version: ClusterVersion,
+    ) -> Option<ClusterVersion> {
+        self.answers(lake).await.then_some(())?;
+        let reply = self.call_peer(lake, PeerCall::FinalizeHead(version), 4 * STORE_TIME).await?;
+        reply.checkup.profile?.head_version
     }
 
     /// `None` if `node` doesn't answer. The ping spares the longer wait for one that is cut off.
@@ -182,4 +200,5 @@ impl Control {
 #[test]
 fn golden_bytes_keep_their_meaning() {
     tidewater_golden::message::<PeerCall>("control-call");
+    tidewater_golden::message::<PeerReply>("control-reply");
 }

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::{NodeConfig, Role};
+use tidewater_model::updates::{ClusterVersion, NodeVersion};
 use tidewater_model::{NodeId, Result, Timestamp};
 use tidewater_net::OwnFile;
 
@@ -23,6 +24,9 @@ pub(crate) struct Profile {
     pub file: OwnFile,
     #[serde(default)]
     pub is_stopping: bool,
+    pub version: NodeVersion,
+    /// From a lake node that has read `head`.
+    pub head_version: Option<ClusterVersion>,
 }
 
 impl Control {
@@ -31,6 +35,8 @@ impl Control {
             node: self.net().my_config().clone(),
             file: self.net().own_file(),
             is_stopping: self.is_stopping(),
+            version: self.net().own_version(),
+            head_version: self.head_version(),
         }
     }
 
@@ -49,12 +55,7 @@ impl Control {
     /// Puts the safest settings in force on this node. Returns the profiles of those that answered.
     pub(crate) async fn compare_settings(&self, layout: &Layout) -> Vec<Profile> {
         let (config, me) = (self.net().config(), self.net().me());
-        // An edge that has not joined has no say, and may never have been started.
-        let has_say = |node: &&NodeConfig| match node.role {
-            Role::Edge => layout.nodes.is_empty() || layout.nodes.contains_key(&node.id),
-            role => role == Role::Lake,
-        };
-        let others = config.nodes.iter().filter(has_say).map(|node| node.id);
+        let others = config.nodes.iter().filter(|node| layout.has_say(node)).map(|node| node.id);
         let others: Vec<_> = others.filter(|id| *id != me && layout.is_needed(*id)).collect();
         let profiles = join_all(others.iter().map(|id| self.profile_of(*id))).await;
         let said = profiles.iter().map(|it| it.as_ref().map(|it| it.file.settings.clone()));

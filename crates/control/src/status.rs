@@ -82,16 +82,23 @@ impl Control {
 
     pub(crate) async fn cluster(&self) -> Json {
         let config = self.net().config();
-        let up = self.nodes_up(&config).await;
+        let versions = self.versions_of(config.nodes.iter().map(|node| node.id).collect());
+        let (up, versions) = futures::join!(self.nodes_up(&config), versions);
         let mut seen = BTreeSet::new();
         let regions = config.with_role(Role::Edge).filter(|node| seen.insert(&node.region));
         let regions: Vec<_> = regions.map(|node| json!({"name": node.region})).collect();
         let nodes: Vec<_> = config.nodes.iter().map(|node| brief(&config, node, &up)).collect();
-        json!({"regions": regions, "nodes": nodes})
+        let mut report = json!({"regions": regions, "nodes": nodes});
+        versions::add_versions(&mut report, &config, &versions);
+        report
     }
 
     pub(crate) async fn status(&self) -> Json {
-        let (layout, mut problems) = match self.layout_within(Timeouts::STATUS).await {
+        let (layout, listed) = futures::join!(
+            self.layout_within(Timeouts::STATUS),
+            self.listed_version(Timeouts::STATUS)
+        );
+        let (layout, mut problems) = match layout {
             Ok(layout) => (layout, Vec::new()),
             Err(error) => {
                 let led = self.group_status(GroupId::CATALOG, Timeouts::STATUS).await;
@@ -116,8 +123,9 @@ impl Control {
         let checkups =
             peers.iter().map(async |id| Some((*id, self.checkup_of(*id, &peers).await?)));
         let checkups = join_all(checkups.collect::<Vec<_>>());
-        let (survey, mut up, troubles, checkups) =
-            futures::join!(survey, self.nodes_up(&config), self.troubles(), checkups);
+        let versions = self.versions_of(config.nodes.iter().map(|node| node.id).collect());
+        let (survey, mut up, troubles, checkups, versions) =
+            futures::join!(survey, self.nodes_up(&config), self.troubles(), checkups, versions);
         // A catalog that only waits to be vouched for is reported as that.
         let mut waiting = survey.nodes.values().flat_map(|node| &node.unvouched);
         if waiting.any(|(group, _)| *group == GroupId::CATALOG) {
@@ -132,6 +140,8 @@ impl Control {
         }));
         let (returned, stalled) =
             futures::join!(self.returned(&survey, &layout), self.stalled(&survey));
+        let profiles = checkups.values().flat_map(|it| &it.profile);
+        let update = listed.map(|it| self.versions_seen(it, &layout, &survey, profiles));
         let mut findings = Findings {
             config: &config,
             layout,
@@ -156,8 +166,12 @@ impl Control {
         findings.check_stopping();
         findings.check_settings();
         findings.check_clocks();
+        update.iter().for_each(|seen| findings.check_versions(seen));
+        findings.check_outdated(|node| self.net().is_outdated(node));
         findings.problems.append(&mut problems);
-        findings.report()
+        let mut report = findings.report();
+        versions::add_versions(&mut report, &config, &versions);
+        report
     }
 }
 
@@ -664,4 +678,5 @@ mod leases;
 mod stopping;
 #[cfg(test)]
 mod tests;
+mod versions;
 mod zones;

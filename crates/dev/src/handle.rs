@@ -123,6 +123,14 @@ impl Cluster {
         commands::start(self.dir(), node)
     }
 
+    /// Gives a node another program, from its next start on.
+    pub fn install(&self, node: &str, program: &Path) -> Result<()> {
+        let folder = self.dir().join(crate::supervisor::PROGRAMS);
+        std::fs::create_dir_all(&folder)?;
+        let _ = std::fs::remove_file(folder.join(node));
+        Ok(std::os::unix::fs::symlink(program.canonicalize()?, folder.join(node))?)
+    }
+
     pub fn add_node(&self, node: &str, region: &str) -> Result<()> {
         commands::add(self.dir(), node, region)
     }

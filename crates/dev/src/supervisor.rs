@@ -18,6 +18,8 @@ use tidewater_net::loopback::Ports;
 use tidewater_net::{FileKind, write_file};
 
 pub(crate) const REQUESTS: &str = "start";
+/// A node starts with the program of its name in this folder, if there is one.
+pub(crate) const PROGRAMS: &str = "programs";
 pub(crate) const POLL: Duration = Duration::from_millis(50);
 pub(crate) const START_TIME: Duration = Duration::from_secs(180);
 
@@ -161,7 +163,8 @@ impl Supervisor {
 
     fn spawn(&mut self, name: &str) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log(name))?;
-        let mut command = Command::new(&self.program);
+        let own = self.dir.join(PROGRAMS).join(name);
+        let mut command = Command::new(if own.exists() { &own } else { &self.program });
         command.args(["node", "--name", name, crate::END_WITH_PARENT, "--config"]);
         command.arg(layout::config_file(&self.dir));
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);

@@ -15,6 +15,7 @@ use tidewater_model::lineage::{Heard, Rift, Standing};
 use tidewater_model::mend::{Fix, Piece, Rejoin};
 use tidewater_model::record::{Cause, Record};
 use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
 
@@ -168,6 +169,8 @@ pub enum Item<'a> {
         databases: Vec<NewDatabase>,
         version: Version,
     },
+    /// From here on, the group may log, store and send what this cluster version has.
+    Finalize(ClusterVersion),
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

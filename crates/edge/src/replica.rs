@@ -163,6 +163,10 @@ impl Replica {
         for item in entry::items(&bytes) {
             match item? {
                 Item::Unstage { id, apply: true } => self.unstage(format, id)?,
+                item @ Item::Finalize(version) => {
+                    version.check_is_known()?;
+                    self.apply_item(item, &bytes);
+                }
                 item => self.apply_item(item, &bytes),
             }
         }
@@ -222,6 +226,9 @@ impl Replica {
                 if !std::mem::replace(&mut self.state.registered, true) {
                     self.buffer.set_shards(shards);
                 }
+            }
+            Item::Finalize(version) => {
+                self.state.cluster_version = self.state.cluster_version.max(version);
             }
             Item::SplitQueues { shards } => self.buffer.split(shards),
             Item::Confirmed { versions, queues } => {

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_model::home::GroupRoute;
 use tidewater_model::mend::Stub;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{AppId, DbId, Epoch, Position, Term, Timestamp, Version};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -46,6 +47,8 @@ pub struct State {
     pub stubs: BTreeMap<DbId, Stub>,
     #[serde(default, rename = "stored_versions")]
     pub versions: Logged,
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

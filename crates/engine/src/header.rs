@@ -8,12 +8,11 @@ use crate::kept::Roots;
 use crate::sqlite::File;
 use crate::{PAGE_BYTES, Page};
 use serde::{Deserialize, Serialize};
+use tidewater_formats::earlier::UNCHECKED_FIRST_PAGE as UNCHECKED_FORMAT;
 use tidewater_model::{Code, Result, Timestamp, Version};
 
 const MAGIC: &[u8] = b"TWDB";
 const FORMAT: u8 = 2;
-/// It has the same fields. Its writers, up to 0.3.0, could miss a change of schema.
-const UNCHECKED_FORMAT: u8 = 1;
 
 /// A hash of all that a connection remembers about a database between transactions.
 pub type Fingerprint = [u8; 16];

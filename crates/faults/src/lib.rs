@@ -12,6 +12,7 @@ mod nemesis;
 pub mod record;
 mod resources;
 mod run;
+mod update;
 mod workload;
 
 pub use check::{Promise, Report, Violation, check};

@@ -4,6 +4,7 @@ use crate::drills::Drill;
 use crate::minio::{self, Minio};
 use crate::nemesis::{Fault, Nemesis};
 use crate::record::{Header, Micros, Note, Recorder, SECOND};
+use crate::update::Update;
 use crate::workload::{Load, SOAK_KEY_LIFE, Tools, Workload};
 use crate::{Report, check, resources};
 use anyhow::{Context, Result};
@@ -50,6 +51,9 @@ pub struct RunOptions {
     /// Afterwards, lose history in these ways and recover. By default all, if no fault or option is given
     #[arg(long, value_delimiter = ',', conflicts_with_all = ["url", "minio"])]
     drills: Vec<Drill>,
+    /// Update to this program, roll back, update again and finalize. Only the faults that you name come
+    #[arg(long, conflicts_with_all = ["url", "minio"], value_name = "PROGRAM")]
+    update_to: Option<PathBuf>,
     /// Require no tokens, and leave out revocations, exports, imports, Postgres and Iceberg
     #[arg(long, conflicts_with = "url")]
     plain: bool,
@@ -111,12 +115,17 @@ impl RunOptions {
                     std::thread::sleep(Duration::from_secs(2));
                 }
             });
+            if let Some(new) = &self.update_to {
+                let (cluster, workload, faults) = (&cluster, &workload, self.faults.clone());
+                return Update { cluster, workload, old: program, new, faults }.run();
+            }
             let nemesis = Nemesis::new(&cluster, minio.as_mut(), &workload);
             workload.run(|deadline| nemesis.run(faults, deadline));
         });
         let is_default = self.drills.is_empty()
             && self.faults.is_empty()
             && !self.minio
+            && self.update_to.is_none()
             && self.dev_options.is_empty();
         for drill in if is_default { Drill::value_variants() } else { &self.drills } {
             workload

@@ -32,6 +32,11 @@ pub enum Unreadable {
     Obsolete(u8),
     #[error("it has something that only a newer version of Tidewater may know ({0})")]
     Contents(String),
+    #[error(
+        "it is of cluster version {0}, for which this version of Tidewater is too old: install the \
+         one that the other nodes run"
+    )]
+    Finalized(crate::cluster::ClusterVersion),
 }
 
 impl Unreadable {

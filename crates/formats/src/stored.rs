@@ -3,6 +3,11 @@
 use crate::Format;
 use crate::earlier::{edge, engine, lake, model, schema};
 
+// Any node's folder.
+
+/// `version`: `Binding` in `net/src/versions.rs`. Every build must read it, so its version never rises.
+pub const BINDING: Format = Format::new(b"TWCV", 1);
+
 // An edge's folder.
 
 /// A segment of the shared log: `Record` in `replication/src/shared_log/format.rs`.

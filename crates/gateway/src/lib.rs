@@ -56,7 +56,7 @@ pub async fn serve(
     let (authority, audit) =
         (revocations.authority().clone(), audit::Audit::start(router.clone())?);
     audit.record_queries_of(&authority);
-    let routes = routes.merge(telemetry::routes()).merge(audit.routes());
+    let routes = routes.merge(telemetry::routes(net.clone())).merge(audit.routes());
     let routes = routes.merge(tokens::routes(router.clone(), revocations));
     let intake = Intake::here(&pace)?;
     let door = door::Door::new(net, router, authority, audit, routes, pace)?;

@@ -7,11 +7,15 @@
 //! name changed in the JSON.
 //!
 //! `TIDEWATER_ADD_SAMPLES=1 cargo test --workspace --lib golden` adds lines for whatever has none. Run it
-//! for a format's new version, and before a version of Tidewater comes out. A line goes only when its
-//! version is no longer read.
+//! for a format's new version. A line goes only when its version is no longer read.
+//!
+//! `shape.rs` says what more is asked of a definition once it has come out.
 
 mod meaning;
 mod sampler;
+mod shape;
+
+pub use shape::{Shape, check_shape};
 
 use meaning::{Features, difference, meaning};
 use sampler::Sampler;
@@ -78,9 +82,12 @@ impl<T: Serialize + Deserialize<'static>> Golden<'_, T> {
     }
 
     fn check_lines(&self) -> Vec<Line> {
-        if std::env::var_os("TIDEWATER_ADD_SAMPLES").is_some() {
+        let freezes = std::env::var_os(shape::FREEZE).is_some();
+        if freezes || std::env::var_os("TIDEWATER_ADD_SAMPLES").is_some() {
             self.add_lines();
         }
+        // Freezing looks further, so that no test later finds a rare part that it missed.
+        check_shape(self.name, &self.shape(if freezes { 10 * CANDIDATES } else { 10 * TRIED }));
         for seed in 0..TRIED {
             let line = self.line_of(&Sampler::make(seed));
             self.verify(&line)
@@ -93,6 +100,13 @@ impl<T: Serialize + Deserialize<'static>> Golden<'_, T> {
             }
         }
         lines
+    }
+
+    fn shape(&self, values: u64) -> Shape {
+        let mut shape = Sampler::shape::<T>(values);
+        let first = shape.values().copied().min().unwrap_or_default();
+        shape.insert(format!("format {}", self.version), first);
+        shape
     }
 
     fn verify(&self, line: &Line) -> Result<(), String> {

@@ -311,6 +311,7 @@ impl Objects {
             other => other?,
         };
         let head = Arc::new(Head::decode_checked(&bytes).map_err(|e| Fault::unreadable(&path, e))?);
+        head.version.check_is_known().map_err(|why| Fault::unreadable(&path, why))?;
         if self.check_owner(&head).is_ok() {
             self.canvass.iter().for_each(|it| it.saw(&head));
             self.note(&head);

@@ -6,6 +6,7 @@ use crate::changes::Changes;
 use crate::lineage::{Heard, Link, Rift, Sender};
 use crate::mend::{Mend, Mended};
 use crate::sql::{SqlReply, SqlRequest};
+use crate::updates::ClusterVersion;
 use crate::versions::StoredVersion;
 use crate::{AppId, DbId, Epoch, Error, GroupId, Lsn, NodeId, Position, Term, Timestamp, Version};
 use bytes::Bytes;
@@ -99,6 +100,8 @@ pub enum GroupCall {
     /// Replies `Trials`, with one: the rows that the request would change, and how the database's
     /// failed upgrade would go after that. Nothing is kept.
     TryRepair(DbId, Box<SqlRequest>),
+    /// Replies `Done` once the group's log has this cluster version, or a later one.
+    Finalize(ClusterVersion),
 }
 
 /// What a database's new token must say.
@@ -274,6 +277,8 @@ pub struct GroupStatus {
     /// As its own log has it, once it has had a leader.
     #[serde(default)]
     pub region: Option<String>,
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ pub mod shipping;
 pub mod sql;
 pub mod time;
 pub mod typed_moment;
+pub mod updates;
 pub mod value;
 pub mod versions;
 pub mod voters;

@@ -1,4 +1,7 @@
 //! Making and accepting connections, and the greeting that says who is at each end.
+//!
+//! Each end also says which cluster versions it speaks, even to a peer that it then refuses, so that one
+//! which is too old or too new finds out.
 
 use crate::connection::Connection;
 use crate::frame::Traffic;
@@ -7,7 +10,9 @@ use crate::{Net, addresses, tls};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, LazyLock};
 use std::{io, path::PathBuf, time::Duration};
-use tidewater_formats::codec;
+use tidewater_formats::{codec, earlier};
+use tidewater_model::config::Role;
+use tidewater_model::updates::{ClusterVersion, NodeVersion};
 use tidewater_model::{NodeId, lineage::ClusterId};
 use tidewater_threads::Socket;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -16,12 +21,9 @@ use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-/// The version of all messages between nodes.
-const PROTOCOL: u32 = 5;
 const HANDSHAKE_TIME: Duration = Duration::from_secs(3);
 /// For this long after a failed dial, calls fail at once.
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
-const WELCOME: u8 = 1;
 
 /// Reads, writes and encrypts for [`Traffic::Copy`], [`Traffic::Overflow`] and detours.
 pub(crate) static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
@@ -32,9 +34,18 @@ pub(crate) static COPIES: LazyLock<Runtime> = LazyLock::new(|| {
 type Reader = Box<dyn AsyncRead + Unpin + Send>;
 type Writer = Box<dyn AsyncWrite + Unpin + Send>;
 
+/// A stream whose ends have greeted each other.
+struct Greeted {
+    reader: Reader,
+    writer: Writer,
+    /// The highest that both know.
+    version: ClusterVersion,
+}
+
+/// It is answered with a [`NodeVersion`].
 #[derive(Serialize, Deserialize)]
 struct Greeting {
-    protocol: u32,
+    version: NodeVersion,
     cluster: ClusterId,
     /// Tells apart `dev` clusters on one machine, of which one may be a copy of another.
     folder: Option<PathBuf>,
@@ -59,10 +70,10 @@ fn halves(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> (Reader, Writ
 /// Dials, runs the connection, and makes way for the next one when it ends.
 pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
     match dial(&net, &connection).await {
-        Ok((reader, writer)) => {
+        Ok(greeted) => {
             let region = net.config().node(connection.peer).map(|peer| peer.region.clone());
             let delay = one_way_delay(&net, &connection, &region.unwrap_or_default());
-            run(&net, &connection, reader, writer, delay).await;
+            run(&net, &connection, greeted, delay).await;
         }
         Err(error) => {
             tracing::debug!(peer = %connection.peer, %error, "can't connect");
@@ -76,9 +87,12 @@ pub(crate) async fn connect(net: Net, connection: Arc<Connection>) {
     forget(&net, &connection);
 }
 
-async fn run(net: &Net, connection: &Arc<Connection>, from: Reader, to: Writer, delay: Duration) {
+async fn run(net: &Net, connection: &Arc<Connection>, greeted: Greeted, delay: Duration) {
     let (traffic, net, connection) = (connection.traffic, net.clone(), connection.clone());
-    let running = async move { connection.run(&net, from, to, delay).await };
+    let running = async move {
+        let _watch = close_once_outgrown(&net, &connection, greeted.version);
+        connection.run(&net, greeted.reader, greeted.writer, delay).await;
+    };
     match traffic {
         Traffic::Copy | Traffic::Overflow | Traffic::Through(_) | Traffic::Probe => {
             drop(AbortOnDropHandle::new(COPIES.spawn(running)).await)
@@ -86,6 +100,19 @@ async fn run(net: &Net, connection: &Arc<Connection>, from: Reader, to: Writer, 
         Traffic::Thread(thread) => tidewater_threads::run_on(thread.into(), running).await,
         Traffic::Fast | Traffic::Bulk | Traffic::LossNotes => running.await,
     }
+}
+
+/// It is a task of its own, so that the connection's doesn't poll it with each message.
+fn close_once_outgrown(
+    net: &Net,
+    connection: &Arc<Connection>,
+    agreed: ClusterVersion,
+) -> AbortOnDropHandle<()> {
+    let (watched, connection) = (net.clone(), connection.clone());
+    AbortOnDropHandle::new(net.0.runtime.spawn(async move {
+        watched.until_outgrown(agreed).await;
+        connection.close();
+    }))
 }
 
 /// What `latency_ms` adds on the way to a peer in this region.
@@ -96,17 +123,18 @@ fn one_way_delay(net: &Net, connection: &Connection, region: &str) -> Duration {
     (config.round_trip(here, hop) + config.round_trip(hop, region)) / 2
 }
 
-async fn dial(net: &Net, connection: &Connection) -> io::Result<(Reader, Writer)> {
+async fn dial(net: &Net, connection: &Connection) -> io::Result<Greeted> {
     let (peer, hop, traffic) = (connection.peer, connection.next_hop(), connection.traffic);
     let socket = open_socket(net, hop).await?;
     connection.set_meter(net, Meter::of(&socket));
     let socket = Socket::new(socket);
     let handshakes = async {
-        let (reader, writer) =
-            greet(net, socket, hop, traffic, Some(peer).filter(|it| *it != hop)).await?;
+        let first = greet(net, socket, hop, traffic, Some(peer).filter(|it| *it != hop)).await?;
         match hop == peer {
-            true => Ok((reader, writer)),
-            false => greet(net, tokio::io::join(reader, writer), peer, traffic, None).await,
+            true => Ok(first),
+            false => {
+                greet(net, tokio::io::join(first.reader, first.writer), peer, traffic, None).await
+            }
         }
     };
     timeout(HANDSHAKE_TIME, handshakes).await?
@@ -130,13 +158,13 @@ async fn greet(
     to: NodeId,
     traffic: Traffic,
     onward: Option<NodeId>,
-) -> io::Result<(Reader, Writer)> {
+) -> io::Result<Greeted> {
     let (mut reader, mut writer) = match net.certificates() {
         Some(tls) => halves(tls.to_nodes().connect(tls::identity(to), stream).await?),
         None => halves(stream),
     };
-    let greeting = crate::frame::encode(&Greeting {
-        protocol: PROTOCOL,
+    let greeting = Greeting {
+        version: net.own_version(),
         cluster: net.cluster(),
         folder: dev_folder(net),
         from: net.me(),
@@ -144,13 +172,21 @@ async fn greet(
         to,
         traffic,
         onward,
-    });
-    writer.write_all(&[&(greeting.len() as u16).to_be_bytes(), &greeting[..]].concat()).await?;
-    writer.flush().await?;
-    if reader.read_u8().await? != WELCOME {
-        return Err(io::Error::other("not a Tidewater node"));
-    }
-    Ok((reader, writer))
+    };
+    say(&mut writer, &greeting).await?;
+    let answer = codec::decode(&listen(&mut reader).await?).map_err(io::Error::other)?;
+    Ok(Greeted { reader, writer, version: net.agree_with(&answer)? })
+}
+
+async fn say(writer: &mut Writer, value: &impl Serialize) -> io::Result<()> {
+    let bytes = codec::encode(value);
+    writer.write_all(&[&(bytes.len() as u16).to_be_bytes(), &bytes[..]].concat()).await?;
+    writer.flush().await
+}
+
+async fn listen(reader: &mut Reader) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; reader.read_u16().await?.into()];
+    reader.read_exact(&mut bytes).await.map(|_| bytes)
 }
 
 /// Passes bytes both ways, until both ends have hung up.
@@ -177,12 +213,12 @@ pub(crate) async fn accept(net: Net, listener: TcpListener) {
 async fn adopt(net: Net, stream: TcpStream) {
     let (began, meter) = (tokio::time::Instant::now(), Meter::of(&stream));
     let welcomed = timeout(HANDSHAKE_TIME, welcome(&net, stream)).await;
-    let (greeting, reader, writer) = match welcomed.unwrap_or_else(|e| Err(e.into())) {
+    let (greeting, greeted) = match welcomed.unwrap_or_else(|e| Err(e.into())) {
         Ok(welcomed) => welcomed,
         Err(error) => return tracing::info!(%error, "refused a peer"),
     };
     if let Some(to) = greeting.onward {
-        let ended = put_through(net, (reader, writer), to).await;
+        let ended = put_through(net, (greeted.reader, greeted.writer), to).await;
         return tracing::debug!(from = %greeting.from, %to, ?ended, "a detour has ended");
     }
     let connection = Connection::new(&net, greeting.from, greeting.traffic, began);
@@ -196,11 +232,11 @@ async fn adopt(net: Net, stream: TcpStream) {
         }
     }
     let delay = one_way_delay(&net, &connection, &greeting.region);
-    run(&net, &connection, reader, writer, delay).await;
+    run(&net, &connection, greeted, delay).await;
     forget(&net, &connection);
 }
 
-async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Reader, Writer)> {
+async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Greeted)> {
     stream.set_nodelay(true)?;
     let stream = Socket::new(stream);
     let (certificate, (mut reader, mut writer)) = match net.certificates() {
@@ -211,25 +247,31 @@ async fn welcome(net: &Net, stream: TcpStream) -> io::Result<(Greeting, Reader, 
         }
         None => (None, halves(stream)),
     };
-    let mut greeting = vec![0; reader.read_u16().await?.into()];
-    reader.read_exact(&mut greeting).await?;
-    let greeting: Greeting = codec::decode(&greeting).map_err(io::Error::other)?;
-    if greeting.protocol != PROTOCOL {
-        return Err(io::Error::other(format!("it speaks protocol {}", greeting.protocol)));
+    let is_from = |node| {
+        net.certificates().is_none() || certificate.as_ref().is_some_and(|it| tls::names(it, node))
+    };
+    let greeting = listen(&mut reader).await?;
+    if let Some((cluster, from)) = earlier::greeter(&greeting) {
+        if ClusterId(cluster) == net.cluster() && is_from(NodeId(from)) {
+            net.note_outdated(NodeId(from));
+        }
+        return Err(io::Error::other(format!("node {from} runs Tidewater 0.3.1 or earlier")));
     }
-    if greeting.cluster != net.cluster() {
+    let greeting: Greeting = codec::decode(&greeting).map_err(io::Error::other)?;
+    let is_unnamed_store =
+        net.my_config().role == Role::Store && net.cluster() == ClusterId::default();
+    if greeting.cluster != net.cluster() && !is_unnamed_store {
         return Err(io::Error::other(format!("it is of another cluster, {}", greeting.cluster)));
     }
     if greeting.to != net.me() || greeting.folder != dev_folder(net) {
         return Err(io::Error::other("it meant another node or cluster"));
     }
-    if net.certificates().is_some() && !certificate.is_some_and(|it| tls::names(&it, greeting.from))
-    {
+    if !is_from(greeting.from) {
         return Err(io::Error::other(format!("its certificate isn't node {}'s", greeting.from)));
     }
-    writer.write_u8(WELCOME).await?;
-    writer.flush().await?;
-    Ok((greeting, reader, writer))
+    let agreed = net.agree_with(&greeting.version);
+    say(&mut writer, &net.own_version()).await?;
+    Ok((greeting, Greeted { reader, writer, version: agreed? }))
 }
 
 fn forget(net: &Net, connection: &Arc<Connection>) {

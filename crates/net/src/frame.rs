@@ -46,6 +46,8 @@ pub enum Service {
     Probe,
     /// What an edge tells its neighbours of lost packets.
     LossNotes,
+    /// Asks a node of any role for its versions, and may bind it to the cluster's.
+    Version,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.

@@ -25,6 +25,7 @@ mod segments;
 mod settings;
 pub mod tls;
 mod upkeep;
+mod versions;
 
 pub use certificates::Certificates;
 pub use files::{FileKind, make_folder, read_what_is_left, write_file};
@@ -83,6 +84,7 @@ pub struct Net(Arc<Shared>);
 struct Shared {
     me: NodeConfig,
     cluster: ClusterId,
+    versions: versions::Versions,
     runtime: tokio::runtime::Handle,
     config: RwLock<Arc<ClusterConfig>>,
     files: Mutex<settings::Files>,
@@ -109,6 +111,7 @@ impl Net {
         let me = config.node(me).ok_or_else(|| io::Error::other("no such node"))?.clone();
         let certificates = config.dev.is_none().then(|| Certificates::follow(&config, &me));
         let net = Self(Arc::new(Shared {
+            versions: versions::Versions::recall(&me.dir)?,
             cluster: identity::claim_folder(&config, &me)?,
             certificates: certificates.transpose()?,
             cuts: RwLock::new(Cuts::of(&config)),
@@ -126,6 +129,7 @@ impl Net {
         }));
         // Later, a serving thread could wait long for this to start.
         std::sync::LazyLock::force(&dial::COPIES);
+        net.start_keeping_version();
         let listener = net.listen(net.0.me.peer_port)?;
         let accepting = dial::accept(net.clone(), listener);
         tokio::spawn(net.0.closing.clone().run_until_cancelled_owned(accepting));

@@ -1,4 +1,4 @@
-//! Reads the plans of formats 1 and 2. They keep their meaning, except where it was to wipe values.
+//! Reads the plans of formats 1 to 4. They keep their meaning, except where it was to wipe values.
 
 use crate::describe::Ids;
 use crate::plan::{Action, Merge, Pairing, Plan, PlanStep, Stage, StatementSettings};
@@ -14,6 +14,16 @@ use serde::Deserialize;
 use tidewater_formats::stored::PLAN;
 use tidewater_model::schema::{AppVersion, Column, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Version};
+
+/// The first format whose stages are as today's. The keys of format 1 have no stamps, so they are
+/// ordered by values as written.
+pub const STAGED: u8 = 3;
+
+/// Their bodies are in LZ4.
+pub fn plan(format: u8, body: &[u8], sql: &str) -> Option<Plan> {
+    let body = lz4_flex::decompress_size_prepended(body).ok()?;
+    if format < STAGED { decode(format, &body, sql) } else { PLAN.decode_body(format, &body).ok() }
+}
 
 #[derive(Deserialize)]
 struct EarlierStage {
@@ -35,7 +45,7 @@ struct EarlierMerge {
 }
 
 /// `sql` is the migration that the plan was made from.
-pub fn decode(format: u8, body: &[u8], sql: &str) -> Option<Plan> {
+fn decode(format: u8, body: &[u8], sql: &str) -> Option<Plan> {
     let (storage, ids, stages): (Storage, Ids, Vec<EarlierStage>) =
         PLAN.decode_body(format, body).ok()?;
     // The values that a rebuild retypes reach its later statements unconverted.

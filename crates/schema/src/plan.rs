@@ -13,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_formats::{codec, stored::PLAN};
 use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Code, ColumnId, Result, TableId};
 
 const MAGIC: &[u8] = PLAN.magic;
@@ -20,9 +21,6 @@ const MAGIC: &[u8] = PLAN.magic;
 const PLAIN: u8 = 5;
 /// The first format that only 0.3.1 and later have run. It has a secret.
 pub const KEYED: u8 = 4;
-/// The first format whose stages are as today's. The keys of format 1 have no stamps, so they are
-/// ordered by values as written.
-const STAGED: u8 = 3;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Plan {
@@ -38,6 +36,10 @@ pub struct Plan {
     /// While it is stored, what has been left out of each stage.
     #[serde(default)]
     pub shared: Vec<Shared>,
+    /// The one in force when it was published. A later version of Tidewater that runs migrations
+    /// otherwise does so only from its own cluster version on, so that all nodes give the same rows.
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
 }
 
 /// A point in a migration at which a database stops, and the schema at that point.
@@ -152,11 +154,9 @@ impl Plan {
             let [format, _, body @ ..] = version.plan.strip_prefix(MAGIC)? else {
                 return None;
             };
-            let plain = || lz4_flex::decompress_size_prepended(body).ok();
             match *format {
                 PLAIN.. => PLAN.decode_body(*format, body).ok(),
-                STAGED.. => PLAN.decode_body(*format, &plain()?).ok(),
-                _ => earlier::decode(*format, &plain()?, &version.sql),
+                _ => earlier::plan(*format, body, &version.sql),
             }
         };
         decode().ok_or_else(|| {
@@ -170,12 +170,21 @@ impl Plan {
 
     /// Whether it is of format 1 or 2.
     pub fn is_earlier(version: &AppVersion) -> bool {
-        version.plan_format() < STAGED
+        version.plan_format() < earlier::STAGED
     }
 
     /// Whether it is of format 4 or later, so that neither 0.3.0 nor anything earlier has run it.
     pub fn is_current(version: &AppVersion) -> bool {
         version.plan_format() >= KEYED
+    }
+}
+
+#[test]
+fn a_plan_keeps_the_cluster_version_that_it_was_published_under() {
+    for cluster_version in [1, 2].map(ClusterVersion) {
+        let migration = crate::Migration { cluster_version, ..Default::default() };
+        let version = crate::publish(&crate::App::default(), &migration).unwrap();
+        assert_eq!(Plan::of(&version).unwrap().cluster_version, cluster_version);
     }
 }
 

@@ -16,8 +16,6 @@ use std::time::SystemTime;
 use tidewater_model::planted::planted;
 
 const MAGIC_AND_VERSION: &[u8; 8] = b"TWOBJ\0\0\x02";
-/// As 0.2.0 and earlier wrote it, with no checksums.
-const FIRST_VERSION: &[u8; 8] = b"TWOBJ\0\0\x01";
 const HEADER_BYTES: u64 = 24;
 const BLOCK_BYTES: u64 = 16 << 10;
 const CHECKSUM_BYTES: u64 = 4;
@@ -208,8 +206,7 @@ impl ObjectFiles {
         let (metadata, mut header) = (file.metadata()?, Vec::new());
         (&file).take(HEADER_BYTES).read_to_end(&mut header)?;
         // A header that is damaged fails the checksums, and so a list of the others can go on.
-        let is_first_version =
-            header.len() as u64 == HEADER_BYTES && header.starts_with(FIRST_VERSION);
+        let is_first_version = tidewater_formats::earlier::is_unchecked_object(&header);
         let mut size = metadata.len().saturating_sub(HEADER_BYTES);
         if !is_first_version {
             size =

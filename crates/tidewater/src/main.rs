@@ -2,13 +2,13 @@
 
 mod check_backup;
 mod demo;
+mod earlier;
 mod init;
 mod kernel;
 mod leases;
 mod logging;
 mod memory;
 mod node;
-mod revoked_earlier;
 mod revoked_in_store;
 mod stop;
 

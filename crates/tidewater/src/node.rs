@@ -52,10 +52,10 @@ pub fn run(command: NodeCommand) -> Result<()> {
         let mut running = None;
         let serving = async {
             let net = Net::start(config, me.id, Some(command.config)).await?;
-            running = start(net, &threads).await?;
+            running = start(net.clone(), &threads).await?;
             tracing::info!(node = me.name, "serving");
             tokio::spawn(log.count_dropped_lines());
-            std::future::pending().await
+            Ok(net.until_misfit().await?)
         };
         let orphaned = async {
             match command.end_with_parent {
@@ -89,8 +89,10 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
         return Ok(None);
     }
     tidewater_gateway::install_metrics();
-    let crashes = tidewater_engine::remember_crashes(&net.my_config().dir)?;
+    // That greets the edges, so a node with an empty or an old folder hears the cluster's version.
     net.start_keeping_time().await;
+    net.check_version()?;
+    let crashes = tidewater_engine::remember_crashes(&net.my_config().dir)?;
     let (authority, timed) = (Authority::open(&net.config())?, net.clone());
     authority.tell_time_with(move || timed.now_at_the_catalog());
     let is_edge = net.my_config().role == Role::Edge;
@@ -99,7 +101,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     let router = Router::new(net.clone(), local);
     let revocations = Revocations::start(net.clone(), authority.clone()).await?;
     if let Some(edge) = edge.clone().filter(|_| authority.needs_tokens()) {
-        tokio::spawn(crate::revoked_earlier::take_from_homes(edge, revocations.clone()));
+        tokio::spawn(crate::earlier::take_from_homes(edge, revocations.clone()));
     }
     let control = tidewater_control::Control::start(router.clone());
     if let Some(edge) = edge.clone() {
@@ -112,6 +114,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     let mut routes = control.routes().merge(tidewater_console::routes());
     if net.my_config().role == Role::Lake {
         let store = tidewater_store::connect(&net).await?;
+        tidewater_lake::check_head_version(&net, &*store).await?;
         let find_gap = Some(tidewater_history::gap_finder(control.clone()));
         let options = Options { find_gap, ..Options::following(&net) };
         let lake = tidewater_lake::start_with(net.clone(), store, options);
@@ -119,10 +122,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
         lake.check_settings().await?;
         tokio::spawn(crate::revoked_in_store::keep_up(lake.clone(), revocations.clone(), revoked));
         if authority.needs_tokens() {
-            tokio::spawn(crate::revoked_earlier::take_from_catalog(
-                control.clone(),
-                revocations.clone(),
-            ));
+            tokio::spawn(crate::earlier::take_from_catalog(control.clone(), revocations.clone()));
         }
         crate::leases::start_on_lake(
             net.clone(),
@@ -135,6 +135,14 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
             let lake = checked.clone();
             async move { lake.status().await }
         });
+        let (read, raised) = (lake.clone(), lake.clone());
+        control.finalize_lake_with(
+            move || read.head_version(),
+            move |version| {
+                let lake = raised.clone();
+                async move { lake.finalize(version).await }
+            },
+        );
         let naming = control.clone();
         lake.name_regions_with(move |group| naming.region_of(group));
         let yielding = lake.clone();

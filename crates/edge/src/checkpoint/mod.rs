@@ -92,7 +92,8 @@ impl Checkpoint {
         group: GroupId,
         complete: impl FnOnce(&mut State) -> Result<Arc<Packs>, Unreadable>,
     ) -> Result<(Replica, Base), Unreadable> {
-        let (mut state, term_ends) = codec::decode(&self.state)?;
+        let (mut state, term_ends): (State, _) = codec::decode(&self.state)?;
+        state.cluster_version.check_is_known()?;
         let (packs, buffer) = (complete(&mut state)?, Buffer::new(self.queues));
         if let Some(converted) = std::mem::take(&mut state.whole_versions).convert() {
             state.versions = converted;

@@ -96,6 +96,11 @@ impl Home<'_> {
             GroupCall::Unseal { verdicts, revoked } if self.unseal(verdicts, revoked) => DONE,
             GroupCall::Unseal { .. } => Ok(Need::Park("the group has not logged the moves' ends")),
             GroupCall::Retire => self.retire(),
+            GroupCall::Finalize(version) if *version <= self.replica.state.cluster_version => DONE,
+            GroupCall::Finalize(version) => match version.check_is_known() {
+                Ok(()) => Ok(Need::Log(Item::Finalize(*version))),
+                Err(_) => Ok(Need::Park("the group's leader has not been updated")),
+            },
         };
         match need {
             Ok(Need::Reply(reply)) => self.answer(&call, Ticket::default(), Ok(reply)),

@@ -88,6 +88,7 @@ impl Home<'_> {
             healthy: raft.healthy,
             registered: state.registered,
             closed: state.closed,
+            cluster_version: state.cluster_version,
             region: state.region.clone(),
             databases: state.databases.len() as u64,
             size_bytes: self.replica.census.size_bytes,

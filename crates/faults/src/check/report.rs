@@ -90,7 +90,7 @@ impl Report {
             Call::Fork { .. } => "use of fork",
             Call::Publish { .. } => "publish",
             Call::Manage { path } => {
-                let verbs = ["move", "evacuate", "reopen", "drain", "add", "compact"];
+                let verbs = ["move", "evacuate", "reopen", "drain", "add", "compact", "balanced"];
                 verbs.into_iter().find(|verb| path.ends_with(verb)).unwrap_or("manage")
             }
             Call::Note(Note::Fault { kind, .. }) => {

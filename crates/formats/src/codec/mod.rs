@@ -7,7 +7,8 @@
 //!   and an older reader skips the field.
 //! - `skip_serializing_if` leaves a field out and keeps the others' numbers.
 //! - **A new variant goes last.** An older reader reports an error for it.
-//! - Nothing is reordered, removed or retyped, except that an integer may widen. Names are free.
+//! - **Either waits for a new cluster version,** as [`crate::cluster`] says.
+//! - Nothing is reordered, removed or retyped. Names are free.
 //! - Tuples and tuple variants can't grow.
 //! - `Option<Option<_>>`, `Option<()>`, `flatten` and `untagged` don't work.
 //! - A `Vec<u8>` needs `serde_bytes`, or it takes up to twice the room.

@@ -52,3 +52,7 @@ pub fn reply(_: u8, mut body: &[u8]) -> Option<Vec<u8>> {
 pub fn baton(version: u8, body: &[u8]) -> Option<Vec<u8>> {
     convert::<Stream>(body).filter(|_| version == 2)
 }
+
+/// The first format of a database's page 0. It has today's fields, but its writers, up to 0.3.0, could miss
+/// a change of schema.
+pub const UNCHECKED_FIRST_PAGE: u8 = 1;

@@ -97,3 +97,8 @@ objects! {
     duckdb_types: BTreeMap<String, Vec<BTreeMap<String, Listed>>>;
     catalogued_types: BTreeMap<String, BTreeMap<String, Listed>>;
 }
+
+/// Whether a file of the embedded store has the header of 0.2.0 or earlier, and so ends with no checksums.
+pub fn is_unchecked_object(header: &[u8]) -> bool {
+    header.len() == 24 && header.starts_with(b"TWOBJ\0\0\x01")
+}

@@ -7,13 +7,16 @@
 //! | What | Is converted |
 //! | --- | --- |
 //! | Checkpoints, ledgers and loose page files | Once, before an edge serves, by `edge/src/earlier` |
+//! | The file `audit-1` | Once, at the start, by `gateway/src/audit/earlier.rs` |
+//! | Revocations of 0.2.0 | Once they are found, by `tidewater/src/earlier.rs` |
+//! | Parquet files without checksums | Once, by `lake/src/compact/earlier.rs`. Until then, `lake/src/files/earlier.rs` guards their reads |
+//! | A database's page 0, and the embedded store's objects | As they are read, until they are next replaced |
 //! | The shared log and spool files | As they are read, until they are trimmed or shipped |
 //! | `head`, manifests and Postgres clients' notes | As they are read, until they are next replaced |
-//! | Versions, plans, stamps, the lake's log and side files | As they are read, for good |
+//! | Versions, plans, stamps, the lake's log and side files | As they are read, for good. What old plans mean is in `schema/src/earlier.rs` |
 //! | Iceberg publications | Never, as they last an hour |
 //!
-//! What plans of formats 1 and 2 mean is in `schema/src/earlier.rs`. The file `audit-1` is taken over in
-//! `gateway/src/audit/file.rs`, and revocations of 0.2.0 in `tidewater/src/revoked_earlier.rs`.
+//! What needs live types is in a module called `earlier` of its own crate, as the table says.
 
 use crate::codec;
 use serde::de::{DeserializeOwned, Error as _, SeqAccess, Visitor};
@@ -39,11 +42,15 @@ macro_rules! varying {
 
 pub(crate) mod edge;
 pub(crate) mod engine;
+mod greeting;
 pub(crate) mod lake;
 mod log;
 pub(crate) mod model;
 pub(crate) mod schema;
 
+pub use engine::UNCHECKED_FIRST_PAGE;
+pub use greeting::greeter;
+pub use lake::is_unchecked_object;
 pub use log::{items, log_frame};
 pub use model::versions;
 

@@ -44,10 +44,10 @@ impl Audited {
             ("DELETE", ["v1", "databases", db]) => ("delete", &[("db", db)]),
             ("POST", ["v1", "databases", db, it @ ("move" | "mend")]) => (*it, &[("db", db)]),
             ("PUT", ["v1", "apps", app, "versions", _]) => ("release", &[("app", app)]),
-            ("POST", ["v1", "cluster", "vouch"]) => ("vouch", &[]),
             ("POST", ["v1", "apps", app, route @ "dry-run"]) => {
                 ("read", &[("app", app), ("route", route)])
             }
+            ("POST", ["v1", "cluster", it @ ("vouch" | "finalize")]) => (*it, &[]),
             ("POST", ["v1", "tokens"]) => ("token", &[]),
             ("POST", ["v1", "tokens", "revoke"]) => ("revoke", &[]),
             ("POST", ["v1", "lake", it @ ("query" | "write-off" | "reseed" | "reshard")]) => {

@@ -1,31 +1,22 @@
 //! A node's file of audit entries: a checksum and an entry's JSON on each line.
 
 use crate::lines;
-use serde::de::IgnoredAny;
 use std::io;
 use std::path::{Path, PathBuf};
 use tidewater_model::Result;
 use tidewater_net::{FileKind, read_what_is_left, write_file};
 use tidewater_threads::workers::{self, Priority};
 
-const NAME: &str = "audit-2";
-/// As 0.3.0 wrote it, with no checksums.
-const EARLIER_NAME: &str = "audit-1";
+pub(super) const NAME: &str = "audit-2";
 
 pub struct File(PathBuf);
 
 impl File {
     /// Also gives its entries. Another node has a copy of any whose line is damaged.
     pub fn open(folder: &Path) -> io::Result<(Self, Vec<String>)> {
+        super::earlier::convert(folder)?;
         let (path, text) = (folder.join(NAME), read_what_is_left(folder, NAME)?);
-        let mut entries: Vec<_> = text.lines().filter_map(entry_of).map(String::from).collect();
-        if folder.join(EARLIER_NAME).exists() {
-            let earlier = read_what_is_left(folder, EARLIER_NAME)?;
-            let is_whole = |line: &&str| serde_json::from_str::<IgnoredAny>(line).is_ok();
-            entries.extend(earlier.lines().filter(is_whole).map(String::from));
-            write_file(&path, lines_of(&entries).join("\n"), FileKind::Secret)?;
-            std::fs::remove_file(folder.join(EARLIER_NAME))?;
-        }
+        let entries: Vec<_> = text.lines().filter_map(entry_of).map(String::from).collect();
         Ok((Self(path), entries))
     }
 
@@ -39,7 +30,7 @@ impl File {
     }
 }
 
-fn lines_of(entries: &[String]) -> Vec<String> {
+pub(super) fn lines_of(entries: &[String]) -> Vec<String> {
     entries.iter().map(|entry| format!("{} {entry}", checksum(entry))).collect()
 }
 
@@ -54,6 +45,7 @@ fn checksum(entry: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::audit::earlier::EARLIER_NAME;
 
     #[test]
     fn the_earlier_file_is_taken_over_and_no_flipped_bit_changes_an_entry() {

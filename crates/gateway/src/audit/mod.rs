@@ -5,6 +5,7 @@
 
 mod calls;
 mod copies;
+mod earlier;
 mod file;
 mod table;
 

@@ -5,6 +5,7 @@
 
 mod archive;
 mod columns;
+mod earlier;
 mod edit;
 mod ended;
 pub mod imagined;
@@ -17,7 +18,6 @@ mod own_columns;
 mod policy;
 #[cfg(test)]
 mod policy_tests;
-mod renew;
 mod run_writer;
 mod scrub;
 mod shred;

@@ -1,6 +1,7 @@
 //! Parquet files: making fresh ones from records, shredding, writing and reading.
 
 mod appendix;
+mod earlier;
 mod encoder;
 mod fresh;
 pub(crate) mod log;
@@ -10,16 +11,15 @@ mod reader;
 mod served;
 pub(crate) mod shred;
 mod signed;
-mod unchecked;
 mod words;
 mod writer;
 
 pub use appendix::{Lacking, Suffixes};
+pub use earlier::is_containing_panics;
 pub(crate) use encoder::raw_bytes;
 pub use fresh::is_wide;
 pub(crate) use fresh::{bundle, encode_fresh, encode_part};
 pub(crate) use reader::{OpenFile, start_of};
-pub use unchecked::is_containing_panics;
 pub(crate) use writer::{FileWriter, GROUP_RAW_BYTES, Style};
 
 use crate::layout::Envelope;

@@ -3,9 +3,9 @@
 //! A small file takes one request. A large one takes one for its footer and one for each row group.
 
 use super::Columns;
+use super::earlier::{assert_well_formed, containing};
 use super::pack::{packed_schema, unpack};
 use super::signed::{signed_schema, unsigned};
-use super::unchecked::{assert_well_formed, containing};
 use super::words::Words;
 use super::writer::{CHECKSUMS_KEY, FORMAT_KEY, MAGIC, WHOLE_FILE_BYTES, WORDS_KEY};
 use super::writer::{PACKED_FORMAT, PLAIN_FORMAT, SIGNED_FORMAT};

@@ -5,6 +5,7 @@ use crate::Horizon;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{GroupId, NodeId, SnapshotId, Timestamp};
 
 pub const STAMPS_IN_PAGE: u64 = 256;
@@ -34,6 +35,9 @@ pub struct Head {
     pub scrub: Scrub,
     #[serde(default)]
     pub unused: Vec<Unused>,
+    /// The cluster's version, which says what the lake may store.
+    #[serde(default)]
+    pub version: ClusterVersion,
 }
 
 fn not_yet() -> Timestamp {

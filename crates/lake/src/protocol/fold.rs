@@ -128,6 +128,7 @@ impl Draft {
         offer.groups.iter().for_each(|(group, news)| self.add_news(*group, *news));
         offer.rewrite.iter().for_each(|rewrite| self.add_rewrite(rewrite));
         self.reshards.extend(offer.reshard);
+        self.head.version = self.head.version.max(offer.finalize.unwrap_or_default());
         if let Some(scrub) = offer.scrub.as_deref().filter(|it| it.to > self.head.scrub.to) {
             self.head.scrub = scrub.clone();
         }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidewater_model::lineage::{Link, Sender};
 use tidewater_model::record::Record;
 use tidewater_model::shipping::GroupNews;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{
     AppId, DbId, GroupId, NodeId, ShardId, SnapshotId, TableId, Timestamp, Version,
@@ -42,6 +43,8 @@ pub struct Offer {
     pub reshard: Option<u32>,
     #[serde(default)]
     pub scrub: Option<Box<Scrub>>,
+    #[serde(default)]
+    pub finalize: Option<ClusterVersion>,
 }
 
 impl Offer {
@@ -54,6 +57,7 @@ impl Offer {
             && self.noted.is_empty()
             && self.reshard.is_none()
             && self.scrub.is_none()
+            && self.finalize.is_none()
     }
 }
 

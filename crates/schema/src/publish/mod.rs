@@ -39,6 +39,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use storing::Storing;
 use tidewater_model::schema::AppVersion;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{AppId, Code, Error, Timestamp, Version};
 pub(crate) use triggers::{renames as marking_renames, spelled_out};
 
@@ -55,6 +56,8 @@ pub struct Migration {
     pub published_at: Timestamp,
     /// Keys the random numbers that it draws. Use a fresh, unguessable one each time.
     pub secret: [u8; 32],
+    /// The one in force.
+    pub cluster_version: ClusterVersion,
 }
 
 /// Why a migration is refused.
@@ -161,7 +164,16 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
     ids.trim(&schema);
     let effects = Some(Effects::work_out([&published, &storage], &schema, &stages));
     let (secret, shared) = (Some(migration.secret), Vec::new());
-    let plan = Plan { storage: storage.clone(), ids, stages, retypes, secret, effects, shared };
+    let plan = Plan {
+        storage: storage.clone(),
+        ids,
+        stages,
+        retypes,
+        secret,
+        effects,
+        shared,
+        cluster_version: migration.cluster_version,
+    };
 
     let made = Arc::new(AppVersion {
         app: migration.app,

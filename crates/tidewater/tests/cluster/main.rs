@@ -50,6 +50,7 @@ mod tokens;
 mod top;
 mod twice;
 mod undo;
+mod updates;
 mod verify;
 mod vouching;
 mod websocket;

@@ -1,0 +1,41 @@
+//! The cluster's version in `head`. See [`tidewater_model::updates`].
+
+use crate::Lake;
+use crate::manifest::{HEAD_PATH, Head};
+use crate::protocol::Offer;
+use object_store::{ObjectStore, ObjectStoreExt};
+use std::io;
+use tidewater_formats::{Unreadable, stored::HEAD};
+use tidewater_model::updates::ClusterVersion;
+use tidewater_model::{Result, SnapshotId};
+use tidewater_net::Net;
+
+/// Fails if a newer version of Tidewater has written `head`. Any other trouble is reported later.
+pub async fn check_head_version(net: &Net, store: &dyn ObjectStore) -> io::Result<()> {
+    let read = async { store.get(&HEAD_PATH.into()).await?.bytes().await };
+    let Ok(bytes) = read.await else { return Ok(()) };
+    let verdict = match HEAD.open::<Head>(&bytes) {
+        Ok(head) if head.check_cluster(net.cluster()).is_ok() => head.version.check_is_known(),
+        Err(newer @ (Unreadable::Newer { .. } | Unreadable::Contents(_))) => Err(newer),
+        _ => Ok(()),
+    };
+    verdict.map_err(|why| io::Error::other(format!("can't use the lake's `head`, as {why}")))
+}
+
+impl Lake {
+    /// That of the newest `head` that this node has seen.
+    pub fn head_version(&self) -> Option<ClusterVersion> {
+        let head = self.objects.latest();
+        (head.snapshot > SnapshotId(0)).then_some(head.version)
+    }
+
+    /// Asks the committer once. [`Lake::head_version`] then says what came of it.
+    pub async fn finalize(&self, version: ClusterVersion) -> Result<()> {
+        let head = self.objects.newest().await?;
+        if head.version < version {
+            self.offer(head.committer, Offer { finalize: Some(version), ..Offer::default() }).await;
+            self.objects.newest().await?;
+        }
+        Ok(())
+    }
+}
