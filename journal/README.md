@@ -123,6 +123,7 @@ bug, named after its symptom.
 ## Operating
 
 - [An encoding that can gain fields](encodings.md)
+- [Updating one node at a time](updates.md)
 - [One verdict on health](status.md)
 - [Finding the hot workspace](top.md)
 - [First use](first-use.md)

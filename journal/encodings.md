@@ -95,4 +95,4 @@ the fixtures check these. Messages that hold text which is parsed, such as a tok
 ## For nodes of two versions
 
 An older node skips a field that it doesn't know, and so loses it when it writes that value again. A newer one must therefore
-not rely on a new field until the update is finalized, and must send no new variant before then.
+not rely on a new field until the update is finalized, and must send no new variant before then. [This](updates.md) says how.

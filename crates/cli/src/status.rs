@@ -67,7 +67,12 @@ fn report(status: &Value, with_groups: bool) -> String {
     ];
     if with_groups {
         let group = [("Group", "id"), ("Region", "region"), ("State", "state")];
-        let columns = [&group[..], &[("Leader", "leader"), ("Members", "members")], &LOAD].concat();
+        let columns = [
+            &group[..],
+            &[("Leader", "leader"), ("Since", "leader_since"), ("Members", "members")],
+            &LOAD,
+        ]
+        .concat();
         parts.push(table::records(&columns, &status["groups"]));
     }
     let [snapshot, oldest, lag, files] =

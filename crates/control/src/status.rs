@@ -647,11 +647,17 @@ impl Findings<'_> {
         });
         let groups = self.layout.groups.iter().map(|(id, group)| {
             let led = self.survey.groups.get(id);
+            let leaders = led.and_then(|led| led.status.leaders.as_deref()).into_iter().flatten();
+            let leaders = Vec::from_iter(leaders.map(|(node, since)| {
+                json!({"name": self.names([node]).pop(), "since": since.to_string()})
+            }));
             json!({
                 "id": id,
                 "region": (*id != GroupId::CATALOG).then_some(&group.route.region),
                 "state": group.state,
                 "leader": self.names(led.map(|led| &led.leader)).pop(),
+                "leader_since": leaders.first().map(|it| &it["since"]),
+                "leaders": leaders,
                 "members": self.names(led.map_or(&group.route.members, |led| &led.status.members)),
                 "databases": led.map(|led| led.status.databases),
                 "size_bytes": led.map(|led| led.status.size_bytes),

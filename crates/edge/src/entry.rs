@@ -15,9 +15,9 @@ use tidewater_model::lineage::{Heard, Rift, Standing};
 use tidewater_model::mend::{Fix, Piece, Rejoin};
 use tidewater_model::record::{Cause, Record};
 use tidewater_model::schema::{AppVersion, Schema};
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::versions::StoredVersion;
-use tidewater_model::{DbId, Epoch, Position, Timestamp, Version};
+use tidewater_model::{DbId, Epoch, NodeId, Position, Timestamp, Version};
 
 pub const HEADER_BYTES: usize = 9;
 
@@ -171,6 +171,8 @@ pub enum Item<'a> {
     },
     /// From here on, the group may log, store and send what this cluster version has.
     Finalize(ClusterVersion),
+    /// This member has become the leader.
+    Leads(Since<2, NodeId>),
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

@@ -32,6 +32,7 @@ mod golden;
 mod group;
 mod home;
 mod leader;
+mod leaders;
 mod lease;
 mod ledger;
 mod lineage;

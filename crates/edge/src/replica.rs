@@ -230,6 +230,7 @@ impl Replica {
             Item::Finalize(version) => {
                 self.state.cluster_version = self.state.cluster_version.max(version);
             }
+            Item::Leads(leader) => self.state.note_leader(leader),
             Item::SplitQueues { shards } => self.buffer.split(shards),
             Item::Confirmed { versions, queues } => {
                 self.state.confirmed_versions = self.state.confirmed_versions.max(versions);

@@ -10,7 +10,7 @@ use crate::tracked::Tracked;
 use crate::versions::Logged;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use tidewater_model::home::GroupRoute;
+use tidewater_model::home::{GroupRoute, Leaders};
 use tidewater_model::mend::Stub;
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{AppId, DbId, Epoch, Position, Term, Timestamp, Version};
@@ -49,6 +49,8 @@ pub struct State {
     pub versions: Logged,
     #[serde(default)]
     pub cluster_version: ClusterVersion,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaders: Option<Leaders>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,6 +21,8 @@ use std::{fmt, marker::PhantomData};
 pub const VERSIONS: &[(ClusterVersion, &str)] = &[
     // Also that of all data from 0.3.1 and earlier.
     (ClusterVersion(1), "0.4.0"),
+    // Each group logs who leads it.
+    (ClusterVersion(2), "0.4.0"),
 ];
 
 /// The version of Tidewater.
@@ -170,6 +172,12 @@ mod tests {
         let shared = |a, b| Spoken::parse(a)?.shared_with(Spoken::parse(b)?).map(|it| it.0);
         assert_eq!([shared("1-2", "2-3"), shared("2-3", "1-2")], [Some(2); 2]);
         assert_eq!([shared("2-3", "2-3"), shared("1-2", "3-4")], [Some(3), None]);
+    }
+
+    #[test]
+    #[should_panic = "met a value of version 60"]
+    fn a_build_that_stands_in_for_an_older_one_fails_on_anything_newer() {
+        drop(codec::decode::<Since<60, u8>>(&codec::encode(&1)));
     }
 
     #[test]

@@ -1,5 +1,5 @@
 use super::*;
-use tidewater_formats::cluster::ClusterVersion;
+use tidewater_formats::cluster::{ClusterVersion, Since};
 
 macro_rules! definitions {
     ($($name:ident $body:tt)*) => {
@@ -17,6 +17,12 @@ definitions! {
     Widened { Stop, Go, Write { db: u128, lsn: u64 } }
     WithField { Stop, Go, Write { db: u64, lsn: u64, #[serde(default)] epoch: Option<u32> } }
     WithVariant { Stop, Go, Write { db: u64, lsn: u64 }, Added }
+    Gated {
+        Stop,
+        Go,
+        Write { db: u64, lsn: u64, #[serde(default)] epoch: Option<Since<2, u32>> },
+        Added(Since<2, WithVariant>),
+    }
     Shortened { Stop, Go, Write { db: u64 } }
 }
 
@@ -51,6 +57,7 @@ fn fits_version_1<T: Serialize + DeserializeOwned>(later: Golden<T>) -> bool {
 #[test]
 fn a_definition_that_has_come_out_changes_only_with_a_new_cluster_version() {
     assert!(fits_version_1(golden::<First>()));
+    assert!(fits_version_1(golden::<Gated>()) && is_accepted::<Gated>());
     assert!(!fits_version_1(golden::<WithField>()));
     assert!(!fits_version_1(golden::<WithVariant>()));
     assert!(!fits_version_1(golden::<Widened>()));

@@ -6,7 +6,7 @@ use crate::changes::Changes;
 use crate::lineage::{Heard, Link, Rift, Sender};
 use crate::mend::{Mend, Mended};
 use crate::sql::{SqlReply, SqlRequest};
-use crate::updates::ClusterVersion;
+use crate::updates::{ClusterVersion, Since};
 use crate::versions::StoredVersion;
 use crate::{AppId, DbId, Epoch, Error, GroupId, Lsn, NodeId, Position, Term, Timestamp, Version};
 use bytes::Bytes;
@@ -279,7 +279,12 @@ pub struct GroupStatus {
     pub region: Option<String>,
     #[serde(default)]
     pub cluster_version: ClusterVersion,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leaders: Option<Leaders>,
 }
+
+/// A group's last few leaders, newest first, each with the time at which it began.
+pub type Leaders = Since<2, Vec<(NodeId, Timestamp)>>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AppStatus {

@@ -77,13 +77,17 @@ impl World {
     /// Asks once. It may be committed later, or never.
     pub fn reshard(&mut self) {
         let Some(head) = self.store.head() else { return };
-        let (to, shards) = (head.committer, head.shard_count() << self.rng.random_range(1..=2));
+        let shards = head.shard_count() << self.rng.random_range(1..=2);
         if shards > MOST_SHARDS {
             return;
         }
         tracing::info!("asking for {shards} shards");
+        self.offer_to_committer(Offer { reshard: Some(shards), ..Offer::default() });
+    }
+
+    pub fn offer_to_committer(&mut self, offer: Offer) {
+        let Some(to) = self.store.head().map(|head| head.committer) else { return };
         let caller = self.caller(OUTSIDE, to, CALL_TIMEOUT, |_, _| {});
-        let offer = Offer { reshard: Some(shards), ..Offer::default() };
         self.send(OUTSIDE, to, move |world| {
             world.step_lake(to, Input::Offer(LakeCaller::Writer(caller), offer));
         });

@@ -25,6 +25,7 @@ mod put_back;
 mod script;
 mod sim;
 mod store;
+mod updates;
 mod waits;
 mod world;
 

@@ -84,6 +84,9 @@ async fn storm(sim: &Sim) {
     if sim.chance(0.4) {
         sim.spawn(operator::reshard);
     }
+    if sim.chance(0.4) {
+        start_task(sim, crate::updates::finalize);
+    }
     let lasts = plan.storm_time * plan.slowness;
     match plan.story {
         Story::Outage => _ = sim.world().inflict(Fault::StoreOutage, lasts * 2),

@@ -78,6 +78,7 @@ pub struct World {
     pub directory: Directory,
     pub grantors: crate::leases::Grantors,
     pub history: History,
+    pub update: crate::updates::Update,
 }
 
 impl World {
@@ -106,6 +107,7 @@ impl World {
             directory: Directory::default(),
             grantors: Default::default(),
             history: History::default(),
+            update: Default::default(),
         }
     }
 

@@ -52,6 +52,8 @@ fn the_promises_hold_under_faults() {
         "request: repeated with its key after a move",
         "statement: BUFFER_FULL",
         "statement: SCHEMA_LOCKED",
+        "update: finalized",
+        "update: finalizer killed half way",
     ] {
         assert!(reached.contains_key(path), "no seed reached \"{path}\"");
     }
@@ -164,6 +166,12 @@ mod planted {
     fn a_member_of_another_history_counts_for_nothing() {
         is_caught("reuse-the-incarnation", &["one history"]);
         is_caught("guess-the-later-history", &["one history"]);
+    }
+
+    #[test]
+    fn nothing_new_is_written_while_a_node_can_be_rolled_back() {
+        is_caught("finalize-without-binding", &["updates"]);
+        is_caught("write-before-finalizing", &["updates"]);
     }
 
     #[test]

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use tidewater_engine::{Commit, Context, MemoryPages};
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal, TokenTerms, Turn};
 use tidewater_model::limits::CLOCK_SKEW;
+use tidewater_model::updates::ClusterVersion;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, GroupId, NodeId, Timestamp};
 use tidewater_replication::Disk;
@@ -96,11 +97,7 @@ impl Home<'_> {
             GroupCall::Unseal { verdicts, revoked } if self.unseal(verdicts, revoked) => DONE,
             GroupCall::Unseal { .. } => Ok(Need::Park("the group has not logged the moves' ends")),
             GroupCall::Retire => self.retire(),
-            GroupCall::Finalize(version) if *version <= self.replica.state.cluster_version => DONE,
-            GroupCall::Finalize(version) => match version.check_is_known() {
-                Ok(()) => Ok(Need::Log(Item::Finalize(*version))),
-                Err(_) => Ok(Need::Park("the group's leader has not been updated")),
-            },
+            GroupCall::Finalize(version) => Ok(self.finalize(*version)),
         };
         match need {
             Ok(Need::Reply(reply)) => self.answer(&call, Ticket::default(), Ok(reply)),
@@ -275,6 +272,17 @@ impl Home<'_> {
             return Err(Refusal::Failed(Code::Conflict.error(format!("group {id} is retired"))));
         }
         if state.retired { DONE } else { Ok(Need::LogOnce(Item::SetClosed(closed))) }
+    }
+
+    fn finalize(&self, version: ClusterVersion) -> Need {
+        let state = &self.replica.state;
+        if version.check_is_known().is_err() {
+            return Need::Park("the group's leader has not been updated");
+        } else if state.cluster_version < version {
+            return Need::Log(Item::Finalize(version));
+        }
+        let first_leader = state.leader_item(self.env.me()).filter(|_| state.leaders.is_none());
+        first_leader.map_or(Need::Reply(GroupReply::Done), Need::Log)
     }
 
     fn set_members(&mut self, wanted: &[NodeId], turn: Option<Turn>) -> Result<Need, Refusal> {

@@ -190,6 +190,9 @@ impl Home<'_> {
         if self.replica.state.region.is_none() {
             self.log(&Item::Region(region));
         }
+        if let Some(item) = self.replica.state.leader_item(self.env.me()) {
+            self.log(&item);
+        }
         if !self.leader.rifts.is_at_rest(self.replica) {
             self.resume_moves();
         }

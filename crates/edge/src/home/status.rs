@@ -89,6 +89,7 @@ impl Home<'_> {
             registered: state.registered,
             closed: state.closed,
             cluster_version: state.cluster_version,
+            leaders: state.leaders.clone(),
             region: state.region.clone(),
             databases: state.databases.len() as u64,
             size_bytes: self.replica.census.size_bytes,

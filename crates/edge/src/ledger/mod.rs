@@ -83,6 +83,7 @@ impl State {
             lineage: self.lineage.clone(),
             pending_parts: self.pending_parts.clone(),
             stubs: self.stubs.clone(),
+            leaders: self.leaders.clone(),
             ..*self
         }
     }

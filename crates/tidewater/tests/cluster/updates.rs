@@ -197,6 +197,26 @@ fn finalizing_that_is_cut_short_ends_by_itself() {
 }
 
 #[test]
+fn groups_log_their_leaders_only_once_that_can_no_longer_be_rolled_back() {
+    let cluster = old_cluster(&[]);
+    let groups = || crate::tallies::groups(&cluster.client());
+    for speaks in [NEW, OLD, NEW] {
+        update(&cluster, &names(&cluster), speaks);
+        assert!(groups().iter().all(|group| group["leaders"] == json!([])));
+    }
+    printed(&cluster, &["cluster", "finalize"]);
+    let before = Vec::from_iter(groups().iter().map(|group| group["leaders"][0].clone()));
+    update(&cluster, &names(&cluster), NEW);
+    eventually("each group lists its new leader, and the one before", || {
+        let lists_both = |(group, before): (&Value, &Value)| {
+            group["leaders"][0]["name"] == group["leader"]
+                && group["leaders"].as_array().unwrap().iter().skip(1).any(|it| it == before)
+        };
+        (!before.is_empty() && groups().iter().zip(&before).all(lists_both)).then_some(())
+    });
+}
+
+#[test]
 fn a_lake_node_of_0_3_1_is_named() {
     let cluster = cluster(1);
     cluster.kill("lake-1").unwrap();
