@@ -28,7 +28,7 @@ doesn't have.
 **What can't:** a value that has been overwritten or deleted since is in that file alone, and either value is one that
 a client could have written.
 
-**Test:** `wrong_damaged_file_of_old_release_gets_checksum`, which is expected to fail.
+**Test:** `wrong_damaged_file_of_old_tidewater_gets_checksum`, which is expected to fail.
 
 **Why no fix is possible for the test's first query.** Take two histories. In one a client wrote 2.625, and in the other it wrote 2.5 and the bit flipped. The bucket has the same bytes
 in both, so a lake that answers from the bucket gives both the same answer, and one is wrong. It could refuse both, but every sound file of 0.2.0 is the first history of some such pair, so

@@ -2,7 +2,7 @@
 
 - **Found by:** the review of 0.3.0.
 - **How it showed:** One flipped bit made a column's length negative, and the Parquet library panicked.
-- **Cases:** `stop_damaged_file_of_old_release_kills_lake`.
+- **Cases:** `stop_damaged_file_of_old_tidewater_kills_lake`.
 - **Cause:** Such a file has no checksums, and its metadata was trusted.
 - **Fix:** Metadata must agree with the manifest: chunks lie inside the file, the rows add up, and the envelope's
   columns are there.

@@ -1,9 +1,9 @@
 # One damaged shard at an upgrade from 0.2.0 stopped every shard
 
-**Found by** the tester of the fixes of edges and reseeds, as `stop_one_damaged_file_at_an_upgrade_stops_every_shard`, which needs the binary of 0.2.0.
+**Found by** the tester of the fixes of edges and reseeds, as `stop_one_damaged_file_at_an_update_stops_every_shard`, which needs the binary of 0.2.0.
 With one shard's files missing, none of 24 databases' writes reached the lake.
 
-**Cause.** It came with [the comparison of each group of 0.2.0 with the store](store-put-back-at-an-upgrade-from-0-2-0-goes-unnoticed.md). That reads every
+**Cause.** It came with [the comparison of each group of 0.2.0 with the store](store-put-back-at-an-update-from-0-2-0-goes-unnoticed.md). That reads every
 shard's positions, tried again on any error, and held the group's shipments meanwhile.
 
 **Fix.** A record that continues its database's log is right to take, whatever the comparison finds. Only two things must wait: the group's word that a time is complete, and the
@@ -15,4 +15,4 @@ must also have vouched for a time, or been reseeded.
 
 **Cost.** Until the file is mended, the lake calls no new time complete. A database is read at a snapshot, or at a time before its last record.
 
-**Tests.** `a_damaged_shard_at_an_upgrade_from_0_2_0_stops_no_other` and `an_old_store_is_noticed_once_a_shard_that_was_damaged_at_the_upgrade_is_mended`, on a fixture that 0.2.0 wrote.
+**Tests.** `a_damaged_shard_at_an_update_from_0_2_0_stops_no_other` and `an_old_store_is_noticed_once_a_shard_that_was_damaged_at_the_update_is_mended`, on a fixture that 0.2.0 wrote.

@@ -3,7 +3,7 @@
 - **Found by:** the tester of operations.
 - **How it showed:** A new cluster's lake node served another's bucket of 0.2.0 and expired its history. A cluster
   that had lost every disk could not be restored from such a bucket.
-- **Cases:** `loss_second_cluster_expires_history_of_older_lake`, `stop_backup_of_earlier_release_cannot_be_restored`.
+- **Cases:** `loss_second_cluster_expires_history_of_older_lake`, `stop_backup_of_earlier_tidewater_cannot_be_restored`.
 - **Cause:** Such a `head` was doubted only once an edge shipped, and then only a group founded by 0.2.0 could clear
   it.
 - **Fix:** It is neither read nor changed until a group of that age has shipped. `reseed --yes` adopts it, in a

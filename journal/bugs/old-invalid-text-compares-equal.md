@@ -1,6 +1,6 @@
 # Invalid text that 0.1.0 took in compared as equal
 
-Found by the testers and the review of 0.3.0. Cases: `wrong_text_of_old_release_falls_into_one_group`.
+Found by the testers and the review of 0.3.0. Cases: `wrong_text_of_old_tidewater_falls_into_one_group`.
 
 **Cause.** Only ingest marked a column as having such text, and that of 0.1.0 didn't.
 

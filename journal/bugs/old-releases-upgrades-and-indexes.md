@@ -4,7 +4,7 @@ Found by the tester of operations and the tester of the manual's caveats. Both c
 
 ## A replay gave another `last_insert_rowid()`
 
-- **Case:** `wrong_upgrade_changes_what_an_old_release_did`
+- **Case:** `wrong_update_changes_what_an_old_release_did`
 - **Cause:** 0.3.0 kept DDL from changing that value, also in replays of versions that 0.2.0 had published and run.
 - **Fix:** Such a replay leaves the counters to the connection again. A home still gives SQLite's values, and a restore
   compares its replay with the real upgrade.
@@ -13,7 +13,7 @@ Found by the tester of operations and the tester of the manual's caveats. Both c
 
 ## A damaged FTS4 index missed rows
 
-- **Case:** `wrong_index_that_old_release_damaged_misses_rows`
+- **Case:** `wrong_index_that_old_tidewater_damaged_misses_rows`
 - **Cause:** Those releases stored NULL for a large segment's root, and SQLite reads that as an empty segment.
 - **Fix:** It is now `SQLITE_CORRUPT` (`sqlite/c/damage.patch`), to searches and to merges, which would wipe the trace.
 - **Cost:** Writes that merge such a segment fail too, until `db reindex`.

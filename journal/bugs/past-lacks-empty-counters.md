@@ -13,7 +13,7 @@ that holds stored pragmas, so no format changes. A fork runs such SQL too.
 **Tried and dropped:** Looking for an earlier counter in the history would give another answer once that has expired.
 
 **Data that it has reached:** Such a database gets the entry at its next DDL or upgrade. Earlier moments still lack the
-empty table (`stop_past_of_an_earlier_release_lacks_emptied_counters`, which is expected to fail). Once the drop has expired, the
+empty table (`stop_past_of_an_earlier_tidewater_lacks_emptied_counters`, which is expected to fail). Once the drop has expired, the
 lake holds the same for it as for a database that never had a counter. Going by the app's earlier versions was tried too, and
 dropped: a database that was made at a later version has no such table, and the lake doesn't keep a database's first version.
 

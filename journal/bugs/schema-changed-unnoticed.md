@@ -30,7 +30,7 @@ destroyed can be restored from history.
 written. 0.3.0 can't open a database that this release has written.
 
 **Tests.** The cases, and in the engine's suite
-`sharing::a_schema_that_an_earlier_release_changed_unnoticed_is_not_shared_and_reaches_history` and
+`sharing::a_schema_that_an_earlier_tidewater_changed_unnoticed_is_not_shared_and_reaches_history` and
 `apps::an_old_client_keeps_its_version_whatever_makes_sqlite_load_the_schema_again`.
 
 Live rows that this left different in the lake are now [found and mended](../verifying-the-lake.md).

@@ -21,4 +21,4 @@
 - **Cost:** Clients' inserts into such a table still go on from the higher counter. In a database that had such children,
   each new parent looks its children up, as a delete does.
 - **Test:** The cases, `versions/refusals.rs`, `versions/earlier.rs`, and the engine's
-  `earlier::a_table_that_an_earlier_release_made_again_inherits_no_children`.
+  `earlier::a_table_that_an_earlier_tidewater_made_again_inherits_no_children`.

@@ -107,7 +107,7 @@ fn a_token_that_was_verified_before_still_expires() {
 }
 
 #[test]
-fn a_token_of_an_earlier_release_works_without_the_earlier_past_and_can_be_revoked() {
+fn a_token_of_an_earlier_tidewater_works_without_the_earlier_past_and_can_be_revoked() {
     let (keys, authority) = cluster();
     let header = jsonwebtoken::decode_header(&authority.issue(Scope::Admin, None).0).unwrap();
     let key = pem::parse(std::fs::read(keys.path().join("token-1.pem")).unwrap()).unwrap();

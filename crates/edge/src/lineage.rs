@@ -100,7 +100,7 @@ impl Lineage {
     }
 
     /// Notes an entry that has something for the lake. Members may have replayed different amounts
-    /// of an earlier release's log, so those entries don't count.
+    /// of an earlier version of Tidewater's log, so those entries don't count.
     pub fn mark(&mut self, time: Timestamp, term: Term) {
         if self.is_inherited.is_none() {
             return;

@@ -54,7 +54,8 @@ pub struct Connection {
     pub tainted: bool,
     /// It has committed a new fingerprint, which SQLite has yet to see as the schema's cookie.
     pub has_old_cookie: bool,
-    /// An earlier release changed its database's schema unnoticed. The next write catches up.
+    /// An earlier version of Tidewater changed its database's schema unnoticed. The next write
+    /// catches up.
     pub missed_ddl: bool,
     pub last_thread: Option<std::thread::ThreadId>,
     /// As [`Connection::fit`] left it.

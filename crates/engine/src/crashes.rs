@@ -12,11 +12,11 @@ use std::{fmt, hash::Hasher};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Error, Version};
 
-/// In the node's folder. Each line is a release of Tidewater and what crashed it.
+/// In the node's folder. Each line is a version of Tidewater and what crashed it.
 const CRASHES_FILE: &str = "crashes";
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), ": ");
+const TIDEWATER: &str = concat!(env!("CARGO_PKG_VERSION"), ": ");
 
-/// What has crashed this release here.
+/// What has crashed this version here.
 static KNOWN: OnceLock<Vec<String>> = OnceLock::new();
 
 #[derive(Clone, Copy)]
@@ -34,7 +34,7 @@ pub fn remember_crashes(folder: &Path) -> io::Result<&'static [String]> {
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
     let text = String::from_utf8_lossy(&bytes);
-    let known = text.lines().filter_map(|line| line.strip_prefix(RELEASE)).map(String::from);
+    let known = text.lines().filter_map(|line| line.strip_prefix(TIDEWATER)).map(String::from);
     last_words::write_to(file)?;
     Ok(KNOWN.get_or_init(|| known.collect()))
 }
@@ -55,7 +55,7 @@ impl Work {
                  see `tidewater status`"
             )));
         }
-        Ok(last_words::during(&format_args!("\n{RELEASE}{self}\n"), work))
+        Ok(last_words::during(&format_args!("\n{TIDEWATER}{self}\n"), work))
     }
 }
 

@@ -43,8 +43,8 @@ impl Engine {
         self.try_creation(&mut context, version, false).map(|created| created.commit)
     }
 
-    /// As [`Engine::create`], but it may stop short of a version that an earlier release published. The
-    /// database then upgrades from there, as the app's others do.
+    /// As [`Engine::create`], but it may stop short of a version that an earlier version of
+    /// Tidewater published. The database then upgrades from there, as the app's others do.
     pub fn create_home(&self, mut context: Context<'_>) -> Result<Created> {
         let newest = context.app.map_or(Version(0), App::newest);
         let error = match self.try_creation(&mut context, newest, false) {

@@ -1,4 +1,5 @@
-//! Has a home look once for what earlier releases may have done to its database, before it serves it.
+//! Has a home look once for what earlier versions of Tidewater may have done to its database,
+//! before it serves it.
 //!
 //! That runs as an upgrade to the version that the database has, so it is a record like any other,
 //! and works at every size. The header remembers it.
@@ -52,7 +53,7 @@ impl Engine {
                 return Upgraded::Refused(tidewater_model::Code::Unavailable.error(cause));
             }
             // The database has been served as it is until now, and must go on.
-            tracing::error!(%db, cause, "what an earlier release did can't be repaired");
+            tracing::error!(%db, cause, "what an earlier version of Tidewater did can't be repaired");
             job = Job::Examine { repairs: false };
         }
     }

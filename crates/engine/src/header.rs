@@ -29,7 +29,8 @@ pub struct Header {
     side_pages: u32,
     /// For each extent, how many pages of the main file come before it.
     extents: Vec<u32>,
-    /// The rest are for the [examination](crate::examination). Earlier releases left zeros here.
+    /// The rest are for the [examination](crate::examination). Earlier versions of Tidewater left
+    /// zeros here.
     pub is_examined: bool,
     pub has_logged_defaults: bool,
     /// It was found to have children of a table that was dropped and made again.
@@ -58,7 +59,7 @@ impl Header {
         header.ok_or_else(|| {
             Code::Unavailable.error(format!(
                 "the database is not stored in format {UNCHECKED_FORMAT} or {FORMAT}: \
-                 run the release of Tidewater that wrote it, or a later one"
+                 run the version of Tidewater that wrote it, or a later one"
             ))
         })
     }

@@ -70,7 +70,8 @@ pub struct Shape {
     pub has_virtual_tables: bool,
     /// Whether it has a full-text index that an examination would check.
     pub may_have_lost_words: bool,
-    /// Whether it has such an index, or an ordinary one that an earlier release may have left stale.
+    /// Whether it has such an index, or an ordinary one that an earlier version of Tidewater may
+    /// have left stale.
     pub has_suspect_index: bool,
     pub remnants: Remnants,
     /// The tables whose copies from their elders are [noted](PutAside).

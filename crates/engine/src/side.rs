@@ -367,7 +367,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reply_that_an_earlier_release_kept_is_dated_by_its_expiry() {
+    fn a_reply_that_an_earlier_tidewater_kept_is_dated_by_its_expiry() {
         // The request's hash, one result of a sequence, a new session, and the position 1.5.
         let value = [&[7; 16][..], &[1, 0, 2], &[0; 5], &[1, 5]].concat();
         let expires = Timestamp(9).plus(Duration::from_hours(24));

@@ -1,7 +1,7 @@
 //! Which cluster a node belongs to, and the check that its folder does too.
 //!
 //! The id comes from the keys, which every node has before it first starts. It is a hash of the one
-//! random key that is never rotated, so clusters of every release have one.
+//! random key that is never rotated, so clusters of every version have one.
 
 use crate::{FileKind, read_what_is_left, write_file};
 use std::{fs, io, path::Path};

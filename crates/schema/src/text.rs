@@ -168,7 +168,7 @@ pub fn listed(entries: &[Entry]) -> impl Fn(&Row) -> bool {
 }
 
 /// Whether one of the app's triggers or views is stored in other words than it has today, as an
-/// earlier release may have left it.
+/// earlier version of Tidewater may have left it.
 pub fn is_outdated(rows: &[Row], of_app: &[Entry]) -> bool {
     let code = of_app.iter().filter(|entry| matches!(entry.kind, "trigger" | "view"));
     let texts: HashMap<_, _> = code.map(|entry| ((entry.kind, &*entry.name), &entry.sql)).collect();

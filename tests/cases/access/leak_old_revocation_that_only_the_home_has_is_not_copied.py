@@ -1,4 +1,4 @@
-"""A token that 0.2.0 revoked reads its database again, if the catalog was put back before the upgrade."""
+"""A token that 0.2.0 revoked reads its database again, if the catalog was put back before the update."""
 
 # A1, G1. a5f05cfc copies old revocations from the catalog alone, once, as a lake node starts. One that
 # only the home still has stays there, since a reseed doesn't take it (control/src/reseed.rs,

@@ -1,6 +1,6 @@
 """Two texts that aren't UTF-8 are equal to analysts, if ingest didn't note them, as in 0.1.0."""
 
-# A planted bug stands in for that release, so it needs a debug build.
+# A planted bug stands in for that version, so it needs a debug build.
 
 import os
 import tempfile

@@ -19,8 +19,8 @@ fn copy_in(disk: &SimDisk, root: &Path, folder: &Path) {
     }
 }
 
-/// The edges of a released version's fixture that are home to `acme`.
-fn released_disks(version: &str) -> Vec<(NodeId, SimDisk)> {
+/// The edges of an earlier version's fixture that are home to `acme`.
+fn earlier_disks(version: &str) -> Vec<(NodeId, SimDisk)> {
     let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/../tidewater/tests/fixtures");
     let (folder, mut tar) = (tempfile::tempdir().unwrap(), std::process::Command::new("tar"));
     tar.arg("-C").arg(folder.path()).arg("-xzf").arg(format!("{fixtures}/{version}.tar.gz"));
@@ -63,17 +63,17 @@ fn check(fleet: &mut Fleet, members: &[NodeId], group: GroupId) {
 }
 
 #[test]
-fn a_released_version_s_folder_is_converted_though_the_node_stops_at_any_point() {
+fn an_earlier_version_s_folder_is_converted_though_the_node_stops_at_any_point() {
     for (version, group) in [("0.1.0", 2), ("0.2.0", 3), ("0.3.0", 2), ("0.3.1", 6)] {
-        let released = released_disks(version);
-        let members: Vec<_> = released.iter().map(|(node, _)| *node).collect();
+        let earlier = earlier_disks(version);
+        let members: Vec<_> = earlier.iter().map(|(node, _)| *node).collect();
         for operations in 0.. {
             let mut was_done = true;
             for is_kill in [false, true] {
                 let mut fleet = Fleet::with(|config| config.checkpoint_bytes = 1);
                 fleet.lake.down = true;
                 (1..=6).for_each(|node| fleet.crash(NodeId(node)));
-                for (node, disk) in &released {
+                for (node, disk) in &earlier {
                     let disk = disk.copy();
                     disk.fail_after(operations);
                     fleet.disks.insert(*node, disk.clone());

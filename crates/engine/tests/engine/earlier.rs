@@ -35,7 +35,8 @@ impl Home {
         }
     }
 
-    /// Earlier releases' headers end before the four marks that a new database's has last.
+    /// Headers of earlier versions of Tidewater end before the four marks that a new database's has
+    /// last.
     pub fn forget_marks(&mut self) {
         let page = &mut self.pages.0[0];
         type FieldsBefore = ([u8; 5], [u8; 16], u32, bool, u32, u32, Vec<u32>);
@@ -44,7 +45,7 @@ impl Home {
         page[marks..][..4].fill(0);
     }
 
-    /// As an earlier release did, which ran a version as a replay does.
+    /// As an earlier version of Tidewater did, which ran a version as a replay does.
     fn upgraded_earlier(mut self) -> Self {
         self.reach_newest(false);
         self.forget_marks();
@@ -69,7 +70,7 @@ const JOBS: &str = "INSERT INTO jobs(id, tag) VALUES (1, 'boiler'), (2, 'pump')"
 
 /// Version 2 drops `jobs`, and version 3 makes it again.
 #[test]
-fn a_table_that_an_earlier_release_made_again_inherits_no_children() {
+fn a_table_that_an_earlier_tidewater_made_again_inherits_no_children() {
     let mut home =
         at_first_version("again", &[JOBS, "INSERT INTO parts VALUES (2)"]).upgraded_earlier();
     home.sql("INSERT INTO jobs(tag) VALUES ('first')").unwrap();
@@ -247,7 +248,7 @@ fn logging_a_missed_default_computes_no_stored_column_again() {
 }
 
 #[test]
-fn an_index_that_an_earlier_release_left_stale_is_built_again() {
+fn an_index_that_an_earlier_tidewater_left_stale_is_built_again() {
     // What the index was filled by, and what its definition says.
     for (schema, was, is) in [
         ("CREATE INDEX i ON t(n) WHERE name LIKE 'b%'", "LIKE 'b%'", "LIKE 'a%'"),
@@ -270,7 +271,7 @@ fn an_index_that_an_earlier_release_left_stale_is_built_again() {
 }
 
 #[test]
-fn an_index_that_is_made_today_is_never_examined_as_an_earlier_releases() {
+fn an_index_that_is_made_today_is_never_examined_as_an_earlier_tidewater_s() {
     let mut home = Home::with("CREATE TABLE t(a)");
     home.forget_marks();
     home.sql("CREATE VIRTUAL TABLE notes USING fts4(body, content='', matchinfo=fts3)").unwrap();

@@ -60,7 +60,7 @@ fn change_unnoticed(home: &mut Home, ddl: &str) {
 }
 
 #[test]
-fn a_schema_that_an_earlier_release_changed_unnoticed_is_not_shared_and_reaches_history() {
+fn a_schema_that_an_earlier_tidewater_changed_unnoticed_is_not_shared_and_reaches_history() {
     for is_first_to_open in [true, false] {
         let [mut changed, mut other] = neighbours("CREATE TABLE t(a); INSERT INTO t VALUES (1)");
         other.pages.0[0][4] = 1;

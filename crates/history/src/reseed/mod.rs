@@ -226,7 +226,7 @@ async fn reseed(
         run.reseed_catalog(&catalog, &status).await?;
     }
     if !preview {
-        // The lake's copy of it may be of an earlier release.
+        // The lake's copy of it may be of an earlier version of Tidewater.
         run.control().prepare_catalog().await?;
         merging = Some(run.merge_catalogs().await?);
     }

@@ -157,7 +157,8 @@ fn keep_last(list: &mut VecDeque<LoggedRecord>, record: LoggedRecord, most: usiz
     }
 }
 
-/// A home's check for earlier releases' damage is logged as an upgrade that keeps the version.
+/// A home's check for damage by earlier versions of Tidewater is logged as an upgrade that keeps
+/// the version.
 fn describe(of: &Database, record: &LoggedRecord, is_check: bool) -> Value {
     let (kind, region) = match &record.event {
         _ if is_check => ("check", None),

@@ -312,7 +312,7 @@ impl Footer {
             PLAIN_FORMAT | SIGNED_FORMAT => None,
             PACKED_FORMAT => Some(Words::new(value(WORDS_KEY).unwrap_or_default().into())),
             format => {
-                let message = format!("it is in the later format {format}: upgrade this node");
+                let message = format!("it is in the later format {format}: update this node");
                 return Err(ParquetError::General(message));
             }
         };

@@ -16,7 +16,7 @@ pub struct Inputs {
     /// When the database was last written. No migration's clock reads an earlier time.
     pub last_write: Timestamp,
     /// Whether the result is the database itself, and not a copy of its past. A copy must get what
-    /// an earlier release gave it, where a home refuses to do the same harm.
+    /// an earlier version of Tidewater gave it, where a home refuses to do the same harm.
     pub is_home: bool,
     /// Where a replay's retypes note the keys that they part, for its caller to judge. A home judges
     /// its own.

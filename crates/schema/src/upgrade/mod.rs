@@ -263,7 +263,8 @@ struct Upgrader<'a> {
     count_is_unsure: bool,
     /// The columns of which it can't be told what SQLite would have stored.
     unknowable: Columns,
-    /// The tables that an earlier release made again, while a migration of today's runs at a home.
+    /// The tables that an earlier version of Tidewater made again, while a migration of today's
+    /// runs at a home.
     heirs: Vec<TableId>,
     /// While a migration runs whose retypes are judged: their notes, and the storage that it has come to.
     retyping: Option<(Partings, Storage)>,
@@ -353,7 +354,7 @@ impl<'a> Upgrader<'a> {
             partings.meet(shape.rows(self.connection), &shape.storage)?;
         }
         for version in (from.0 + 1..=to.0).map(Version) {
-            // A home may have the orphans of a version that an earlier release ran.
+            // A home may have the orphans of a version that an earlier version of Tidewater ran.
             if let Some(partings) = partings.as_ref().filter(|_| alters(version))
                 && (inputs.is_home || Plan::is_current(&*published(version)?))
             {

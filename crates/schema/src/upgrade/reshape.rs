@@ -25,7 +25,7 @@ pub struct ReshapeOptions<'a> {
     pub checks_keys: bool,
     /// Has the columns whose values must outlast the whole upgrade.
     pub goal: &'a Storage,
-    /// Whether it fails sooner than do a harm that earlier releases let pass.
+    /// Whether it fails sooner than do a harm that earlier versions of Tidewater let pass.
     pub spares: bool,
     /// What older live versions read, if a merge of an earlier format must not overwrite that.
     pub read: Option<&'a Schema>,

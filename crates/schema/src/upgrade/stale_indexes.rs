@@ -1,5 +1,6 @@
-//! Earlier releases could leave an index with other entries than its table's rows give today: one on a
-//! stored JSON column, one made under `case_sensitive_like`, or one that compares through `likely`.
+//! Earlier versions of Tidewater could leave an index with other entries than its table's rows give
+//! today: one on a stored JSON column, one made under `case_sensitive_like`, or one that compares
+//! through `likely`.
 
 use crate::sql::{Tokens, quote};
 use rusqlite::Connection;

@@ -1,5 +1,5 @@
 //! Versions that 0.2.0 or 0.3.0 published keep their meaning, except that none does harm at a home.
-//! Each file in `tests/earlier` is an app's versions as that release made them, their SQL included.
+//! Each file in `tests/earlier` is an app's versions as that Tidewater made them, their SQL included.
 
 use crate::fleet::Fleet;
 use std::path::Path;

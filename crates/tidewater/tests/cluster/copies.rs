@@ -147,7 +147,7 @@ fn a_copy_keeps_what_like_gave_and_computes_other_stored_values_again() {
     let table = "CREATE TABLE t(code, matches AS (code LIKE 'a%'), small AS (matches) STORED,
         size AS (length(code)) STORED)";
     client.publish("field", 1, table).unwrap();
-    // As a case-sensitive session and a stale lake of an earlier release have left it.
+    // As a case-sensitive session and a stale lake of an earlier version of Tidewater have left it.
     let import = begin_import(&client, "acme");
     assert_eq!(
         add(&client, &import, 1, "INSERT INTO t(code, small, size) VALUES ('ABC', 0, 9)"),
@@ -170,7 +170,8 @@ fn the_past_computes_a_stale_json_value_again_if_its_row_has_no_json() {
     let cluster = cluster(1);
     let client = cluster.client();
     client.publish("field", 1, "CREATE TABLE t(a, doc AS (json_array(a)) STORED)").unwrap();
-    // As an earlier release has left the first row in the lake, and as `json()` wrote the second.
+    // As an earlier version of Tidewater has left the first row in the lake, and as `json()` wrote
+    // the second.
     let import = begin_import(&client, "acme");
     let rows = "INSERT INTO t(a, doc) VALUES (120, '[110]'), ('[1]', '[[1]]')";
     assert_eq!(add(&client, &import, 1, rows), json!({}));
@@ -186,7 +187,8 @@ fn the_past_has_no_stale_json_value_in_a_row_that_holds_json() {
     let cluster = cluster(1);
     let client = cluster.client();
     client.publish("field", 1, "CREATE TABLE t(a, doc AS (json_array(a)) STORED)").unwrap();
-    // As an earlier release has left the row in the lake, once it had computed `doc` again.
+    // As an earlier version of Tidewater has left the row in the lake, once it had computed `doc`
+    // again.
     let import = begin_import(&client, "acme");
     let row = "INSERT INTO t(a, doc) VALUES ('[120]', '[[110]]')";
     assert_eq!(add(&client, &import, 1, row), json!({}));

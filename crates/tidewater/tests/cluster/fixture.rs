@@ -1,4 +1,4 @@
-//! Clusters that released versions wrote, which every later version must open whole.
+//! Clusters that earlier versions wrote, which every later version must open whole.
 //!
 //! Each version adds its own with `cargo test --test cluster write_fixture -- --ignored`. A fixture is
 //! never written again: if one stops opening, the new version needs a migration. Each version also
@@ -35,7 +35,7 @@ fn has_file_in(dir: &Path, parent: &str) -> bool {
 /// Leaves data in each place that it can be: shredded and fresh lake files, pages, the spool
 /// and the shared log.
 #[test]
-#[ignore = "writes a release's fixture"]
+#[ignore = "writes this version's fixture"]
 fn write_fixture() {
     let mut cluster = cluster_with(&OPTIONS);
     let client = cluster.client();
@@ -89,7 +89,7 @@ fn write_fixture() {
 }
 
 #[test]
-fn every_released_version_s_data_opens_whole() {
+fn every_earlier_version_s_data_opens_whole() {
     let paths = std::fs::read_dir(folder()).unwrap().map(|e| e.unwrap().path());
     let archives: Vec<_> = paths.filter(|path| path.is_file()).collect();
     assert!(!archives.is_empty());
@@ -215,7 +215,7 @@ fn check_earlier_keys(lose_and_recover: impl FnOnce(&Cluster)) {
 /// In this fixture the store is a copy from when `kept`, `written` and `deleted` had only row 1. Then
 /// `written` got row 2, `deleted` was deleted, and `made` was made with row 3.
 #[test]
-fn a_store_that_was_put_back_or_emptied_before_an_upgrade_from_0_2_0_is_noticed_and_mended() {
+fn a_store_that_was_put_back_or_emptied_before_an_update_from_0_2_0_is_noticed_and_mended() {
     for is_emptied in [false, true] {
         let options = [&["--regions", "1"], &OPTIONS[2..]].concat();
         let mut cluster = Cluster::prepare(PROGRAM, &options, &[]).unwrap();
@@ -273,7 +273,7 @@ fn write_and_find_in_lake(cluster: &Cluster, db: &str, rows: u32) {
 }
 
 #[test]
-fn a_damaged_shard_at_an_upgrade_from_0_2_0_stops_no_other() {
+fn a_damaged_shard_at_an_update_from_0_2_0_stops_no_other() {
     let mut cluster = with_two_stores();
     let objects = cluster.dir().join("store/objects");
     move_shard(&objects, cluster.dir());
@@ -291,7 +291,7 @@ fn with_the_earlier_store() -> Cluster {
 }
 
 #[test]
-fn an_old_store_is_noticed_once_a_shard_that_was_damaged_at_the_upgrade_is_mended() {
+fn an_old_store_is_noticed_once_a_shard_that_was_damaged_at_the_update_is_mended() {
     let mut cluster = with_the_earlier_store();
     let objects = cluster.dir().join("store/objects");
     move_shard(&objects, cluster.dir());
@@ -307,7 +307,7 @@ fn an_old_store_is_noticed_once_a_shard_that_was_damaged_at_the_upgrade_is_mende
     assert_eq!(client.sql(&lost, "SELECT * FROM jobs").unwrap_err().code, "NOT_YET");
     cluster.stop();
     move_shard(cluster.dir(), &objects);
-    assert_eq!(count_after_reseed(&upgraded(cluster)), json!([[13]]));
+    assert_eq!(count_after_reseed(&updated(cluster)), json!([[13]]));
 }
 
 fn count_after_reseed(cluster: &Cluster) -> Value {
@@ -317,22 +317,22 @@ fn count_after_reseed(cluster: &Cluster) -> Value {
     query_now(&cluster.client(), "field", "SELECT count(*) FROM jobs")
 }
 
-fn upgraded(mut cluster: Cluster) -> Cluster {
+fn updated(mut cluster: Cluster) -> Cluster {
     cluster.start_again().unwrap();
     crate::one_history::wait_for_problem(&cluster, "tidewater lake reseed");
     cluster
 }
 
 #[test]
-fn snapshot_ids_jump_after_an_upgrade_from_0_2_0_on_an_old_store() {
-    assert_ids_jump(&upgraded(with_the_earlier_store()));
+fn snapshot_ids_jump_after_an_update_from_0_2_0_on_an_old_store() {
+    assert_ids_jump(&updated(with_the_earlier_store()));
 }
 
 #[test]
-fn snapshot_ids_jump_after_an_upgrade_from_0_2_0_on_an_emptied_store() {
+fn snapshot_ids_jump_after_an_update_from_0_2_0_on_an_emptied_store() {
     let cluster = with_two_stores();
     std::fs::remove_dir_all(cluster.dir().join("store/objects")).unwrap();
-    let cluster = upgraded(cluster);
+    let cluster = updated(cluster);
     let early = cluster.client().patiently(|it| it.get("/v1/lake")).unwrap()["snapshot"].take();
     assert!(early.as_u64() > Some(1000), "a new lake gives out the lost one's ids: {early}");
     assert_ids_jump(&cluster);
@@ -350,8 +350,8 @@ fn assert_ids_jump(cluster: &Cluster) {
 
 /// An open bug: the lake commits on the old copy, and the newest then lacks those snapshots.
 #[test]
-fn an_upgrade_from_0_2_0_on_an_old_store_resumes_with_the_newest() {
-    let cluster = upgraded(with_the_earlier_store());
+fn an_update_from_0_2_0_on_an_old_store_resumes_with_the_newest() {
+    let cluster = updated(with_the_earlier_store());
     cluster.put_back_files(&["store"]).unwrap();
     let client = cluster.client();
     crate::open_bug::fails_with("the cluster is ahead of it", || {
@@ -372,19 +372,19 @@ fn analysts_never_see_a_fork_that_0_2_0_left_half_loaded() {
     let options = [&["--regions", "1"], &OPTIONS[2..]].concat();
     let mut cluster = Cluster::prepare(PROGRAM, &options, &[]).unwrap();
     tar(cluster.dir(), "-xzf", &folder().join("half-forked/0.2.0.tar.gz"), &[]);
-    let upgraded_at = json!(now());
+    let updated_at = json!(now());
     cluster.start_again().unwrap();
     let (client, names) = (cluster.client(), "SELECT DISTINCT _db FROM jobs ORDER BY 1");
     eventually("the fork is given up", || {
         (query_now(&client, "field", names) == json!([["acme"]])).then_some(())
     });
-    let then = client.patiently(|it| it.query("field", names, upgraded_at.clone())).unwrap();
+    let then = client.patiently(|it| it.query("field", names, updated_at.clone())).unwrap();
     assert_eq!(then["rows"], json!([["acme"]]), "analysts see half a fork");
 }
 
 /// In this fixture the lake has row 1 of `acme`, and only eu-west, which was written off, has row 2.
 #[test]
-fn a_region_that_an_old_release_wrote_off_can_be_exported() {
+fn a_region_that_an_old_tidewater_wrote_off_can_be_exported() {
     let mut cluster = Cluster::prepare(PROGRAM, &OPTIONS[2..], &[]).unwrap();
     tar(cluster.dir(), "-xzf", &folder().join("written-off/0.2.0.tar.gz"), &[]);
     cluster.start_again().unwrap();

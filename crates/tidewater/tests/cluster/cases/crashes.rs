@@ -5,7 +5,7 @@ cases! {
     stop_analysts_nesting_overflows_lake,
     stop_audit_entry_stops_its_readers,
     stop_connections_past_the_limit_kill_edges,
-    stop_damaged_file_of_old_release_kills_lake,
+    stop_damaged_file_of_old_tidewater_kills_lake,
     stop_idle_postgres_sessions_fill_lake_memory,
     stop_key_with_two_slashes_keeps_lake_node_from_starting,
     stop_lake_node_cannot_start_while_some_puts_fail,

@@ -1,4 +1,4 @@
-"""A cluster of 0.2.0 loses its store, and is upgraded to reseed it. Nothing notices, and the lake lacks rows."""
+"""A cluster of 0.2.0 loses its store, and is updated to reseed it. Nothing notices, and the lake lacks rows."""
 
 # R4, R6, H1, P1. The changelog: "A backup from 0.2.0 or 0.3.0 ... can be restored, with `lake reseed --yes`."
 # A group of 0.2.0 doesn't know which snapshot confirmed its records, so the lake takes it for in step, and

@@ -1,4 +1,4 @@
-"""A region that 0.2.0 wrote off returns after the upgrade: it isn't reported, and can't be exported."""
+"""A region that 0.2.0 wrote off returns after the update: it isn't reported, and can't be exported."""
 
 # R7 and G1. Its own log advises `db export --written-off`. The control upgrades before the write-off.
 

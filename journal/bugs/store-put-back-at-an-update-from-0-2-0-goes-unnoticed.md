@@ -1,6 +1,6 @@
 # A store that was put back at an upgrade from 0.2.0 went unnoticed
 
-Found by the tester of the fixes of revocations and recovery. Case: `wrong_store_put_back_at_an_upgrade_from_0_2_0_goes_unnoticed`, which needs
+Found by the tester of the fixes of revocations and recovery. Case: `wrong_store_put_back_at_an_update_from_0_2_0_goes_unnoticed`, which needs
 the binary of 0.2.0.
 
 **How it showed.** The lake lacked the rows since the backup, answered as if it had them, and a reseed found nothing to do.
@@ -21,4 +21,4 @@ databases is next written, as lag that a reseed ends.
 **Cost.** At an upgrade from 0.2.0 or earlier, each group's first shipment waits for one scan of the lake's positions. While that scan fails,
 the group's records wait in its buffer, [unless damage is the cause](damaged-shard-at-an-upgrade-stops-every-shard.md).
 
-**Test.** `a_store_that_was_put_back_or_emptied_before_an_upgrade_from_0_2_0_is_noticed_and_mended`, on a fixture that 0.2.0 wrote.
+**Test.** `a_store_that_was_put_back_or_emptied_before_an_update_from_0_2_0_is_noticed_and_mended`, on a fixture that 0.2.0 wrote.

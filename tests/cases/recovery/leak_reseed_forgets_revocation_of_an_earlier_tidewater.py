@@ -4,7 +4,7 @@
 # some of those disks or the bucket from a backup revives no token." The upgrade copies no revocation of
 # 0.1.0 or 0.2.0 there, and a reseed doesn't take it from the home (control/src/reseed.rs,
 # `relearn_databases`). The home still refuses the token, but the past at the present time has all its
-# rows. The control revokes after the upgrade.
+# rows. The control revokes after the update.
 
 import shutil
 import signal

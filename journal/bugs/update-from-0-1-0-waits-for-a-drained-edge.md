@@ -1,6 +1,6 @@
 # An upgrade from 0.1.0 waits for a drained edge (open)
 
-- **Found by:** the tester of the operator's tools, with `stop_upgrade_from_0_1_0_waits_for_a_drained_edge`, which needs 0.1.0.
+- **Found by:** the tester of the operator's tools, with `stop_update_from_0_1_0_waits_for_a_drained_edge`, which needs 0.1.0.
 - **How it shows:** If 0.1.0 drained an edge and that is gone, its former groups elect nobody after the upgrade, until it is declared dead.
   0.1.0 did the same at any restart of all its nodes. Nothing is lost.
 - **Cause:** A member that restarts waits for every former member whose removal it can't prove to be committed. Since 0.2.0 a leader

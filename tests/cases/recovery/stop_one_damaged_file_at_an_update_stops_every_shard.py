@@ -1,4 +1,4 @@
-"""After an upgrade from 0.2.0, one missing file of one shard keeps the lake from taking any group's records."""
+"""After an update from 0.2.0, one missing file of one shard keeps the lake from taking any group's records."""
 
 # lake.md, "Damage": a file of a shard's positions stops "that shard". But the comparison of groups of 0.2.0 reads
 # every shard's positions for every group, and holds the group back until it succeeds. The control loses no file.

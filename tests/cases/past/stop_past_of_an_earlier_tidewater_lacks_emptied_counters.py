@@ -1,6 +1,6 @@
 """The past lacks the sqlite_sequence that a database's own table left empty under 0.3.0."""
 
-# In `own`, release 0.3.0 dropped the last table that had a counter.
+# In `own`, Tidewater 0.3.0 dropped the last table that had a counter.
 
 import tempfile
 from pathlib import Path

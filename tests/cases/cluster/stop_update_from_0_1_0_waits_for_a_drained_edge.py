@@ -1,4 +1,4 @@
-"""After an upgrade from 0.1.0, groups wait for an edge that 0.1.0 had drained, and that is destroyed."""
+"""After an update from 0.1.0, groups wait for an edge that 0.1.0 had drained, and that is destroyed."""
 
 # G1, M2, M3, R1. "A drained node may be destroyed", and the upgrade is "stop every node, then start the new
 # ones". A restarted member waits for all who were members within its log, unless an entry repeats the
@@ -37,4 +37,4 @@ with site({"us-east": 4}, binary=release("0.1.0")) as s:
     waits = [it for it in s.problems() if "vote" in it][:1]
     if "--mend" in sys.argv:
         print(s.cli("cluster", "declare-dead", "us-east-1"), s.cli("status", "--wait", 20)[0])
-    finish(is_well, f"40 s after the upgrade: {waits or s.problems()[:2]}")
+    finish(is_well, f"40 s after the update: {waits or s.problems()[:2]}")

@@ -1,4 +1,4 @@
-"""If the store was put back before an upgrade from 0.2.0, its lost snapshot ids are given out again, even after the reseed."""
+"""If the store was put back before an update from 0.2.0, its lost snapshot ids are given out again, even after the reseed."""
 
 # P5, R6, H3. recovery.md: "Snapshot ids jump too if the store was behind", lost snapshots are refused, and so is
 # the feed after one. The control upgrades on the newest store.

@@ -1,4 +1,4 @@
-"""If an upgrade from 0.2.0 first meets an old store, the lake does not resume once the newest copy is back."""
+"""If an update from 0.2.0 first meets an old store, the lake does not resume once the newest copy is back."""
 
 # R4, recovery.md: "The store was put back or emptied: Homes serve until their buffers fill. Put back the newest copy,
 # and the lake resumes by itself." The control upgrades on the newest copy. With --empty the store is empty, not old.
