@@ -49,6 +49,13 @@ panics if it decodes a newer `Since`. That is stricter than a real old build, wh
 Version 2 exists so that this is tested on something real. With it, each group logs its new leader (a new item in Raft's messages), keeps the last
 eight (a new field in checkpoints), and reports them to `status` (a new field in a reply). Every restart of an update exercises all three.
 
+The script passed with test builds of the commit before version 2 and of the one that added it, on a busy machine. It restarted 12 nodes three times
+in about four minutes. All 30,800 requests that went through a balancer succeeded, and every promise held for the other 35,177 acknowledged writes.
+Clients that call a node while it is down fail, of course, and a WebSocket is closed when its node stops.
+
+One run had its binary replaced half way by mistake, so nodes that claimed version 2 met an item that they didn't know. They stopped as they should,
+but exited before the reason was in their logs. An edge now gives its log time for that.
+
 ## A lake node of 0.3.1
 
 Nothing in a bucket makes it exit. A false cluster id in its folder would, but its message then tells the operator to empty the folder. So the other

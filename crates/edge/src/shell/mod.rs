@@ -39,6 +39,8 @@ const STALL: Duration = Duration::from_millis(15);
 /// A serving thread that uses this share of a core is late through its own work.
 const FULL_LOAD: f32 = 0.85;
 
+/// For the log's thread to say why the node stops. The core stays locked meanwhile.
+const LAST_WORDS_TIME: Duration = Duration::from_millis(200);
 const LOOK_FOR_MARK_EVERY: Duration = Duration::from_millis(250);
 const CATALOG_WAIT: Duration = Duration::from_secs(4);
 
@@ -240,7 +242,8 @@ impl Node {
                 }
                 Output::Job(job) => rest.jobs.push(job),
                 Output::Stop(error) => {
-                    tracing::error!(%error, "the disk failed, so this node stops: its peers carry on");
+                    tracing::error!(%error, "this node can't use its files, so it stops: its peers carry on");
+                    std::thread::sleep(LAST_WORDS_TIME);
                     std::process::exit(1);
                 }
             }
