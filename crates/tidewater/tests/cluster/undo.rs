@@ -160,6 +160,24 @@ fn no_row_goes_back_at_the_cost_of_another_or_twice() {
 }
 
 #[test]
+fn rows_with_no_key_are_neither_mistaken_for_others_nor_orphaned() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE tags(name TEXT PRIMARY KEY, color); CREATE TABLE sites(id INTEGER PRIMARY KEY);
+        CREATE TABLE votes(site REFERENCES sites)";
+    let rows = "INSERT INTO tags VALUES (NULL, 'red'), (NULL, 'blue');
+        INSERT INTO sites VALUES (1), (2), (3); INSERT INTO votes VALUES (1), (2), (3)";
+    let it = Workspace::new(&cluster, "acme", schema, rows);
+    it.release("UPDATE tags SET name = color; DELETE FROM votes");
+    it.write("DELETE FROM sites WHERE id = 1; INSERT INTO votes VALUES (3), (NULL); DELETE FROM votes WHERE site ISNULL");
+    assert_eq!(it.undo(2), json!([["votes", 1], ["votes", 3]]));
+    assert_eq!(it.read("SELECT * FROM tags"), json!([[null, "red"], [null, "blue"]]));
+    assert_eq!(it.read("SELECT * FROM votes"), json!([[3], [2]]));
+    it.write("DELETE FROM votes WHERE site = 2");
+    it.undo(2);
+    assert_eq!(it.read("SELECT * FROM votes"), json!([[3]]));
+}
+
+#[test]
 fn it_follows_renames_rebuilds_and_retypes_and_keeps_what_the_version_added() {
     let cluster = cluster(1);
     let it = Workspace::new(&cluster, "acme", PRICES, &jobs(3));

@@ -37,9 +37,16 @@ impl Fate {
             Self::Intact if !is_new => Self::Written,
             Self::Undone if is_new && is_restore => Self::Intact,
             Self::Undone if !is_old => Self::Settled,
+            Self::Written if is_old && is_restore => Self::Settled,
             same => same,
         }
     }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Inserts {
+    pub by_restores: u32,
+    pub in_all: u32,
 }
 
 #[derive(Default)]
@@ -54,7 +61,7 @@ pub struct Later {
     replaced: HashSet<u64>,
     reused: Keys,
     /// How many rows with these values have been inserted, of those that have no key.
-    inserted: HashMap<u64, u32>,
+    inserted: HashMap<u64, Inserts>,
 }
 
 impl Later {
@@ -79,12 +86,14 @@ impl Later {
             let row = rows.row_of(&stored);
             let change = rows.change_of(rows.id_of(&row))?;
             let (id, parts) = (change.id.digest(), later.parts(rows, &change));
-            if change.id.is_rowid()
-                && stored.op == Op::Insert
-                && !matches!(stored.cause, Some(Cause::Upgrade | Cause::Reseed))
-                && !Part::Row.is_alike(change.old.as_ref(), Some(&row))
-            {
-                *later.inserted.entry(digest(&row[1..])).or_default() += 1;
+            if change.id.is_rowid() && stored.op == Op::Insert {
+                let is_restore = stored.cause == Some(Cause::Restore);
+                // One that a restore puts in its old place has a fate.
+                let is_counted =
+                    !(is_restore && Part::Row.is_alike(change.old.as_ref(), Some(&row)));
+                let inserts = later.inserted.entry(digest(&row[1..])).or_default();
+                inserts.by_restores += u32::from(is_counted && is_restore);
+                inserts.in_all += u32::from(is_counted);
             }
             // A `REPLACE` deletes and inserts in one record.
             if stored.op != Op::Update && !parts.is_empty() && !unmatched.remove(&(id, stored.lsn))
@@ -133,8 +142,8 @@ impl Later {
     }
 
     /// A row with no key may have come back under another rowid.
-    pub fn times_inserted(&self, values: u64) -> u32 {
-        self.inserted.get(&values).copied().unwrap_or(0)
+    pub fn inserts_of(&self, values: u64) -> Inserts {
+        self.inserted.get(&values).copied().unwrap_or_default()
     }
 }
 

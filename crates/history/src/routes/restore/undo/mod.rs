@@ -28,7 +28,7 @@ use references::Reference;
 use revert::{Left, Reverting, Tried};
 use rusqlite::{Connection, Params, params_from_iter};
 use std::sync::Arc;
-use table::UpgradedTable;
+use table::{Id, UpgradedTable};
 use tidewater_engine::App;
 use tidewater_lake::Database;
 use tidewater_model::schema::Table;
@@ -177,17 +177,35 @@ impl<'a> Work<'a> {
                     refused.extend(key.culprits(files, ends, reused)?);
                 }
             }
-            tries += 1;
-            let mut is_settled = true;
-            for (table, id, why) in refused {
-                let table = self.tables.iter_mut().find(|it| it.rows.table.id == table);
-                is_settled &= !table.is_some_and(|it| it.refuse(&id, why, tries >= MOST_TRIES));
-            }
-            if is_settled {
+            if refused.is_empty() {
                 // A full-text table writes its index at a commit.
                 return run("COMMIT; BEGIN").map(|()| (wanted, all));
             }
+            tries += 1;
+            self.refuse(refused, &all, tries >= MOST_TRIES)?;
         }
+    }
+
+    fn refuse(
+        &mut self,
+        rows: Vec<(TableId, Id, String)>,
+        tried: &[Tried],
+        gives_up: bool,
+    ) -> Result<()> {
+        let (mut is_news, cause) = (false, rows[0].2.clone());
+        for (id_of_table, id, why) in rows {
+            let mut tables = self.tables.iter_mut().zip(tried);
+            if let Some((table, tried)) = tables.find(|it| it.0.rows.table.id == id_of_table) {
+                is_news |=
+                    table.refuse(tried.moved.get(&id.digest()).unwrap_or(&id), why, gives_up);
+            }
+        }
+        is_news.then_some(()).ok_or_else(|| {
+            Code::Conflict.error(format!(
+                "a row can neither go back nor stay ({cause}), so nothing was changed: undo a table \
+                 at a time with --table"
+            ))
+        })
     }
 
     fn left(&self, tried: Vec<Tried>) -> Result<Vec<Left>> {

@@ -49,6 +49,8 @@ pub struct Tried {
     pub reverted: u64,
     /// The columns that the upgrade added and filled.
     pub filled: Vec<usize>,
+    /// The id that each row had that has come back under another rowid, by its new one.
+    pub moved: HashMap<u64, Id>,
     /// Rows that may fit once the others have gone back, each with whether it is there now.
     waiting: Vec<(Id, bool, Row)>,
     /// How many rows with no key were taken to be back already, by their values.
@@ -102,10 +104,17 @@ impl<'a> Reverting<'a> {
         }
         tried.waiting.sort_by_key(|(_, is_there, _)| !is_there);
         for (id, _, mut row) in tried.waiting.drain(..) {
-            if !self.rows.has_id && self.rows.has_rowid(wanted, &row[0])? {
+            let moves = !self.rows.has_id && self.rows.has_rowid(wanted, &row[0])?;
+            if moves {
                 row[0] = Value::Null;
             }
-            tried.refused.extend(self.insert(wanted, &row)?.map(|why| (id, why)));
+            if let Some(why) = self.insert(wanted, &row)? {
+                tried.refused.push((id, why));
+            } else if moves && id.is_rowid() {
+                tried
+                    .moved
+                    .insert(Id::Rowid([Value::Integer(wanted.last_insert_rowid())]).digest(), id);
+            }
         }
         Ok(())
     }
@@ -128,10 +137,14 @@ impl<'a> Reverting<'a> {
             let is_back = part.is_alike(change.old.as_ref(), now.as_ref());
             match self.later.fate(self.rows.table, change, part, now.as_ref()) {
                 Fate::Undone | Fate::Settled => {}
+                _ if is_keyless => match self.fate_by_values(change, tried) {
+                    Fate::Intact if !is_back => back.push(part),
+                    Fate::Intact | Fate::Written => left.push(part),
+                    Fate::Undone | Fate::Settled => {}
+                },
                 // The row that was deleted since may be one that would come back under its old key.
-                Fate::Written if self.later.is_rekeyed && !is_keyless => left.push(part),
-                _ if is_back || (is_keyless && self.has_come_back(change, tried)) => {}
-                _ if is_keyless => back.push(part),
+                Fate::Written if self.later.is_rekeyed => left.push(part),
+                _ if is_back => {}
                 Fate::Intact if !is_held => back.push(part),
                 _ => left.push(part),
             }
@@ -142,6 +155,7 @@ impl<'a> Reverting<'a> {
         let refusal = refusal.filter(|_| !back.is_empty()).inspect(|_| left.append(&mut back));
         if !left.is_empty() {
             let why = match (&change.new, &now) {
+                _ if is_keyless => "a row with its values has been inserted since",
                 (None, _) => "its key has been used since",
                 (_, None) => "it has been deleted since",
                 _ => "it has been written since",
@@ -160,11 +174,18 @@ impl<'a> Reverting<'a> {
         (!back.is_empty()).then_some((now, target))
     }
 
-    fn has_come_back(&self, change: &Change, tried: &mut Tried) -> bool {
-        let Some(values) = change.old.as_ref().map(|old| digest(&old[1..])) else { return false };
-        let inserted = self.later.times_inserted(values);
-        inserted > 0
-            && *tried.seen.entry(values).and_modify(|seen| *seen += 1).or_insert(1) <= inserted
+    /// For a deleted row with no key. Each later insert of its values may be of one such row.
+    fn fate_by_values(&self, change: &Change, tried: &mut Tried) -> Fate {
+        let values = digest(change.old.as_ref().map_or(&[], |old| &old[1..]));
+        let inserts = self.later.inserts_of(values);
+        if inserts.in_all == 0 {
+            return Fate::Intact;
+        }
+        match *tried.seen.entry(values).and_modify(|seen| *seen += 1).or_insert(1) {
+            seen if seen <= inserts.by_restores => Fate::Undone,
+            seen if seen <= inserts.in_all => Fate::Written,
+            _ => Fate::Intact,
+        }
     }
 
     fn list(

@@ -7,6 +7,7 @@ use crate::failed;
 use crate::namesakes::name_in;
 use crate::routes::json;
 use rusqlite::Connection;
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hasher};
 use tidewater_lake::StoredRow;
 use tidewater_model::schema::{Column, Table};
@@ -89,6 +90,7 @@ pub struct Reader {
     /// For an [`Id::Key`], and for an [`Id::Rowid`].
     tests: [String; 2],
     by_id: [String; 2],
+    key: Vec<usize>,
     lacking: Vec<(usize, Value)>,
 }
 
@@ -110,7 +112,7 @@ impl Reader {
             [Vec::from_iter((1..).zip(key).map(test)).join(" AND "), format!("{rowid} = ?1")];
         let all = select_values(&quote(&table.name), &names);
         let by_id = tests.each_ref().map(|test| format!("{all} WHERE {test}"));
-        Self { all, rowid, tests, by_id, lacking }
+        Self { all, rowid, tests, by_id, key: key.to_vec(), lacking }
     }
 
     /// It takes the id's values as its first parameters.
@@ -125,7 +127,10 @@ impl Reader {
 
     pub fn find(&self, file: &Connection, id: &Id) -> Result<Option<Row>> {
         let found = first_row(file, &self.by_id[usize::from(id.is_rowid())], id.values())?;
-        Ok(found.map(|row| self.filled(row)))
+        // A row that has got a key is no longer known by its rowid.
+        let has_key =
+            |row: &Row| !self.key.is_empty() && self.key.iter().all(|at| row[*at] != Value::Null);
+        Ok(found.filter(|row| has_key(row) != id.is_rowid()).map(|row| self.filled(row)))
     }
 
     fn each(&self, file: &Connection, mut take: impl FnMut(Row) -> Result<()>) -> Result<()> {
@@ -151,7 +156,8 @@ impl<'a> UpgradedTable<'a> {
         let mut columns = table.columns.clone();
         columns.retain(|it| it.generated.is_none());
         let all = [old.1, new.1, table];
-        let keeps_key = all.iter().all(|it| it.primary_key == table.primary_key);
+        let keys = all.map(|it| BTreeSet::from_iter(&it.primary_key));
+        let keeps_key = keys.iter().all(|key| *key == keys[0]);
         if !keeps_key && all.iter().any(|it| it.without_rowid) {
             return Err(super::unpaired(table, "it has had another primary key"));
         }
