@@ -104,6 +104,7 @@ bug, named after its symptom.
 - [Reading one database's past](past-reads.md)
 - [The first answer about a large workspace](large-pasts.md)
 - [Restores](restores.md)
+- [Undoing an upgrade, and mending a fleet](undoing-upgrades.md)
 - [The web console](console.md)
 
 ## Analysts
