@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_model::config::ClusterConfig;
@@ -40,6 +40,7 @@ struct Shared {
     revoked: RwLock<Revoked>,
     may_lack_revocations: AtomicBool,
     has_lease_ended: AtomicBool,
+    withdrawals: AtomicU64,
     recorder: OnceLock<Box<Recorder>>,
     clock: OnceLock<Box<dyn Fn() -> Timestamp + Send + Sync>>,
 }
@@ -115,6 +116,7 @@ impl Authority {
             revoked: RwLock::default(),
             may_lack_revocations: AtomicBool::new(false),
             has_lease_ended: AtomicBool::new(false),
+            withdrawals: AtomicU64::new(0),
             recorder: OnceLock::new(),
             clock: OnceLock::new(),
         })))
@@ -169,7 +171,14 @@ impl Authority {
 
     /// Refuses these tokens from now on. Says whether that is news.
     pub fn revoke(&self, revocation: Revocation) -> bool {
-        self.0.revoked.write().add(revocation)
+        let is_news = self.0.revoked.write().add(revocation);
+        self.0.withdrawals.fetch_add(is_news.into(), Relaxed);
+        is_news
+    }
+
+    /// It rises whenever a token may have been revoked, or have lost its key.
+    pub fn withdrawals(&self) -> u64 {
+        self.0.withdrawals.load(Relaxed)
     }
 
     /// The latest revocation of a database's tokens that this node knows of, or zero. A new token names
@@ -291,6 +300,7 @@ impl Authority {
         let signer = keys.last().unwrap_or(&current.signer).clone();
         let fresh = Keyring::new(keys, signer);
         *self.0.keyring.write() = fresh.clone();
+        self.0.withdrawals.fetch_add(1, Relaxed);
         fresh
     }
 }

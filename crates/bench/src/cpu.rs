@@ -15,6 +15,11 @@ pub fn tree_device_bytes(pid: u32) -> u64 {
     tree(pid).into_iter().filter_map(|(pid, _)| bytes(pid)).sum()
 }
 
+pub fn resident_bytes(pid: u32) -> u64 {
+    let pages = read(pid, "statm").split(' ').nth(1).and_then(|it| it.parse::<u64>().ok());
+    pages.unwrap_or(0) * rustix::param::page_size() as u64
+}
+
 fn read(pid: u32, file: &str) -> String {
     std::fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default()
 }

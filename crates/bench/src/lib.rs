@@ -12,6 +12,7 @@ mod files;
 pub mod fleet;
 mod hrana;
 mod http;
+mod listeners;
 mod measure;
 mod nodes;
 mod orm;
@@ -159,6 +160,8 @@ pub struct Options {
     paths: paths::Choice,
     #[command(flatten)]
     versions: versions::Choice,
+    #[command(flatten)]
+    listeners: listeners::Choice,
 }
 
 #[derive(Serialize)]
@@ -202,6 +205,9 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     }
     if let Some(versions) = options.versions.versions {
         return versions::run(options, versions);
+    }
+    if let Some(listeners) = options.listeners.listeners {
+        return listeners::run(options, listeners);
     }
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
     if let Some(megabytes) = options.past.past {

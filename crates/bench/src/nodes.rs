@@ -231,6 +231,11 @@ impl Nodes {
             .sum()
     }
 
+    /// The first edge's.
+    pub fn resident_bytes(&self) -> u64 {
+        self.processes[0].lock().as_ref().map_or(0, |it| cpu::resident_bytes(it.0.id()))
+    }
+
     pub fn cpu_seconds(&self) -> Vec<(String, f64)> {
         let role = |node: &NodeConfig| format!("{:?}", node.role).to_lowercase();
         let nodes = self.config.nodes.iter().enumerate();

@@ -5,6 +5,7 @@
 
 pub mod batch;
 mod group;
+mod lakes;
 mod leader;
 mod names;
 mod repeatable;
@@ -13,6 +14,7 @@ mod sql;
 pub mod tables;
 mod tokens;
 
+pub use lakes::no_lake_node;
 pub use leader::Timeouts;
 pub use names::{Incarnation, no_such_database};
 pub use router::{Forward, Home, Routed, Router};

@@ -10,6 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 use tidewater_model::config::Role;
+use tidewater_model::follow::Follow;
 use tidewater_model::home::{GroupCall, NodeCall, absent};
 use tidewater_model::{Code, DbId, Error, GroupId, NodeId, Result, Timestamp, check_name};
 
@@ -156,8 +157,11 @@ impl Router {
 
     /// A group that was away during a release takes the new version for one that doesn't exist.
     pub(crate) async fn explain(&self, db: DbId, call: &GroupCall, error: Error) -> Error {
-        let version =
-            if let GroupCall::Sql { request, .. } = call { request.version } else { None };
+        let version = match call {
+            GroupCall::Sql { request, .. } => request.version,
+            GroupCall::Follow(Follow::Stand { version, .. }) => *version,
+            _ => None,
+        };
         let Some(version) = version.filter(|_| error.code == Code::NotFound && error != absent())
         else {
             return self.unless_lost(db, error).await;

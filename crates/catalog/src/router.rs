@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use tidewater_model::follow::Follow;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, NodeId, Result};
@@ -123,10 +124,7 @@ impl Router {
         call: &mut GroupCall,
         forward: Forward,
     ) -> Result<Routed> {
-        let mut home = match self.0.names.get(name) {
-            Some(home) if expect.is_none_or(|db| db == home.db) => home,
-            _ => Box::pin(self.find_expected(name, expect)).await?,
-        };
+        let mut home = self.home_of(name, expect).await?;
         let GroupCall::Sql { db, .. } = call else { unreachable!("only SQL goes by name") };
         *db = home.db;
         let (reply, leader) = match forward {
@@ -135,6 +133,25 @@ impl Router {
         };
         let GroupReply::Sql(reply) = reply else { unreachable!("SQL is answered with SQL") };
         Ok(Routed { reply, db: home.db, leader })
+    }
+
+    async fn home_of(&self, name: &str, expect: Option<DbId>) -> Result<Home> {
+        match self.0.names.get(name) {
+            Some(home) if expect.is_none_or(|db| db == home.db) => Ok(home),
+            _ => Box::pin(self.find_expected(name, expect)).await,
+        }
+    }
+
+    /// As [`Router::call_name`], for a [`Follow::Stand`]. It also says where the database was found.
+    pub async fn stand(
+        &self,
+        name: &str,
+        expect: Option<DbId>,
+        call: Follow,
+    ) -> Result<(GroupReply, Home)> {
+        let (mut home, mut call) = (self.home_of(name, expect).await?, GroupCall::Follow(call));
+        redirect(name, expect, home.clone(), &mut home, &mut call)?;
+        Ok((self.follow_name(name, expect, &mut home, &mut call).await?.0, home))
     }
 
     async fn follow_name(
@@ -350,7 +367,7 @@ fn redirect(
     call: &mut GroupCall,
 ) -> Result<()> {
     crate::names::check_expected(name, expect, &found)?;
-    if let GroupCall::Sql { db, .. } = call {
+    if let GroupCall::Sql { db, .. } | GroupCall::Follow(Follow::Stand { db, .. }) = call {
         *db = found.db;
     }
     *home = found;

@@ -31,6 +31,8 @@ pub enum Command {
         #[arg(value_parser = name)]
         db: String,
     },
+    /// Print a database's transactions as they commit
+    Watch(crate::changes::Watch),
     /// Check FTS3 and FTS4 indexes, and rebuild those that are damaged
     Reindex(crate::reindex::Reindex),
     /// Compare a database's rows at its home with the lake's, and mend the lake's
@@ -83,6 +85,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
                 .put(&path(&create.db), json!({"region": create.region, "app": create.app}))?,
         },
         Command::History(command) => return history::run(command, remote),
+        Command::Watch(watch) => return watch.run(remote),
         Command::Reindex(reindex) => return reindex.run(remote),
         Command::Verify(verify) => return verify.run(remote),
         Command::Show { db } => remote.get(&path(&db))?,

@@ -4,6 +4,7 @@
 //! standard error, so that they never mix with results in a pipe.
 
 mod audit;
+mod changes;
 mod cluster;
 mod db;
 mod dry_run;
@@ -43,6 +44,8 @@ pub enum Command {
     Sql(Single<sql::Command>),
     /// Run SQL across all of an app's databases, at one snapshot. Without SQL, open a shell
     Query(Single<query::Command>),
+    /// Print every transaction of an app's databases, as the lake takes it in
+    Changes(Single<changes::Changes>),
     /// Evacuate and reopen regions
     Region(Family<region::Command>),
     /// Add, drain and write off nodes
@@ -84,6 +87,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Db(it) => db::run(it.command, &it.options.connect()?)?,
         Command::Sql(it) => sql::run(it.command, &it.options.connect()?)?,
         Command::Query(it) => query::run(it.command, &it.options.connect()?)?,
+        Command::Changes(it) => it.command.run(&it.options.connect()?)?,
         Command::Region(it) => region::run(it.command, &it.options.connect()?)?,
         Command::Cluster(it) => cluster::run(it.command, &it.options.connect()?)?,
         Command::Lake(it) => lake::run(it.command, &it.options.connect()?)?,

@@ -1,5 +1,6 @@
 //! A small blocking client for a node's public interface, in plain JSON values.
 
+pub mod events;
 pub mod hrana;
 pub mod json;
 

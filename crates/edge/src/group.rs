@@ -115,6 +115,8 @@ impl Group {
 
     pub fn apply(&mut self, env: &mut Env, id: LogId, data: &Bytes) {
         let was_halted = self.replica.state.lineage.is_halted();
+        let is_watched = self.leader().is_some_and(|leader| !leader.watches.is_empty());
+        self.replica.buffer.pushed = is_watched.then(Vec::new);
         if let Err(error) = self.replica.apply(id, data) {
             return env.stop(error);
         }

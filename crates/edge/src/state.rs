@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use tidewater_model::home::{GroupRoute, Leaders};
 use tidewater_model::mend::Stub;
 use tidewater_model::updates::ClusterVersion;
-use tidewater_model::{AppId, DbId, Epoch, Position, Term, Timestamp, Version};
+use tidewater_model::{AppId, Code, DbId, Epoch, Error, Position, Term, Timestamp, Version};
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct State {
@@ -75,6 +75,16 @@ pub struct Identity {
     pub written_at: Timestamp,
     /// That of the last one that [counts as a write](tidewater_engine::is_write).
     pub changed_at: Timestamp,
+}
+
+impl Identity {
+    /// Takes the time that a database's token follows, if the caller has such a token.
+    pub fn check_token(&self, issued_at: Option<Timestamp>) -> Result<(), Error> {
+        match issued_at.is_some_and(|issued| issued < self.tokens_revoked_before) {
+            true => Err(Code::Unauthorized.error("this token has been revoked: get a new one")),
+            false => Ok(()),
+        }
+    }
 }
 
 /// Who may not see a database yet, because it is a copy that is being filled.

@@ -69,6 +69,7 @@ pub enum Call {
         after: u64,
         to: Option<u64>,
     },
+    Listen(Listen),
     LakeStatus,
     Publish {
         version: u32,
@@ -90,6 +91,33 @@ pub enum Call {
     },
     Token(TokenStep),
     Note(Note),
+}
+
+/// One connection to a database's changes, or with no `db` to the app's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listen {
+    pub db: Option<String>,
+    pub after: Option<String>,
+    pub version: Option<u32>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heard {
+    pub transactions: Vec<Transaction>,
+    /// Where the listener would resume.
+    pub cursor: Option<String>,
+}
+
+/// Only the app's stream names a database and a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transaction {
+    pub db: Option<String>,
+    pub snapshot: Option<u64>,
+    pub lsn: i64,
+    /// The one whose columns it has, unless the listener named one.
+    pub version: u32,
+    /// Its changes to that table.
+    pub entries: Vec<Value>,
 }
 
 /// A token goes by a number, so that the record holds no secret.
@@ -310,6 +338,7 @@ pub enum Answer {
         tag: i64,
     },
     Rows(Table),
+    Heard(Heard),
     Lake {
         snapshot: u64,
         oldest_snapshot: u64,

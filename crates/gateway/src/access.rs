@@ -27,6 +27,7 @@ pub fn need(method: &Method, path: &str) -> Option<Check> {
         _ if reads && is_under(path, "/console") => None,
         "/metrics" => Some(Grant::check_metrics),
         "/v1/lake" if reads => Some(|grant| grant.check_support().or(grant.check_any_lake())),
+        _ if is_stream(path) => Some(Grant::check_any_lake),
         _ if reads && SUPPORT_READS.iter().any(|root| is_under(path, root)) => {
             Some(Grant::check_support)
         }
@@ -43,6 +44,13 @@ pub fn need(method: &Method, path: &str) -> Option<Check> {
 /// Whether only lake nodes have this route.
 pub fn is_for_lake(path: &str) -> bool {
     ["/v1/lake", "/v1/history", "/iceberg"].iter().any(|root| is_under(path, root))
+        || is_stream(path)
+}
+
+/// An app's changes.
+pub fn is_stream(path: &str) -> bool {
+    let rest = path.strip_prefix("/v1/apps/").and_then(|rest| rest.split_once('/'));
+    rest.is_some_and(|(_, route)| route == "changes")
 }
 
 /// Iceberg readers fetch files with an S3 client, which carries our token as its session token.

@@ -68,18 +68,27 @@ impl Door {
     }
 
     pub async fn answer(&self, request: Request<RequestBody>, seat: Arc<Seat>) -> Response {
-        if self.is_dev
-            && let Err(error) = origin::check_local(&request.headers().into())
-        {
-            return respond::error(&error);
+        let is_for_database = request.uri().path().trim_start_matches('/').starts_with("db/");
+        let is_cross_origin = is_for_database
+            && self.authority.needs_tokens()
+            && origin::is_from_page(request.headers());
+        if self.is_dev {
+            let mut headers = Headers::from(request.headers());
+            headers.origin.take_if(|_| is_cross_origin);
+            if let Err(error) = origin::check_local(&headers) {
+                return respond::error(&error);
+            }
         }
-        if !request.uri().path().trim_start_matches('/').starts_with("db/") {
+        if access::is_stream(request.uri().path()) {
+            let answer = Box::pin(self.answer_stream(request, seat)).await;
+            return answer.unwrap_or_else(|error| respond::error(&error));
+        }
+        if !is_for_database {
             let is_iceberg = request.uri().path().starts_with("/iceberg/v1/");
             let refuse = if is_iceberg { respond::iceberg_error } else { respond::error };
             let answer = Box::pin(self.answer_route(request)).await;
             return answer.unwrap_or_else(|error| refuse(&error));
         }
-        let is_cross_origin = !self.is_dev && origin::is_from_page(request.headers());
         if is_cross_origin && request.method() == Method::OPTIONS {
             return origin::preflight();
         }
@@ -102,6 +111,19 @@ impl Door {
             origin::check_local(headers)?;
         }
         self.databases.post(path, headers, Posted::Whole(body)).await
+    }
+
+    async fn answer_stream(
+        &self,
+        request: Request<RequestBody>,
+        seat: Arc<Seat>,
+    ) -> Result<Response> {
+        let token = Headers::from(request.headers()).bearer().map(String::from);
+        let response = self.answer_route(request).await?;
+        if !response.status().is_success() {
+            return Ok(response);
+        }
+        Ok(self.databases.streams.admit(token.as_deref(), seat)?.serve(response.into_body()))
     }
 
     async fn answer_route(&self, mut request: Request<RequestBody>) -> Result<Response> {

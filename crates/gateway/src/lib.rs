@@ -25,6 +25,7 @@ mod respond;
 mod revocations;
 mod seats;
 mod short;
+mod streams;
 mod telemetry;
 mod tokens;
 mod top;

@@ -1,8 +1,8 @@
 //! What web pages may do.
 //!
 //! A `dev` cluster needs no token, so any page in the developer's browser could use it, directly
-//! or by pointing its own name at loopback. It answers only its own pages. A real cluster trusts
-//! tokens, which a browser never adds by itself, so there any page may call `/db/`.
+//! or by pointing its own name at loopback. It answers only its own pages. A browser never adds
+//! a token by itself, so wherever those are needed, any page may call `/db/`.
 
 use crate::headers::Headers;
 use axum::response::{IntoResponse, Response};

@@ -75,7 +75,7 @@ impl Proxy {
                 return Ok(refusal);
             }
         }
-        Err(crate::database::no_lake_node())
+        Err(tidewater_catalog::no_lake_node())
     }
 
     async fn exchange(

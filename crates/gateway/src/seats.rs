@@ -85,6 +85,10 @@ impl Seat {
         self.seats.is_stopping.load(Relaxed)
     }
 
+    pub fn others_free(&self) -> usize {
+        self.seats.free.available_permits()
+    }
+
     /// Ends when the connection should close as soon as it is idle.
     pub fn closing(&self) -> impl Future<Output = ()> {
         self.closing.cancelled()

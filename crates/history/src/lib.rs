@@ -15,6 +15,7 @@ mod counterparts;
 mod dropped;
 mod earliest;
 mod export;
+mod feed;
 mod file;
 mod find;
 mod gaps;
@@ -74,6 +75,7 @@ struct Shared {
     copies: cache::Copies,
     deletions: find::Deletions,
     names: names::Names,
+    unread: feed::recall::Unread,
     imports: routes::Imports,
     restores: routes::Restores,
     /// The lake's last reseed, when the caches were last used.
@@ -101,6 +103,7 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
         apps: apps::Apps::new(cache_bytes / 8),
         copies: cache::Copies::new(cache_bytes / 2),
         deletions: find::Deletions::default(),
+        unread: Default::default(),
         imports: routes::Imports::default(),
         restores: routes::Restores::default(),
         reseeded_at: Default::default(),
@@ -116,6 +119,10 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
     net.answer_while_awaited(Service::Past, READS_IN_FLIGHT, move |_, request| {
         reader.clone().read(request)
     });
+    let reader = history.clone();
+    net.answer_while_awaited(Service::Recall, READS_IN_FLIGHT, move |_, call| {
+        reader.clone().recall(call)
+    });
     Ok(history)
 }
 
@@ -126,6 +133,7 @@ impl History {
             tokio::time::sleep(TIDY_TIME).await;
             let tidy = |shared: &Shared| {
                 shared.copies.drop_idle();
+                shared.unread.drop_idle();
                 shared.apps.drop_unused();
                 shared.engine.close_unused();
                 Ok(())
@@ -143,6 +151,7 @@ impl History {
             copies.clear();
             deletions.clear();
             names.clear();
+            self.0.unread.clear();
         }
     }
 

@@ -34,9 +34,8 @@ pub fn visible(app: Option<&App>, database: &Database) -> Vec<Table> {
     tables.filter(|table| is_visible(table)).cloned().collect()
 }
 
-/// Of a virtual table's, only the one where a full-text table keeps its documents is.
 pub fn is_visible(table: &Table) -> bool {
-    !table.shadow || table.name.ends_with("_content")
+    table.is_visible()
 }
 
 /// Whether a full-text table keeps only its index.

@@ -44,6 +44,7 @@ pub use read::{
     Horizon, LiveRows, LoggedRecord, OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Status,
     StoredRow, View,
 };
+pub use read::{Finding, Found, Window};
 
 use object_store::ObjectStore;
 use objects::{Objects, Outcome};

@@ -12,6 +12,16 @@ pub enum Op {
     Delete,
 }
 
+impl Op {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Insert => "insert",
+            Self::Update => "update",
+            Self::Delete => "delete",
+        }
+    }
+}
+
 /// What identifies a row within its table and database. A key change is a delete and an insert.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Key<'a> {

@@ -3,6 +3,7 @@
 //! Every call but [`GroupCall::Sql`] is safe to repeat.
 
 use crate::changes::Changes;
+use crate::follow::{Follow, Followed};
 use crate::lineage::{Heard, Link, Rift, Sender};
 use crate::mend::{Mend, Mended};
 use crate::sql::{SqlReply, SqlRequest};
@@ -102,6 +103,8 @@ pub enum GroupCall {
     TryRepair(DbId, Box<SqlRequest>),
     /// Replies `Done` once the group's log has this cluster version, or a later one.
     Finalize(ClusterVersion),
+    /// Replies `Followed`.
+    Follow(Follow),
 }
 
 /// What a database's new token must say.
@@ -135,6 +138,7 @@ pub enum GroupReply {
     Trials(Vec<Result<Trial, Untried>>),
     Mended(Mended),
     TokenTerms(TokenTerms),
+    Followed(Followed),
 }
 
 /// What becomes of the copy of a database that was sealed for a group that is lost for good.

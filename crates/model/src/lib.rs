@@ -6,6 +6,7 @@ pub mod changes;
 pub mod clock;
 pub mod config;
 pub mod error;
+pub mod follow;
 pub mod home;
 pub mod hosts;
 pub mod ids;

@@ -9,7 +9,7 @@ pub const SQL_BYTES: usize = 8 << 20;
 /// Row changes and page deltas together.
 pub const TRANSACTION_BYTES: usize = 256 << 20;
 pub const DATABASE_BYTES: u64 = 10 << 30;
-pub const CONNECTIONS: usize = 16_384;
+pub const CONNECTIONS: usize = 32_768;
 
 pub const STATEMENT_TIME: Duration = Duration::from_secs(30);
 /// How long an open transaction may wait for its client's next request.

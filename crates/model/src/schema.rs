@@ -1,6 +1,7 @@
 //! What a schema looks like to its readers: tables and columns with lasting ids.
 
-use crate::{AppId, ColumnId, TableId, Timestamp, Value, Version};
+use crate::changes::Op;
+use crate::{AppId, ColumnId, TableId, Timestamp, Value, ValueRef, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_formats::stored::PLAN;
@@ -48,6 +49,14 @@ pub struct Table {
     pub shadow: bool,
 }
 
+impl Table {
+    /// Whether users think of it as theirs. Of a virtual table's, only the one where a full-text table
+    /// keeps its documents is.
+    pub fn is_visible(&self) -> bool {
+        !self.shadow || self.name.ends_with("_content")
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Column {
     pub id: ColumnId,
@@ -61,6 +70,21 @@ pub struct Column {
 }
 
 impl Column {
+    /// Its value in a row that has these fields, and that was written at this version.
+    pub fn value_in<'a>(
+        &'a self,
+        fields: &[(ColumnId, ValueRef<'a>)],
+        (table, version, op): (TableId, Version, Op),
+    ) -> ValueRef<'a> {
+        let stored = fields.iter().find(|field| field.0 == self.id).map(|field| field.1);
+        // Shredding keeps no NULLs, so in an app's table only the version tells.
+        let older = if table.belongs_to_app() { version < self.added_in } else { stored.is_none() };
+        match older && op != Op::Delete {
+            true => self.added_default.as_ref(),
+            false => stored.unwrap_or(ValueRef::Null),
+        }
+    }
+
     /// Whether a row that is older than the column may show more than NULL in it.
     pub fn fills_older_rows(&self) -> bool {
         self.added_default != Value::Null || self.generated == Some(Generated::Virtual)

@@ -24,16 +24,20 @@ pub struct SqlRequest {
     pub token_app: Option<crate::AppId>,
 }
 
+/// Refuses an app's token at a database that isn't that app's.
+pub fn check_app(token_app: Option<crate::AppId>, app: Option<crate::AppId>) -> crate::Result<()> {
+    if token_app.is_none() || token_app == app {
+        return Ok(());
+    }
+    Err(crate::Code::Forbidden.error(
+        "this token is for an app, and this database is not one of that app's: \
+         make one that covers it with `tidewater token create`",
+    ))
+}
+
 impl SqlRequest {
-    /// Refuses an app's token at a database that isn't that app's.
     pub fn check_app(&self, app: Option<crate::AppId>) -> crate::Result<()> {
-        if self.token_app.is_none() || self.token_app == app {
-            return Ok(());
-        }
-        Err(crate::Code::Forbidden.error(
-            "this token is for an app, and this database is not one of that app's: \
-             make one that covers it with `tidewater token create`",
-        ))
+        check_app(self.token_app, app)
     }
 
     /// One statement in a session of its own.

@@ -48,6 +48,8 @@ pub enum Service {
     LossNotes,
     /// Asks a node of any role for its versions, and may bind it to the cluster's.
     Version,
+    /// Reads of one database's records in the lake, for its followers.
+    Recall,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.
@@ -72,7 +74,7 @@ pub(crate) enum Traffic {
 impl Service {
     /// Whether clients decide how large its calls and replies are. Such calls keep no order.
     pub(crate) fn may_overflow(self) -> bool {
-        matches!(self, Self::Group | Self::Past)
+        matches!(self, Self::Group | Self::Past | Self::Recall)
     }
 
     pub(crate) fn traffic(self) -> Traffic {

@@ -19,6 +19,7 @@ mod endings;
 mod faults;
 mod lakes;
 mod leases;
+mod listeners;
 mod operator;
 mod plan;
 mod put_back;

@@ -38,6 +38,7 @@ pub async fn run(sim: &Sim) {
         recovers(sim, "a group lacks a queue for some shard", queues_split(sim)).await;
     }
     sim.with(|world| world.history.check_against(&world.store.ledger));
+    sim.with(|world| crate::listeners::check(&world.heard, &world.store.ledger));
     crate::endings::end(sim).await;
 }
 
@@ -80,6 +81,9 @@ async fn storm(sim: &Sim) {
     sim.spawn(faults::inject);
     for _ in 0..plan.clients {
         sim.spawn(async |sim| Client::new(&sim).work().await);
+    }
+    if sim.chance(0.6) {
+        sim.spawn(crate::listeners::listen);
     }
     if sim.chance(0.4) {
         sim.spawn(operator::reshard);

@@ -79,6 +79,8 @@ pub struct World {
     pub grantors: crate::leases::Grantors,
     pub history: History,
     pub update: crate::updates::Update,
+    /// All that listeners have been given.
+    pub heard: Vec<tidewater_model::record::Record>,
 }
 
 impl World {
@@ -108,6 +110,7 @@ impl World {
             grantors: Default::default(),
             history: History::default(),
             update: Default::default(),
+            heard: Vec::new(),
         }
     }
 

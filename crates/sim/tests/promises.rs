@@ -48,6 +48,8 @@ fn the_promises_hold_under_faults() {
         "lake: an old home's batch arrived after the new home's",
         "lake: committer taken over",
         "lake: resharded",
+        "listener: records read at the home",
+        "listener: watch lost",
         "move: A to B to A",
         "request: repeated with its key after a move",
         "statement: BUFFER_FULL",
@@ -89,6 +91,11 @@ mod planted {
         {
             is_caught(bug, &["P1", "P3"]);
         }
+    }
+
+    #[test]
+    fn listeners_get_what_is_committed_without_a_gap() {
+        is_caught("overlook-lost-news", &["listeners"]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ assert.ok(executablePath, "chromium is not on the PATH: scripts/test installs it
 const browser = await chromium.launch({ executablePath });
 
 export const closeBrowser = () => browser.close();
+export const newPage = () => browser.newPage();
 
 /**
  * Follows a link in a new browser and signs in. The test fails if the page throws, breaks its

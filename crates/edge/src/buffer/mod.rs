@@ -5,11 +5,13 @@
 //! group logs that the lake has them. Each checkpoint spools those in memory to files.
 
 mod parts;
+mod recent;
 mod room;
 mod segment;
 mod splits;
 
 pub use parts::{PendingPart, is_blank};
+pub use recent::{following, spooled_after};
 pub use room::Room;
 pub use segment::Segment;
 
@@ -142,6 +144,8 @@ pub struct Buffer {
     /// The memory that records' schemas have taken since this was last cleared. Their entries in the
     /// log are far smaller, and only a checkpoint or the lake frees it.
     pub new_schema_bytes: u64,
+    /// While it is set, it gains the database of each new record.
+    pub pushed: Option<Vec<DbId>>,
     usage: Usage,
 }
 
@@ -184,7 +188,7 @@ impl Buffer {
         for segment in queues.iter().flat_map(|queue| &queue.segments) {
             segment.weights().for_each(|(db, bytes)| _ = usage.add(db, bytes));
         }
-        Self { queues, has_dropped_files: false, new_schema_bytes: 0, usage }
+        Self { queues, has_dropped_files: false, new_schema_bytes: 0, pushed: None, usage }
     }
 
     /// Comes before the first record.
@@ -229,6 +233,7 @@ impl Buffer {
     }
 
     pub fn push(&mut self, record: Record) {
+        self.pushed.iter_mut().for_each(|pushed| pushed.push(record.db));
         self.new_schema_bytes +=
             DECODED_FACTOR * record.own_schema.as_deref().map_or(0, encoded_bytes);
         let queue = self.queue_of(record.db);

@@ -49,6 +49,10 @@ impl Home<'_> {
                 let what = what.clone();
                 return self.mend(call, what);
             }
+            GroupCall::Follow(what) => {
+                let what = what.clone();
+                return self.follow(call, what);
+            }
             GroupCall::Trial { .. } => return self.trial(call),
             GroupCall::TryRepair(db, _) => match self.amend(*db, |_| None) {
                 Ok(Need::Reply(_)) => return self.try_repair(call),

@@ -12,6 +12,7 @@ mod cold;
 mod commit;
 mod compare;
 mod filling;
+mod following;
 mod loading;
 mod log;
 mod manage;
@@ -41,7 +42,7 @@ use crate::entry::Item;
 use crate::env::{CallId, Env, JobKind};
 use crate::leader::{
     Call, Comparisons, Deadlines, Deferred, Held, Loads, Locks, Log, Parked, Previews,
-    ProposedApps, Quota, Ready, Rewrites, Rifts, Screened, Shipper, Staging, Sweep, Turns,
+    ProposedApps, Quota, Ready, Rewrites, Rifts, Screened, Shipper, Staging, Sweep, Turns, Watches,
 };
 use crate::moves::Moves;
 use crate::pages::{Cache, Fault, View};
@@ -76,6 +77,7 @@ pub struct Leader {
     loads: Loads,
     pub warming: warming::Warming,
     comparisons: Comparisons,
+    pub watches: Watches,
     /// The latest by which members were asked for.
     members_turn: Turn,
 }
@@ -104,6 +106,7 @@ impl Leader {
             loads: Loads::new(env.now.steady),
             warming: Default::default(),
             comparisons: Comparisons::default(),
+            watches: Watches::default(),
             members_turn: Turn(term, Duration::ZERO),
         }
     }
@@ -148,6 +151,7 @@ impl Leader {
         calls.extend(self.locks.waiting_calls());
         calls.extend(self.deferred.waiting_calls());
         calls.extend(self.moves.waiting_calls());
+        calls.extend(self.watches.waiting_calls());
         let refusal = env.not_leader(group);
         calls.into_iter().for_each(|call| env.reply(call, Err(refusal.clone())));
         self.rewrites.waiting_calls().for_each(|call| orphans::unknown(env, call));
@@ -241,6 +245,7 @@ impl Home<'_> {
 
     /// Carries on with whatever waited for the entry that was just applied.
     pub fn applied(&mut self, id: LogId) {
+        self.stir_watches();
         for db in std::mem::take(&mut self.replica.departed) {
             self.leader.cache.remove(db);
             self.forget_activity(db);
@@ -249,6 +254,7 @@ impl Home<'_> {
         if self.leader.log.commit(id) {
             self.leader.held.take_committed().into_iter().for_each(|waiter| self.wake(waiter));
         }
+        self.send_news();
     }
 
     /// Ends a burst of input: starts what can start, and proposes it all as one entry.
@@ -272,6 +278,8 @@ impl Home<'_> {
         self.tend_warming();
         self.leader.deadlines.upkeep(self.env.now.steady);
         self.leader.comparisons.upkeep(self.env.now.steady);
+        self.leader.watches.forget_unused(self.env.now.steady);
+        self.send_news();
         match self.stopped() {
             Some(_) => self.leader.previews.forget_all(self.env),
             None => self.leader.previews.forget_unused(self.env),

@@ -14,7 +14,7 @@ use tidewater_engine::{App, Budget, Client, Context, Done, Engine, Outcome, Page
 use tidewater_model::home::Refusal;
 use tidewater_model::planted::planted;
 use tidewater_model::sql::SqlRequest;
-use tidewater_model::{Code, DbId, Error, Position, Timestamp};
+use tidewater_model::{DbId, Error, Position, Timestamp};
 use tidewater_replication::Disk;
 
 /// Past these, the log or the checkpoints are not keeping up, and writes are shed.
@@ -96,8 +96,7 @@ impl Home<'_> {
             Err(refusal) => return self.answer(&call, Ticket::default(), Err(refusal)),
         };
         let (identity, sealed) = (&database.identity, database.sealed_for.is_some());
-        if request.token_issued_at.is_some_and(|issued| issued < identity.tokens_revoked_before) {
-            let error = Code::Unauthorized.error("this token has been revoked: get a new one");
+        if let Err(error) = identity.check_token(request.token_issued_at) {
             return self.refuse(call.id, error);
         }
         if let Err(error) = request.check_app(identity.app) {

@@ -24,6 +24,7 @@ mod staging;
 mod sweep;
 mod turns;
 mod vouching;
+mod watches;
 
 pub use apps::ProposedApps;
 pub use call::{Basis, Began, Call, LONGEST_WAIT, Speculation, count_shed};
@@ -44,3 +45,4 @@ pub use shipper::{Gathered, Shipper, cost};
 pub use staging::{CommitKind, Ready, Staging};
 pub use sweep::{SWEEP_QUOTA, Sweep};
 pub use turns::{Turn, Turns, Want};
+pub use watches::{NewsDue, Watches};

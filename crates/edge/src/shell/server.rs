@@ -11,6 +11,7 @@ use parking_lot::MutexGuard;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_model::follow::Follow;
 use tidewater_model::home::{GroupCall, GroupReply, NodeStatus, Refusal};
 use tidewater_model::{DbId, GroupId, NodeId};
 use tidewater_net::{Incoming, LARGE_REPLY_BYTES, Responder, Service};
@@ -292,6 +293,9 @@ impl Server {
             Ok(GroupReply::Sql(sql)) if sql.bytes() >= LARGE_REPLY_BYTES => {
                 workers::spawn(Priority::Client, move || caller.reply(&reply));
             }
+            Ok(GroupReply::Followed(page)) if page.bytes() >= LARGE_REPLY_BYTES => {
+                workers::spawn(Priority::Client, move || caller.reply(&reply));
+            }
             _ => caller.reply(&reply),
         }
     }
@@ -305,6 +309,7 @@ fn lease_ends(node: &Node, caller: &Responder) -> Option<Duration> {
 fn charged_to(call: &GroupCall) -> Option<DbId> {
     match call {
         GroupCall::Sql { db, request, .. } if request.session.transaction.is_none() => Some(*db),
+        GroupCall::Follow(Follow::Stand { db, .. } | Follow::Read { db, .. }) => Some(*db),
         _ => None,
     }
 }

@@ -8,6 +8,7 @@ mod bulk;
 mod forks;
 mod health;
 mod ledger;
+mod listeners;
 mod looks;
 mod names;
 mod order;
@@ -62,6 +63,7 @@ pub fn check(path: &Path) -> Result<Report> {
         event.leave_out_forks();
         looks::check(line, &event, &facts, &mut report);
         forks.check(line, &event, &facts, &mut report);
+        listeners::check(line, &event, &facts, &mut report);
         refusals::check(line, &event, &facts, &mut report);
     }
     Ok(report)

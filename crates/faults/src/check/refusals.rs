@@ -3,7 +3,7 @@
 use super::{Facts, Promise, Report};
 use crate::app;
 use crate::record::{
-    BulkStep, Call, Event, Fork, ForkStep, Import, Look, Micros, Moment, NameStep, Shape,
+    BulkStep, Call, Event, Fork, ForkStep, Import, Listen, Look, Micros, Moment, NameStep, Shape,
     TokenStep, Via, Write,
 };
 
@@ -63,7 +63,9 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         ) => (Promise::Locks, in_force.any(app::is_locked)),
         (
             "VERSION_RETIRED",
-            Call::Write(Write { version, .. }) | Call::Look(Look { version: Some(version), .. }),
+            Call::Write(Write { version, .. })
+            | Call::Look(Look { version: Some(version), .. })
+            | Call::Listen(Listen { version: Some(version), .. }),
         ) => (Promise::Locks, *version < app::oldest_live(*in_force.end())),
         (
             "PAST_RETENTION",
@@ -84,6 +86,12 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
             }
             | Call::Feed { after: snapshot, .. },
         ) => (Promise::Repeatable, is_expired(time_of(*snapshot))),
+        ("PAST_RETENTION", Call::Listen(Listen { db, after: Some(after), .. })) => {
+            let after: i64 = after.split('-').next().and_then(|it| it.parse().ok()).unwrap_or(0);
+            let last = |db| facts.ledger.entries(db).iter().rfind(|it| it.lsn <= after);
+            let time = db.as_deref().map_or(time_of(after as u64 - 1), |db| Some(last(db)?.time));
+            (Promise::Listeners, is_expired(time))
+        }
         (code, Call::Write(Write { shape: Shape::FailingBatch, .. }))
             if code.starts_with("SQLITE_CONSTRAINT") && failure.message.contains("tip.id") =>
         {

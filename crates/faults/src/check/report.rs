@@ -22,6 +22,8 @@ pub enum Promise {
     Buffer,
     /// Forks, imports and restores are exact, and whole or not at all.
     Copies,
+    /// Listeners get what is committed, with no gap and no repeat.
+    Listeners,
     /// A token works until it is revoked, and never after.
     Revocation,
     /// No node ends by itself, and the cluster recovers from every fault.
@@ -79,6 +81,8 @@ impl Report {
             Call::Look(look) if look.at == Moment::Now => "read",
             Call::Look(_) => "past read",
             Call::Feed { .. } => "feed",
+            Call::Listen(listen) if listen.db.is_some() => "listen",
+            Call::Listen(_) => "app's stream",
             Call::LakeStatus => "lake status",
             Call::Name { .. } => "name",
             Call::Bulk(_) => "bulk",

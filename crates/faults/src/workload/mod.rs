@@ -8,6 +8,7 @@ mod forks;
 mod homes;
 mod hrana;
 mod iceberg;
+mod listeners;
 mod names;
 mod operator;
 mod postgres;
@@ -218,8 +219,10 @@ impl Workload {
             Self::use_iceberg,
         ];
         let with_tools = with_tools.into_iter().filter(|_| self.tools.is_some());
+        let listeners =
+            [Self::listen_to_a_database, Self::listen_to_a_database, Self::listen_to_the_app];
         std::thread::scope(|scope| {
-            for (task, stream) in tasks.into_iter().chain(with_tools).zip(1..) {
+            for (task, stream) in tasks.into_iter().chain(with_tools).chain(listeners).zip(1..) {
                 scope.spawn(move || {
                     let mut rng = self.rng(stream);
                     while self.goes_on() {

@@ -44,6 +44,9 @@ impl Audited {
             ("DELETE", ["v1", "databases", db]) => ("delete", &[("db", db)]),
             ("POST", ["v1", "databases", db, it @ ("move" | "mend")]) => (*it, &[("db", db)]),
             ("PUT", ["v1", "apps", app, "versions", _]) => ("release", &[("app", app)]),
+            ("GET", ["v1", "apps", app, it @ "changes"]) => {
+                ("query", &[("app", app), ("route", it)])
+            }
             ("POST", ["v1", "apps", app, route @ "dry-run"]) => {
                 ("read", &[("app", app), ("route", route)])
             }
@@ -68,7 +71,7 @@ impl Audited {
         let mut entry = Entry::new(action, &caller);
         entry.note(subjects.iter().map(|(key, name)| (key.to_string(), (**name).into())));
         // Only these handlers refuse a query that has anything which they don't take.
-        let takes_query = request.method() == "GET" && path[1] == "history";
+        let takes_query = request.method() == "GET" && ["history", "apps"].contains(&path[1]);
         let query = Query::try_from_uri(request.uri()).ok().filter(|_| takes_query);
         Some(Self { entry, caller, query: query.map(|query| query.0).unwrap_or_default() })
     }

@@ -1,6 +1,7 @@
 //! `/db/`: runs a client's requests at a database's home or in its past, with no more rights than
 //! its token gives.
 
+mod changes;
 mod home;
 mod http;
 mod past;
@@ -10,7 +11,7 @@ mod target;
 mod websocket;
 
 pub use http::{Posted, Reply};
-pub use past::{REVOCATION_DELAY, no_lake_node};
+pub use past::REVOCATION_DELAY;
 
 use crate::admission::{Admission, Admitted, claim_for_statements};
 use crate::audit::{Audit, Entry};
@@ -18,6 +19,7 @@ use crate::body::RequestBody;
 use crate::headers::Headers;
 use crate::respond;
 use crate::seats::Seat;
+use crate::streams::{self, Streams};
 use crate::top::Top;
 use axum::response::Response;
 use hyper::{Method, Request, StatusCode};
@@ -29,6 +31,7 @@ use target::{Resource, Target};
 use tidewater_auth::{Authority, Grant};
 use tidewater_catalog::{Forward, Router};
 use tidewater_hrana::Batons;
+use tidewater_live::Live;
 use tidewater_model::config::Role;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
 use tidewater_model::{AppId, Code, DbId, Moment, NodeId, Result, Timestamp};
@@ -36,6 +39,8 @@ use tidewater_model::{AppId, Code, DbId, Moment, NodeId, Result, Timestamp};
 pub struct Databases {
     router: Router,
     past: past::Past,
+    live: Live,
+    pub streams: Streams,
     authority: Authority,
     audit: Audit,
     batons: Batons,
@@ -101,6 +106,8 @@ impl Databases {
         let seconds = |at| metrics::histogram!("tidewater_sql_request_seconds", "at" => at);
         Ok(Self {
             past: past::Past::new(router.clone()),
+            live: Live::start(router.clone())?,
+            streams: Streams::start(authority.clone()),
             home_seconds: seconds("home"),
             past_seconds: seconds("past"),
             router,
@@ -127,6 +134,10 @@ impl Databases {
             let target = target.into_owned();
             let request = Request::from_parts(head, body);
             return websocket::accept(self.clone(), request, target, forward, seat);
+        }
+        if (resource, &head.method) == (Resource::Changes, &Method::GET) {
+            let stream = Box::pin(self.changes(&head, &target, seat)).await;
+            return stream.or_else(|error| streams::keep_trying(&head.headers, error));
         }
         Rights::of(&self.authority.verify(headers.bearer())?, &target)?;
         match (resource, &head.method) {

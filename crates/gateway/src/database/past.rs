@@ -1,29 +1,21 @@
 //! Sends a read of the past to a lake node.
-//!
-//! A database's reads go to the same node while it lives, which has the copy cached. They change
-//! nothing, so a node that fails or falls silent is simply passed over.
 
 use futures::FutureExt;
 use futures::future::{OptionFuture, maybe_done};
 use quick_cache::sync::Cache;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_catalog::{Incarnation, Router, no_such_database};
 use tidewater_model::config::Role;
 use tidewater_model::sql::{PastRequest, SqlReply, SqlRequest};
-use tidewater_model::{Code, DbId, Error, Moment, NodeId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Moment, Result, Timestamp};
 use tidewater_net::{Net, Service};
 
 /// How long this node goes on believing that a token isn't revoked. Revoking waits this long.
 pub const REVOCATION_DELAY: Duration = Duration::from_secs(2);
 const DIAL_TIME: Duration = Duration::from_secs(10);
 const CACHED_NAMES: usize = 10_000;
-/// Building the copy of a large database takes a while. A lost node is noticed much sooner.
-const ANSWER_TIME: Duration = Duration::from_secs(600);
-/// How long a node may ignore the network beyond a round trip, in each round of tries.
-const SILENCE_LIMITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
 
 pub struct Past {
     router: Router,
@@ -109,35 +101,7 @@ impl Past {
     }
 
     async fn ask_lake(&self, call: PastRequest) -> Result<SqlReply> {
-        let net = self.router.net();
-        let mut nodes: Vec<_> = net.config().with_role(Role::Lake).map(|node| node.id).collect();
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        nodes.sort_by_key(|node| hasher.hash_one((&call.name, node)));
-        for limit in SILENCE_LIMITS {
-            // A node that has lost the store still answers, and another may do better.
-            let mut refusal = None;
-            for &node in &nodes {
-                let answer: Result<Result<SqlReply>, _> = tokio::select! {
-                    biased;
-                    () = self.until_silent(node, limit) => continue,
-                    answer = net.call(node, Service::Past, &call, ANSWER_TIME) => answer,
-                };
-                match answer {
-                    Ok(Err(error)) if error.code == Code::Unavailable => refusal = Some(error),
-                    Ok(outcome) => return outcome,
-                    Err(_) => {}
-                }
-            }
-            refusal.map_or(Ok(()), Err)?;
-        }
-        Err(no_lake_node())
-    }
-
-    async fn until_silent(&self, node: NodeId, limit: Duration) {
-        let net = self.router.net();
-        while net.silence(node) < net.round_trip(node) + limit {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+        self.router.call_lake(&call.name, Service::Past, &call).await
     }
 }
 
@@ -160,9 +124,4 @@ fn candidates(known: &[Incarnation], only: Option<DbId>, call: &PastRequest) -> 
         return Err(no_such_database(&call.name));
     }
     Ok(allowed.iter().map(|one| one.db).collect())
-}
-
-pub fn no_lake_node() -> Error {
-    Code::Unavailable
-        .error("no lake node can be reached from here: try again, or see `tidewater status`")
 }

@@ -28,6 +28,8 @@ pub enum Resource {
     Probe,
     /// Lists the cluster's edges, for a client that picks among them.
     Edges,
+    /// The stream of its committed transactions.
+    Changes,
     Call(Endpoint),
 }
 
@@ -62,6 +64,7 @@ impl<'a> Target<'a> {
             [Some("v1"), Some("batch"), None] => Resource::Call(Endpoint::Batch),
             [Some("v1" | "v2" | "v3"), None, _] => Resource::Probe,
             [Some("edges"), None, _] => Resource::Edges,
+            [Some("changes"), None, _] => Resource::Changes,
             [None, ..] => Resource::Root,
             _ => return Err(no_such_path()),
         };

@@ -55,11 +55,7 @@ pub fn state(database: &Database) -> Value {
 }
 
 pub fn op(op: Op) -> &'static str {
-    match op {
-        Op::Insert => "insert",
-        Op::Update => "update",
-        Op::Delete => "delete",
-    }
+    op.name()
 }
 
 /// The columns whose values the lake has.

@@ -70,6 +70,7 @@ impl History {
                 "/v1/history/{db}/import/{id}",
                 post(load::add).put(load::finish).delete(load::abandon),
             )
+            .route("/v1/apps/{app}/changes", get(crate::feed::app::get))
             .route("/v1/lake/write-off", get(write_off::get).post(write_off::post))
             .route("/v1/lake/reseed", post(crate::reseed::post))
             .with_state(self.clone())

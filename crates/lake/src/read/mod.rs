@@ -17,8 +17,11 @@ pub(crate) mod source;
 mod types;
 mod versions;
 pub(crate) mod view;
+mod window;
+mod window_restated;
 
 pub use ahead::AHEAD_BYTES;
 pub use focus::Focus;
 pub use part::{LiveRows, RowGroup};
 pub use types::*;
+pub use window::{Finding, Found, Window};

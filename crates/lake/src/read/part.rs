@@ -6,7 +6,6 @@
 use super::database::{RowStream, STORED_ROW, stored_rows};
 use super::scan::read;
 use super::source::Want;
-use super::types::value_of;
 use super::{Database, Rows};
 use crate::Lake;
 use crate::files::{Columns, OpenFile};
@@ -54,7 +53,7 @@ impl LiveRows {
             fields.extend(Row(encoded.unwrap_or_default()).fields());
             let written = (self.table, Version(versions[row] as u32), Op::Insert);
             values.clear();
-            values.extend(columns.iter().map(|column| value_of(column, &fields, written)));
+            values.extend(columns.iter().map(|column| column.value_in(&fields, written)));
             take(rowids[row], &values)?;
         }
         Some(())

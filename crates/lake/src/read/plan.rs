@@ -104,7 +104,7 @@ impl Rows {
 }
 
 impl Target {
-    fn needs(&self, span: Span) -> bool {
+    pub(super) fn needs(&self, span: Span) -> bool {
         span.touches(self.cut) && self.rows.reach_back_to(span.last, span.latest)
     }
 
@@ -148,7 +148,7 @@ impl Target {
         Ok(sources)
     }
 
-    async fn compacted(
+    pub(super) async fn compacted(
         &self,
         objects: &Objects,
         files: &LaneFiles,

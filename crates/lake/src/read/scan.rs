@@ -37,10 +37,12 @@ impl Scan {
     pub(super) fn want_to_pick(&self) -> Want {
         Want { purpose: Purpose::Pick, envelope: Vec::new(), values: Values::NONE, ..self.want() }
     }
+}
 
+impl Rows {
     /// Whoever asks for the changes after a lost snapshot holds rows that no change will undo.
-    fn check_bound(&self, head: &Head) -> Result<()> {
-        match self.rows {
+    pub(super) fn check_bound(self, head: &Head) -> Result<()> {
+        match self {
             // The last id of a jump only stands for "from the snapshot after it on".
             Rows::Changes { after_snapshot: Some(after), .. }
                 if after > head.horizon.snapshot
@@ -64,7 +66,7 @@ impl Lake {
         let schema = scan.schema();
         let objects = self.objects.clone();
         let batches = stream::once(async move {
-            scan.check_bound(&*objects.at_least(scan.cut.snapshot).await?)?;
+            scan.rows.check_bound(&*objects.at_least(scan.cut.snapshot).await?)?;
             Outcome::Ok(read(objects, scan.want()))
         });
         let batches = batches.try_flatten();
@@ -115,7 +117,7 @@ impl Lake {
     pub async fn pick(&self, scan: &Scan) -> Result<Vec<Picked>> {
         let want = &scan.want_to_pick();
         let pick = |head: Arc<Head>| async move {
-            scan.check_bound(&head)?;
+            scan.rows.check_bound(&head)?;
             pick(&self.objects, &head, want).await
         };
         Ok(self.objects.planned(scan.cut.snapshot, pick).await?)

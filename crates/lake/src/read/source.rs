@@ -68,6 +68,8 @@ pub(crate) enum Purpose {
     Compact,
     /// Compacts all the lanes of mixed files together.
     Split,
+    /// Answers with all the lanes of mixed files together.
+    Gather,
 }
 
 impl Want {
@@ -161,7 +163,7 @@ impl SourceReader {
     }
 
     fn filters_lane(&self) -> bool {
-        self.is_mixed() && self.want.purpose != Purpose::Split
+        self.is_mixed() && !matches!(self.want.purpose, Purpose::Split | Purpose::Gather)
     }
 
     fn only_table(&self) -> Option<TableId> {
@@ -214,7 +216,8 @@ impl SourceReader {
     pub fn batches(self, objects: Arc<Objects>) -> Batches {
         let files = stream::iter(self.source.files.clone());
         let reader = Arc::new(self);
-        let fills_cache = matches!(reader.want.purpose, Purpose::Answer | Purpose::Pick);
+        let fills_cache =
+            matches!(reader.want.purpose, Purpose::Answer | Purpose::Pick | Purpose::Gather);
         let (opener, opening) = (objects.clone(), reader.clone());
         let groups = files.map(move |file| {
             let (objects, reader) = (opener.clone(), opening.clone());

@@ -246,22 +246,7 @@ impl StoredRow {
     pub fn values<'a>(&'a self, columns: &'a [Column]) -> Vec<ValueRef<'a>> {
         let fields: Vec<_> = Row(&self.fields).fields().collect();
         let written = (self.table, self.version, self.op);
-        columns.iter().map(|column| value_of(column, &fields, written)).collect()
-    }
-}
-
-/// One column of a row that has these fields.
-pub(super) fn value_of<'a>(
-    column: &'a Column,
-    fields: &[(ColumnId, ValueRef<'a>)],
-    (table, version, op): (TableId, Version, Op),
-) -> ValueRef<'a> {
-    let stored = fields.iter().find(|field| field.0 == column.id).map(|field| field.1);
-    // Shredding keeps no NULLs, so in an app's table only the version tells.
-    let older = if table.belongs_to_app() { version < column.added_in } else { stored.is_none() };
-    match older && op != Op::Delete {
-        true => column.added_default.as_ref(),
-        false => stored.unwrap_or(ValueRef::Null),
+        columns.iter().map(|column| column.value_in(&fields, written)).collect()
     }
 }
 

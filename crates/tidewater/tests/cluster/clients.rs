@@ -132,6 +132,11 @@ fn libsql_client_works_over_tls_on_a_cluster_that_init_wrote() {
 }
 
 #[test]
+fn the_manual_s_live_board_works_in_a_browser() {
+    run("js", &["node", "--test", "js/live.test.js"]);
+}
+
+#[test]
 fn the_console_works_in_a_browser() {
     let files = ["js/console.test.js", "js/console-past.test.js", "js/console-restore.test.js"];
     run("js", &[&["node", "--test", "js/console-values.test.js"], &files[..]].concat());

@@ -182,11 +182,38 @@ const LIES: [(Promise, Doctor); 23] = [
     }),
 ];
 
+/// What a listener heard, and the place of a write in the midst of that.
+fn heard(event: &mut Event, of_app: bool) -> Option<(&mut Vec<record::Transaction>, usize)> {
+    let (Call::Listen(listen), Ok(Answer::Heard(heard))) = (&event.call, &mut event.outcome) else {
+        return None;
+    };
+    let is_it = |three: &[record::Transaction]| {
+        let is_fork = three[1].db.as_ref().is_some_and(|db| db.contains(record::FORK_INFIX));
+        let is_write = three[1].entries.first().is_some_and(|it| it["op"] == "insert");
+        is_write && !is_fork && three.iter().all(|it| it.db == three[0].db)
+    };
+    let place = heard.transactions.windows(3).position(is_it)? + 1;
+    (listen.db.is_none() == of_app).then_some((&mut heard.transactions, place))
+}
+
+/// A gap, a repeat, a change that was never committed, and a transaction that lacks its rows.
+const LIES_TO_LISTENERS: [Doctor; 6] = [
+    |event| heard(event, false).map(|(all, at)| all.remove(at)).is_some(),
+    |event| heard(event, false).map(|(all, at)| all.insert(at, all[at].clone())).is_some(),
+    |event| {
+        heard(event, false).map(|(all, at)| all[at].entries[0]["row"]["tag"] = json!(-1)).is_some()
+    },
+    |event| heard(event, false).map(|(all, at)| all[at].entries.clear()).is_some(),
+    |event| heard(event, true).map(|(all, at)| all.remove(at)).is_some(),
+    |event| heard(event, true).map(|(all, at)| all[at].entries.clear()).is_some(),
+];
+
 #[test]
 fn every_promise_holds_under_faults_and_a_doctored_record_is_caught() {
     let mut folder = TempDir::new().unwrap();
     let honest = run(&mut folder, &["--plain"]);
     catch_each(&LIES, &honest);
+    catch_each(&LIES_TO_LISTENERS.map(|lie| (Promise::Listeners, lie)), &honest);
 
     // A write that was applied loses its reply, and its repeat is refused for good.
     let mut events = events_of(&honest);

@@ -28,6 +28,7 @@ mod large_restores;
 mod large_upgrades;
 mod leases;
 mod limits;
+mod live;
 mod main_job;
 mod mending;
 mod narrow_restores;

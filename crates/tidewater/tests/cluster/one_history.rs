@@ -25,7 +25,7 @@ fn run(client: &Client, db: &str, sql: &str) -> Value {
 }
 
 /// Until homes have heard that the lake has it all, they would simply ship it again.
-fn wait_for_empty_buffers(client: &Client) {
+pub fn wait_for_empty_buffers(client: &Client) {
     eventually("the buffers are empty", || {
         let status = client.get("/v1/status").ok()?;
         let mut nodes = status["nodes"].as_array()?.iter();

@@ -61,6 +61,8 @@ fn every_route_is_described_and_every_description_is_served() {
         let fill =
             |path: String, (key, name): &(&str, &str)| path.replace(&format!("{{{key}}}"), name);
         let path = known.iter().fold(template.clone(), fill);
+        // A stream must end, for its reply to be read.
+        let path = path.replace("/changes", "/changes?until=now");
         for method in ["GET", "PUT", "POST"] {
             // No call takes this body, so nothing changes.
             let body = (method != "GET").then(|| json!({"unknown": true}));

@@ -1,0 +1,10 @@
+//! The lake's changes as whole transactions, in the order in which they were made.
+//!
+//! The lake keeps changes by table and key. So those of some snapshots are gathered, and sorted by
+//! record, on disk if they are many.
+
+pub mod app;
+mod cursor;
+pub mod recall;
+mod sorter;
+mod transactions;

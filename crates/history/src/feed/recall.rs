@@ -1,0 +1,142 @@
+//! Gives a database's followers the records that its home no longer has.
+//!
+//! Gathering costs about as much for one page as for many, so the rest is kept for the next call.
+
+use super::transactions::Transactions;
+use crate::{History, Shared, items, wait};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+use tidewater_lake::{Database, Window};
+use tidewater_model::changes::Changes;
+use tidewater_model::follow::{
+    Followed, PAGE_BYTES, RECORD_BYTES, Recall, reload, reseeded, too_large,
+};
+use tidewater_model::record::{Event, Record};
+use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, SnapshotId};
+
+/// A window ends with the snapshot that brings it to this many records.
+const WINDOW_RECORDS: usize = 100_000;
+const KEPT_WINDOWS: usize = 8;
+const KEPT_TIME: Duration = Duration::from_secs(60);
+
+/// The windows that have been read in part, each up to a record, the least recently used first.
+#[derive(Default)]
+pub struct Unread(Mutex<VecDeque<(DbId, Lsn, Instant, Transactions)>>);
+
+impl Unread {
+    fn take(&self, db: DbId, after: Lsn) -> Option<Transactions> {
+        let mut all = self.0.lock();
+        let place = all.iter().position(|it| (it.0, it.1) == (db, after))?;
+        all.remove(place).map(|it| it.3)
+    }
+
+    fn keep(&self, db: DbId, after: Lsn, rest: Transactions) {
+        let mut all = self.0.lock();
+        all.push_back((db, after, Instant::now(), rest));
+        if all.len() > KEPT_WINDOWS {
+            all.pop_front();
+        }
+    }
+
+    pub fn drop_idle(&self) {
+        self.0.lock().retain(|it| it.2.elapsed() < KEPT_TIME);
+    }
+
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+}
+
+impl History {
+    pub(crate) async fn recall(self, call: Recall) -> Result<Followed> {
+        match call {
+            Recall::Read { db, after } => {
+                self.forget_lost_history();
+                let window = match self.0.unread.take(db, after) {
+                    Some(rest) => rest,
+                    None => {
+                        let first = state_at(&self.0, db, after.next(), after).await?;
+                        let window = self.on_tool_thread(move |it| gather(it, &first, after)).await;
+                        window.map_err(|error| explain(error, after))?
+                    }
+                };
+                let page = self.on_thread(move |shared| read(shared, db, after, window));
+                page.await.map(Followed::Records)
+            }
+            Recall::OwnSchema(db, lsn) => {
+                let state = state_at(&self.0, db, lsn, lsn).await?;
+                Ok(Followed::OwnSchema(lsn, state.own_schema.unwrap_or_default()))
+            }
+        }
+    }
+}
+
+fn read(shared: &Shared, db: DbId, after: Lsn, mut window: Transactions) -> Result<Vec<Record>> {
+    let (mut page, mut bytes) = (Vec::<Record>::new(), 0);
+    while bytes < PAGE_BYTES as usize && window.has_more() {
+        match next(&mut window, page.last().map_or(after, |it| it.lsn)) {
+            Ok(record) => {
+                bytes += size_of::<Record>() + record.changes.0.len();
+                page.push(record);
+            }
+            Err(error) if page.is_empty() => return Err(error),
+            // The next call meets it again.
+            Err(_) => return Ok(page),
+        }
+    }
+    let last = page.last().ok_or_else(|| expired(after))?.lsn;
+    if window.has_more() {
+        shared.unread.keep(db, last, window);
+    }
+    Ok(page)
+}
+
+fn next(window: &mut Transactions, after: Lsn) -> Result<Record> {
+    let record = window.next_record()?.ok_or_else(|| expired(after))?.record;
+    if matches!(record.event, Event::Reseed(_)) || record.lsn != after.next() {
+        return Err(reseeded(after));
+    }
+    let mut changes = Vec::new();
+    while let Some(change) = window.next_change()? {
+        changes.extend_from_slice(&change.0);
+        if changes.len() > RECORD_BYTES {
+            return Err(too_large(record.lsn));
+        }
+    }
+    Ok(Record { changes: Changes(changes.into()), ..record })
+}
+
+/// `first` is the state that the record after `after` left.
+fn gather(shared: &Shared, first: &Database, after: Lsn) -> Result<Transactions> {
+    let (db, start) = (first.db, first.last.snapshot);
+    let newest = wait(shared.lake.database(db, None))?.ok_or_else(|| reseeded(after))?;
+    let mut to = newest.last.snapshot;
+    if newest.position().lsn.0.saturating_sub(after.0) > WINDOW_RECORDS as u64 {
+        for record in items(shared.lake.records(Some(first), &newest)).take(WINDOW_RECORDS) {
+            to = record?.snapshot;
+        }
+    }
+    let window = Window { after: SnapshotId(start.0 - 1), to, app: newest.app, db: Some(db) };
+    let mut window = Transactions::gather(shared, window, None, usize::MAX)?;
+    window.pass_over(start, db, after);
+    Ok(window)
+}
+
+async fn state_at(shared: &Shared, db: DbId, lsn: Lsn, cursor: Lsn) -> Result<Database> {
+    let found = shared.lake.database(db, Some(Moment::Record { lsn, db: None })).await;
+    found.map_err(|error| explain(error, cursor))?.ok_or_else(|| reseeded(cursor))
+}
+
+/// The lake's refusals tell their reader to ask for another moment, which a follower can't.
+fn explain(error: Error, cursor: Lsn) -> Error {
+    match error.code {
+        Code::NotFound => reseeded(cursor),
+        Code::PastRetention => expired(cursor),
+        _ => error,
+    }
+}
+
+fn expired(cursor: Lsn) -> Error {
+    reload(format_args!("the changes after record {cursor} are past retention"))
+}

@@ -1,0 +1,130 @@
+//! A window's records in order of snapshot, database and LSN, each followed by its changes.
+
+use super::sorter::{Key, Sorted, Sorter};
+use crate::{Shared, wait};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use std::iter::Peekable;
+use tidewater_lake::{App, Finding, Found, Window};
+use tidewater_model::changes::Changes;
+use tidewater_model::record::Record;
+use tidewater_model::{Code, DbId, Error, Lsn, Result, SnapshotId, Timestamp};
+
+/// A key ends with one of these, or with a change's place after them.
+const RECORD: u64 = 0;
+const OWN_SCHEMA: u64 = 1;
+const FIRST_CHANGE: u64 = 2;
+
+pub struct Transactions {
+    entries: Peekable<Sorted>,
+    /// The snapshot, database and LSN of the last record.
+    last: [u64; 3],
+    pub bytes: usize,
+}
+
+/// A record without its changes.
+pub struct Heading {
+    pub snapshot: SnapshotId,
+    pub name: String,
+    pub record: Record,
+}
+
+impl Transactions {
+    /// As [`tidewater_lake::Lake::gather`]. Fails with `TOO_LARGE` past `most_bytes`.
+    pub fn gather(
+        shared: &Shared,
+        window: Window,
+        restating: Option<&App>,
+        most_bytes: usize,
+    ) -> Result<Self> {
+        let add = |sorter: &mut Sorter, found: Found<'_>| {
+            if sorter.total_bytes > most_bytes {
+                return Err(Code::TooLarge.error("those snapshots have too many changes"));
+            }
+            sorter.add(&shared.folder, key(&found), |out| encode(found, out)).map_err(disk_failed)
+        };
+        let sorter = wait(shared.lake.gather(window, restating, add))?;
+        Ok(Self { bytes: sorter.total_bytes, last: [0; 3], entries: sorter.finish().peekable() })
+    }
+
+    /// Drops all up to this record, and that too.
+    pub fn pass_over(&mut self, snapshot: SnapshotId, db: DbId, lsn: Lsn) {
+        let last = [snapshot.0, db.0, lsn.0, u64::MAX];
+        while self.entries.next_if(|it| it.as_ref().is_ok_and(|it| it.0 <= last)).is_some() {}
+    }
+
+    pub fn has_more(&mut self) -> bool {
+        self.entries.peek().is_some()
+    }
+
+    /// Passes over the changes of the last that have not been taken.
+    pub fn next_record(&mut self) -> Result<Option<Heading>> {
+        let next = self.entries.find(|it| it.as_ref().map_or(true, |it| it.0[3] == RECORD));
+        let Some(([key @ .., _], bytes)) = next.transpose().map_err(disk_failed)? else {
+            return Ok(None);
+        };
+        self.last = key;
+        let (name, mut record): (_, Record) = decode(&bytes)?;
+        let own_schema = self.next_if(|place| place == OWN_SCHEMA)?;
+        record.own_schema = own_schema.map(|it| decode(&it.1)).transpose()?;
+        Ok(Some(Heading { snapshot: SnapshotId(key[0]), name, record }))
+    }
+
+    /// One change of the last record.
+    pub fn next_change(&mut self) -> Result<Option<Changes>> {
+        Ok(self.next_if(|place| place != RECORD)?.map(|it| Changes(it.1)))
+    }
+
+    fn next_if(&mut self, is_wanted: fn(u64) -> bool) -> Result<Option<(Key, Bytes)>> {
+        let is_next = |key: &Key| key.starts_with(&self.last) && is_wanted(key[3]);
+        let next = self.entries.next_if(|it| it.as_ref().map_or(true, |it| is_next(&it.0)));
+        next.transpose().map_err(disk_failed)
+    }
+}
+
+fn key(Found { db, row, what, .. }: &Found<'_>) -> Key {
+    let place = match what {
+        Finding::Record(_) => RECORD,
+        Finding::OwnSchema(_) => OWN_SCHEMA,
+        Finding::Change(_) => {
+            FIRST_CHANGE + (u64::from(row.sequence) << 32 | u64::from(row.table.0))
+        }
+    };
+    [row.snapshot.0, db.0, row.lsn.0, place]
+}
+
+fn encode(Found { db, name, app, what, .. }: Found<'_>, out: &mut Vec<u8>) {
+    match what {
+        Finding::Change(change) => change.encode(out),
+        Finding::OwnSchema(schema) => append(&schema, out),
+        Finding::Record(logged) => {
+            let record = Record {
+                db,
+                epoch: logged.position.epoch,
+                lsn: logged.position.lsn,
+                time: logged.time,
+                follows: Timestamp(0),
+                app,
+                version: logged.version,
+                writer: logged.writer,
+                cause: logged.cause,
+                event: logged.event,
+                own_schema: None,
+                changes: Changes::default(),
+            };
+            append(&(name, record), out);
+        }
+    }
+}
+
+fn append(value: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("writing to memory can't fail");
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(disk_failed)
+}
+
+fn disk_failed(cause: impl std::fmt::Display) -> Error {
+    Code::Unavailable.error(format!("this lake node could not sort changes on its disk: {cause}"))
+}

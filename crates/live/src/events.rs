@@ -1,0 +1,159 @@
+//! Transactions as server-sent events. `docs/live.md` has their form.
+
+use crate::{Follower, Outlet, RowChange, Transaction};
+use bytes::Bytes;
+use std::convert::Infallible;
+use std::time::Duration;
+use tidewater_model::changes::{Key, Op};
+use tidewater_model::follow::reload;
+use tidewater_model::record::Record;
+use tidewater_model::schema::Table;
+use tidewater_model::{Error, Lsn, Result, ValueRef};
+use tokio::sync::mpsc;
+
+pub const MEDIA_TYPE: &str = "text/event-stream";
+pub const LAST_EVENT_ID: &str = "last-event-id";
+/// Has a browser come back sooner than it would by itself.
+pub const RETRY: &str = "retry: 500";
+/// A listener that reads nothing for this long, while events wait, is dropped.
+const PATIENCE: Duration = Duration::from_secs(10);
+const MEMORY_CHECK_TIME: Duration = Duration::from_millis(100);
+
+pub fn of_error(error: &Error) -> String {
+    format!("event: error\ndata: {}\n\n", error.to_json())
+}
+
+impl Follower {
+    /// Fails if the stream would at once. With `names_start`, it opens with the cursor as an id, so
+    /// that a listener who is cut off before the first event resumes from there.
+    pub async fn into_events(mut self, names_start: bool) -> Result<mpsc::Receiver<Bytes>> {
+        self.check().await?.as_ref().map_or(Ok(()), check_keys)?;
+        let (mut outlet, pieces) = Outlet::new(1, PATIENCE);
+        self.live.0.runtime.clone().spawn(async move {
+            let start = names_start.then(|| self.cursor());
+            let Err(error) = self.send_events(&mut outlet, start).await;
+            outlet.end_with(&error).await;
+        });
+        Ok(pieces)
+    }
+
+    async fn send_events(mut self, outlet: &mut Outlet, start: Option<Lsn>) -> Result<Infallible> {
+        outlet.raw(RETRY);
+        start.inspect(|lsn| _ = outlet.raw("\nid: ").json(lsn));
+        outlet.end_event().await?;
+        loop {
+            let transaction = outlet.while_waiting(self.next()).await?;
+            check_keys(&transaction)?;
+            Box::pin(send_unless_revoked(outlet, &transaction)).await?;
+        }
+    }
+}
+
+/// A slow listener must not keep memory that the node wants for requests.
+async fn send_unless_revoked(outlet: &mut Outlet, transaction: &Transaction) -> Result<()> {
+    let revoked = async {
+        loop {
+            tokio::time::sleep(MEMORY_CHECK_TIME).await;
+            transaction.page.memory.check()?;
+        }
+    };
+    let sent = tokio::select! {
+        biased;
+        sent = send(outlet, transaction) => sent,
+        revoked = revoked => revoked,
+    };
+    sent.inspect_err(|_| outlet.note_cut_short())
+}
+
+async fn send(outlet: &mut Outlet, transaction: &Transaction) -> Result<()> {
+    let record = transaction.record();
+    let mut event = Event::begin(outlet.raw("id: ").json(record.lsn).raw("\ndata: {"), record);
+    for change in transaction.changes() {
+        event.add(&change).await?;
+    }
+    event.end().await
+}
+
+/// A record says which row it updated or deleted only by the key of its own version.
+fn check_keys(transaction: &Transaction) -> Result<()> {
+    let Transaction { schema, stored_schema, .. } = transaction;
+    let is_unknown = |change: &RowChange<'_>| {
+        let Some(stored) = stored_schema.table(change.table.id) else { return false };
+        match &change.table.primary_key[..] {
+            [] => stored.without_rowid,
+            key => change.op != Op::Insert && !key.iter().all(|it| stored.primary_key.contains(it)),
+        }
+    };
+    if std::sync::Arc::ptr_eq(schema, stored_schema) {
+        return Ok(());
+    }
+    transaction.changes().find(is_unknown).map_or(Ok(()), |change| {
+        let (table, Record { lsn, version, .. }) = (&change.table.name, transaction.record());
+        Err(reload(format_args!(
+            "record {lsn} changed {table}, which has another primary key in version {version}"
+        )))
+    })
+}
+
+/// One transaction's event, while it is being written.
+pub struct Event<'a> {
+    outlet: &'a mut Outlet,
+    has_changes: bool,
+}
+
+impl<'a> Event<'a> {
+    /// The caller has opened the object of its `data`.
+    pub fn begin(outlet: &'a mut Outlet, record: &Record) -> Self {
+        outlet.raw(r#""lsn":"#).json(record.lsn).raw(r#","time":"#).json(record.time.to_string());
+        outlet.raw(r#","schema_version":"#).json(record.version);
+        outlet.raw(r#","cause":"#).json(record.cause.map(|cause| cause.name()));
+        outlet.raw(if record.own_schema.is_some() { r#","ddl":true"# } else { "" });
+        Self { outlet: outlet.raw(r#","changes":["#), has_changes: false }
+    }
+
+    pub async fn add(&mut self, change: &RowChange<'_>) -> Result<()> {
+        if !is_shown(change.table) {
+            return Ok(());
+        }
+        let comma = if std::mem::replace(&mut self.has_changes, true) { "," } else { "" };
+        let outlet = self.outlet.raw(comma).raw(r#"{"table":"#).json(&change.table.name);
+        outlet.raw(r#","op":"#).json(change.op.name());
+        write_object(outlet.raw(r#","key":"#), key(change)).await?;
+        if change.op == Op::Delete {
+            outlet.raw(r#","row":null"#);
+        } else {
+            let row = Vec::from_iter(change.values().map(|(column, value)| (&*column.name, value)));
+            write_object(outlet.raw(r#","row":"#), row).await?;
+        }
+        outlet.raw("}");
+        Ok(())
+    }
+
+    pub async fn end(self) -> Result<()> {
+        self.outlet.raw("]}").end_event().await
+    }
+}
+
+fn is_shown(table: &Table) -> bool {
+    table.is_visible() && table.id != tidewater_model::TableId::SEQUENCE
+}
+
+/// SQLite lets many rows have a primary key with a NULL in it.
+fn key<'a>(change: &RowChange<'a>) -> Vec<(&'a str, ValueRef<'a>)> {
+    let mut key = Vec::from_iter(change.primary_key().map(|(column, it)| (&*column.name, it)));
+    if let Key::Rowid(rowid) = change.key
+        && (key.is_empty() || key.iter().any(|(_, value)| *value == ValueRef::Null))
+    {
+        key.push(("rowid", ValueRef::Integer(rowid)));
+    }
+    key
+}
+
+async fn write_object(outlet: &mut Outlet, fields: Vec<(&str, ValueRef<'_>)>) -> Result<()> {
+    outlet.raw("{");
+    for (place, (name, value)) in fields.into_iter().enumerate() {
+        outlet.raw(if place > 0 { "," } else { "" }).json(name).raw(":").value(value).await?;
+    }
+    outlet.raw("}");
+    Ok(())
+}
