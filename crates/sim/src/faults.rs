@@ -134,7 +134,7 @@ impl World {
             PowerCutEverywhere => edges.into_iter().for_each(|node| {
                 self.cut_power(node);
                 let lasts = self.about(lasts);
-                self.after(lasts, move |world| world.start(node));
+                self.later_in_storm(lasts, move |world| world.start(node));
             }),
             Pause | LakePause => self.pause(node, lasts),
             PauseAndWakeCutOff => {
@@ -161,7 +161,7 @@ impl World {
             // It lasts long enough to be noticed.
             HungDisk => {
                 self.hang_disk(node, true);
-                self.after(lasts + ms(4000), move |world| world.hang_disk(node, false));
+                self.later_in_storm(lasts + ms(4000), move |world| world.hang_disk(node, false));
             }
             FullDisk => {
                 let (disk, room) = (&self.edges[&node].disk, self.rng.random_range(0..300_000));
@@ -176,7 +176,17 @@ impl World {
             }
             DestroyedNode => self.destroy(node),
         }
-        self.after(lasts, move |world| world.end_fault(fault, node));
+        self.later_in_storm(lasts, move |world| world.end_fault(fault, node));
+    }
+
+    /// A storm's end mends everything. To mend it again later would undo what the script has set up since.
+    fn later_in_storm(&mut self, delay: Duration, mend: impl FnOnce(&mut Self) + 'static) {
+        let storm = self.storms_ended;
+        self.after(delay, move |world| {
+            if world.storms_ended == storm {
+                mend(world);
+            }
+        });
     }
 
     /// May end one side of a copy whose message is just leaving `from`.
@@ -210,7 +220,7 @@ impl World {
 
     fn cut(&mut self, links: Vec<(NodeId, NodeId)>, lasts: Duration) {
         self.cuts.extend(&links);
-        self.after(lasts, move |world| world.cuts.retain(|link| !links.contains(link)));
+        self.later_in_storm(lasts, move |world| world.cuts.retain(|link| !links.contains(link)));
     }
 
     fn harm_disk(&mut self, fault: Fault, node: NodeId) {
@@ -244,6 +254,7 @@ impl World {
     pub fn end_storm(&mut self) {
         tracing::info!("the storm ends");
         self.is_stormy = false;
+        self.storms_ended += 1;
         self.cuts.clear();
         self.end_fault(SlowStore, STORE);
         self.end_fault(HeldShipments, STORE);
@@ -260,4 +271,16 @@ impl World {
             self.start(node);
         }
     }
+}
+
+#[test]
+fn a_fault_that_was_to_outlast_its_storm_sets_no_clock_afterwards() {
+    let (mut world, node) = (World::new(0), NodeId(1));
+    world.inflict_on(node, SkewedClock, ms(100));
+    world.end_storm();
+    world.machine(node).clock_error_ms = 3_600_000;
+    while world.now < ms(200) {
+        world.step();
+    }
+    assert_eq!(world.machine(node).clock_error_ms, 3_600_000);
 }

@@ -69,6 +69,7 @@ pub struct World {
     /// Each loses what the first node sends to the second.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub is_stormy: bool,
+    pub storms_ended: u32,
     /// Until then, what edges say to each other apart from Raft is said again much later, or only then.
     pub echoes_until: Duration,
     pub interrupts_copies_until: Duration,
@@ -102,6 +103,7 @@ impl World {
             serial: 0,
             cuts: BTreeSet::new(),
             is_stormy: false,
+            storms_ended: 0,
             echoes_until: Duration::ZERO,
             interrupts_copies_until: Duration::ZERO,
             lakes: BTreeMap::new(),
