@@ -131,14 +131,18 @@ impl Group {
             data.len() as u64 + std::mem::take(&mut self.replica.buffer.new_schema_bytes);
         env.applied_bytes += std::mem::take(&mut self.replica.new_copied_bytes);
         env.large_bytes += std::mem::take(&mut self.replica.new_large_bytes);
-        // In a group that may be an old copy, their replies may rest on old rows.
-        if !env.raft.is_vouched(self.replica.id) || !env.has_lease(&self.replica) {
-            self.orphans.give_up(env);
-        }
+        self.give_up_orphans_if_stopped(env);
         self.orphans.committed(env, self.replica.id, id);
         match self.home(env) {
             Some(mut home) => home.applied(id),
             None => self.replica.departed.clear(),
+        }
+    }
+
+    /// Their replies may rest on old rows, or their databases may have new homes.
+    fn give_up_orphans_if_stopped(&mut self, env: &mut Env) {
+        if self.replica.state.lineage.stopped.is_some() || !env.has_lease(&self.replica) {
+            self.orphans.give_up(env);
         }
     }
 
@@ -232,7 +236,8 @@ impl Group {
     }
 
     pub fn upkeep(&mut self, env: &mut Env) {
-        self.orphans.expire(env);
+        self.give_up_orphans_if_stopped(env);
+        self.orphans.upkeep(env, self.replica.id);
         self.inquiry.upkeep(env, self.replica.id);
         self.tend_copies(env);
         self.audit_successors(env);

@@ -116,6 +116,9 @@ pub(crate) struct Floor {
     /// a learner. Nothing can then rest on the asker's past, so it need ask nobody else.
     pub sufficient: bool,
     pub trust: Trust,
+    /// Those of `members` that vote in none of these memberships.
+    #[serde(default)]
+    pub learners: Vec<NodeId>,
 }
 
 #[test]

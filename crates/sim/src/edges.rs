@@ -223,6 +223,11 @@ impl World {
         Some(self.running(node)?.core.local_groups().get(group)?.term)
     }
 
+    /// Whether an edge that is stopping cleanly would exit now.
+    pub fn has_handed_over(&mut self, node: NodeId) -> bool {
+        self.running(node).is_none_or(|it| it.callers.is_empty() && !it.core.is_leading())
+    }
+
     /// How many calls the running edges have taken and not answered.
     pub fn unanswered_calls(&self) -> usize {
         self.edges.values().flat_map(|edge| &edge.running).map(|it| it.callers.len()).sum()

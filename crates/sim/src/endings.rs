@@ -37,11 +37,12 @@ enum Ending {
     StorePutBack,
     StoreEmptied,
     AnotherClustersStore,
+    RestartsInTurn,
 }
 
 use Ending::*;
 
-const ALL: [Ending; 8] = [
+const ALL: [Ending; 9] = [
     EdgesPutBack,
     RivalRecord,
     WrittenOff,
@@ -50,6 +51,7 @@ const ALL: [Ending; 8] = [
     StorePutBack,
     StoreEmptied,
     AnotherClustersStore,
+    RestartsInTurn,
 ];
 
 pub async fn end(sim: &Sim) {
@@ -137,6 +139,7 @@ async fn play(sim: &Sim, db: DbId, ending: Ending) {
             return crate::leases::write_off_while_cut_off(sim, db, group).await;
         }
         ClocksWrong => return crate::clocks::write_under_wrong_clocks(sim, db).await,
+        RestartsInTurn => return crate::restarts::restart_in_turn(sim, db, group).await,
         StorePutBack | StoreEmptied | AnotherClustersStore => {
             return swap_store(sim, db, ending).await;
         }
@@ -180,12 +183,17 @@ pub async fn write_row(sim: &Sim, db: DbId) -> (i64, bool) {
     (id, lsn.is_some())
 }
 
-/// Returns as soon as it has its reply, with the row's id, and its record's LSN if it was acknowledged.
-pub async fn try_write(sim: &Sim, db: DbId) -> (i64, Option<Lsn>) {
+/// A new row's id, and the call that inserts it.
+pub fn insertion(sim: &Sim, db: DbId) -> (i64, GroupCall) {
     let id = 1_000_000 + sim.world().next_serial() as i64;
     let sql = format!("INSERT INTO items (id, token, amount) VALUES ({id}, 0, 0)");
     let request = SqlRequest::single(Statement::new(sql, Vec::new()));
-    let (mut client, call) = (Client::new(sim), GroupCall::Sql { db, request, witness: None });
+    (id, GroupCall::Sql { db, request, witness: None })
+}
+
+/// Returns as soon as it has its reply, with the row's id, and its record's LSN if it was acknowledged.
+pub async fn try_write(sim: &Sim, db: DbId) -> (i64, Option<Lsn>) {
+    let (mut client, (id, call)) = (Client::new(sim), insertion(sim, db));
     match client.call_group(home_of(sim, db), &call).await {
         Some(Ok(GroupReply::Sql(reply))) if succeeded(&reply) => (id, Some(reply.position.lsn)),
         _ => (id, None),

@@ -23,6 +23,7 @@ mod listeners;
 mod operator;
 mod plan;
 mod put_back;
+mod restarts;
 mod script;
 mod sim;
 mod store;

@@ -34,6 +34,7 @@ fn the_promises_hold_under_faults() {
         "ending: NewestReturnsAfterAFounding",
         "ending: NewestReturnsAfterAPutBack",
         "ending: NewestReturnsToCopiesThatWait",
+        "ending: RestartsInTurn",
         "ending: RivalRecord",
         "ending: StoreEmptied",
         "ending: StorePutBack",

@@ -1,22 +1,27 @@
 //! Writes whose leader was deposed before it saw them commit.
 //!
 //! The node usually learns their fate as a follower, a moment later. So the client gets its reply,
-//! or is sent to the new leader, and is rarely left with an unknown outcome.
+//! or is sent to the new leader, and is rarely left with an unknown outcome. If the group may be an
+//! old copy, its log proves nothing yet, so the reply waits until the group has been vouched for.
 
 use crate::env::{CallId, Env, Reply};
+use crate::leader::LONGEST_WAIT;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tidewater_model::home::Refusal;
 use tidewater_model::{Code, GroupId};
 use tidewater_replication::LogId;
 
-const WAIT_FOR_OUTCOME: Duration = Duration::from_secs(2);
+/// A node that knows of no leader after this long is probably cut off.
+const WAIT_FOR_A_LEADER: Duration = Duration::from_secs(2);
 
 struct Orphan {
     entry: LogId,
     call: CallId,
     reply: Reply,
     since: Duration,
+    /// The log has shown its fate, which `reply` now tells.
+    is_settled: bool,
 }
 
 /// In the order of the log.
@@ -25,21 +30,34 @@ pub struct Orphans(VecDeque<Orphan>);
 
 impl Orphans {
     pub fn adopt(&mut self, entry: LogId, call: CallId, reply: Reply, now: Duration) {
-        self.0.push_back(Orphan { entry, call, reply, since: now });
+        self.0.push_back(Orphan { entry, call, reply, since: now, is_settled: false });
     }
 
     /// Once an entry of a later term commits, what has not committed of an earlier one never will.
     pub fn committed(&mut self, env: &mut Env, group: GroupId, id: LogId) {
-        while let Some(orphan) = self.0.pop_front_if(|o| o.entry == id || o.entry.term < id.term) {
-            let reply = if orphan.entry == id { orphan.reply } else { Err(env.not_leader(group)) };
-            env.reply(orphan.call, reply);
+        for orphan in self.0.iter_mut().filter(|orphan| !orphan.is_settled) {
+            if orphan.entry.term < id.term {
+                orphan.reply = Err(env.not_leader(group));
+            } else if orphan.entry != id {
+                break;
+            }
+            orphan.is_settled = true;
+        }
+        self.release(env, group);
+    }
+
+    fn release(&mut self, env: &mut Env, group: GroupId) {
+        while let Some(orphan) =
+            self.0.pop_front_if(|it| it.is_settled && env.raft.is_vouched(group))
+        {
+            env.reply(orphan.call, orphan.reply);
         }
     }
 
-    pub fn expire(&mut self, env: &mut Env) {
-        while let Some(orphan) =
-            self.0.pop_front_if(|orphan| env.since(orphan.since) > WAIT_FOR_OUTCOME)
-        {
+    pub fn upkeep(&mut self, env: &mut Env, group: GroupId) {
+        self.release(env, group);
+        let patience = env.raft.leader(group).map_or(WAIT_FOR_A_LEADER, |_| LONGEST_WAIT);
+        while let Some(orphan) = self.0.pop_front_if(|it| env.since(it.since) > patience) {
             unknown(env, orphan.call);
         }
     }

@@ -22,5 +22,6 @@ mod packs;
 mod planted;
 mod previews;
 mod reseeds;
+mod restarts;
 mod serving;
 mod storage;

@@ -70,6 +70,8 @@ impl RaftGroup {
         let mut members: Vec<_> = self.log.members_from(proven).flat_map(|it| it.all()).collect();
         members.sort();
         members.dedup();
+        let votes = |node: &_| self.log.members_from(proven).any(|it| it.voters.contains(node));
+        let learners = members.iter().copied().filter(|node| !votes(node)).collect();
         // Nothing rests on a learner's uncommitted entries. It may be alone in having them, and
         // can't campaign, so a floor that high might bar every candidate.
         let is_voter = self.log.members().voters.contains(&cx.config.me);
@@ -78,25 +80,25 @@ impl RaftGroup {
         // No client relies on what an incarnation commits before it is vouched for, so the group
         // may go on if every copy of that is lost.
         let committed = committed.min(self.history().served);
-        let trust = self.trust(cx);
-        Floor { nonce, term: self.term, last, committed, members, sufficient: false, trust }
+        let (term, trust) = (self.term, self.trust(cx));
+        Floor { nonce, term, last, committed, members, sufficient: false, trust, learners }
     }
 
-    /// The members according to the newest log that this node has heard of: its own may be stale.
-    fn newest_members(&self, cx: &Context) -> Vec<NodeId> {
+    /// The newest log that this node has heard of says who the members are: its own may be stale.
+    fn newest_floor(&self, cx: &Context) -> Floor {
         let own = self.own_floor(0, cx);
         let answers = self.coming_back.iter().flat_map(|back| back.answers.values());
         // Of equal logs, the one that knows of the latest commit names the fewest.
         let known = answers.chain([&own]).filter(|floor| !floor.members.is_empty());
         let newest = known.max_by_key(|floor| (floor.last, std::cmp::Reverse(floor.members.len())));
-        newest.map(|floor| floor.members.clone()).unwrap_or_default()
+        newest.cloned().unwrap_or_default()
     }
 
     pub(super) fn waiting_for(&self, cx: &Context) -> Vec<NodeId> {
         let Some(back) = self.coming_back.as_ref().filter(|back| !back.admitted) else {
             return Vec::new();
         };
-        let mut members = self.newest_members(cx);
+        let mut members = self.newest_floor(cx).members;
         let logs = back.answers.values().map(|answer| answer.last).chain([self.log.last()]);
         let has_majority =
             2 * logs.filter(|last| *last != LogId::default()).count() > members.len();
@@ -166,7 +168,7 @@ impl RaftGroup {
 
     pub(super) fn ask_everyone(&mut self, cx: &mut Context) {
         let nonce = self.coming_back.as_ref().map_or(0, |back| back.nonce);
-        let mut nodes = self.newest_members(cx);
+        let mut nodes = self.newest_floor(cx).members;
         nodes.extend(self.coming_back.iter().flat_map(|back| back.answers.keys()));
         nodes.sort();
         nodes.dedup();
@@ -210,11 +212,17 @@ impl RaftGroup {
     }
 
     /// Whether some other member has not said that it is vouched for, so that the two of them may
-    /// be a majority which has lost what it committed.
+    /// be a majority which has lost what it committed. A learner has been in no majority while at
+    /// least two voters have the word and at most one lacks it: they would know of its promotion.
     fn misses_a_word(&self, cx: &Context) -> bool {
         let Some(back) = self.coming_back.as_ref().filter(|it| !it.admitted) else { return false };
-        let has_it = |node| back.answers.get(node).is_some_and(|it| it.trust.word == Word::Vouched);
-        self.newest_members(cx).iter().any(|node| *node != cx.config.me && !has_it(node))
+        let Floor { members, learners, .. } = self.newest_floor(cx);
+        let has_it =
+            |node: &_| back.answers.get(node).is_some_and(|it| it.trust.word == Word::Vouched);
+        let voters = members.iter().filter(|node| !learners.contains(node));
+        let vouched = voters.clone().filter(|node| has_it(node)).count();
+        let is_witnessed = vouched >= 2 && vouched + 1 >= voters.count();
+        !is_witnessed && members.iter().any(|node| *node != cx.config.me && !has_it(node))
     }
 
     pub(super) fn on_floor(&mut self, from: NodeId, mut answer: Floor, cx: &mut Context) {

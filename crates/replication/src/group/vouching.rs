@@ -2,7 +2,7 @@
 //!
 //! It comes from the owner, is kept in memory, and passes from member to member as they catch up. A
 //! member that was paused or cut off may have it still, though the others went on without it and were
-//! then put back. So a member that comes back doubts the word, unless all the others have it. Whoever
+//! then put back. So a member that comes back doubts the word, unless the other voters have it. Whoever
 //! got the word before hearing of that restart then needs it again. A member can tell that it was
 //! paused, and says so until it has kept up with a leader again, since its word then shows nothing.
 //!
