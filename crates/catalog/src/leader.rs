@@ -58,6 +58,8 @@ pub(crate) struct Attempts<'a> {
     has_lost_a_leader: bool,
     extended: bool,
     retries: u32,
+    /// How long its attempts so far have taken.
+    ran_for: Duration,
 }
 
 pub(crate) enum Outcome {
@@ -80,6 +82,7 @@ impl<'a> Attempts<'a> {
             has_lost_a_leader: false,
             extended: false,
             retries: 0,
+            ran_for: Duration::ZERO,
         }
     }
 
@@ -90,7 +93,8 @@ impl<'a> Attempts<'a> {
             // A member knows best who leads, until that proves wrong.
             let view = self.local.get(group.id);
             let known = view.filter(|_| std::mem::take(&mut first)).and_then(|view| view.leader);
-            if let GroupCall::Sql { witness, .. } = call {
+            if let GroupCall::Sql { witness, request, .. } = call {
+                request.ran_for_ms = self.ran_for.as_millis() as u64;
                 *witness = view.map(|view| view.term);
             }
             let leader = known.or_else(|| group.leader());
@@ -105,7 +109,11 @@ impl<'a> Attempts<'a> {
             };
             let turn = if is_retry { Some(Box::pin(group.turn_to_retry()).await) } else { None };
             let began = Instant::now();
-            match self.attempt(group, leader, call, turn).await {
+            let outcome = self.attempt(group, leader, call, turn).await;
+            if !matches!(outcome, Ok(Ok(_))) {
+                self.ran_for += began.elapsed();
+            }
+            match outcome {
                 Ok(Ok(reply)) => return Ok(Outcome::Replied(reply, leader)),
                 Ok(Err(Refusal::NotLeader { leader: other, members })) => {
                     group.hint(&members);

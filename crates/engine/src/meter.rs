@@ -175,7 +175,9 @@ impl Meter {
     pub fn start_statement(&self) {
         self.heap_at_start.set(Some(sqlite::heap_bytes()));
         if let Some(request_ends) = self.request_ends.get() {
-            let deadline = request_ends.min(Instant::now() + limits::STATEMENT_TIME);
+            let age = self.client().map_or(Duration::ZERO, |client| client.statement_age);
+            let left = limits::STATEMENT_TIME.saturating_sub(age);
+            let deadline = request_ends.min(Instant::now() + left);
             self.deadline.set(Some(deadline));
             self.last_moment.set(Some(deadline + OVERRUN_TIME));
         }

@@ -22,6 +22,9 @@ pub struct SqlRequest {
     pub token_earliest: Option<crate::Timestamp>,
     /// The app that the caller's token is for, if it is an app's.
     pub token_app: Option<crate::AppId>,
+    /// How long other leaders have had it, which counts towards its time limits.
+    #[serde(default)]
+    pub ran_for_ms: u64,
 }
 
 /// Refuses an app's token at a database that isn't that app's.

@@ -67,7 +67,7 @@ impl Home<'_> {
     /// Gives what ends a request on another thread once its caller has left, or it is too old.
     pub(super) fn follow_client(&mut self, call: &Call, age: Duration) -> Arc<Client> {
         let name = self.find(call.db()).map_or("", |database| &database.identity.name);
-        let client = Arc::new(Client::new(name, age));
+        let client = Arc::new(Client::new(name, age).continuing(call.sql().1));
         self.env.callers.follow(call.id, client.clone());
         client
     }

@@ -508,3 +508,18 @@ fn a_request_that_runs_again_has_only_the_rest_of_its_time() {
     assert!(!fleet.reply(call).is_ok_and(|reply| rows(&sql_reply(Ok(reply))).is_ok()));
     assert_eq!(fleet.sql(A, DB, COUNT), before);
 }
+
+#[test]
+fn the_time_that_other_leaders_gave_a_request_counts_towards_its_limits() {
+    let mut fleet = Fleet::new();
+    let mut ends_well = |seconds: u64, request| {
+        let request = SqlRequest { ran_for_ms: seconds * 1000, ..request };
+        fleet.run(A, DB, request).is_ok_and(|reply| rows(&sql_reply(Ok(reply))).is_ok())
+    };
+    let several = || SqlRequest {
+        commands: [SLOW; 2].map(|it| request(it).commands).concat(),
+        ..request("")
+    };
+    assert!(ends_well(1, request(SLOW)) && !ends_well(30, request(SLOW)));
+    assert!(ends_well(30, several()) && !ends_well(60, several()));
+}
