@@ -4,6 +4,7 @@
 use crate::errors::{crashed, for_user, from_lake};
 use crate::memory::QueryMemory;
 use crate::optimizer::{interruptibly, let_loops_spill, loop_too_large};
+use crate::run_memory::RunMemory;
 use crate::spread::{Workers, survives_encoding};
 use crate::sql::{self, AppAt, Planned, Planner, Statement, Words};
 use crate::tables::{Reader, SMALL_BATCH_ROWS, compacted_away};
@@ -85,6 +86,9 @@ struct Shared {
     session: SessionState,
     workers: Option<Workers>,
     places: Semaphore,
+    memory: Arc<QueryMemory>,
+    /// Queries that others have crowded out of that memory run again one at a time.
+    turn: Semaphore,
 }
 
 impl Drop for Shared {
@@ -112,8 +116,9 @@ impl Engine {
             fs::remove_dir_all(&resources.spill_folder)?;
         }
         fs::create_dir_all(&resources.spill_folder)?;
+        let memory = Arc::new(QueryMemory::new(resources.memory_bytes));
         let environment = RuntimeEnvBuilder::new()
-            .with_memory_pool(Arc::new(QueryMemory::new(resources.memory_bytes)))
+            .with_memory_pool(memory.clone())
             .with_max_spill_merge_fan_in(SPILLS_A_MERGE)
             .with_temp_file_path(&resources.spill_folder)
             .build_arc()?;
@@ -122,8 +127,9 @@ impl Engine {
         session.config_mut().options_mut().optimizer.prefer_hash_join = resources.hash_joins;
         let workers =
             net.map(|net| Workers::start(net, reader.clone(), &session, runtime.handle()));
-        let places = Semaphore::new(RUNNING_QUERIES);
-        Ok(Self(Arc::new(Shared { reader, runtime: Some(runtime), session, workers, places })))
+        let (places, turn) = (Semaphore::new(RUNNING_QUERIES), Semaphore::new(1));
+        let runtime = Some(runtime);
+        Ok(Self(Arc::new(Shared { reader, runtime, session, workers, places, memory, turn })))
     }
 
     /// Starts one statement against an app. `None` is the newest snapshot.
@@ -180,7 +186,8 @@ impl Engine {
         let uses = planned.uses.names();
         let task = self.threads().spawn(async move {
             let started = Instant::now();
-            let producing = engine.produce(&planned, Output { sender, rows_sent: 0 });
+            let memory = RunMemory::new(engine.0.memory.clone());
+            let producing = engine.produce(&planned, Output { sender, rows_sent: 0, memory });
             let outcome = in_time(producing).await;
             let code = outcome.as_ref().map_or_else(|error| error.code.name(), |()| "OK");
             metrics::counter!("tidewater_queries_total", "code" => code).increment(1);
@@ -209,6 +216,7 @@ impl Engine {
             metrics::counter!("tidewater_query_reruns_total").increment(1);
         }
         let mut outcome = output.stream(planned, local, &session).await.map_err(for_user);
+        let mut turn = None;
         for _ in 0..RERUNS {
             let options = session.config_mut().options_mut();
             let hashes = &mut options.optimizer.prefer_hash_join;
@@ -225,6 +233,12 @@ impl Engine {
                         session.config().clone().with_batch_size(SMALL_BATCH_ROWS);
                 }
                 Err((error, _)) if *error == loop_too_large() && let_loops_spill(options) => {}
+                Err((_, true)) if output.memory.was_crowded_out() => {
+                    if turn.is_none() {
+                        turn = Some(self.0.turn.acquire().await);
+                    }
+                    timeout(QUEUE_TIME, output.memory.uncrowded()).await.map_err(|_| crowded())?;
+                }
                 _ => break,
             }
             metrics::counter!("tidewater_query_reruns_total").increment(1);
@@ -245,6 +259,10 @@ async fn physical_plan(
     interruptibly(planning).await
 }
 
+fn crowded() -> tidewater_model::Error {
+    Code::Unavailable.error("other queries hold the memory that this one needs: try again")
+}
+
 fn has_join(plan: &LogicalPlan) -> bool {
     plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_)))).unwrap_or(true)
 }
@@ -257,10 +275,12 @@ async fn in_time<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 struct Output {
     sender: mpsc::Sender<RecordBatch>,
     rows_sent: usize,
+    memory: Arc<RunMemory>,
 }
 
 impl Output {
     async fn plan_and_stream(&mut self, planned: &Planned, session: &SessionState) -> Result<()> {
+        _ = timeout(QUEUE_TIME, self.memory.released()).await;
         let plan = physical_plan(planned, session).await?;
         self.stream(planned, plan, session).await.map_err(for_user)
     }
@@ -276,7 +296,7 @@ impl Output {
             let lines = Arc::new(StringArray::from(text.lines().collect::<Vec<_>>()));
             return self.send(RecordBatch::try_new(planned.schema.clone(), vec![lines])?).await;
         }
-        let mut batches = execute_stream(plan, session.task_ctx())?;
+        let mut batches = execute_stream(plan, self.memory.context(session))?;
         let mut to_skip = self.rows_sent;
         while let Some(batch) = batches.next().await.transpose()? {
             let skipped = to_skip.min(batch.num_rows());

@@ -19,6 +19,7 @@ mod optimizer;
 mod postgres;
 mod repeatable;
 mod rewrite;
+mod run_memory;
 mod spread;
 mod sql;
 mod subqueries;

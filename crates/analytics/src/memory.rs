@@ -10,6 +10,7 @@ use datafusion::common::{Result, resources_datafusion_err};
 use datafusion::execution::memory_pool::*;
 use parking_lot::Mutex;
 use std::fmt;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_model::memory::{Claim, MEMORY};
 
 /// No database can have this name.
@@ -17,6 +18,8 @@ const USER: &str = "analysts' queries";
 
 #[derive(Debug)]
 pub struct QueryMemory {
+    bytes: usize,
+    spillers: AtomicUsize,
     all: GreedyMemoryPool,
     spillable: FairSpillPool,
     claim: Mutex<Claim>,
@@ -25,7 +28,16 @@ pub struct QueryMemory {
 impl QueryMemory {
     pub fn new(bytes: usize) -> Self {
         let (all, spillable) = (GreedyMemoryPool::new(bytes), FairSpillPool::new(bytes / 2));
-        Self { all, spillable, claim: MEMORY.claim(USER).into() }
+        Self { bytes, spillers: 0.into(), all, spillable, claim: MEMORY.claim(USER).into() }
+    }
+
+    /// Whether it has room for this much in all, and for this much in shares of those that can spill.
+    pub fn could_hold(&self, bytes: usize, shares: usize) -> bool {
+        bytes <= self.bytes && shares <= self.bytes / 2
+    }
+
+    pub fn is_nearly_unused(&self) -> bool {
+        self.spillers.load(Relaxed) == 0 && self.reserved() <= self.bytes / 8
     }
 
     fn share_of(&self, consumer: &MemoryConsumer) -> Option<&FairSpillPool> {
@@ -40,10 +52,12 @@ impl MemoryPool for QueryMemory {
 
     fn register(&self, consumer: &MemoryConsumer) {
         self.share_of(consumer).inspect(|share| share.register(consumer));
+        self.spillers.fetch_add(consumer.can_spill().into(), Relaxed);
     }
 
     fn unregister(&self, consumer: &MemoryConsumer) {
         self.share_of(consumer).inspect(|share| share.unregister(consumer));
+        self.spillers.fetch_sub(consumer.can_spill().into(), Relaxed);
     }
 
     fn grow(&self, held: &MemoryReservation, bytes: usize) {

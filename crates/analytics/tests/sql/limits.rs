@@ -110,3 +110,14 @@ async fn a_window_holds_only_a_few_partitions_and_counts_them() {
         assert_eq!(sql.rows(&totals(&format!("PARTITION BY n / {size}"))).await, expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sorts_that_each_fit_in_memory_do_not_fail_for_running_together() {
+    let lab = Lab::start(1, vec![table(1, "t", &["id"])]).await;
+    let sql = lab.analyst(0, 4, 16 << 20, false);
+    let query = "SELECT n, length(s) FROM (SELECT n, n || repeat('x', 300) s FROM range(60000) r(n) \
+                 ORDER BY s LIMIT 1 OFFSET 59999)";
+    for rows in futures::future::join_all([query; 12].map(|query| sql.rows(query))).await {
+        assert_eq!(rows, json!([[9, 301]]));
+    }
+}
