@@ -6,4 +6,5 @@
 
 **Cause:** A commit that fails with a passing error counts as unanswered. Once the restore had made sure that none was applied, it dropped the error.
 
-**Fix:** It gives its last commit's error. The code stays `CONFLICT`, since making sure uses up the restore's id.
+**Fix:** It gives its last commit's error. A commit that was refused is known not to be applied, so it uses up no id, and the code says to try again.
+Only a restore whose own id had to be settled, after a commit with an unknown outcome, gets `CONFLICT`.

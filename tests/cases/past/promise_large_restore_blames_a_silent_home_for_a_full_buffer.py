@@ -45,4 +45,5 @@ with cluster("--buffer", "8MiB", "--lakes", 1, *store.flags()) as c:
         finish(True, "it was restored")
     except Failure as failure:
         answers = c.rows("acme", "SELECT count(*) FROM t", patience=0)
-        finish("stopped answering" not in failure.message, f"{failure}; the home answers {answers}")
+        is_true = failure.code != "CONFLICT" and "stopped answering" not in failure.message
+        finish(is_true, f"{failure}; the home answers {answers}")

@@ -111,12 +111,6 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         {
             (Promise::HonestErrors, !facts.health.has_settled_by(event.sent))
         }
-        // So is a large restore's commit, which uses up its id.
-        ("CONFLICT", Call::Fork { step: ForkStep::Restore(_), .. })
-            if failure.message.contains("buffer or disk is nearly full") =>
-        {
-            (Promise::HonestErrors, !facts.health.has_settled_by(event.sent))
-        }
         ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
             if failure.message.contains("got a new version") =>
         {

@@ -63,7 +63,7 @@ use tidewater_model::record::Event;
 use tidewater_model::sql::{Access, SqlRequest};
 use tidewater_model::{Code, Error, Lsn, Moment, Result, Version, limits};
 use tidewater_transfer::{Keys, Restore, Scope, Since, Sink, Summary};
-use transaction::{Script, Transaction, interrupted, settle};
+use transaction::{Script, Transaction, is_lost, not_committed, settle};
 use undo::{Undo, Upgrade};
 
 const ATTEMPTS: usize = 4;
@@ -276,7 +276,6 @@ impl Job<'_> {
     /// commits under the same id, so one at most is applied.
     fn insist(&self, files: &mut Files) -> Result<(Attempt, Lsn)> {
         let Source { shared, past, .. } = self.source;
-        let is_lost = |error: &Error| error.code == Code::OutcomeUnknown || *error == interrupted();
         let mut outcome = self.apply(files);
         for _ in 1..ATTEMPTS {
             if !outcome.as_ref().is_err_and(is_lost) {
@@ -295,14 +294,12 @@ impl Job<'_> {
                 let (router, patience) = (shared.control.router(), 2 * limits::TRANSACTION_TIME);
                 let settled = wait(settle(router, &past.name, Some(past.db), self.id, patience));
                 let settled = settled.map_err(|error| Code::OutcomeUnknown.error(error.message))?;
-                // The id is used up now, so the same request is not worth sending again.
+                // The id is used up now, so a request that names it is not worth sending again.
+                let code =
+                    if self.options.id.is_some() { Code::Conflict } else { Code::Unavailable };
                 settled.ok_or_else(|| match may_pass(&error) {
-                    true if error.code == Code::OutcomeUnknown => Code::Conflict.error(format!(
-                        "the restore could not commit, and nothing was changed. Its last attempt \
-                         ended with: {}",
-                        error.message
-                    )),
-                    true => Code::Conflict.error(interrupted().message),
+                    true if error.code == Code::OutcomeUnknown => not_committed(code, &error),
+                    true => code.error(error.message),
                     false => error,
                 })?
             }

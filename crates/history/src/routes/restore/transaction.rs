@@ -199,11 +199,12 @@ impl Transaction {
             let reply = wait(self.client.run(request(vec![bare("COMMIT")]))).map_err(lost)?;
             return check(&reply).map(|()| reply.position.lsn);
         };
-        // The home may have logged it, and then given up waiting for the commit.
         let reply =
-            wait(self.client.run(commit_request(id))).map_err(|error| match may_pass(&error) {
-                true => Code::OutcomeUnknown.error(error.message),
-                false => lost(error),
+            wait(self.client.run(commit_request(id))).map_err(|error| match error.code {
+                Code::OutcomeUnknown => error,
+                Code::BufferFull => not_committed(error.code, &error),
+                code if code.is_transient() => not_committed(Code::Unavailable, &error),
+                _ => lost(error),
             })?;
         match is_cancel(&reply)? {
             true => Err(cancelled()),
@@ -212,8 +213,21 @@ impl Transaction {
     }
 }
 
-pub fn interrupted() -> Error {
+fn interrupted() -> Error {
     Code::Unavailable.error("the home stopped answering, and nothing was changed: try again")
+}
+
+const NOT_COMMITTED: &str = "the restore could not commit, and nothing was changed";
+
+pub fn not_committed(code: Code, cause: &Error) -> Error {
+    code.error(format!("{NOT_COMMITTED}. Its last attempt ended with: {}", cause.message))
+}
+
+/// Whether the home lost the transaction or put off its commit, so that another may succeed.
+pub fn is_lost(error: &Error) -> bool {
+    error.code == Code::OutcomeUnknown
+        || *error == interrupted()
+        || error.message.starts_with(NOT_COMMITTED)
 }
 
 /// For a request that can't have committed anything.
