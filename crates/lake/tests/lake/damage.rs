@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
+use tidewater_lake::manifest::{AppIndex, version_path};
 use tidewater_lake::manifest::{File, HEAD_PATH, Kind, Lane, ShardManifest, Stored};
 use tidewater_lake::{Cut, Lake, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
@@ -36,6 +37,17 @@ fn flipped(sound: &[u8], at: usize, rng: &mut impl Rng) -> Vec<u8> {
     let mut bytes = sound.to_vec();
     bytes[at] ^= 1 << rng.random_range(0..8);
     bytes
+}
+
+fn damaged(sound: &[u8], turn: u32, rng: &mut impl Rng) -> Vec<u8> {
+    let at = rng.random_range(1..sound.len());
+    match turn {
+        0 => flipped(sound, 0, rng),
+        1 => flipped(sound, sound.len() - 1, rng),
+        2 => sound[..at].to_vec(),
+        3 => vec![0; sound.len()],
+        _ => flipped(sound, at, rng),
+    }
 }
 
 /// Reads through a cold cache. Any answer that is given must be right.
@@ -120,20 +132,33 @@ fn damage_to_any_kind_of_object_is_an_error_that_names_it() {
         let kinds = objects_that_are_read(&node, &world, &moments).await;
         for (objects, turn) in kinds.values().flat_map(|it| (0..16).map(move |turn| (it, turn))) {
             let (path, sound) = objects.choose(&mut world.rng).unwrap();
-            let (at, other) = (world.rng.random_range(1..sound.len()), &objects[0]);
+            let other = &objects[0];
             let damaged = match turn {
-                0 => flipped(sound, 0, &mut world.rng),
-                1 => flipped(sound, sound.len() - 1, &mut world.rng),
-                2 => sound[..at].to_vec(),
-                3 => vec![0; sound.len()],
                 4 if sound.starts_with(b"PAR1") && other.0 != *path => other.1.to_vec(),
-                _ => flipped(sound, at, &mut world.rng),
+                _ => damaged(sound, turn, &mut world.rng),
             };
             put(&node, path, damaged).await;
             assert_names(read_all(&node, &world, &moments).await, path);
             put(&node, path, sound.clone()).await;
         }
     });
+}
+
+async fn check_missing(
+    node: &Node,
+    world: &World,
+    moments: &[Moment],
+    (path, sound): (&Path, &Bytes),
+) {
+    node.store.objects.delete(path).await.unwrap();
+    let (lake, _) = node.lake.as_stored().await.unwrap();
+    let error = read_through(&lake, world, moments).await.unwrap_err();
+    assert!(error.message.contains(&format!("{path} is missing")), "{error}");
+    lake.recheck_damage().await;
+    assert_eq!(lake.status().await.unwrap().damaged, [path.to_string()]);
+    put(node, path, sound.clone()).await;
+    lake.recheck_damage().await;
+    assert!(lake.status().await.unwrap().damaged.is_empty(), "{path}");
 }
 
 #[test]
@@ -144,16 +169,43 @@ fn status_names_a_missing_object_of_any_kind_until_it_is_back() {
         // Without these no node starts, and it says why.
         kinds.retain(|kind, _| !["TWHD", "TWAD", "TWAI"].contains(&&**kind));
         for (path, sound) in kinds.values().map(|objects| &objects[0]) {
-            node.store.objects.delete(path).await.unwrap();
-            let (lake, _) = node.lake.as_stored().await.unwrap();
-            let error = read_through(&lake, &world, &moments).await.unwrap_err();
-            assert!(error.message.contains(&format!("{path} is missing")), "{error}");
-            lake.recheck_damage().await;
-            assert_eq!(lake.status().await.unwrap().damaged, [path.to_string()]);
-            put(&node, path, sound.clone()).await;
-            lake.recheck_damage().await;
-            assert!(lake.status().await.unwrap().damaged.is_empty(), "{path}");
+            check_missing(&node, &world, &moments, (path, sound)).await;
         }
+    });
+}
+
+/// Stores each version as an object of its own, as 0.3.1 and earlier did.
+async fn unpack_versions(node: &Node) -> Vec<Path> {
+    let (lake, _) = node.lake.as_stored().await.unwrap();
+    let mut paths = Vec::new();
+    while let Ok(version) = lake.version(APP, Version(paths.len() as u32 + 1)).await {
+        let path = version_path(APP, version.version);
+        put(node, &path, version.encode()).await;
+        paths.push(path);
+    }
+    let objects = object_store::ObjectStore::list(&node.store.objects, None);
+    for object in objects.try_collect::<Vec<_>>().await.unwrap() {
+        if let Ok(index) = AppIndex::decode(&get(node, &object.location).await) {
+            let old = AppIndex { packs: Vec::new(), recent: Vec::new(), digest: None, ..index };
+            put(node, &object.location, old.encode()).await;
+        }
+    }
+    paths
+}
+
+#[test]
+fn a_version_that_is_an_object_of_its_own_is_named_if_it_is_damaged_or_missing() {
+    run(async {
+        let (node, mut world, moments) = every_kind().await;
+        let path = &unpack_versions(&node).await.pop().unwrap();
+        let sound = get(&node, path).await;
+        assert_eq!(kind_of(&sound), "TWAV");
+        read_all(&node, &world, &moments).await.unwrap();
+        for turn in 0..16 {
+            put(&node, path, damaged(&sound, turn, &mut world.rng)).await;
+            assert_names(read_all(&node, &world, &moments).await, path);
+        }
+        check_missing(&node, &world, &moments, (path, &sound)).await;
     });
 }
 
