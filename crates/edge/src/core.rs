@@ -233,7 +233,7 @@ impl Core {
                 status.unvouched.retain(|(_, of)| region.as_ref().is_none_or(|it| it == of));
                 for (group, _) in &status.unvouched {
                     tracing::warn!(%group, "an operator has vouched for the group");
-                    self.env.raft.vouch(*group);
+                    self.env.raft.take_operators_word(*group);
                 }
                 // A written-off group that waits for a member may have applied nothing yet.
                 let here = &self.env.config.region;

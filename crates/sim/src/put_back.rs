@@ -32,8 +32,6 @@ struct Story<'a> {
     /// The rows that were acknowledged in the history that lasts, and those sent to the other.
     kept: BTreeSet<i64>,
     lost: BTreeSet<i64>,
-    /// Until the lake has heard of the history that lasts, only an operator can tell it from the other.
-    is_known_to_the_lake: bool,
 }
 
 impl World {
@@ -87,11 +85,7 @@ pub async fn return_from_a_lost_history(sim: &Sim, db: DbId, reseeds: bool) {
     }
     sim.world().switch_lakes(true);
     story.write().await;
-    for turn in 0..3 {
-        if turn > 0 || sim.chance(0.5) {
-            crate::waits::lake_catches_up(sim).await;
-            story.is_known_to_the_lake = true;
-        }
+    for _ in 0..3 {
         story.put_back_any_image().await;
     }
 }
@@ -153,7 +147,7 @@ pub async fn return_to_copies_that_wait(sim: &Sim, db: DbId) {
 impl<'a> Story<'a> {
     fn new(sim: &'a Sim, db: DbId) -> Self {
         let (kept, lost) = Default::default();
-        Self { sim, db, group: home_of(sim, db), kept, lost, is_known_to_the_lake: false }
+        Self { sim, db, group: home_of(sim, db), kept, lost }
     }
 
     async fn members(&self) -> Vec<NodeId> {
@@ -266,21 +260,7 @@ impl<'a> Story<'a> {
                 world.start(node);
             });
         }
-        if !self.is_known_to_the_lake {
-            self.empty_if_disputed(node).await;
-        }
         self.check().await;
-    }
-
-    async fn empty_if_disputed(&self, node: NodeId) {
-        self.sim.sleep(ms(10_000)).await;
-        for edge in self.sim.with(|world| world.live_edges()) {
-            let status = self.sim.node_call(edge, NodeCall::Status).await;
-            if status.is_some_and(|it| it.disputes.iter().any(|it| it.rivals.contains(&node))) {
-                reached("ending: an operator settled a dispute");
-                return self.restart_on(vec![(node, SimDisk::default())]).await;
-            }
-        }
     }
 
     async fn check(&mut self) {

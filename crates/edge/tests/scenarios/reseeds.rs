@@ -300,6 +300,24 @@ fn a_lake_that_missed_the_later_history_leaves_the_choice_to_an_operator() {
     }
 }
 
+#[test]
+fn a_history_that_the_lake_has_just_vouched_for_outlasts_one_stranger() {
+    let mut fleet = fleet();
+    let (backup, shipped) = (images(&fleet, 3), fleet.lake.incarnations.clone());
+    fleet.lake.is_out_of_reach = true;
+    fleet.restart_group(A);
+    vouch_and_write(&mut fleet);
+    let lost = images(&fleet, 1);
+    restart_with(&mut fleet, &backup);
+    write(&mut fleet, 1);
+    let expected = fleet.contents(A, DB);
+    // Its first shipment was still on its way.
+    fleet.lake.incarnations = shipped;
+    restart_with(&mut fleet, &lost);
+    assert!(fleet.contents(A, DB) == expected, "the group has other rows");
+    fleet.check_members(A, DB);
+}
+
 /// Puts the group back while the lake is away. Returns the newest images, of which that of
 /// `absent` lacks the last write.
 fn wait_on_old_copies(fleet: &mut Fleet, absent: NodeId) -> Vec<(NodeId, SimDisk)> {

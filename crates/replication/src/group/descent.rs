@@ -210,6 +210,7 @@ impl RaftGroup {
         if matches!(self.role, Role::Leader(_)) && !members.incarnation.is_vouched() {
             let mut members = Members::clone(members);
             members.incarnation.vouch(now, self.committed_id());
+            members.incarnation.is_unwitnessed = self.vouching.is_from_operator;
             self.append(Payload::Members(Box::new(members)), cx);
         }
     }

@@ -8,7 +8,7 @@ use super::descent::FRESH_FOR;
 use super::{RaftGroup, Word};
 use crate::IncarnationId;
 use crate::context::Context;
-use crate::incarnation::{History, Testimony};
+use crate::incarnation::Testimony;
 use crate::steps::count;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -44,13 +44,17 @@ impl RaftGroup {
     }
 
     pub fn take_testimony(&mut self, shipped: Vec<IncarnationId>, cx: &Context) {
-        let is_backed = self.word() != Word::None || self.is_shared_by_most(&self.history(), cx);
-        self.rivals.testimony = Some(Testimony { shipped, is_backed });
+        let (history, has_word) = (self.history(), self.word() != Word::None);
+        let is_backed = has_word || self.most_speak_from(|id| history.has(id), cx);
+        let is_witnessed = !self.log.members().incarnation.is_unwitnessed;
+        let is_firmly_backed =
+            has_word || is_witnessed && self.most_speak_from(|id| history.has_lately_had(id), cx);
+        self.rivals.testimony = Some(Testimony { shipped, is_backed, is_firmly_backed });
     }
 
     /// An empty member speaks from incarnation zero, and is on neither side.
-    fn is_shared_by_most(&self, history: &History, cx: &Context) -> bool {
-        let is_own = |id: &IncarnationId| *id != IncarnationId::default() && history.has(*id);
+    fn most_speak_from(&self, counts: impl Fn(IncarnationId) -> bool, cx: &Context) -> bool {
+        let is_own = |id: &IncarnationId| *id != IncarnationId::default() && counts(*id);
         self.log.members().is_majority(|voter| {
             voter == cx.config.me
                 || !self.rivals.heard.contains_key(&voter)

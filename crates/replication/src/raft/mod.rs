@@ -489,6 +489,11 @@ impl Raft {
         self.with(group, |group, _| group.vouch());
     }
 
+    /// As [`vouch`](Self::vouch), where no witness could be asked.
+    pub fn take_operators_word(&mut self, group: GroupId) {
+        self.with(group, |group, _| group.take_operators_word());
+    }
+
     pub fn is_vouched(&self, group: GroupId) -> bool {
         self.word(group) == Word::Vouched
     }
