@@ -369,3 +369,12 @@ On the real machines a separate script added 84 exports, 78 imports, 97 revocati
 judge lag, and had no Iceberg reader, write-off or reseeding. The first one's last five planned cuts didn't happen, and aren't counted.
 They showed two misleading messages, which remain. The command line prints no `OUTCOME_UNKNOWN` code when its connection breaks, only
 words that say so. And for a second after `region reopen`, a move there says that the region is unreachable.
+
+## Copies, and the troubles of one edge
+
+A run that emptied 14 edges in 100 s made no copy at all: a checkpoint comes every two minutes, and until then a leader sends its whole log. So a run
+that interrupts copies sets `TIDEWATER_HASTY_CHECKPOINTS`, for one every 3 s. The nemesis watches the logs, pauses the leader as it begins a copy,
+and then kills either side or cuts their link.
+
+Detours, hung disks, safe stops and zones promise service, which the record judges only while nothing is broken. So drills check them, each with one fault.
+Lost packets need network namespaces, and stay with their own cases.

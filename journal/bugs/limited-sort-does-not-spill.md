@@ -15,3 +15,4 @@ Found by the tester of clients. Case: `promise_sort_with_a_large_limit_does_not_
 **It still failed in about one run of 13 on a busy machine.** The second run began as soon as one partition of the first had failed. The other
 partitions had only been asked to stop, and still held the pool. Each query now counts what it holds, and runs again once that is nothing. If its most frugal run
 is refused memory that it would have had alone, it waits its turn and up to 30 s for the other queries. A larger reserve for each sort would only have moved the race.
+Of 36 such queries, twelve at a time in 64 MiB, 16 failed before and none after. One at a time, none of 36 failed either way, so that first cause rests on reading the code.

@@ -3,7 +3,9 @@
 //! The record's checks assume that nothing is lost, so these come after the workload, on the cluster
 //! that it has aged. Each has an app and two databases of its own, and judges those itself.
 
+mod one_edge;
 mod outages;
+mod zones;
 
 use crate::nemesis::{disks, wait_for};
 use crate::workload::RECOVERY_TIME;
@@ -18,6 +20,10 @@ const ROWS: &str = "SELECT n FROM marks ORDER BY n";
 pub enum Drill {
     /// A region is cut off, and then two of the catalog's voters die. It needs three regions.
     Outages,
+    /// A leader loses one link, then its disk hangs, and then it is stopped cleanly under writes.
+    OneEdge,
+    /// The last region's edges get zones, and one more edge. The zone that has two of them then dies.
+    ZoneLost,
     /// A bit flips in each Parquet file of the embedded store, and later flips back.
     StoreDamaged,
     /// The second region, which must span, is destroyed while the lake lacks its last write.
@@ -50,7 +56,11 @@ impl Drill {
             status["regions"].as_array().into_iter().flatten().filter(|it| it["state"] == "open");
         let regions: Vec<_> =
             open.filter_map(|it| Some(it["name"].as_str()?.to_string())).collect();
-        let region = regions.get(usize::from(self == Self::SpanningRegionLost));
+        let region = match self {
+            Self::SpanningRegionLost => regions.get(1),
+            Self::ZoneLost => regions.last(),
+            _ => regions.first(),
+        };
         let region = region.context("too few regions are open")?.clone();
         let client = cluster.client_of(&format!("{}-1", regions[regions.len() - 1]))?;
         let elsewhere = regions[regions.len() - 1].clone();
@@ -67,6 +77,8 @@ impl Drill {
             Self::EdgesPutBack => {
                 drilling.put_back_edges(&regions.iter().map(String::as_str).collect::<Vec<_>>())
             }
+            Self::ZoneLost => drilling.lose_zone(),
+            Self::OneEdge => drilling.trouble_one_edge(),
             Self::StorePutBack => drilling.put_back_store(),
             Self::WriteOff | Self::Outages if regions.len() < 3 => {
                 bail!("it needs three open regions")

@@ -175,6 +175,10 @@ impl RunOptions {
         }
         let mut variables = Vec::from_iter(self.plant.as_deref().map(|it| ("TIDEWATER_PLANT", it)));
         variables.push(("TIDEWATER_RESTLESS_THREADS", "1"));
+        if self.faults.is_empty() && !self.load.soak || self.faults.contains(&Fault::InterruptCopy)
+        {
+            variables.push(("TIDEWATER_HASTY_CHECKPOINTS", "1"));
+        }
         if let Some(minio) = minio {
             options.extend(["--store", &bucket, "--store-endpoint", &minio.url]);
             variables.extend(minio::KEYS);

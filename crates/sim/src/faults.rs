@@ -55,12 +55,17 @@ faults! {
     EchoedMoves,
     InterruptedCopies,
     HungDisk,
+    CutLink,
+    LostPackets,
+    EmptyDiskBesideALaggard,
 }
 
 use Fault::*;
 
 /// The most that a pause or a delay lasts, since the end of a storm can't cut one short.
 const LONG: Duration = ms(9000);
+/// About how long an edge's neighbours take to show it that it loses packets.
+const NOTICE_OF_LOSS: Duration = ms(2500);
 
 pub async fn inject(sim: Sim) {
     let plan = sim.world().plan.clone();
@@ -149,6 +154,32 @@ impl World {
             EchoedMoves => self.echoes_until = self.now + lasts * 4,
             Isolate | LakeIsolate | StoreOutage => self.cut(both_ways(&everyone), lasts),
             CutOffFromLake => self.cut(both_ways(&lakes), lasts),
+            CutLink => {
+                let region = self.plan.region_of(node);
+                let mut peers = self.plan.edges();
+                peers.retain(|it| *it != node && self.plan.region_of(*it) == region);
+                let peer = pick(&mut self.rng, &peers);
+                self.cut(both_ways(&[peer]), lasts * 2);
+            }
+            // Only its floor then keeps the two from going on without what the emptied one had.
+            EmptyDiskBesideALaggard => {
+                self.cut(both_ways(&everyone), lasts);
+                self.later_in_storm(lasts, move |world| {
+                    let victim = world.plan.victim;
+                    world.inflict_on(victim, EmptyDisk, ms(10));
+                    let others = edges.into_iter().filter(|it| ![node, victim].contains(it));
+                    others.for_each(|other| world.pause(other, ms(2000)));
+                });
+            }
+            LostPackets => {
+                self.machine(node).loses_packets = true;
+                self.after(NOTICE_OF_LOSS, move |world| {
+                    if world.machine(node).loses_packets {
+                        reached("fault: an edge that loses packets stood aside");
+                        world.with_core(node, Core::note_lost_packets);
+                    }
+                });
+            }
             OneWayCut => {
                 let mut links: Vec<_> = both_ways(&everyone);
                 links.retain(|_| self.rng.random_bool(0.4));
@@ -208,6 +239,7 @@ impl World {
             HeldShipments => self.store.holds_shipments_of = None,
             SlowDisk => self.edge(node).disk_delay = Duration::ZERO,
             FullDisk => self.edge(node).disk.set_capacity(None),
+            LostPackets => self.machine(node).loses_packets = false,
             SkewedClock | LakeSkewedClock => self.machine(node).clock_error_ms = 0,
             _ => self.start(node),
         }
@@ -264,7 +296,9 @@ impl World {
             }
             self.edge(node).disk.mend();
             self.hang_disk(node, false);
-            [SlowDisk, FullDisk].into_iter().for_each(|fault| self.end_fault(fault, node));
+            [SlowDisk, FullDisk, LostPackets]
+                .into_iter()
+                .for_each(|fault| self.end_fault(fault, node));
         }
         for node in self.machines.keys().copied().collect::<Vec<_>>() {
             self.end_fault(SkewedClock, node);

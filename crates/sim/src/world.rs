@@ -23,6 +23,8 @@ pub const START: Timestamp = Timestamp(1_798_761_600_000_000);
 /// No run needs this many. One that does is spinning.
 const MOST_STEPS: u64 = 3_000_000;
 pub const LONGEST_DELAY: Duration = ms(4096);
+/// What a lost packet costs a message under TCP.
+const RETRANSMISSION: Duration = ms(200);
 
 thread_local! {
     pub static NOW: Cell<Duration> = const { Cell::new(Duration::ZERO) };
@@ -35,6 +37,7 @@ pub struct Machine {
     pub is_destroyed: bool,
     pub paused_until: Duration,
     pub clock_error_ms: i64,
+    pub loses_packets: bool,
 }
 
 /// One run of one node. What is meant for it is dropped once it has ended.
@@ -216,7 +219,9 @@ impl World {
         let is_late = self.misbehaves("fault: message late");
         let extra =
             if is_late { LONGEST_DELAY / (1 << self.rng.random_range(0..12)) } else { ms(0) };
-        Some(link + extra + self.about(Duration::from_micros(150)))
+        let is_lossy = [from, to].iter().any(|node| self.machines[node].loses_packets);
+        let resent = if is_lossy && self.rng.random_bool(0.1) { RETRANSMISSION } else { ms(0) };
+        Some(link + extra + resent + self.about(Duration::from_micros(150)))
     }
 
     /// Delivers at most once, to whichever run of `to` is up by then.

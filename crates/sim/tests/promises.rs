@@ -41,6 +41,8 @@ fn the_promises_hold_under_faults() {
         "ending: WrittenOff",
         "ending: WrittenOffWhileCutOff",
         "ending: a lost history under fast clocks",
+        "fault: CutLink",
+        "fault: an edge that loses packets stood aside",
         "fault: copy interrupted",
         "fault: evacuated region destroyed",
         "fault: unsynced writes dropped or torn",

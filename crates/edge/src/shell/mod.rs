@@ -43,6 +43,9 @@ const FULL_LOAD: f32 = 0.85;
 const LAST_WORDS_TIME: Duration = Duration::from_millis(200);
 const LOOK_FOR_MARK_EVERY: Duration = Duration::from_millis(250);
 const CATALOG_WAIT: Duration = Duration::from_secs(4);
+/// Set, an edge makes a checkpoint every few seconds, so that a short run meets copies. It is off as it
+/// writes each page far more often. Turn it on in fault runs. See journal/fault-run.md.
+const HASTY_CHECKPOINTS: &str = "TIDEWATER_HASTY_CHECKPOINTS";
 
 /// A running edge.
 #[derive(Clone)]
@@ -127,7 +130,7 @@ struct AfterLock {
 pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     let (cluster, node) = (net.config(), net.my_config());
     let (disk, stats) = (RealDisk::new(&node.dir)?, rustix::fs::statvfs(&node.dir)?);
-    let config = Config {
+    let mut config = Config {
         lakes: lakes(&net),
         catalog_wait: CATALOG_WAIT,
         lease: Some(cluster.lease),
@@ -138,6 +141,9 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
         ..Config::new(node.id, &node.region, rand::random())
             .for_disk(stats.f_blocks * stats.f_frsize)
     };
+    if std::env::var_os(HASTY_CHECKPOINTS).is_some() {
+        config.checkpoint_every = Duration::from_secs(3);
+    }
     let started = Instant::now();
     let disk = Arc::new(disk);
     let mut core = Core::open(config, disk.clone(), Now { wall: net.now(), ..now(started) })?;

@@ -3,6 +3,7 @@
 //! Any number of processes and links may fail at once. Only one edge at a time loses what was on its
 //! disk, and only when the cluster says that every member has caught up. The store loses nothing.
 
+mod copies;
 pub mod disks;
 
 use crate::minio::Minio;
@@ -12,6 +13,7 @@ use anyhow::{Context, Result};
 use rand::prelude::*;
 use rustix::process::Signal;
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 use tidewater_dev::{Cluster, Node, copy_folder};
@@ -43,6 +45,8 @@ pub enum Fault {
     Damage,
     /// An edge's disk stops answering, for long enough that it may stand aside.
     HangDisk,
+    /// An edge is emptied, and either side of the copy that refills it then fails.
+    InterruptCopy,
     /// The store is cut off until the buffers fill.
     Outage,
     /// Nothing is wrong for 35 seconds.
@@ -51,7 +55,7 @@ pub enum Fault {
 
 impl Fault {
     fn loses_a_disk(self) -> bool {
-        matches!(self, Self::Empty | Self::OldCopy | Self::Damage)
+        matches!(self, Self::Empty | Self::OldCopy | Self::Damage | Self::InterruptCopy)
     }
 
     fn comes_alone(self) -> bool {
@@ -171,6 +175,7 @@ impl<'a> Nemesis<'a> {
                 std::thread::sleep(Duration::from_secs(4));
                 Ok(())
             }
+            Fault::InterruptCopy => self.interrupt_copy(edge),
             Fault::Outage => self.fill_the_buffers(),
             Fault::Calm => unreachable!("a calm has no target"),
         }
@@ -261,8 +266,7 @@ impl<'a> Nemesis<'a> {
     fn notice_crashes(&mut self) {
         for node in self.cluster.nodes() {
             if node.pid.is_none() && self.down.insert(node.name.clone()) {
-                let log = self.cluster.dir().join(format!("logs/{}.log", node.name));
-                let log = std::fs::read_to_string(log).unwrap_or_default();
+                let log = std::fs::read_to_string(self.log_of(&node)).unwrap_or_default();
                 let mut end: Vec<_> = log.lines().rev().take(5).collect();
                 end.reverse();
                 let text = format!("{} ended by itself:\n{}", node.name, end.join("\n"));
@@ -294,6 +298,10 @@ impl<'a> Nemesis<'a> {
         recovered.with_context(|| format!("the cluster didn't recover: {last}"))?;
         self.workload.recorder.note(Note::Healthy);
         Ok(())
+    }
+
+    fn log_of(&self, node: &Node) -> PathBuf {
+        self.cluster.dir().join(format!("logs/{}.log", node.name))
     }
 
     fn note(&self, kind: &str, target: &str) {

@@ -306,8 +306,10 @@ fn files_tokens_and_analysts_tools_hold_under_faults_and_a_doctored_record_is_ca
 }
 
 #[test]
-fn every_promise_holds_while_disks_hang() {
-    run_with(&mut TempDir::new().unwrap(), "hang-disk", &["--plain"]);
+fn every_promise_holds_while_disks_hang_and_links_and_copies_break() {
+    // This seed's first two rounds have all three.
+    let options = ["--plain", "--seed", "2"];
+    run_with(&mut TempDir::new().unwrap(), "hang-disk,cut-link,interrupt-copy", &options);
 }
 
 fn events_of(honest: &Path) -> Vec<Event> {
@@ -368,8 +370,8 @@ fn the_drills_of_a_damaged_store_and_an_old_one_pass() {
 }
 
 #[test]
-fn the_drill_of_outages_passes() {
-    drill(&[Drill::Outages]);
+fn the_drills_of_outages_and_of_one_edge_pass() {
+    drill(&[Drill::Outages, Drill::OneEdge]);
 }
 
 #[test]
