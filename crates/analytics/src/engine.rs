@@ -134,8 +134,11 @@ impl Engine {
 
     /// Starts one statement against an app. `None` is the newest snapshot.
     pub async fn query(&self, app: &str, sql: &str, at: Option<Moment>) -> Result<Answer> {
+        self.query_in(AppAt::resolve(self.reader(), app, at).await?, sql).await
+    }
+
+    pub(crate) async fn query_in(&self, app: AppAt, sql: &str) -> Result<Answer> {
         let (engine, sql) = (self.clone(), sql.to_owned());
-        let app = AppAt::resolve(self.reader(), app, at).await?;
         let planned = self.on_own_threads(async move {
             let planner = engine.planner(app, Statement::parse_one(&sql)?).await?;
             planner.plan(ParamValues::List(Vec::new())).await

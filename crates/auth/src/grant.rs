@@ -33,6 +33,9 @@ pub enum Scope {
     /// Reading across all of one app's databases.
     Lake {
         app: Arc<str>,
+        /// Its queries of earlier moments leave erased databases out, and aren't refused.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        without_erased: bool,
     },
     /// Reading any one database and its past, restoring it, and seeing how the cluster is.
     Support,
@@ -57,7 +60,8 @@ impl std::fmt::Display for Scope {
                 write!(f, "db {name}{read_only}{}", if *history { " history" } else { "" })
             }
             Self::App { name, .. } => write!(f, "app {name}"),
-            Self::Lake { app } => write!(f, "lake {app}"),
+            Self::Lake { app, without_erased: false } => write!(f, "lake {app}"),
+            Self::Lake { app, .. } => write!(f, "lake {app} without-erased"),
             Self::Support => f.write_str("support"),
             Self::Metrics => f.write_str("metrics"),
         }
@@ -159,6 +163,10 @@ impl Grant {
         matches!(self.scope, Scope::Database { history: false, .. }).then_some(self.issued_at)
     }
 
+    pub fn is_without_erased(&self) -> bool {
+        matches!(self.scope, Scope::Lake { without_erased: true, .. })
+    }
+
     pub fn check_admin(&self) -> Result<()> {
         self.allow(self.scope == Scope::Admin, "--admin")
     }
@@ -179,7 +187,7 @@ impl Grant {
     pub fn check_lake(&self, app: &str) -> Result<()> {
         match &self.scope {
             Scope::Admin => Ok(()),
-            Scope::Lake { app: own } if **own == *app => Ok(()),
+            Scope::Lake { app: own, .. } if **own == *app => Ok(()),
             _ => Err(self.forbidden(&format!("--lake {app}"))),
         }
     }
@@ -203,7 +211,7 @@ impl Grant {
             Scope::Admin => "the cluster".into(),
             Scope::Database { name, .. } => format!("database {name}"),
             Scope::App { name, .. } => format!("the databases of app {name}"),
-            Scope::Lake { app } => format!("the lake of app {app}"),
+            Scope::Lake { app, .. } => format!("the lake of app {app}"),
             Scope::Support => "support".into(),
             Scope::Metrics => "metrics".into(),
         };

@@ -18,6 +18,8 @@ pub enum Revocation {
     Database(DbId, Timestamp),
     /// Every token of one database that 0.3.1 or earlier made, whatever its date.
     Earlier(DbId),
+    /// Every read of one database, whoever asks.
+    Erased(DbId),
 }
 
 /// The spelling is stored, in a node's file and as a name in the store.
@@ -27,6 +29,7 @@ impl fmt::Display for Revocation {
             Self::Token(id) => write!(f, "token-{id}"),
             Self::Alone(id) => write!(f, "alone-{id}"),
             Self::Earlier(db) => f.write_str(&with_checksum(format!("earlier-{db}-"))),
+            Self::Erased(db) => f.write_str(&with_checksum(format!("erased-{db}-"))),
             Self::Database(db, before) => {
                 f.write_str(&with_checksum(format!("db-{db}-{}-", before.0)))
             }
@@ -41,6 +44,7 @@ impl Revocation {
             ["token", id] => Self::Token(id.parse().ok()?),
             ["alone", id] => Self::Alone(id.parse().ok()?),
             ["earlier", db, _] => Self::Earlier(DbId(db.parse().ok()?)),
+            ["erased", db, _] => Self::Erased(DbId(db.parse().ok()?)),
             ["db", db, time, _] => {
                 Self::Database(DbId(db.parse().ok()?), Timestamp(time.parse().ok()?))
             }
@@ -61,15 +65,17 @@ pub(crate) struct Revoked {
     alone: FxHashSet<TokenId>,
     databases: FxHashMap<DbId, Timestamp>,
     earlier: FxHashSet<DbId>,
+    erased: FxHashSet<DbId>,
 }
 
 impl Revoked {
-    /// Says whether it voids any token that wasn't void.
+    /// Says whether it is news.
     pub fn add(&mut self, revocation: Revocation) -> bool {
         match revocation {
             Revocation::Token(id) => self.tokens.insert(id),
             Revocation::Alone(id) => self.alone.insert(id),
             Revocation::Earlier(db) => self.earlier.insert(db),
+            Revocation::Erased(db) => self.erased.insert(db),
             Revocation::Database(db, before) => {
                 let known = self.databases.entry(db).or_default();
                 std::mem::replace(known, before.max(*known)) < before
@@ -81,7 +87,7 @@ impl Revoked {
     pub fn is_needless(&self, revocation: Revocation, time: Timestamp) -> bool {
         match revocation {
             // The tokens that were made through it may never expire.
-            Revocation::Token(_) | Revocation::Earlier(_) => false,
+            Revocation::Token(_) | Revocation::Earlier(_) | Revocation::Erased(_) => false,
             Revocation::Alone(id) => id.is_over(time),
             Revocation::Database(db, before) => {
                 self.databases.get(&db).is_some_and(|latest| before < *latest && *latest < time)

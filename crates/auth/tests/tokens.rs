@@ -39,7 +39,7 @@ fn a_token_gives_its_scope_and_nothing_else() {
     assert_eq!(reader.database_access("other").unwrap_err().code, Code::Forbidden);
     assert!(reader.check_admin().is_err() && reader.check_lake("acme").is_err());
 
-    let analyst = grant(Scope::Lake { app: "crm".into() });
+    let analyst = grant(Scope::Lake { app: "crm".into(), without_erased: false });
     assert!(analyst.check_lake("crm").is_ok() && analyst.check_lake("crm2").is_err());
     assert!(analyst.database_access("crm").is_err());
     assert_eq!(authority.verify(None).unwrap_err().code, Code::Unauthorized);

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tidewater_model::follow::Follow;
-use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
+use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal, absent};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, NodeId, Result};
 use tidewater_net::{CallError, Net, Service};
@@ -212,6 +212,8 @@ impl Router {
         loop {
             if home.is_written_off() {
                 return Err(Miss::Lost);
+            } else if self.reads_erased(call) {
+                return Err(Miss::Failed(absent()));
             }
             match attempts.deliver(&home.group, call).await.map_err(Miss::Failed)? {
                 Outcome::Replied(reply, leader) => return Ok((reply, leader)),
@@ -252,7 +254,10 @@ impl Router {
                 return Err(not_home());
             }
             let message = (home.group(), &*call);
-            let reply = net.call(net.me(), Service::Group, &message, Timeouts::SQL.answer).await;
+            let reply = match self.reads_erased(call) {
+                true => Ok(Err(Refusal::Failed(absent()))),
+                false => net.call(net.me(), Service::Group, &message, Timeouts::SQL.answer).await,
+            };
             let (found, error) = match reply {
                 Ok(Ok(reply)) => return Ok((reply, net.me())),
                 Ok(Err(Refusal::Failed(error))) if error.code == Code::NotFound => {
@@ -274,6 +279,11 @@ impl Router {
             redirect(name, expect, found, home, call)?;
             fresh = true;
         }
+    }
+
+    /// Its home may have missed the delete, or have been put back from before it.
+    fn reads_erased(&self, call: &GroupCall) -> bool {
+        matches!(call, GroupCall::Sql { db, .. } if self.net().erased().contains(*db))
     }
 
     pub fn home(&self, db: DbId, route: &GroupRoute) -> Home {

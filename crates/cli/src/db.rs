@@ -15,7 +15,7 @@ pub enum Command {
     Create(Create),
     /// List databases, in order of name
     List(List),
-    /// Show where a database lives, and how far its log has got
+    /// Show where a database lives, and how far its log or its erasure has got
     Show {
         #[arg(value_parser = name)]
         db: String,
@@ -33,6 +33,11 @@ pub enum Command {
     },
     /// Print a database's transactions as they commit
     Watch(crate::changes::Watch),
+    /// Delete a database and its whole past, for good
+    ///
+    /// No read gives its rows once this returns. Its bytes leave the bucket and the edges within
+    /// `lake.erase_seconds`, a week by default, and `db show` says when they have. Its forks stay.
+    Erase(crate::erase::Erase),
     /// Check FTS3 and FTS4 indexes, and rebuild those that are damaged
     Reindex(crate::reindex::Reindex),
     /// Compare a database's rows at its home with the lake's, and mend the lake's
@@ -88,7 +93,8 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Watch(watch) => return watch.run(remote),
         Command::Reindex(reindex) => return reindex.run(remote),
         Command::Verify(verify) => return verify.run(remote),
-        Command::Show { db } => remote.get(&path(&db))?,
+        Command::Erase(erase) => return erase.run(remote),
+        Command::Show { db } => return crate::erase::show(remote, &db),
         Command::Move { db, region } => {
             remote.post(&(path(&db) + "/move"), json!({"region": region}))?
         }

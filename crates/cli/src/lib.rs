@@ -8,6 +8,7 @@ mod changes;
 mod cluster;
 mod db;
 mod dry_run;
+mod erase;
 mod fleet;
 mod history;
 mod hrana;

@@ -21,6 +21,9 @@ pub struct Command {
     /// A snapshot id, "tuesday 14:03", "2 hours ago" or an RFC 3339 time. By default, the newest
     #[arg(long, value_name = "MOMENT")]
     at: Option<String>,
+    /// Leave out the databases that were erased after that moment, instead of being refused
+    #[arg(long)]
+    without_erased: bool,
     /// Write the rows to this file, in the format that its name ends in
     #[arg(long, short, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -40,10 +43,12 @@ struct Session<'a> {
     remote: &'a Remote,
     app: String,
     moment: Option<Moment>,
+    without_erased: bool,
 }
 
 pub fn run(command: Command, remote: &Remote) -> Result<()> {
-    let mut session = Session { remote, app: command.app, moment: None };
+    let mut session =
+        Session { remote, app: command.app, moment: None, without_erased: command.without_erased };
     session.travel(command.at.as_deref())?;
     if command.output.is_none() && command.format.is_none() {
         return shell::run(&mut session, command.sql, ".tidewater_query_history");
@@ -57,12 +62,17 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 }
 
 impl Session<'_> {
+    fn request(&self, sql: &str) -> Value {
+        let at = self.moment.map(crate::moment::to_json);
+        json!({"app": self.app, "sql": sql, "at": at, "without_erased": self.without_erased})
+    }
+
     /// The file appears only once it has the whole answer.
     fn download(&self, sql: &str, format: Format, file: Option<&Path>) -> Result<()> {
         const CUT_SHORT: &str = "the query failed or was cut off before its last row";
         let format = format.to_possible_value().map(|value| value.get_name().to_owned());
-        let at = self.moment.map(crate::moment::to_json);
-        let body = json!({"app": self.app, "sql": sql, "at": at, "format": format});
+        let mut body = self.request(sql);
+        body["format"] = json!(format);
         let send = || {
             let reply = self
                 .remote
@@ -111,9 +121,7 @@ impl Shell for Session<'_> {
     }
 
     fn execute(&mut self, statement: &str) -> Result<()> {
-        let at = self.moment.map(crate::moment::to_json);
-        let body = json!({"app": self.app, "sql": statement, "at": at});
-        let reply = self.remote.post("/v1/lake/query", body)?;
+        let reply = self.remote.post("/v1/lake/query", self.request(statement))?;
         let rows = list(&reply["rows"]);
         self.remote.show(&reply, |reply| {
             table::rows(list(&reply["columns"]).iter().filter_map(Value::as_str), rows)

@@ -55,6 +55,9 @@ pub struct Create {
     /// For SQL across an app's databases, and its Iceberg tables
     #[arg(long, group = "scope", value_name = "APP", value_parser = name)]
     lake: Option<String>,
+    /// With --lake: its queries of earlier moments leave erased databases out, and aren't refused
+    #[arg(long, conflicts_with_all = ["db", "app", "support", "metrics", "admin"])]
+    without_erased: bool,
     /// For the console: reading and restoring any database
     #[arg(long, group = "scope")]
     support: bool,
@@ -110,12 +113,25 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 }
 
 fn create(options: Create, remote: &Remote) -> Result<Value> {
-    let Create { db, read_only, history, app, lake, support, metrics, admin, name, expires, keys } =
-        options;
+    let Create {
+        db,
+        read_only,
+        history,
+        app,
+        lake,
+        support,
+        metrics,
+        admin,
+        name,
+        expires,
+        keys,
+        without_erased,
+    } = options;
     let Some(keys) = keys else {
         let body = json!({
             "db": db, "read_only": read_only, "lake": lake, "metrics": metrics, "admin": admin,
             "support": support, "expires": expires, "history": history, "app": app, "name": name,
+            "without_erased": without_erased,
         });
         return remote.post("/v1/tokens", body);
     };

@@ -37,6 +37,7 @@ impl Control {
             .route("/v1/databases/{db}", put(create).get(describe).delete(delete))
             .route("/v1/databases/{db}/mend", post(mend))
             .route("/v1/databases/{db}/move", post(move_database))
+            .route("/v1/databases/{db}/erasures", get(erasures))
             .route("/v1/regions/{region}", get(progress))
             .route("/v1/regions/{region}/evacuate", post(evacuate))
             .route("/v1/regions/{region}/reopen", post(reopen))
@@ -248,7 +249,14 @@ async fn create_many(
 }
 
 async fn describe(State(control): State<Control>, Segments(name): Name) -> Reply {
-    reply(control.describe(&name).await)
+    match control.describe(&name).await {
+        Err(error) => Err(control.unless_erased(&name, error).await),
+        described => reply(described),
+    }
+}
+
+async fn erasures(State(control): State<Control>, Segments(name): Name) -> Reply {
+    reply(control.erasures_of(&name).await.map(|erasures| json!({"erasures": erasures})))
 }
 
 async fn delete(State(control): State<Control>, Segments(name): Name) -> Reply {

@@ -15,6 +15,7 @@ mod distances;
 mod driver;
 mod dry_run;
 mod earlier;
+mod erasure;
 mod evacuation;
 mod finalize;
 mod gauges;
@@ -32,6 +33,7 @@ mod nodes;
 mod packet_loss;
 mod peers;
 mod placement;
+mod purges;
 mod reach;
 mod ready;
 mod repair;
@@ -54,6 +56,7 @@ pub use leases::LeaseNote;
 pub use loading::Reservation;
 pub use losses::Fate;
 pub use merge::{AuditRow, DeletedDatabase};
+pub use purges::{EdgePurge, Place};
 pub use reseed::Listing;
 
 use std::sync::{Arc, OnceLock};
@@ -75,6 +78,7 @@ struct Shared {
     driver: driver::Signals,
     read_lake: OnceLock<checkup::LakeReader>,
     head_version: OnceLock<finalize::HeadVersion>,
+    spread_erasure: OnceLock<erasure::Spreader>,
     readiness: ready::Readiness,
     crashes: OnceLock<&'static [String]>,
     catalog_mark: parking_lot::Mutex<tidewater_model::Timestamp>,
@@ -98,6 +102,7 @@ impl Control {
             catalog_mark,
             regions: Default::default(),
             head_version: OnceLock::new(),
+            spread_erasure: OnceLock::new(),
         }));
         control.serve_creates(batches);
         control.serve_peers();

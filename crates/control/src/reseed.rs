@@ -73,7 +73,8 @@ fn is_emptied(
 }
 
 impl Control {
-    /// Every database that meets a condition on `?1`, deleted ones too.
+    /// Every database that meets a condition on `?1`, deleted ones too. One that has been erased is never
+    /// live here, even if the catalog is from before that.
     pub(crate) async fn listings_where(
         &self,
         condition: &str,
@@ -98,6 +99,11 @@ impl Control {
             });
             let before = all.len();
             all.extend(page.await?);
+            for listing in all[before..].iter_mut().filter(|it| !it.is_deleted()) {
+                if self.net().erased().contains(listing.db) {
+                    listing.state = State::Deleting;
+                }
+            }
             if all.len() < before + PAGE as usize {
                 return Ok(all);
             }

@@ -138,10 +138,15 @@ impl Control {
             what,
             remedy: "remove the cause; it is tried again by itself".into(),
         }));
-        let (returned, stalled) =
-            futures::join!(self.returned(&survey, &layout), self.stalled(&survey));
         let profiles = checkups.values().flat_map(|it| &it.profile);
         let update = listed.map(|it| self.versions_seen(it, &layout, &survey, profiles));
+        let (returned, stalled, overdue) = futures::join!(
+            self.returned(&survey, &layout),
+            self.stalled(&survey),
+            self.overdue_erasures()
+        );
+        problems
+            .extend(overdue.map(|what| Problem { what, remedy: "mend what it waits for".into() }));
         let mut findings = Findings {
             config: &config,
             layout,

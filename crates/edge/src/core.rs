@@ -10,6 +10,7 @@ use crate::group::Group;
 use crate::home::Home;
 use crate::leader::Call;
 use crate::pages::Eviction;
+use crate::purge::Purging;
 use crate::reliability::Reliability;
 use crate::replica::{GroupKey, Replica};
 use crate::staged::Staged;
@@ -42,6 +43,7 @@ pub struct Core {
     pub(crate) groups: BTreeMap<GroupId, Group>,
     pub(crate) checkpointer: Checkpointer,
     pub(crate) eviction: Eviction,
+    pub(crate) purging: Purging,
     /// Away while it writes.
     log_writer: Option<LogWriter>,
     local: LocalGroups,
@@ -61,6 +63,7 @@ impl Core {
         let bases = found.sound.iter().map(|(replica, base)| (replica.id, base.clone())).collect();
         let (mut raft, log_writer) = Raft::open(config.raft.clone(), disk.clone(), bases, now)?;
         found.damaged.iter().for_each(|group| raft.reset(*group));
+        let purging = Purging::open(&*disk)?;
         let env = Env {
             room: Room::new(&config, disk.free_bytes()?),
             random: StdRng::seed_from_u64(config.raft.seed),
@@ -96,6 +99,7 @@ impl Core {
             groups: groups.collect(),
             checkpointer: Checkpointer::new(now.steady),
             eviction: Eviction::default(),
+            purging,
             log_writer: Some(log_writer),
             local: LocalGroups::default(),
             reliability: Reliability::default(),
@@ -247,6 +251,9 @@ impl Core {
                 }
                 return status;
             }
+            NodeCall::Purge(order) => {
+                return NodeStatus { purged: Some(self.purge(order)), ..NodeStatus::default() };
+            }
             NodeCall::Status => {}
         }
         self.handle_events();
@@ -392,6 +399,7 @@ impl Core {
         let mut homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
         self.env.may_be_on_old_folder = homes.any(|(_, group)| group.may_be_old_copy(&self.env));
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
+        self.tend_purge();
         self.tend_checkpoint();
         if self.next_measure.take_if(|due| *due <= self.env.now.steady).is_some() {
             self.measure();

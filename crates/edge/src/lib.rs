@@ -41,6 +41,7 @@ mod moves;
 mod packs;
 mod pages;
 mod peer;
+mod purge;
 mod reliability;
 mod repair;
 mod replica;

@@ -40,6 +40,7 @@ pub struct Replica {
     pub pages: PageStore,
     pub buffer: Buffer,
     pub saving: Saving,
+    pub purge: crate::purge::Progress,
     pub census: Census,
     /// Each database by the hash of its name.
     names: BTreeSet<(u32, DbId)>,
@@ -53,7 +54,11 @@ pub struct Replica {
 }
 
 pub fn folder(group: GroupId, generation: u64) -> String {
-    format!("groups/{group}/{generation:016x}")
+    folder_in(&format!("groups/{group}"), generation)
+}
+
+pub fn folder_in(top: &str, generation: u64) -> String {
+    format!("{top}/{generation:016x}")
 }
 
 fn name_hash(name: &str) -> u32 {
@@ -80,6 +85,7 @@ impl Replica {
             applied,
             incarnation: IncarnationId::default(),
             saving,
+            purge: Default::default(),
             term_ends,
             state,
             pages,

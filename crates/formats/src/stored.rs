@@ -50,6 +50,8 @@ pub const PLAN: Format = Format::new(b"TWSP", 5).after(schema::plan);
 pub const HEAD: Format = Format::new(b"TWHD", 4).after(lake::head);
 /// `stamps/PAGE`, or `stamps/PAGE-COUNT` if a jump in ids has cut it short: `Stamp`s, in that file too.
 pub const STAMPS: Format = Format::new(b"TWST", 2).after(lake::stamps);
+/// `erasures/PAGE`: `Erasure`s, as in `lake/src/manifest/erasures.rs`.
+pub const ERASURES: Format = Format::new(b"TWER", 1);
 /// `shards/N/ID.manifest`: `ShardManifest` in `lake/src/manifest/shard.rs`.
 pub const SHARD: Format = Format::new(b"TWSM", 4).after(lake::shard);
 /// Likewise, one lane's settled runs and bases: `LaneFiles`.

@@ -45,6 +45,7 @@ pub fn need(method: &Method, path: &str) -> Option<Check> {
 pub fn is_for_lake(path: &str) -> bool {
     ["/v1/lake", "/v1/history", "/iceberg"].iter().any(|root| is_under(path, root))
         || is_stream(path)
+        || path.strip_suffix("/erase").is_some_and(is_database)
 }
 
 /// An app's changes.
@@ -85,9 +86,13 @@ mod tests {
         let Some(check) = need(&method, path) else { return [true; 5] };
         let database =
             Scope::Database { db: DbId(7), name: "acme".into(), read_only: false, history: true };
-        let [a, b, c, d] =
-            [database, Scope::Lake { app: "app".into() }, Scope::Metrics, Scope::Admin]
-                .map(|scope| check(&Grant { scope, ..Grant::UNCHECKED }).is_ok());
+        let [a, b, c, d] = [
+            database,
+            Scope::Lake { app: "app".into(), without_erased: false },
+            Scope::Metrics,
+            Scope::Admin,
+        ]
+        .map(|scope| check(&Grant { scope, ..Grant::UNCHECKED }).is_ok());
         [false, a, b, c, d]
     }
 

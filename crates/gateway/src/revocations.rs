@@ -2,7 +2,7 @@
 //!
 //! The node that revokes tells all the others. One that starts takes no token until a peer has
 //! answered, since its disk may be old or damaged. Every node asks another each second, so all
-//! copies come to hold the union.
+//! copies come to hold the union. Erasures spread and are kept in the same way, with or without tokens.
 
 use crate::lines;
 use futures::future::join_all;
@@ -78,8 +78,8 @@ impl Revocations {
         if this.0.authority.needs_tokens() {
             let has_heard = this.ask_all().await;
             this.0.authority.set_may_lack_revocations(!has_heard);
-            tokio::spawn(this.clone().gossip());
         }
+        tokio::spawn(this.clone().gossip());
         Ok(this)
     }
 
@@ -90,7 +90,8 @@ impl Revocations {
     /// Returns the nodes that haven't taken it yet.
     pub(crate) async fn revoke(&self, revocation: Revocation) -> Result<Vec<NodeConfig>> {
         let is_full = |list: &[Revocation]| {
-            list.len() >= MOST && list.iter().filter(|it| !it.is_over()).count() >= MOST
+            let counts = |it: &&Revocation| !it.is_over() && !matches!(it, Revocation::Erased(_));
+            list.len() >= MOST && list.iter().filter(counts).count() >= MOST
         };
         if is_full(&self.0.known.lock().list) {
             return Err(Code::TooLarge.error(format!(
@@ -98,13 +99,18 @@ impl Revocations {
                  their key, with `tidewater token rotate`"
             )));
         }
+        Ok(self.spread(revocation).await)
+    }
+
+    /// Returns the nodes that haven't taken it yet.
+    pub async fn spread(&self, revocation: Revocation) -> Vec<NodeConfig> {
         let tell = async |peer: NodeConfig| {
             self.call(peer.id, Call::Take(revocation)).await.is_none().then_some(peer)
         };
         let told = join_all(self.peers().into_iter().map(tell).collect::<Vec<_>>());
         let (missed, kept) = futures::join!(told, self.take(vec![revocation]));
         let me = kept.is_err().then(|| self.0.net.my_config().clone());
-        Ok(missed.into_iter().flatten().chain(me).collect())
+        missed.into_iter().flatten().chain(me).collect()
     }
 
     /// Learns a database's last revocation, which its next token must name, if that missed this node.
@@ -139,6 +145,9 @@ impl Revocations {
             known.digest ^=
                 BuildHasherDefault::<DefaultHasher>::default().hash_one(new.to_string());
             known.list.push(new);
+            if let Revocation::Erased(db) = new {
+                self.0.net.learn_of_erasure(db);
+            }
         }
         known.list.len()
     }
@@ -177,6 +186,9 @@ impl Revocations {
     }
 
     async fn gossip(self) {
+        if !self.0.authority.needs_tokens() {
+            self.ask_all().await;
+        }
         while self.0.authority.check_has_revocations().is_err() {
             tokio::time::sleep(ASK_AGAIN_TIME).await;
             self.0.authority.set_may_lack_revocations(!self.ask_all().await);

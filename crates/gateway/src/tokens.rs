@@ -30,6 +30,7 @@ struct NewToken {
     history: bool,
     app: Option<String>,
     lake: Option<String>,
+    without_erased: bool,
     admin: bool,
     metrics: bool,
     support: bool,
@@ -59,9 +60,12 @@ impl NewToken {
         revocations: &Revocations,
         caller: &Grant,
     ) -> Result<(Scope, Timestamp)> {
-        let Self { read_only, history, .. } = *self;
+        let Self { read_only, history, without_erased, .. } = *self;
         if self.db.is_none() {
             caller.check_admin()?;
+        }
+        if without_erased && self.lake.is_none() {
+            return Err(Code::BadRequest.error("`without_erased` goes with `lake`"));
         }
         let is_plain = !read_only && !history;
         let scope =
@@ -81,7 +85,7 @@ impl NewToken {
                 }
                 ((None, None, Some(app)), [false, false, false]) if !history => {
                     check_name("app", app)?;
-                    Scope::Lake { app: app.as_str().into() }
+                    Scope::Lake { app: app.as_str().into(), without_erased }
                 }
                 ((None, None, None), [true, false, false]) if is_plain => Scope::Admin,
                 ((None, None, None), [false, true, false]) if !history => Scope::Metrics,

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_engine::PAGE_BYTES;
 use tidewater_lake::Database;
+use tidewater_model::erasure::Erased;
 use tidewater_model::{DbId, Lsn, Result, Version, limits};
 
 const MOST_COPIES: usize = 4096;
@@ -91,11 +92,19 @@ impl Copies {
             let idle = if entry.disk_bytes > 0 { IDLE_TIME_ON_DISK } else { IDLE_TIME_IN_MEMORY };
             entry.last_used.elapsed() >= idle
         };
+        self.drop_if(is_idle);
+    }
+
+    pub fn drop_those_of(&self, erased: &Erased) {
+        self.drop_if(|key, _| erased.contains(key.0));
+    }
+
+    fn drop_if(&self, is_dropped: impl FnMut(&CopyKey, &mut CacheEntry) -> bool) {
         let mut contents = self.contents.lock();
-        let idle: Vec<_> = contents.entries.extract_if(.., is_idle).collect();
+        let dropped: Vec<_> = contents.entries.extract_if(.., is_dropped).collect();
         contents.report();
         // Readers needn't wait while they are freed.
-        drop((contents, idle));
+        drop((contents, dropped));
     }
 
     /// Notes a copy's new size, and evicts the others that were used longest ago.

@@ -8,7 +8,7 @@
 use crate::History;
 use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
-use tidewater_lake::Database;
+use tidewater_lake::{Database, was_erased};
 use tidewater_model::{Code, DbId, Error, Moment, Result, SnapshotId, Timestamp};
 
 /// At about 50 bytes each.
@@ -80,11 +80,17 @@ impl History {
             match database.filter(|it| it.first_lsn.is_some()) {
                 Some(gone) if gone.is_deleted() => {
                     deletions.0.insert(gone.db, (gone.last.snapshot, gone.last.time));
-                    deleted = Some(gone.last.time);
+                    deleted = Some((gone.db, gone.last.time));
                 }
+                Some(erased) if lake.is_erased(erased.db).await? => return Err(was_erased(name)),
                 Some(database) => return Ok(database),
                 None => {}
             }
+        }
+        if let Some(nearest) = deleted.map(|it| it.0).or(candidates.first().copied())
+            && lake.is_erased(nearest).await?
+        {
+            return Err(was_erased(name));
         }
         let when = match moment {
             Some(Moment::Time(time)) => format!("at {time}"),
@@ -93,7 +99,7 @@ impl History {
             None => "in the newest snapshot".into(),
         };
         Err(Code::NotFound.error(match deleted {
-            Some(deleted) => format!(
+            Some((_, deleted)) => format!(
                 "{name} did not exist {when}: it was deleted at {deleted}, so ask for an earlier moment"
             ),
             None => format!("{name} did not yet exist {when}: ask for a later moment"),

@@ -14,6 +14,7 @@ mod copy;
 mod counterparts;
 mod dropped;
 mod earliest;
+mod erase;
 mod export;
 mod feed;
 mod file;
@@ -115,6 +116,8 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
     tokio::spawn(history.clone().keep_tidy());
     tokio::spawn(history.clone().keep_ending_the_unrebuilt());
     tokio::spawn(history.clone().keep_verifying_the_earlier());
+    tokio::spawn(history.clone().keep_erasing());
+    tokio::spawn(history.clone().keep_dropping_erased_copies());
     let reader = history.clone();
     net.answer_while_awaited(Service::Past, READS_IN_FLIGHT, move |_, request| {
         reader.clone().read(request)

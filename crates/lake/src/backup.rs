@@ -37,6 +37,7 @@ pub async fn check_copy(store: Arc<dyn ObjectStore>, depth: Depth) -> Result<Che
     };
     let mut copy = CheckedCopy { newest: head.heard(), ..CheckedCopy::default() };
     let mut others = stamp_pages(&head);
+    others.extend(head.erasures.page_paths());
     let sizes = objects.list_as(SHARDS_FOLDER, |it| (it.location, it.size)).await?;
     let sizes = FxHashMap::from_iter(sizes);
     for shard in head.shard_ids() {

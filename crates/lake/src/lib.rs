@@ -10,6 +10,7 @@ mod compact;
 mod copies;
 mod damage;
 mod doubts;
+mod erased;
 mod files;
 mod finalize;
 mod idle;
@@ -34,6 +35,7 @@ mod write_off;
 
 pub use backup::{CheckedCopy, Depth, check_copy};
 pub use compact::imagined;
+pub use erased::{Register, was_erased};
 pub use files::{Lacking, Suffixes, is_containing_panics, is_wide};
 pub use finalize::check_head_version;
 pub use inherited::{FindGap, awaits_comparison};
@@ -67,6 +69,8 @@ pub struct Lake {
     inherited: Arc<inherited::Findings>,
     stands_aside: Arc<AtomicBool>,
     region_of: Arc<std::sync::OnceLock<stale::RegionOf>>,
+    /// As of this reseed, the lake has so many of the erasures that the node has heard of.
+    erasures_checked: Arc<Mutex<(tidewater_model::Timestamp, usize)>>,
     /// How long to wait for the committer's answer, with the store as slow as it is now.
     offer_time: Arc<Mutex<Duration>>,
     stopped: CancellationToken,
@@ -92,6 +96,7 @@ pub fn start_with(net: Net, store: Arc<dyn ObjectStore>, options: Options) -> La
         inherited: Arc::default(),
         stands_aside: Arc::default(),
         region_of: Arc::default(),
+        erasures_checked: Arc::default(),
         offer_time: Arc::new(Mutex::new(protocol::OFFER_TIME)),
         stopped: CancellationToken::new(),
     };

@@ -80,6 +80,7 @@ pub(crate) struct Objects {
     pub is_inherited: AtomicBool,
     /// `None` if the store is taken as it is.
     pub canvass: Option<Canvass>,
+    pub register: Mutex<Arc<crate::Register>>,
     latest: Mutex<Arc<Head>>,
     /// When the last put failed and why, if it did.
     put_error: Mutex<Option<(Instant, String)>>,
@@ -98,6 +99,7 @@ impl Objects {
             heard: Mutex::default(),
             is_inherited: AtomicBool::default(),
             canvass: None,
+            register: Mutex::default(),
             latest: Mutex::default(),
             put_error: Mutex::default(),
             shared_read: tokio::sync::Mutex::default(),
@@ -380,7 +382,8 @@ impl Objects {
         let mut latest = self.latest.lock();
         if head.snapshot > latest.snapshot {
             // The numbers of lost records and versions are given out again.
-            if head.reseeded_at() != latest.reseeded_at() {
+            let was_reseeded = head.reseeded_at() != latest.reseeded_at();
+            if was_reseeded || head.erasures.cleared_to != latest.erasures.cleared_to {
                 self.cache.clear();
             }
             *latest = head.clone();

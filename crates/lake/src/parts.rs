@@ -204,7 +204,14 @@ impl Lake {
         let mut pinned = Vec::new();
         for ((db, lsn), pins) in pins {
             let database = self.database(db, None).await?;
-            match database.is_some_and(|it| it.is_deleted() || it.position().lsn >= lsn) {
+            let has_passed = match database {
+                Some(database) => database.is_deleted() || database.position().lsn >= lsn,
+                None => {
+                    let head = self.objects.latest();
+                    self.objects.register(&head).await?.had_ended_by(db, head.snapshot)
+                }
+            };
+            match has_passed {
                 true => drop(self.objects.delete(pins).await?),
                 false => pinned.extend(pins.iter().filter_map(ObjectId::from_path)),
             }

@@ -123,14 +123,23 @@ pub struct LakeConfig {
     /// The memory that all queries, reads of the past and replies on one node share.
     pub query_memory: ByteSize,
     /// Every object is read and checked once in this time.
-    #[serde(skip_serializing_if = "is_default_scrub")]
+    #[serde(skip_serializing_if = "is_a_week")]
     pub scrub_seconds: NonZeroU32,
+    /// An erased database's bytes leave the bucket and the edges within this time.
+    #[serde(skip_serializing_if = "is_a_week")]
+    pub erase_seconds: NonZeroU32,
 }
 
-const DEFAULT_SCRUB_SECONDS: NonZeroU32 = NonZeroU32::new(7 * 24 * 60 * 60).expect("not zero");
+impl LakeConfig {
+    pub fn erase_time(&self) -> Duration {
+        Duration::from_secs(self.erase_seconds.get().into())
+    }
+}
 
-fn is_default_scrub(seconds: &NonZeroU32) -> bool {
-    *seconds == DEFAULT_SCRUB_SECONDS
+const WEEK_SECONDS: NonZeroU32 = NonZeroU32::new(7 * 24 * 60 * 60).expect("not zero");
+
+fn is_a_week(seconds: &NonZeroU32) -> bool {
+    *seconds == WEEK_SECONDS
 }
 
 /// What retention deletes is gone for good, so a spelling that may be a slip is refused.
@@ -186,7 +195,8 @@ impl Default for LakeConfig {
             grace_seconds: 90 * 60,
             cache: ByteSize::gib(1),
             query_memory: ByteSize::gib(2),
-            scrub_seconds: DEFAULT_SCRUB_SECONDS,
+            scrub_seconds: WEEK_SECONDS,
+            erase_seconds: WEEK_SECONDS,
         }
     }
 }

@@ -26,6 +26,7 @@ pub enum Code {
     BufferFull,
     Unavailable,
     OutcomeUnknown,
+    Erased,
 }
 
 impl Code {
@@ -58,6 +59,7 @@ impl Code {
             Self::Conflict => ("CONFLICT", 409),
             Self::PastRetention => ("PAST_RETENTION", 410),
             Self::VersionRetired => ("VERSION_RETIRED", 410),
+            Self::Erased => ("ERASED", 410),
             Self::TooLarge => ("TOO_LARGE", 413),
             Self::NotHome => ("NOT_HOME", 421),
             Self::NotYet => ("NOT_YET", 425),

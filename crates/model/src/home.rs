@@ -3,6 +3,7 @@
 //! Every call but [`GroupCall::Sql`] is safe to repeat.
 
 use crate::changes::Changes;
+use crate::erasure::{Purge, Purged};
 use crate::follow::{Follow, Followed};
 use crate::lineage::{Heard, Link, Rift, Sender};
 use crate::mend::{Mend, Mended};
@@ -348,6 +349,8 @@ pub enum NodeCall {
     Vouch(Option<String>),
     /// The same from a caller who has shown only a token, which grants no lease.
     VouchWithoutLease(Option<String>),
+    /// Fills only `purged`.
+    Purge(Purge),
 }
 
 /// The reply to every [`NodeCall`].
@@ -386,6 +389,8 @@ pub struct NodeStatus {
     pub has_hung_disk: bool,
     #[serde(default)]
     pub disputes: Vec<Dispute>,
+    #[serde(default)]
+    pub purged: Option<Purged>,
 }
 
 /// A group of which other members hold another history, while nothing shows which is the later.

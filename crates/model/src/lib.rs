@@ -5,6 +5,7 @@
 pub mod changes;
 pub mod clock;
 pub mod config;
+pub mod erasure;
 pub mod error;
 pub mod follow;
 pub mod home;

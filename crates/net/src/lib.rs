@@ -45,10 +45,11 @@ use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::{io, sync::Arc, time::Duration};
 use tidewater_model::config::{ClusterConfig, NodeConfig};
+use tidewater_model::erasure::Erased;
 use tidewater_model::lineage::ClusterId;
-use tidewater_model::{Code, NodeId};
+use tidewater_model::{Code, DbId, NodeId};
 use tidewater_threads::workers::{self, Priority};
-use tokio::sync::{broadcast, mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 /// How many messages may wait for a service. Past it, calls fail as [`CallError::NotSent`].
@@ -98,6 +99,8 @@ struct Shared {
     /// Every live connection. When two nodes dial each other at once, there are two for a kind of traffic.
     connections: Mutex<Vec<Arc<Connection>>>,
     stopped: broadcast::Sender<NodeId>,
+    erased: Arc<Erased>,
+    erasures: watch::Sender<()>,
     closing: CancellationToken,
 }
 
@@ -123,6 +126,8 @@ impl Net {
             outgoing: RwLock::default(),
             connections: Mutex::default(),
             stopped: broadcast::Sender::new(STOPPED_QUEUE),
+            erased: Arc::default(),
+            erasures: watch::Sender::default(),
             closing: CancellationToken::new(),
             runtime: tokio::runtime::Handle::current(),
             me,
@@ -202,6 +207,20 @@ impl Net {
     /// Names a peer each time that its machine says that nothing listens on its port.
     pub fn stopped_peers(&self) -> broadcast::Receiver<NodeId> {
         self.0.stopped.subscribe()
+    }
+
+    /// Whatever keeps a copy of a database's rows must ask this before it gives them out.
+    pub fn erased(&self) -> &Arc<Erased> {
+        &self.0.erased
+    }
+
+    pub fn learn_of_erasure(&self, db: DbId) {
+        self.0.erasures.send_if_modified(|()| self.0.erased.add(db));
+    }
+
+    /// Wakes each time that [`Net::erased`] has grown.
+    pub fn erasures_changed(&self) -> watch::Receiver<()> {
+        self.0.erasures.subscribe()
     }
 
     /// Takes all of a service's messages from now on.

@@ -4,7 +4,7 @@ use crate::stop::Running;
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::PathBuf;
-use tidewater_auth::Authority;
+use tidewater_auth::{Authority, Revocation};
 use tidewater_catalog::Router;
 use tidewater_edge::Edge;
 use tidewater_gateway::Revocations;
@@ -104,6 +104,11 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
         tokio::spawn(crate::earlier::take_from_homes(edge, revocations.clone()));
     }
     let control = tidewater_control::Control::start(router.clone());
+    let spreading = revocations.clone();
+    control.spread_erasures_with(move |db| {
+        let revocations = spreading.clone();
+        async move { revocations.spread(Revocation::Erased(db)).await }
+    });
     if let Some(edge) = edge.clone() {
         let lossy = edge.clone();
         control.watch_for_lost_packets(move || lossy.note_lost_packets());

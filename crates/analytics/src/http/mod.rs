@@ -6,6 +6,7 @@
 mod formats;
 
 use crate::Engine;
+use crate::sql::AppAt;
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::BytesRejection;
 use axum::extract::{Extension, State};
@@ -39,6 +40,8 @@ struct Request {
     /// For browsers, which can't tell a broken reply from a broken network.
     #[serde(default)]
     late_error: bool,
+    #[serde(default)]
+    without_erased: bool,
 }
 
 impl Request {
@@ -61,7 +64,9 @@ async fn query(
         Code::BadRequest.error(format!(r#"send {{"app", "sql", "at"?, "format"?}}: {error}"#))
     })?;
     grant.check_lake(&request.app)?;
-    let answer = engine.query(&request.app, &request.sql, request.moment()?).await?;
+    let app = AppAt::resolve(engine.reader(), &request.app, request.moment()?).await?;
+    let app = app.without_erased(request.without_erased || grant.is_without_erased());
+    let answer = engine.query_in(app, &request.sql).await?;
     let snapshot = answer.snapshot.map(|id| [("tidewater-snapshot", id.to_string())]);
     let headers = [("content-type", request.format.content_type())];
     let stale =

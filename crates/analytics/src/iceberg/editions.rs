@@ -29,7 +29,8 @@ const LARGE_SHARDS_AT_ONCE: u64 = 8;
 const LARGE_SHARD_ROWS: u64 = 1 << 20;
 const ENCODINGS_AT_ONCE: usize = 16;
 
-/// The time is that of the lake's last reseed, after which a snapshot's number may mean another.
+/// The time is that of the lake's last reseed, after which a snapshot's number may mean another, or of
+/// its last purge, which deletes earlier copies of rows.
 pub type Editions = Cache<(AppId, TableId, Timestamp), Arc<Edition>>;
 
 pub fn cache() -> Editions {
@@ -109,7 +110,7 @@ impl Catalog {
                 None => new.push(file),
             }
         }
-        self.list(&mut next, &new, view.time, writes).await?;
+        self.list(&mut next, &new, view, writes).await?;
         self.write_deletes(&mut next, writes).await?;
         let others = next.live_files(false);
         next.copies = match last.filter(|last| last.live_files(false) == others) {
@@ -152,7 +153,7 @@ impl Catalog {
         &self,
         edition: &mut Edition,
         files: &[Picked],
-        time: Timestamp,
+        View { time, shards, .. }: View,
         writes: &mut Writes,
     ) -> Result<()> {
         let (Scan { shreds, defaults, .. }, namesakes) = (&edition.scan, edition.namesakes.clone());
@@ -169,7 +170,9 @@ impl Catalog {
             edition.listings.insert(key(file), Listing { data, deletes: None });
         }
         let files = files.iter().map(|picked| (picked.shard, picked.file().clone())).collect();
-        writes.put_object(INDEX_FILE, Index { time, files, appendices, namesakes }).await
+        let rows = Scan { shreds: Vec::new(), defaults: Vec::new(), ..edition.scan.clone() };
+        let scan = Some((rows, shards));
+        writes.put_object(INDEX_FILE, Index { time, files, appendices, namesakes, scan }).await
     }
 
     async fn write_deletes(&self, edition: &mut Edition, writes: &mut Writes) -> Result<()> {

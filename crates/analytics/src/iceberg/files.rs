@@ -35,6 +35,9 @@ pub async fn read(
     let start_afresh = |_: &Error| catalog.editions.invalidate_all();
     let index = lake.object::<Index>(folder.path(INDEX_FILE)).await;
     let index = index.inspect_err(start_afresh)?.ok_or_else(gone)?;
+    if !file.ends_with(".parquet") {
+        catalog.check_still_current(&index).await?;
+    }
 
     let head = method == Method::HEAD;
     let asked = headers.get(RANGE).filter(|_| !head).map(parse_range).transpose()?;

@@ -7,6 +7,7 @@
 mod appendices;
 mod copies;
 mod editions;
+mod erasures;
 mod files;
 mod manifests;
 mod publish;
@@ -42,7 +43,8 @@ struct Catalog {
     engine: Engine,
     /// `http` or `https`.
     scheme: &'static str,
-    published: Cache<(AppId, TableId, SnapshotId), Arc<Published>>,
+    /// By their snapshots, and those up to which they heed erasures.
+    published: Cache<(AppId, TableId, [SnapshotId; 2]), Arc<Published>>,
     editions: editions::Editions,
     appendices: Cache<Vec<u8>, Bytes>,
 }
@@ -54,18 +56,21 @@ impl Catalog {
 
     /// The newest snapshot that is fully shredded, and [`LEAST_AGE`] older than the newest of all.
     /// No node's own clock comes into it, so no node shows an earlier one than another has shown.
-    async fn view(&self) -> Result<View, Error> {
+    /// It also gives the last erasure's, which it is older than only if shredding is stuck.
+    async fn view(&self) -> Result<(View, SnapshotId), Error> {
         let lake = &self.engine.reader().lake;
+        lake.commit_erasures().await?;
         let newest_shown = lake.view(None).await?.time.minus(LEAST_AGE);
-        let mut view = lake.shredded_view().await?;
+        let erasure = lake.erased_to();
+        let mut view = self.shredded_past(erasure).await?;
         for _ in 0..MOST_STEPS_BACK {
-            if view.time <= newest_shown {
+            if view.time <= newest_shown || view.cut.snapshot <= erasure {
                 break;
             }
             let Some(earlier) = lake.view_before(&view).await? else { break };
             view = earlier;
         }
-        Ok(view)
+        Ok((view, erasure))
     }
 }
 
@@ -79,6 +84,7 @@ pub fn routes(engine: Engine, has_tls: bool) -> axum::Router {
         editions: editions::cache(),
         appendices: appendices::cache(),
     };
+    catalog.engine.reader().lake.purge_copies_in(publish::ROOT, sweep::has_rows_from_before);
     tokio::spawn(sweep::sweep(catalog.store().clone()));
     let of_client = axum::Router::new()
         .route("/namespaces", get(rest::namespaces))

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use tidewater_formats::{Format, stored};
 use tidewater_lake::layout::Shred;
 use tidewater_lake::manifest::{File, Stored};
-use tidewater_lake::{ALL_DATABASES, AddedDefault, Rows, Scan};
+use tidewater_lake::{ALL_DATABASES, AddedDefault, Focus, Rows, Scan};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result, ShardId, Timestamp};
 use tidewater_schema::sql::commas;
@@ -66,6 +66,9 @@ pub struct Index {
     /// What is served after each of them.
     pub appendices: Vec<Option<Appendix>>,
     pub namesakes: Namesakes,
+    /// The rows that it shows, and the number of shards then.
+    #[serde(default)]
+    pub scan: Option<(Scan, u32)>,
 }
 
 impl Stored for Index {
@@ -115,7 +118,9 @@ impl Catalog {
         let folder = Folder(format!("{}/{snapshot}-{:016x}", app.name(), rand::random::<u64>()));
         let mut writes = Writes::new(self.store().clone(), folder);
 
-        let key = (app.app.version.app, table.id, self.engine.reader().lake.reseeded_at());
+        let head = self.engine.reader().lake.last_seen_head();
+        let key =
+            (app.app.version.app, table.id, head.reseeded_at().max(head.erasures.batch.began));
         let (last, scan) =
             (self.editions.get(&key), live_rows(app, table, schema::shreds(&fields)));
         let edition = self.next_edition(last.as_deref(), scan, app.view, &mut writes).await?;
@@ -145,7 +150,7 @@ impl Catalog {
     }
 }
 
-fn live_rows(app: &AppAt, table: &Table, shreds: Vec<Shred>) -> Scan {
+pub(super) fn live_rows(app: &AppAt, table: &Table, shreds: Vec<Shred>) -> Scan {
     Scan {
         cut: app.view.cut,
         shard: ShardId::WHOLE,
@@ -156,7 +161,7 @@ fn live_rows(app: &AppAt, table: &Table, shreds: Vec<Shred>) -> Scan {
         envelope: Vec::new(),
         shreds,
         defaults: table.columns.iter().filter_map(AddedDefault::of).collect(),
-        focus: Default::default(),
+        focus: Focus { erased_to: Some(app.erased.to), ..Focus::default() },
     }
 }
 

@@ -80,7 +80,7 @@ pub async fn namespaces(
         return catalog.app(&grant, &parent).await.map(|_| Json(json!({"namespaces": []})));
     }
     let lake = &catalog.engine.reader().lake;
-    let apps = lake.apps(catalog.view().await?.cut).await?.into_iter();
+    let apps = lake.apps(catalog.view().await?.0.cut).await?.into_iter();
     let apps = apps.filter(|app| grant.check_lake(app).is_ok());
     Ok(Json(json!({"namespaces": apps.map(|app| [app]).collect::<Vec<_>>()})))
 }
@@ -187,7 +187,7 @@ impl Catalog {
         let (name, at) =
             namespace.split_once(AT).map_or((namespace, None), |it| (it.0, Some(it.1)));
         grant.check_lake(name)?;
-        let (reader, newest) = (self.engine.reader(), self.view().await?);
+        let (reader, (newest, erasure)) = (self.engine.reader(), self.view().await?);
         let view = match at.map(|it| it.parse().map(SnapshotId)) {
             None => newest,
             Some(Ok(snapshot)) if snapshot <= newest.cut.snapshot => {
@@ -203,11 +203,14 @@ impl Catalog {
                 return Err(Code::BadRequest.error(advice).into());
             }
         };
-        Ok(AppAt::of_view(reader, name, view).await?)
+        let app =
+            AppAt::of_view(reader, name, view).await?.without_erased(grant.is_without_erased());
+        Ok(if erasure <= view.cut.snapshot { app.before_later_erasures() } else { app })
     }
 
     async fn published(&self, app: &AppAt, table: &Table) -> Result<Arc<Published>, Error> {
-        let key = (app.app.version.app, table.id, app.view.cut.snapshot);
+        self.check_erased(app, table).await?;
+        let key = (app.app.version.app, table.id, [app.view.cut.snapshot, app.erased.to]);
         let publishing = async { self.publish(app, table).await.map(Arc::new) };
         self.published.try_get_with(key, publishing).await.map_err(Arc::unwrap_or_clone)
     }

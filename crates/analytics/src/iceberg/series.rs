@@ -133,6 +133,8 @@ impl Catalog {
             };
             let (series, app) =
                 series.zip(earlier).unwrap_or_else(|| (Series::new(snapshot, now), newest.clone()));
+            // A refused load doesn't prolong the series, so that a client which tries again moves on.
+            self.check_erased(&app, named).await?;
             if table_in(&app, newest, named).is_none() {
                 // Engines repeat a load that is unavailable, and hide why one wasn't found.
                 return Err(Code::BadRequest.error(format!(
@@ -186,7 +188,8 @@ impl Catalog {
     async fn app_at(&self, at: SnapshotId, newest: &AppAt) -> Result<Option<AppAt>> {
         let reader = self.engine.reader();
         match AppAt::resolve(reader, newest.name(), Some(Moment::Snapshot(at))).await {
-            Ok(app) => Ok(Some(app).filter(|it| it.app.version.app == newest.app.version.app)),
+            Ok(app) => Ok(Some(app.without_erased(newest.erased.are_left_out))
+                .filter(|it| it.app.version.app == newest.app.version.app)),
             Err(error) if matches!(error.code, Code::PastRetention | Code::NotFound) => Ok(None),
             Err(error) => Err(error),
         }

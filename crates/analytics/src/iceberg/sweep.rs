@@ -10,7 +10,7 @@ use object_store::ObjectStore;
 use object_store::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{Timestamp, check_name};
+use tidewater_model::{SnapshotId, Timestamp, check_name};
 
 pub(super) const KEPT_TIME: Duration = Duration::from_secs(3600);
 
@@ -29,6 +29,13 @@ async fn delete_before(store: &dyn ObjectStore, oldest_kept: Timestamp) {
     if let Some(error) = outcomes.fold(None, |first, it| ready(first.or(it.err()))).await {
         tracing::warn!(%error, "some old Iceberg manifests will be swept next time");
     }
+}
+
+pub(super) fn has_rows_from_before(path: &Path, snapshot: SnapshotId) -> bool {
+    let published = || path.as_ref().split('/').nth(2)?.split_once('-')?.0.parse().ok();
+    is_ours(path)
+        && path.filename().is_some_and(|name| name.starts_with("rows-"))
+        && published().is_some_and(|published| SnapshotId(published) < snapshot)
 }
 
 fn is_ours(path: &Path) -> bool {

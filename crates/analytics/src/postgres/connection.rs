@@ -279,6 +279,8 @@ impl Connection {
         let caller = self.server.authority.verify(login.token.as_deref())?;
         let moment = self.settings.lock().moment();
         let app = AppAt::resolve(engine.reader(), &login.app, moment).await?;
+        let without_erased = self.settings.lock().is_without_erased() || caller.is_without_erased();
+        let app = app.without_erased(without_erased);
         self.settings.lock().pin(moment, &app.view);
         match statement.for_catalog(&app)? {
             Some(mut statement) => {

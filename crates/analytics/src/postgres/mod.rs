@@ -137,7 +137,7 @@ fn failure(error: Error) -> PgWireError {
         Code::Forbidden => ("42501", false),
         Code::NotFound => ("3D000", false),
         Code::TooLarge => ("54000", false),
-        Code::PastRetention => ("72000", true),
+        Code::PastRetention | Code::Erased => ("72000", true),
         code if code.is_transient() => ("40001", true),
         _ if error.message.starts_with(crate::mixed::UNDETERMINED) => ("42P18", false),
         _ => ("42000", false),

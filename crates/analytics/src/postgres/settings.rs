@@ -11,6 +11,7 @@ use tidewater_model::{Code, Moment, Result, SnapshotId};
 pub const SERVER_VERSION: &str = "16.6";
 const UTF8_NAMES: [&str; 4] = ["UTF8", "UTF-8", "UNICODE", "SQL_ASCII"];
 const ISOLATION: &str = "default_transaction_isolation";
+const WITHOUT_ERASED: &str = "tidewater.without_erased";
 /// The settings that can change, and whose changes the protocol announces.
 const REPORTED: [&str; 2] = ["application_name", "DateStyle"];
 const MAX_SETTINGS: usize = 256;
@@ -30,7 +31,7 @@ const FIXED: [(&str, &str); 9] = [
 ];
 
 /// Settings that drivers change and read back, to no effect here.
-const DEFAULTS: [(&str, &str); 9] = [
+const DEFAULTS: [(&str, &str); 10] = [
     (ISOLATION, "read committed"),
     ("intervalstyle", "postgres"),
     ("client_encoding", "UTF8"),
@@ -40,6 +41,7 @@ const DEFAULTS: [(&str, &str); 9] = [
     ("lc_collate", "C"),
     ("statement_timeout", "0"),
     ("tidewater.at", ""),
+    (WITHOUT_ERASED, "off"),
 ];
 
 #[derive(Default)]
@@ -82,6 +84,10 @@ impl Settings {
 
     pub fn moment(&self) -> Option<Moment> {
         self.value("tidewater.at")?.parse().ok().or(self.transaction.pinned.map(Moment::Snapshot))
+    }
+
+    pub fn is_without_erased(&self) -> bool {
+        self.value(WITHOUT_ERASED).and_then(truth) == Some(true)
     }
 
     /// Keeps a repeatable transaction at the view that a statement got for `moment`.
@@ -267,6 +273,10 @@ fn check(name: &str, value: &str) -> Result<()> {
     let fixed = FIXED.iter().find(|setting| setting.0 == name);
     match (name, fixed) {
         ("tidewater.at", _) => value.parse::<Moment>().map(drop),
+        (WITHOUT_ERASED, _) if truth(value).is_none() => {
+            refuse(format!("{name} is on or off, not {value:?}"))
+        }
+        (WITHOUT_ERASED, _) => Ok(()),
         ("statement_timeout", _) if duration(value).is_none() => {
             refuse(format!("{value:?} is not a time limit: give milliseconds, or one like '30s'"))
         }
@@ -292,6 +302,14 @@ fn check(name: &str, value: &str) -> Result<()> {
             refuse(format!("{name} can't be set: tidewater.at picks the moment"))
         }
         _ => Ok(()),
+    }
+}
+
+fn truth(text: &str) -> Option<bool> {
+    match &*text.to_ascii_lowercase() {
+        "on" | "true" | "yes" | "1" => Some(true),
+        "off" | "false" | "no" | "0" => Some(false),
+        _ => None,
     }
 }
 

@@ -3,7 +3,7 @@
 use super::statement::Words;
 use crate::computed::{AppView, describe_views, virtual_columns};
 use crate::tables::{
-    Column, Kind, LakeTable, Reader, Typing, columns_of, deleted_databases, every_shred,
+    Column, Erased, Kind, LakeTable, Reader, Typing, columns_of, deleted_databases, every_shred,
 };
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{CatalogProvider, MemorySchemaProvider, SchemaProvider, TableProvider};
@@ -22,12 +22,26 @@ pub struct AppAt {
     pub app: Arc<App>,
     pub views: Arc<[AppView]>,
     typing: Typing,
+    pub erased: Erased,
 }
 
 impl AppAt {
     pub async fn resolve(reader: &Reader, name: &str, at: Option<Moment>) -> Result<Self> {
         check_name("app", name)?;
-        Self::of_view(reader, name, reader.lake.view(at).await?).await
+        reader.lake.commit_erasures().await?;
+        let app = Self::of_view(reader, name, reader.lake.view(at).await?).await?;
+        Ok(if at.is_none() { app.before_later_erasures() } else { app })
+    }
+
+    /// For a query that named no moment. An erasure that came after its snapshot came after it began.
+    pub fn before_later_erasures(mut self) -> Self {
+        self.erased.to = self.erased.to.min(self.view.cut.snapshot);
+        self
+    }
+
+    pub fn without_erased(mut self, are_left_out: bool) -> Self {
+        self.erased.are_left_out = are_left_out;
+        self
     }
 
     pub async fn of_view(reader: &Reader, name: &str, view: View) -> Result<Self> {
@@ -46,7 +60,8 @@ impl AppAt {
         let describe = || describe_views(&version.schema).into();
         let views =
             reader.views.get_with((version.app, version.version, version.published_at), describe);
-        Self { reader: reader.clone(), view, app: app.into(), views, typing: Typing::Held }
+        let erased = Erased { to: reader.lake.erased_to(), are_left_out: false };
+        Self { reader: reader.clone(), view, app: app.into(), views, typing: Typing::Held, erased }
     }
 
     pub fn typed(self, typing: Typing) -> Self {
@@ -74,7 +89,14 @@ impl AppAt {
 
     fn provider(&self, table: &Table, kind: Kind, mut columns: Vec<Column>) -> LakeTable {
         columns.iter_mut().for_each(|column| self.typing.apply(table, kind, column));
-        LakeTable::new(self.reader.clone(), self.view, self.app.clone(), table, kind, columns)
+        LakeTable::new(
+            self.reader.clone(),
+            (self.view, self.erased),
+            self.app.clone(),
+            table,
+            kind,
+            columns,
+        )
     }
 
     /// The columns of `SELECT *`.

@@ -15,7 +15,7 @@ mod written;
 pub use columns::{Column, Source, columns_of, deleted_databases, every_shred};
 pub use listed::{ColumnTypes, Listed, Room, Typing};
 pub use namesakes::Namesakes;
-pub use provider::{Kind, LakeTable};
+pub use provider::{Erased, Kind, LakeTable};
 pub use pushdown::has_lower_bound;
 pub use reader::{Reader, SharedScan, compacted_away};
 pub use remade::{Since, Unseen};

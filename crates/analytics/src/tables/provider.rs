@@ -21,9 +21,9 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
-use tidewater_lake::{ALL_DATABASES, AddedDefault, App, Focus, Rows, Scan, View};
+use tidewater_lake::{ALL_DATABASES, AddedDefault, App, Focus, Lake, Rows, Scan, View};
 use tidewater_model::schema::Table;
-use tidewater_model::{ColumnId, DbId, Error, ShardId, StorageClass, TableId};
+use tidewater_model::{ColumnId, DbId, Error, ShardId, SnapshotId, StorageClass, TableId};
 use tidewater_schema::retyped_columns;
 use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::affinity::Affinity;
@@ -42,10 +42,29 @@ pub enum Kind {
     View,
 }
 
+/// What a query does about the databases that were erased after its moment.
+#[derive(Clone, Copy)]
+pub struct Erased {
+    /// It heeds the erasures up to this snapshot.
+    pub to: SnapshotId,
+    /// Otherwise it is refused if it would read one.
+    pub are_left_out: bool,
+}
+
+impl Erased {
+    pub async fn check(self, lake: &Lake, scan: &Scan, view: View) -> Result<(), Error> {
+        match self.are_left_out {
+            true => Ok(()),
+            false => lake.check_erased(scan, view.shards, view.cut.snapshot).await,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct LakeTable {
     reader: Reader,
     view: View,
+    erased: Erased,
     app: Arc<App>,
     table: Arc<Table>,
     pub kind: Kind,
@@ -57,7 +76,7 @@ pub struct LakeTable {
 impl LakeTable {
     pub fn new(
         reader: Reader,
-        view: View,
+        (view, erased): (View, Erased),
         app: Arc<App>,
         table: &Table,
         kind: Kind,
@@ -67,6 +86,7 @@ impl LakeTable {
         Self {
             reader,
             view,
+            erased,
             app,
             table,
             kind,
@@ -188,9 +208,11 @@ impl LakeTable {
         columns: Vec<ColumnId>,
         cores: usize,
     ) -> Result<ClassesHeld, Error> {
-        let key = (self.view.cut, self.app.version.app, self.table.id, columns.clone());
+        let moment = (self.view.cut, self.erased.to);
+        let key = (moment, self.app.version.app, self.table.id, columns.clone());
+        let mut scan = self.lake_scan(&[], &Bounds::default());
+        self.erased.check(&self.reader.lake, &scan, self.view).await?;
         let finding = async {
-            let mut scan = self.lake_scan(&[], &Bounds::default());
             let Some(computed) = self.computed(&columns, &mut scan)? else {
                 return Ok(ClassesHeld::default());
             };
@@ -265,7 +287,11 @@ impl LakeTable {
             envelope: envelope.into_iter().collect(),
             defaults: defaults.collect(),
             shreds: shreds.into_iter().collect(),
-            focus: Focus { databases: None, changes_until: bounds.until(self.view.cut) },
+            focus: Focus {
+                databases: None,
+                changes_until: bounds.until(self.view.cut),
+                erased_to: Some(self.erased.to),
+            },
         }
     }
 }
@@ -323,6 +349,7 @@ impl TableProvider for LakeTable {
         // A table's own column may have that name.
         let numbered = bounds.ids.filter(|_| self.envelope_named("_db_id").is_some());
         scan.focus.databases = in_both(named, numbered).map(Arc::new);
+        self.erased.check(&self.reader.lake, &scan, self.view).await.map_err(from_lake)?;
         let mut slices = self.all_slices(&scan, computed.as_ref()).await.map_err(from_lake)?;
         let is_narrowed = scan.focus.databases.as_ref().is_some_and(|it| it.len() <= FEW_DATABASES);
         if is_narrowed {

@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::layout::Shred;
 use tidewater_lake::{ALL_DATABASES, Cut, Focus, Lake, Picked, Rows, Scan};
-use tidewater_model::{AppId, Code, ColumnId, Error, ShardId, TableId, Timestamp, Version};
+use tidewater_model::{
+    AppId, Code, ColumnId, Error, ShardId, SnapshotId, TableId, Timestamp, Version,
+};
 use tokio::sync::OnceCell;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,6 +28,7 @@ const CACHED_FACTS: u64 = 1024;
 /// Row groups that each partition fetches ahead, to hide the store's latency.
 const READ_AHEAD: usize = 4;
 
+type CutAndErasures = (Cut, SnapshotId);
 type Picks = Arc<Vec<Picked>>;
 
 /// The lake, with what this node has worked out about it.
@@ -35,7 +38,7 @@ pub struct Reader {
     pub disk: Arc<DiskManager>,
     pub views: moka::sync::Cache<(AppId, Version, Timestamp), Arc<[AppView]>>,
     /// What some computed columns of a table or a view hold.
-    pub held: Cache<(Cut, AppId, TableId, Vec<ColumnId>), ClassesHeld>,
+    pub held: Cache<(CutAndErasures, AppId, TableId, Vec<ColumnId>), ClassesHeld>,
     namesakes: Cache<(Cut, AppId), Namesakes>,
     /// By the encoded scan, less its columns.
     picks: Cache<Vec<u8>, Picks>,
@@ -119,7 +122,7 @@ fn picked_rows(file: &Picked, group: usize) -> usize {
 fn key(scan: &Scan) -> Vec<u8> {
     let focus = scan.focus.within(scan.shard, &scan.databases);
     let rows = (scan.cut, scan.shard, scan.app, scan.table, &scan.databases, focus.databases);
-    postcard::to_stdvec(&rows).expect("writing to memory can't fail")
+    postcard::to_stdvec(&(rows, focus.erased_to)).expect("writing to memory can't fail")
 }
 
 /// One scan of one query. All its partitions share the same pick, so that between them they read

@@ -18,11 +18,22 @@ pub fn load(
     group: GroupId,
     seed: u64,
 ) -> Result<Option<(Replica, Base)>, Unreadable> {
-    let Some(damage::Remains { bytes, .. }) = damage::read_remains(disk, &path(group))? else {
+    load_from(disk, &format!("groups/{group}"), group, seed)
+}
+
+/// As [`load`], wherever the group's folder lies.
+pub fn load_from(
+    disk: &dyn Disk,
+    top: &str,
+    group: GroupId,
+    seed: u64,
+) -> Result<Option<(Replica, Base)>, Unreadable> {
+    let file = format!("{top}/checkpoint");
+    let Some(damage::Remains { bytes, .. }) = damage::read_remains(disk, &file)? else {
         return Ok(None);
     };
     let (checkpoint, ledger, packs): (Checkpoint, Ledger, Vec<Pack>) = CHECKPOINT.open(&bytes)?;
-    let folder = replica::folder(group, checkpoint.generation);
+    let folder = replica::folder_in(top, checkpoint.generation);
     let complete = |state: &mut State| {
         let index = ledger.read(disk, &folder, state)?;
         Ok(Packs::new(folder.into(), index, packs, seed))

@@ -9,7 +9,7 @@ mod pace;
 mod run;
 mod share;
 
-pub use load::{groups, load, load_all};
+pub use load::{groups, load, load_all, load_from};
 pub use run::Checkpointer;
 pub use share::Saving;
 
@@ -127,7 +127,7 @@ impl Checkpoint {
 }
 
 /// Begins with what would name the rest.
-fn remove_files(disk: &dyn Disk, group: GroupId) -> io::Result<()> {
+pub fn remove_files(disk: &dyn Disk, group: GroupId) -> io::Result<()> {
     let folder = format!("groups/{group}");
     if disk.list(&folder)?.is_empty() {
         return Ok(());

@@ -120,6 +120,7 @@ impl Core {
             true if env.room.left_on_disk() == 0 => RETRY_AFTER.min(usual),
             true => usual,
         };
+        let every = every.min(self.purge_checkpoints_every().unwrap_or(every));
         let jitter = self.checkpointer.jitter;
         let is_due = env.wants_checkpoint
             || env.are_checkpoints_behind()
@@ -138,7 +139,7 @@ impl Core {
     }
 
     fn continue_checkpoint(&mut self) {
-        let cache_pressure = self.cache_pressure();
+        let (cache_pressure, is_purge_urgent) = (self.cache_pressure(), self.is_purge_urgent());
         while let Some(pass) = self.checkpointer.pass.as_mut().filter(|pass| !pass.writing) {
             let Some(&(key, weight)) = pass.shares.last() else { return self.finish_checkpoint() };
             let Some(group) = self.groups.get_mut(&key.id).filter(|it| it.key() == key) else {
@@ -153,6 +154,7 @@ impl Core {
                 applied_bytes: env.applied_bytes - pass.covered,
                 cache_pressure,
                 urgent: pass.urgent
+                    || is_purge_urgent
                     || env.wants_checkpoint
                     // Writers wait for it, so what is applied no longer sets its pace.
                     || env.are_checkpoints_behind()

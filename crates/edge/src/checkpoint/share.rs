@@ -30,6 +30,8 @@ pub struct Saving {
     is_ledger_behind: bool,
     /// The id of a damaged ledger, until a checkpoint is stored that has another.
     damaged_ledger: Option<u64>,
+    /// The id of one that a purge waits to be rid of.
+    condemned_ledger: Option<u64>,
     /// How much the packs are due to move.
     pub cleaning_bytes: u64,
 }
@@ -92,6 +94,11 @@ impl Saving {
         }
     }
 
+    /// The cause of a database's failed upgrade is in it, and may quote a row.
+    pub fn condemn_ledger(&mut self) {
+        self.condemned_ledger = self.ledger.map(|ledger| ledger.id);
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.damaged_ledger.is_some()
     }
@@ -138,6 +145,7 @@ impl Group {
                 Some(ledger)
                     if !saving.is_ledger_behind
                         && saving.damaged_ledger != Some(ledger.id)
+                        && saving.condemned_ledger != Some(ledger.id)
                         && !ledger.is_worn(parcel_bytes as u64 / 4) =>
                 {
                     ledger
@@ -222,7 +230,8 @@ impl Group {
 impl Replica {
     fn freeze(&mut self, base: Base, ledger: Ledger, allowance: Allowance) {
         let trash = std::mem::take(&mut self.state.trash);
-        let is_idle = self.pages.is_clean() && trash.is_empty() && self.saving.cleaning_bytes == 0;
+        let has_cleaning = self.saving.cleaning_bytes > 0 || self.purge.is_emptying();
+        let is_idle = self.pages.is_clean() && trash.is_empty() && !has_cleaning;
         let flush = (!is_idle)
             .then(|| Flush::new(self.pages.packs.clone(), self.pages.freeze(), trash, allowance));
         let draft = Draft {

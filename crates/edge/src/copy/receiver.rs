@@ -40,6 +40,10 @@ enum Written {
 }
 
 impl Copies {
+    pub fn is_receiving(&self) -> bool {
+        self.receiving.is_some()
+    }
+
     pub fn is_installing(&self) -> bool {
         self.receiving.as_ref().is_some_and(|receiving| receiving.installing)
     }

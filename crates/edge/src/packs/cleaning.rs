@@ -39,6 +39,13 @@ impl Packs {
         let unbounded = Allowance { room_bytes: u64::MAX, cleaning_bytes: u64::MAX, ..allowance };
         self.state.lock().to_empty(unbounded).bytes
     }
+
+    /// Has checkpoints empty every pack that there is now. It waits for a checkpoint's step to end.
+    pub fn condemn(&self) {
+        let mut state = self.state.lock();
+        state.condemned_below = state.next_serial;
+        state.close(|_| true);
+    }
 }
 
 impl WriterState {
@@ -48,7 +55,8 @@ impl WriterState {
 
     pub(super) fn to_empty(&self, allowance: Allowance) -> PacksToEmpty {
         let (mut images, mut links) = (self.of_kind(Kind::Images), self.of_kind(Kind::Links));
-        images.sort_by_key(|pack| (pack.live_bytes << 10) / pack.bytes.max(1));
+        let is_condemned = |pack: &Pack| pack.serial < self.condemned_below;
+        images.sort_by_key(|it| (!is_condemned(it), (it.live_bytes << 10) / it.bytes.max(1)));
         links.sort_by_key(|pack| pack.serial);
         let sum =
             |packs: &[&Pack], of: fn(&Pack) -> u64| packs.iter().map(|it| of(it)).sum::<u64>();
@@ -62,7 +70,7 @@ impl WriterState {
             for pack in packs {
                 let is_affordable = to_empty.bytes < allowance.cleaning_bytes
                     && to_empty.bytes + pack.live_bytes <= allowance.room_bytes;
-                if held <= allowed || !is_affordable {
+                if (held <= allowed && !is_condemned(pack)) || !is_affordable {
                     break;
                 }
                 (held, allowed) = (held - pack.bytes, allowed - pack.live_bytes);

@@ -52,7 +52,9 @@ pub(super) struct WriterState {
     /// The blocks whose heads differ from those in the ledger.
     changed: BTreeSet<(FileId, u32)>,
     common: CommonImages,
-    next_serial: u64,
+    pub next_serial: u64,
+    /// The packs with lower serials are emptied, however little garbage they have.
+    pub condemned_below: u64,
     random: SmallRng,
 }
 
@@ -61,6 +63,7 @@ impl WriterState {
         let mut state = Self {
             next_serial: packs.iter().map(|pack| pack.serial + 1).max().unwrap_or(0),
             packs: packs.into_iter().map(|pack| (pack.id, pack)).collect(),
+            condemned_below: 0,
             pins: Vec::new(),
             open: [None; 2],
             unsynced: BTreeMap::new(),

@@ -42,7 +42,9 @@ impl Audited {
             }
             ("PUT", ["v1", "history", db, "import", _]) => ("import", &[("db", db)]),
             ("DELETE", ["v1", "databases", db]) => ("delete", &[("db", db)]),
-            ("POST", ["v1", "databases", db, it @ ("move" | "mend")]) => (*it, &[("db", db)]),
+            ("POST", ["v1", "databases", db, it @ ("move" | "mend" | "erase")]) => {
+                (*it, &[("db", db)])
+            }
             ("PUT", ["v1", "apps", app, "versions", _]) => ("release", &[("app", app)]),
             ("GET", ["v1", "apps", app, it @ "changes"]) => {
                 ("query", &[("app", app), ("route", it)])
@@ -94,6 +96,9 @@ impl Audited {
             |(action, field)| entry.action == action && asked.get(field) == Some(&true.into());
         if [("restore", "preview"), ("mend", "dry_run")].into_iter().any(is_trial) {
             entry.action = "read".into();
+        }
+        if entry.action == "erase" && asked.get("yes") != Some(&true.into()) {
+            return call.await;
         }
         // These have no effect until their replies leave.
         if !["read", "export", "query", "token"].contains(&&*entry.action) {

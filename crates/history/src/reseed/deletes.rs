@@ -9,7 +9,13 @@ use tidewater_model::{DbId, GroupId, Result};
 
 impl Reseeding {
     pub(super) fn is_deleted(&self, db: DbId) -> bool {
-        self.deleted.contains(&db) || self.listings.get(&db).is_some_and(Listing::is_deleted)
+        self.deleted.contains(&db)
+            || self.is_erased(db)
+            || self.listings.get(&db).is_some_and(Listing::is_deleted)
+    }
+
+    pub(super) fn is_erased(&self, db: DbId) -> bool {
+        self.control().router().net().erased().contains(db)
     }
 
     fn unheld(&self) -> impl Iterator<Item = &Listing> {

@@ -297,7 +297,7 @@ impl Reseeding {
         let is_deleted =
             in_lake.is_some_and(Database::is_deleted) || listing.is_some_and(Listing::is_deleted);
         let (action, moved_to) = match owner {
-            _ if is_deleted => (Action::Delete, None),
+            _ if is_deleted || self.is_erased(info.db) => (Action::Delete, None),
             Some((epoch, owner)) if *owner != group => {
                 (Action::DropCopy, Some((self.routes[owner].clone(), *epoch)))
             }
@@ -315,7 +315,7 @@ impl Reseeding {
         // With the store put back too, a group can't tell that it was. But only a delete that is
         // still under way leaves a copy in a group that wasn't.
         let is_its_delete = listing.is_some_and(Listing::is_being_deleted) && !was_put_back(status);
-        let is_harmless = is_its_delete || self.was_completed(info);
+        let is_harmless = is_its_delete || self.was_completed(info) || self.is_erased(info.db);
         let discards_writes = !is_harmless && !self.is_in_lake(info).await;
         let step = Step::between(action, group, Some(info), in_lake);
         self.steps.lock().push(Step { discards_writes, ..step });

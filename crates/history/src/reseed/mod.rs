@@ -490,6 +490,7 @@ impl Reseeding {
                 self.owners.get(&it.db).is_some_and(|it| it.1 == route.group && listed != Some(*it))
                     && !it.is_hidden
                     && !is_ended
+                    && !self.is_erased(it.db)
             };
             control
                 .relearn_databases(route.group, &held.iter().filter(is_news).collect::<Vec<_>>())

@@ -146,7 +146,10 @@ pub(super) async fn fork(
             &shared.live_release(source.app, version)?.new_database(shared)?,
         )?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;
-        let filled = fill(&file, &made, &mut copy).and_then(|()| complete(shared, &mut copy));
+        let noted = wait(shared.control.note_fork(source.db, copy.db()));
+        let filled = noted
+            .and_then(|()| fill(&file, &made, &mut copy))
+            .and_then(|()| complete(shared, &mut copy));
         // If this fails too, the database is deleted once its claim runs out.
         let mut reply = json!(filled.inspect_err(|_| _ = wait(copy.abandon()))?);
         reply["releases"] = json!(releases);

@@ -72,6 +72,7 @@ impl History {
             )
             .route("/v1/apps/{app}/changes", get(crate::feed::app::get))
             .route("/v1/lake/write-off", get(write_off::get).post(write_off::post))
+            .route("/v1/databases/{db}/erase", post(crate::erase::post))
             .route("/v1/lake/reseed", post(crate::reseed::post))
             .with_state(self.clone())
     }

@@ -5,6 +5,7 @@
 
 use super::archive::split_off_archive;
 use super::policy::Task;
+use super::purge::LanePurge;
 use crate::manifest::{
     Archive, File, Head, Kind, Lane, LaneFiles, Mixed, ObjectId, Replaced, Run, ShardHead,
     ShardManifest, Underway,
@@ -54,6 +55,9 @@ pub(super) enum LaneEdit {
     },
     /// Each file has the rows of the one with that id, and takes its place.
     Renew(Vec<(ObjectId, File)>),
+    Purge(LanePurge),
+    /// Void once the lane has been purged further than this, since it may bring erased rows back.
+    UnlessPurged(SnapshotId, Box<Self>),
     Begin(Underway),
     Step {
         job: u64,
@@ -113,6 +117,9 @@ impl LaneEdit {
                     *runs.flat_map(|run| &mut run.files).find(|it| it.id == *old)? = new.clone();
                 }
             }
+            Self::Purge(purge) => purge.apply(lane),
+            Self::UnlessPurged(to, _) if lane.purged_to > *to => return None,
+            Self::UnlessPurged(_, edit) => return edit.apply(lane, horizon),
             Self::Begin(job) if lane.underway.is_some() || Task::of(job, lane).is_none() => {
                 return None;
             }
@@ -139,6 +146,8 @@ impl LaneEdit {
                 new.iter().flat_map(|run| &run.files).collect()
             }
             Self::Renew(files) => files.iter().map(|(_, new)| new).collect(),
+            Self::Purge(purge) => purge.replaced.values().flatten().collect(),
+            Self::UnlessPurged(_, edit) => edit.new_files(),
             Self::Expire(_) | Self::Thin(_) | Self::Begin(_) | Self::End { .. } => Vec::new(),
         }
     }
@@ -197,6 +206,7 @@ impl Lake {
             expired: recent.expired,
             archive: None,
             underway: recent.underway.clone(),
+            purged_to: recent.purged_to,
         })
     }
 

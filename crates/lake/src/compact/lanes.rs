@@ -148,7 +148,9 @@ impl Lake {
         let (databases, style) = (ALL_DATABASES, task.style(&files, shown));
         let time = self.time_for_job(shard, lane, &task, &databases);
         let job = Job { lake: self.clone(), head, shard, lane, databases, table, style, time };
-        pass.edits.extend(job.finish(task).await?.map(|edit| (lane, edit)));
+        let edit =
+            job.finish(task).await?.map(|it| LaneEdit::UnlessPurged(files.purged_to, it.into()));
+        pass.edits.extend(edit.map(|edit| (lane, edit)));
         Ok(true)
     }
 }

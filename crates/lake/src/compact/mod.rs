@@ -8,6 +8,7 @@ mod columns;
 mod earlier;
 mod edit;
 mod ended;
+mod erasing;
 pub mod imagined;
 mod job;
 mod lanes;
@@ -18,6 +19,7 @@ mod own_columns;
 mod policy;
 #[cfg(test)]
 mod policy_tests;
+mod purge;
 mod run_writer;
 mod scrub;
 mod shred;
@@ -68,6 +70,8 @@ pub(crate) struct Compactor {
     unused: Mutex<BTreeMap<Path, Timestamp>>,
     /// Set once this node has checked the objects that scrubbing had found unsound.
     recalled: tokio::sync::OnceCell<()>,
+    clearing: tokio::sync::Mutex<erasing::Clearing>,
+    copies: std::sync::OnceLock<erasing::Copies>,
 }
 
 /// Keeps one node's jobs in a shard from doing the same work twice.
@@ -76,6 +80,7 @@ struct ShardJobs {
     shred: tokio::sync::Mutex<()>,
     lanes: tokio::sync::Mutex<()>,
     edit: tokio::sync::Mutex<()>,
+    purge: tokio::sync::Mutex<purge::Clean>,
     long: Mutex<BTreeMap<Lane, Arc<tokio::sync::Mutex<()>>>>,
     /// The replaced objects that are gone, and that the next manifest needn't list.
     deleted: Mutex<Arc<FxHashSet<ObjectId>>>,
@@ -93,7 +98,7 @@ impl Default for Compactor {
     fn default() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads = || Pool::new((cores / 2).clamp(1, 4));
-        let (shards, unused, recalled) = Default::default();
+        let (shards, unused, recalled, clearing, copies) = Default::default();
         Self {
             shards,
             shredders: threads(),
@@ -101,6 +106,8 @@ impl Default for Compactor {
             long_mergers: threads(),
             unused,
             recalled,
+            clearing,
+            copies,
         }
     }
 }
@@ -115,20 +122,22 @@ impl Compactor {
 enum Chore {
     Shred(ShardId),
     Lanes(ShardId),
+    Purge(ShardId),
     SweepShard(ShardId),
     Delete(ShardId),
     Horizon,
+    Erasures,
     SweepShared,
     RecheckDamage,
     Scrub,
 }
 
 impl Chore {
-    fn of_shard(shard: ShardId) -> [Self; 4] {
-        [Self::Shred(shard), Self::Lanes(shard), Self::SweepShard(shard), Self::Delete(shard)]
+    fn of_shard(shard: ShardId) -> [Self; 5] {
+        [Self::Shred, Self::Lanes, Self::Purge, Self::SweepShard, Self::Delete].map(|it| it(shard))
     }
 
-    fn rest(self, head: &Head) -> Duration {
+    fn rest(self, head: &Head, erase_time: Duration) -> Duration {
         let sweep =
             |files| SWEEP_TIME_A_FILE.mul_f64(files as f64).clamp(SWEEP_TIME.start, SWEEP_TIME.end);
         match self {
@@ -140,6 +149,8 @@ impl Chore {
                 let files = head.shard(shard).map_or(0, |it| it.totals.files);
                 POLICY_TIME_A_FILE.mul_f64(files as f64).clamp(3 * LOOK_TIME, 30 * LOOK_TIME)
             }
+            Self::Erasures => (erase_time / 1000).min(60 * LOOK_TIME),
+            Self::Purge(_) => (erase_time / 1000).min(3 * LOOK_TIME),
             Self::Delete(_) | Self::RecheckDamage => 3 * LOOK_TIME,
             _ => LOOK_TIME,
         }
@@ -170,8 +181,9 @@ pub(crate) async fn run(lake: Lake) {
         let Ok(head) = lake.objects.newest().await else { continue };
         let me = lake.net.me();
         let mine = head.shard_ids().zip(&head.shards).filter(|(_, shard)| shard.ingester == me);
-        let shared =
-            [Chore::Horizon, Chore::SweepShared].into_iter().filter(|_| head.committer == me);
+        let shared = [Chore::Horizon, Chore::Erasures, Chore::SweepShared]
+            .into_iter()
+            .filter(|_| head.committer == me);
         let mine = mine.flat_map(|(id, _)| Chore::of_shard(id));
         for chore in mine.chain(shared).chain([Chore::RecheckDamage, Chore::Scrub]) {
             let due = due.entry(chore).or_insert(Some(Instant::now()));
@@ -185,8 +197,8 @@ pub(crate) async fn run(lake: Lake) {
                     {
                         tracing::warn!(?chore, %fault, "compaction will try again");
                     }
-                    let rest =
-                        outcome.map_or(5 * LOOK_TIME, |()| chore.rest(&lake.objects.latest()));
+                    let rest = chore.rest(&lake.objects.latest(), lake.options.config.erase_time());
+                    let rest = outcome.map_or(5 * LOOK_TIME, |()| rest);
                     (chore, Instant::now() + rest)
                 });
             }
@@ -216,6 +228,8 @@ impl Lake {
                 while is_mine(shard) && self.shred_next(shard, SnapshotId(0)).await? {}
             }
             Chore::Lanes(shard) => while is_mine(shard) && self.tend_lanes(shard, false).await? {},
+            Chore::Purge(shard) => while is_mine(shard) && self.purge_next(shard).await? {},
+            Chore::Erasures => self.tend_erasures().await?,
             Chore::SweepShard(shard) => self.sweep_shard(shard).await?,
             Chore::Horizon => self.move_horizon().await?,
             Chore::SweepShared => self.sweep_shared().await?,
@@ -231,6 +245,7 @@ impl Lake {
         let shards = self.objects.newest().await?.shards.len() as u32;
         self.perform(Chore::RecheckDamage).await?;
         self.perform(Chore::Horizon).await?;
+        self.perform(Chore::Erasures).await?;
         let of_shard = async |shard| {
             for chore in Chore::of_shard(shard) {
                 self.perform(chore).await?;

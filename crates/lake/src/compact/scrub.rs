@@ -101,6 +101,7 @@ impl Lake {
         let indexes = apps.0.values().map(|index| index.id).chain(head.apps);
         let common = (indexes.map(|id| id.path(None, Kind::Manifest)))
             .chain(apps.0.iter().flat_map(|(app, index)| index.paths(*app)))
+            .chain(head.erasures.page_paths())
             .chain(stamp_pages(head));
         Ok(own.chain(common.map(other).filter(|it| pass.of_period.contains(&turn(it)))).collect())
     }

@@ -48,12 +48,18 @@ impl Lake {
             manifest.shared_files().chain(&fresh).any(|mixed| mixed.span.first <= forced_to);
         let is_overdue =
             manifest.shared_files().any(|it| now.since(it.span.earliest) >= self.longest_wait());
+        // Iceberg shows only what is shredded, and a purge deletes every bundle that is older than itself.
+        let awaits_erasure = |mixed: &Mixed| {
+            mixed.span.first <= head.erasures.last()
+                || mixed.file.id.born <= head.erasures.batch.began
+        };
         let due = fresh.len() >= DUE_FILES - shard.number as usize % DUE_SPREAD
             || fresh.iter().map(|mixed| mixed.raw_bytes).sum::<u64>() >= DUE_BYTES
             || fresh
                 .first()
                 .is_some_and(|mixed| now.since(mixed.file.id.born) >= self.at_most(DUE_TIME))
-            || is_overdue;
+            || is_overdue
+            || fresh.iter().any(awaits_erasure);
         if !forced && !due {
             return Ok(false);
         }

@@ -8,8 +8,8 @@
 //! them has replaced it, and its grace there is over.
 
 use crate::manifest::{
-    APPS_FOLDER, BUNDLE_FOLDER, Head, Kind, ObjectId, Replaced, SHARED_FOLDER, STAMP_FOLDER,
-    STAMPS_IN_PAGE, ShardManifest, shard_folder, stamp_page_path,
+    APPS_FOLDER, BUNDLE_FOLDER, ERASURES_FOLDER, Head, Kind, ObjectId, Replaced, SHARED_FOLDER,
+    STAMP_FOLDER, STAMPS_IN_PAGE, ShardManifest, shard_folder, stamp_page_path,
 };
 use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Outcome};
@@ -135,7 +135,11 @@ impl Lake {
         Ok(kept)
     }
 
-    async fn used_in_shard(&self, head: &Head, shard: ShardId) -> Outcome<FxHashSet<ObjectId>> {
+    pub(super) async fn used_in_shard(
+        &self,
+        head: &Head,
+        shard: ShardId,
+    ) -> Outcome<FxHashSet<ObjectId>> {
         Ok(needed_in_shard(&self.objects, head, shard).await?.ids().map(ObjectId::object).collect())
     }
 
@@ -188,7 +192,7 @@ impl Lake {
             None if is_in(BUNDLE_FOLDER) => self.used_bundles(&head).await?,
             None if is_in(SHARED_FOLDER) => self.used_by_all_shards(&head).await?,
             None if is_in(STAMP_FOLDER) => return Ok(!is_expired_stamp_page(&head, path)),
-            None => return Ok(is_in(APPS_FOLDER)),
+            None => return Ok(is_in(APPS_FOLDER) || is_in(ERASURES_FOLDER)),
         };
         Ok(ObjectId::from_path(path).is_some_and(|id| used.contains(&id)))
     }

@@ -1,7 +1,7 @@
 //! Where objects go, and how those other than Parquet files are framed.
 
 use super::{AppIndex, Directory, Head, LaneFiles, Mixed, STAMPS_IN_PAGE, ShardManifest, Stamp};
-use super::{Heritage, Inherited};
+use super::{Erasure, Heritage, Inherited};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -141,6 +141,7 @@ formats!(
     LaneFiles => ARCHIVE + Heritage,
     Vec<Mixed> => FRESH_PAGE + Heritage,
     Vec<Stamp> => STAMPS,
+    Vec<Erasure> => ERASURES,
     Directory => DIRECTORY,
     AppIndex => APP_INDEX,
     AppVersion => APP_VERSION,
@@ -179,6 +180,7 @@ mod tests {
         tidewater_golden::stored::<LaneFiles>("archive", LaneFiles::FORMAT);
         tidewater_golden::stored::<Vec<Mixed>>("fresh-page", <Vec<Mixed>>::FORMAT);
         tidewater_golden::stored::<Vec<Stamp>>("stamps", <Vec<Stamp>>::FORMAT);
+        tidewater_golden::stored::<Vec<Erasure>>("erasures", <Vec<Erasure>>::FORMAT);
         tidewater_golden::stored::<Directory>("directory", Directory::FORMAT);
         tidewater_golden::stored::<AppIndex>("app-index", AppIndex::FORMAT);
         tidewater_golden::stored::<AppVersion>("app-version", AppVersion::FORMAT);

@@ -1,6 +1,6 @@
 //! `head`: the newest snapshot, swapped whole by one conditional put.
 
-use super::{Lineage, Mixed, ObjectId, Scrub, Span, Split, Unused};
+use super::{Erasures, Lineage, Mixed, ObjectId, Scrub, Span, Split, Unused};
 use crate::Horizon;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +38,8 @@ pub struct Head {
     /// The cluster's version, which says what the lake may store.
     #[serde(default)]
     pub version: ClusterVersion,
+    #[serde(default)]
+    pub erasures: Erasures,
 }
 
 fn not_yet() -> Timestamp {

@@ -164,7 +164,7 @@ impl Heritage for ShardManifest {
 
 impl Heritage for LaneFiles {
     fn pass_on(&mut self, to: Inherited) {
-        let Self { bases, runs, archive, underway, expired: _ } = self;
+        let Self { bases, runs, archive, underway, expired: _, purged_to: _ } = self;
         bases.pass_on(to);
         runs.pass_on(to);
         underway.iter_mut().flat_map(|job| &mut job.steps).for_each(|step| step.made.pass_on(to));

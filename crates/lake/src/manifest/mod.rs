@@ -5,6 +5,7 @@
 
 mod apps;
 mod bundles;
+mod erasures;
 mod format;
 mod head;
 mod heirs;
@@ -16,6 +17,7 @@ mod underway;
 pub use apps::{AppIndex, Apps, Directory, Held, Since};
 pub use bundles::Unused;
 pub(crate) use bundles::oldest_bundle;
+pub use erasures::{ERASURES_FOLDER, Erasing, Erasure, ErasureBatch, Erasures};
 pub(crate) use format::checked;
 pub use format::{
     APPS_FOLDER, BUNDLE_FOLDER, HEAD_PATH, SHARDS_FOLDER, SHARED_FOLDER, STAMP_FOLDER,

@@ -191,6 +191,9 @@ pub struct LaneFiles {
     pub archive: Option<Archive>,
     #[serde(default)]
     pub underway: Option<Underway>,
+    /// No file has rows of the erased databases that had ended by this snapshot.
+    #[serde(default)]
+    pub purged_to: SnapshotId,
 }
 
 /// Older history, kept apart so that shredding doesn't rewrite its list.

@@ -6,8 +6,9 @@
 
 use super::{Batch, Offer, Rewrite, State};
 use crate::manifest::{
-    Apps, Directory, FreshPage, Group, Head, Held, Kind, Lineage, ObjectId, STAMPS_IN_PAGE,
-    ShardHead, Since, Span, Stamp, Stored, oldest_bundle, short_stamp_page_path, stamp_page_path,
+    Apps, Directory, Erasing, Erasure, ErasureBatch, FreshPage, Group, Head, Held, Kind, Lineage,
+    ObjectId, STAMPS_IN_PAGE, ShardHead, Since, Span, Stamp, Stored, oldest_bundle,
+    short_stamp_page_path, stamp_page_path,
 };
 use bytes::Bytes;
 use object_store::path::Path;
@@ -127,6 +128,7 @@ impl Draft {
         offer.noted.iter().for_each(|noted| self.add_held(*noted));
         offer.groups.iter().for_each(|(group, news)| self.add_news(*group, *news));
         offer.rewrite.iter().for_each(|rewrite| self.add_rewrite(rewrite));
+        offer.erasing.iter().for_each(|step| self.add_erasing(step));
         self.reshards.extend(offer.reshard);
         self.head.version = self.head.version.max(offer.finalize.unwrap_or_default());
         if let Some(scrub) = offer.scrub.as_deref().filter(|it| it.to > self.head.scrub.to) {
@@ -283,6 +285,23 @@ impl Draft {
                 Arc::make_mut(lineage).given_up.entry(db).or_insert(self.head.snapshot);
             }
             _ => {}
+        }
+    }
+
+    fn add_erasing(&mut self, step: &Erasing) {
+        let (Head { erasures, snapshot, fence, .. }, time) = (&mut self.head, self.stamp.time);
+        match step {
+            Erasing::Hide(databases) | Erasing::End(databases) => {
+                let (snapshot, has_ended) = (*snapshot, matches!(step, Erasing::End(_)));
+                let new = databases.iter().map(|&db| Erasure { db, snapshot, time, has_ended });
+                self.objects.extend(new.filter_map(|erasure| erasures.add(erasure)));
+            }
+            &Erasing::Begin(to) if !erasures.is_purging() && erasures.batch.to < to => {
+                erasures.batch = ErasureBatch { to: to.min(erasures.last()), began: time };
+            }
+            &Erasing::Cleared(to) if to == erasures.batch.to => erasures.cleared_to = to,
+            Erasing::Fence(wanted) => *fence = time.min(*wanted).max(*fence),
+            Erasing::Begin(_) | Erasing::Cleared(_) => {}
         }
     }
 

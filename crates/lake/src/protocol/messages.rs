@@ -1,7 +1,9 @@
 //! What lake nodes say to each other, and what they ask of the store.
 
 use crate::Horizon;
-use crate::manifest::{Apps, Group, Head, Held, Lineage, Mixed, ObjectId, Scrub, Since, Totals};
+use crate::manifest::{
+    Apps, Erasing, Group, Head, Held, Lineage, Mixed, ObjectId, Scrub, Since, Totals,
+};
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -45,6 +47,7 @@ pub struct Offer {
     pub scrub: Option<Box<Scrub>>,
     #[serde(default)]
     pub finalize: Option<ClusterVersion>,
+    pub erasing: Option<Erasing>,
 }
 
 impl Offer {
@@ -58,6 +61,7 @@ impl Offer {
             && self.reshard.is_none()
             && self.scrub.is_none()
             && self.finalize.is_none()
+            && self.erasing.is_none()
     }
 }
 

@@ -275,7 +275,7 @@ impl Lake {
     ) -> Outcome<Want> {
         let shard = db.shard(self.objects.at_least(cut.snapshot).await?.shards.len() as u32);
         let target = Target { shard, lane, cut, rows, databases: db..=db };
-        Ok(Want::new(target, envelope, Values::Encoded))
+        Ok(Want { is_of_one_database: true, ..Want::new(target, envelope, Values::Encoded) })
     }
 }
 

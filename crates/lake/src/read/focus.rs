@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use tidewater_model::{DbId, ShardId};
+use tidewater_model::{DbId, ShardId, SnapshotId};
 
 /// The default skips nothing.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,11 +16,15 @@ pub struct Focus {
     /// Of the changes beyond this, any may be missing or wrong, so the caller must drop them all.
     /// Unlike the scan's own cut, it may be past retention, and it means nothing for live rows.
     pub changes_until: Option<Cut>,
+    /// The databases that were erased by this snapshot have no rows. By default, nor has any that the
+    /// node knows of when the scan starts.
+    #[serde(default)]
+    pub erased_to: Option<SnapshotId>,
 }
 
 impl Focus {
     pub fn on(databases: impl IntoIterator<Item = DbId>) -> Self {
-        Self { databases: Some(Arc::new(databases.into_iter().collect())), changes_until: None }
+        Self { databases: Some(Arc::new(databases.into_iter().collect())), ..Self::default() }
     }
 
     /// With only the databases that lie in a range of a shard.
@@ -30,11 +34,11 @@ impl Focus {
             let inside = all.range(range.start()..).take_while(|db| *db <= range.end());
             Arc::new(inside.copied().filter(|db| shard.holds(*db)).collect())
         };
-        Self { databases: self.databases.as_ref().map(own), changes_until: self.changes_until }
+        Self { databases: self.databases.as_ref().map(own), ..*self }
     }
 
     /// From the first of its databases to the last.
-    pub(super) fn extent(&self) -> Option<RangeInclusive<DbId>> {
+    pub(crate) fn extent(&self) -> Option<RangeInclusive<DbId>> {
         let all = self.databases.as_ref()?;
         Some(*all.first()?..=*all.last()?)
     }

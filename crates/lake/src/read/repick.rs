@@ -1,6 +1,6 @@
 //! Picks a table's live rows from what was picked at an earlier snapshot.
 //!
-//! Files never change. So a database keeps its bits unless it has ended, or has rows in a file that
+//! Files never change. So a database keeps its bits unless it has ended or been erased, or has rows in a file that
 //! the earlier pick didn't see whole. Only those databases' keys are read again.
 
 use super::plan::{Source, Target};
@@ -31,8 +31,9 @@ impl Lake {
         then: SnapshotId,
         earlier: &[Picked],
     ) -> Result<Vec<Picked>> {
-        let want = &scan.want_to_pick();
         let attempt = |head: Arc<Head>| async move {
+            let want = &mut scan.want_to_pick();
+            want.hide_erased(&self.objects, &head).await?;
             let follows = scan.rows == Rows::Live
                 && scan.cut == Cut::at(scan.cut.snapshot.max(then))
                 && scan.shard.of == head.shard_count()
@@ -62,6 +63,7 @@ async fn repick(
     )?;
     let mut known = by_file_key(earlier.iter().filter(|it| it.source.span.within(then)).cloned());
     let mut changed = &had_ended ^ &have_ended;
+    changed.extend(want.hidden.iter().flat_map(|hidden| hidden.after(then.snapshot)));
     let mut new_rows =
         rows_in(objects, want, &sources, |file| !known.contains_key(&file.id.file_key()));
     while let Some(batch) = new_rows.try_next().await? {
@@ -69,8 +71,9 @@ async fn repick(
     }
 
     let want = Want { focus: Focus::on(changed), ..want.clone() };
+    let with_erased = Want { hidden: None, ..want.clone() };
     let old_rows =
-        rows_in(objects, &want, &sources, |file| known.contains_key(&file.id.file_key()));
+        rows_in(objects, &with_erased, &sources, |file| known.contains_key(&file.id.file_key()));
     let (anew, ()) = futures::try_join!(pick(objects, head, &want), clear(&mut known, old_rows))?;
     let mut anew = by_file_key(anew);
     let joined =

@@ -115,9 +115,10 @@ impl Lake {
 
     /// The files that a scan reads, each with the rows that it returns from there.
     pub async fn pick(&self, scan: &Scan) -> Result<Vec<Picked>> {
-        let want = &scan.want_to_pick();
         let pick = |head: Arc<Head>| async move {
             scan.rows.check_bound(&head)?;
+            let want = &mut scan.want_to_pick();
+            want.hide_erased(&self.objects, &head).await?;
             pick(&self.objects, &head, want).await
         };
         Ok(self.objects.planned(scan.cut.snapshot, pick).await?)
@@ -223,6 +224,7 @@ impl Progress {
             Some(batches) => batches,
             None => {
                 let head = self.objects.at_least(self.want.target.cut.snapshot).await?;
+                self.want.hide_erased(&self.objects, &head).await?;
                 let (sources, ended) = plan(&self.objects, &head, &self.want).await?;
                 self.batches.insert(merge(self.objects.clone(), self.want.clone(), sources, ended))
             }

@@ -46,6 +46,9 @@ pub(crate) struct Want {
     /// No database of the target was deleted by its cut, which saves looking that up.
     pub all_alive: bool,
     pub focus: Focus,
+    /// Such a read fails if its database is erased, as it would otherwise take that for empty.
+    pub is_of_one_database: bool,
+    pub hidden: Option<crate::erased::Hidden>,
 }
 
 #[derive(Clone, Debug)]
@@ -86,6 +89,8 @@ impl Want {
             purpose: Purpose::Answer,
             all_alive: false,
             focus: Focus::default(),
+            is_of_one_database: false,
+            hidden: None,
         }
     }
 
@@ -362,6 +367,8 @@ impl SourceReader {
                 let stretches = batch.databases().chunk_by(u64::eq);
                 stretches.flat_map(|it| repeat_n(wanted.contains(&DbId(it[0])), it.len())).collect()
             }),
+            (self.want.hidden.as_ref().map(|hidden| hidden.kept_of(batch.databases())))
+                .filter(|kept| kept.count_set_bits() < kept.len()),
             self.filters_lane().then(|| batch.lanes().map(|of| of == *lane).collect()),
             self.want.own_table.map(|table| batch.tables().iter().map(|t| *t == table.0).collect()),
             self.want.rowids.as_ref().map(|wanted| {

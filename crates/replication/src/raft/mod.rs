@@ -2,6 +2,7 @@
 //! each peer and one job for the disk.
 
 mod inbox;
+mod purge;
 mod storage;
 
 use crate::context::Context;

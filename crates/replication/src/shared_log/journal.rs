@@ -28,6 +28,11 @@ pub(crate) struct Journal {
     start: Option<SegmentName>,
     obsolete: Vec<SegmentName>,
     is_busy: bool,
+    /// The segments with lower numbers are condemned.
+    condemned_below: u64,
+    /// The same, as of the last job that left none of those, and as of the job that is out if it will.
+    purged_below: u64,
+    purging_below: u64,
 }
 
 impl Journal {
@@ -40,6 +45,9 @@ impl Journal {
             start: None,
             obsolete: Vec::new(),
             is_busy: false,
+            condemned_below: 0,
+            purged_below: 0,
+            purging_below: 0,
         }
     }
 
@@ -48,7 +56,22 @@ impl Journal {
     }
 
     pub fn has_work(&self) -> bool {
-        self.frame.len() > FRAME_HEADER_BYTES || !self.obsolete.is_empty()
+        self.frame.len() > FRAME_HEADER_BYTES
+            || !self.obsolete.is_empty()
+            || (!self.has_own_segment && !self.is_purged())
+    }
+
+    pub fn condemn(&mut self) {
+        self.condemned_below = self.segments.back().map_or(0, |it| it.name.number) + 1;
+        self.has_own_segment = false;
+    }
+
+    pub fn condemned(&self) -> impl Iterator<Item = &Segment> {
+        self.segments.iter().take_while(|it| it.name.number < self.condemned_below)
+    }
+
+    pub fn is_purged(&self) -> bool {
+        self.purged_below == self.condemned_below
     }
 
     pub fn needs_segment(&self, segment_bytes: u64) -> bool {
@@ -95,13 +118,17 @@ impl Journal {
         }
         self.segments.back_mut().expect("a segment was started").size_bytes += frame.len() as u64;
         self.is_busy = true;
-        Job { start: self.start.take(), frame, obsolete: std::mem::take(&mut self.obsolete) }
+        if self.condemned().next().is_none() {
+            self.purging_below = self.condemned_below;
+        }
+        let (start, obsolete) = (self.start.take(), std::mem::take(&mut self.obsolete));
+        Job { start, frame, obsolete, condemned_below: self.condemned_below }
     }
 
     /// Gives the job back if it must be run again.
     pub fn finish(&mut self, done: Done) -> Result<(), Job> {
         let buffer = done.outcome?;
-        self.is_busy = false;
+        (self.is_busy, self.purged_below) = (false, self.purging_below);
         if buffer.capacity() <= KEPT_BUFFER_BYTES {
             self.spare_buffer = buffer;
         }

@@ -9,6 +9,7 @@ use crate::disk::damage;
 use crate::{Disk, File};
 use std::io;
 use std::sync::Arc;
+use tidewater_model::planted::planted;
 
 /// As many as one checkpoint frees. Deleting that many would keep the next sync waiting.
 const SPARE_SEGMENTS: usize = 24;
@@ -22,6 +23,8 @@ pub struct Job {
     /// Empty, or with room for its header.
     pub(super) frame: Vec<u8>,
     pub(super) obsolete: Vec<SegmentName>,
+    /// No file that has held a segment with a lower number is used again.
+    pub(super) condemned_below: u64,
 }
 
 /// The outcome of a [`Job`]: its buffer to use again, or the job itself if the disk was full.
@@ -39,6 +42,7 @@ pub struct LogWriter {
     unsound: Vec<SegmentName>,
     open: Option<OpenSegment>,
     ballast: Ballast,
+    condemned_below: u64,
 }
 
 struct OpenSegment {
@@ -52,7 +56,7 @@ struct OpenSegment {
 
 impl LogWriter {
     pub(super) fn new(disk: Arc<dyn Disk>, spares: Vec<String>, unsound: Vec<SegmentName>) -> Self {
-        Self { disk, spares, unsound, open: None, ballast: Ballast::new(0) }
+        Self { disk, spares, unsound, open: None, ballast: Ballast::new(0), condemned_below: 0 }
     }
 
     pub(crate) fn with_ballast(self, bytes: u64) -> Self {
@@ -62,6 +66,10 @@ impl LogWriter {
     /// Writes and syncs. A full disk is no error: the job comes again a little later. After any
     /// error the node must stop, as a failed sync may have dropped data that the next won't report.
     pub fn run(&mut self, mut job: Job) -> io::Result<Done> {
+        if self.condemned_below < job.condemned_below && !planted("reuse-a-condemned-segment") {
+            self.condemned_below = job.condemned_below;
+            std::mem::take(&mut self.spares).iter().try_for_each(|spare| self.destroy(spare))?;
+        }
         while let Err(error) = self.write(&mut job) {
             if error.kind() != io::ErrorKind::StorageFull {
                 return Err(error);
@@ -105,8 +113,16 @@ impl LogWriter {
         Ok(OpenSegment { file, salt: name.salt, end, file_bytes, is_new: true })
     }
 
+    fn destroy(&self, path: &str) -> io::Result<()> {
+        damage::unless_lost(self.disk.remove(path))?;
+        self.disk.sync_folder(FOLDER)
+    }
+
     /// Needs no sync: a segment that comes back after a crash holds only what was superseded.
     fn retire(&mut self, name: SegmentName) -> io::Result<()> {
+        if name.number < self.condemned_below {
+            return self.destroy(&name.path());
+        }
         if self.unsound.contains(&name) {
             // If it stays, the next start finds it as this one did.
             return damage::unless_lost(self.disk.remove(&name.path())).map(drop);

@@ -1,0 +1,172 @@
+//! Sees erasures to their end: takes the edges through each batch that the lake begins, and notes in
+//! the catalog when a database's bytes have left both. Each step is safe to repeat, on any node.
+
+use crate::Control;
+use futures::future::join_all;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tidewater_catalog::{Sql, Timeouts, json};
+use tidewater_model::config::Role;
+use tidewater_model::erasure::{Purge, Purged, Waves};
+use tidewater_model::home::NodeCall;
+use tidewater_model::{DbId, Result, SnapshotId, Timestamp};
+
+/// The first wave waits for this fraction of an erasure's time, at most.
+const PATIENCE_DIVISOR: u32 = 16;
+/// With less time than this, the edges' usual pace of checkpoints is too slow.
+const URGENT_TIME: Duration = Duration::from_secs(60 * 60);
+
+/// A place that an erased database's bytes must leave.
+#[derive(Clone, Copy)]
+pub enum Place {
+    Lake,
+    Edges,
+}
+
+impl Place {
+    fn column(self) -> &'static str {
+        match self {
+            Self::Lake => "left_lake",
+            Self::Edges => "left_edges",
+        }
+    }
+}
+
+/// The edges' way through one batch.
+pub struct EdgePurge {
+    pub batch: SnapshotId,
+    began: Timestamp,
+    waves: Waves,
+    /// What the catalog was last told that each database waits for.
+    noted: BTreeMap<DbId, String>,
+}
+
+impl Control {
+    pub async fn count_erasures(&self) -> Result<usize> {
+        Ok(self.catalog().read(Sql::new("SELECT count(*) FROM erasures"), |row| row.get()).await?
+            [0])
+    }
+
+    /// A catalog that was put back has them live again.
+    pub async fn delete_again(&self, databases: &[DbId]) -> Result<()> {
+        let live = Sql::new(
+            "SELECT id FROM databases
+             WHERE id IN (SELECT value FROM json_each(?)) AND state NOT IN ('deleting', 'deleted')",
+        );
+        match &self.catalog().read(live.bind(json(&databases)), |row| row.get()).await?[..] {
+            [] => Ok(()),
+            live => self.begin_deletes(live).await.map(drop),
+        }
+    }
+
+    /// The erased databases whose bytes may still be there, in order.
+    pub async fn yet_to_leave(&self, place: Place) -> Result<Vec<DbId>> {
+        let sql = Sql::new(format!(
+            "SELECT db FROM erasures INDEXED BY erasures_unfinished
+             WHERE (left_lake ISNULL OR left_edges ISNULL) AND {} ISNULL ORDER BY db",
+            place.column()
+        ));
+        self.catalog().read(sql, |row| row.get()).await
+    }
+
+    /// With `false`, they have come back with an older copy.
+    pub async fn note_left(&self, place: Place, databases: &[DbId], have_left: bool) -> Result<()> {
+        if databases.is_empty() {
+            return Ok(());
+        }
+        let (column, is_of_edges) = (place.column(), matches!(place, Place::Edges));
+        let sql = Sql::new(format!(
+            "UPDATE erasures SET {column} = ?, waits_for = iif(?, NULL, waits_for)
+             WHERE db IN (SELECT value FROM json_each(?))"
+        ));
+        let sql = sql.bind(have_left.then(|| self.now())).bind(is_of_edges).bind(json(&databases));
+        self.catalog().write([sql]).await.map(drop)
+    }
+
+    pub fn begin_edge_purge(&self, batch: SnapshotId, began: Timestamp) -> EdgePurge {
+        let patience = self.net().config().lake.erase_time() / PATIENCE_DIVISOR;
+        let waves = Waves::new(self.now().plus(patience.max(Duration::from_secs(10))));
+        EdgePurge { batch, began, waves, noted: BTreeMap::new() }
+    }
+
+    /// Asks each edge once. That goes on after the last of `databases` has left, since an edge may be
+    /// put back.
+    pub async fn purge_edges(&self, purge: &mut EdgePurge, mut databases: Vec<DbId>) -> Result<()> {
+        let layout = self.layout().await?;
+        let edges = layout.nodes.values().map(|node| &node.config);
+        let edges =
+            Vec::from_iter(edges.filter(|it| it.role == Role::Edge && !layout.is_dead(it.id)));
+        let call = NodeCall::Purge(Purge {
+            batch: purge.batch,
+            wave: purge.waves.wave(),
+            databases: databases.clone(),
+            deleted_by: purge.began,
+            is_urgent: self.net().config().lake.erase_time() < URGENT_TIME,
+        });
+        let asks = edges.iter().map(|edge| self.call_node(edge.id, &call, Timeouts::STATUS));
+        let replies = join_all(Vec::from_iter(asks)).await.into_iter();
+        let replies = Vec::from_iter(replies.map(|reply| reply.ok()?.purged));
+        let is_over = purge.waves.hear(&replies, self.now());
+
+        let names = edges.iter().map(|edge| &*edge.name);
+        let waits = waits_of(&databases, names.zip(&replies));
+        if waits != purge.noted {
+            let sql = Sql::new(
+                "UPDATE erasures SET waits_for = given.value FROM json_each(?) given
+                 WHERE db = CAST(given.key AS INTEGER) AND left_edges ISNULL",
+            );
+            self.catalog().write([sql.bind(json(&waits))]).await?;
+        }
+        databases.retain(|db| is_over && !waits.contains_key(db));
+        purge.noted = waits;
+        self.note_left(Place::Edges, &databases, true).await
+    }
+
+    /// For `tidewater status`.
+    pub(crate) async fn overdue_erasures(&self) -> Option<String> {
+        if self.net().erased().count() == 0 {
+            return None;
+        }
+        let sql = Sql::new(
+            "SELECT count(*), (SELECT name FROM databases WHERE id = db), min(at)
+             FROM erasures INDEXED BY erasures_unfinished
+             WHERE (left_lake ISNULL OR left_edges ISNULL) AND at < ?",
+        );
+        let sql = sql.bind(self.now().minus(self.net().config().lake.erase_time()));
+        let read = self.catalog().within(Timeouts::STATUS).read(sql, |row| (row.get(), row.get()));
+        let (count, name): (u64, Option<String>) = read.await.ok()?.pop()?;
+        Some(format!(
+            "{count} erased databases still have bytes after `lake.erase_seconds`: \
+             `tidewater db show {}` says where",
+            name?
+        ))
+    }
+}
+
+/// What an operator must see to comes before what only takes time.
+fn waits_of<'a>(
+    databases: &[DbId],
+    replies: impl Iterator<Item = (&'a str, &'a Option<Purged>)> + Clone,
+) -> BTreeMap<DbId, String> {
+    let silent = replies.clone().find(|(_, reply)| reply.is_none());
+    let silent =
+        silent.map(|(name, _)| format!("{name} doesn't answer: start it, or declare it dead"));
+    let busy = replies.clone().find_map(|reply| match reply {
+        (name, Some(Purged::Underway(why))) => Some(format!("{name} {why}")),
+        _ => None,
+    });
+    let of_all = silent.or(busy);
+    let mut waits =
+        BTreeMap::from_iter(databases.iter().filter_map(|db| Some((*db, of_all.clone()?))));
+    for (name, reply) in replies {
+        let Some(Purged::Done(folders)) = reply else { continue };
+        for (folder, kept) in folders {
+            let why = format!(
+                "{name} keeps {folder}, which may have other databases' writes that are nowhere else: \
+                 delete it once you don't want those"
+            );
+            waits.extend(kept.iter().map(|db| (*db, why.clone())));
+        }
+    }
+    waits
+}

@@ -1,0 +1,175 @@
+//! Rids an edge's disk of erased databases, once they have been deleted.
+//!
+//! Nothing records which files a database's old bytes lie in, here or at a former home. So a purge
+//! *condemns* every file that is older than itself, has checkpoints move what is live out of them, and
+//! is done when they are gone. It writes nothing that a checkpoint wouldn't, and so can harm no other
+//! database. Each [replica](replica) goes first, and then the shared log.
+//!
+//! Only its end is stored. A purge that a restart has cut short begins again.
+
+mod replica;
+mod set_aside;
+
+pub use replica::Progress;
+
+use crate::core::Core;
+use crate::env::JobKind;
+use std::{io, time::Duration};
+use tidewater_model::erasure::{Purge, Purged, Wave};
+use tidewater_model::{DbId, SnapshotId};
+use tidewater_replication::Disk;
+use tidewater_replication::disk::damage;
+
+/// Holds the last batch that the disk was rid of. An older copy of the folder has an older one.
+const MARK_PATH: &str = "purged";
+
+#[derive(Default)]
+pub struct Purging {
+    order: Option<Purge>,
+    stage: Stage,
+    finished: SnapshotId,
+}
+
+#[derive(Default, PartialEq)]
+enum Stage {
+    #[default]
+    Replicas,
+    Log,
+    /// A job looks at what is set aside, and stores the mark.
+    Ending,
+    /// That job has yet to run, or has failed.
+    Unended(Option<String>),
+    Done(Vec<(String, Vec<DbId>)>),
+}
+
+impl Purging {
+    /// A mark that can't be read only costs another purge.
+    pub fn open(disk: &dyn Disk) -> io::Result<Self> {
+        let bytes = damage::read_remains(disk, MARK_PATH)?.map(|it| it.bytes).unwrap_or_default();
+        let text = String::from_utf8_lossy(&bytes);
+        let batch = text.split_once(' ').and_then(|(batch, _)| batch.parse().ok().map(SnapshotId));
+        let finished = batch.filter(|batch| mark(*batch) == text).unwrap_or_default();
+        Ok(Self { finished, ..Self::default() })
+    }
+}
+
+fn mark(batch: SnapshotId) -> String {
+    format!("{batch} {:08x}", crc32fast::hash(&batch.0.to_le_bytes()))
+}
+
+impl Core {
+    pub(crate) fn purge(&mut self, order: Purge) -> Purged {
+        let purging = &mut self.purging;
+        let known = purging.order.as_ref().map(|known| (known.batch, known.wave));
+        match known.cmp(&Some((order.batch, order.wave))) {
+            // A driver that has only just started knows of no rewrite.
+            std::cmp::Ordering::Greater if order.wave == Wave::Settle => {
+                return Purged::Done(Vec::new());
+            }
+            std::cmp::Ordering::Greater => return Purged::Underway("has a later batch".into()),
+            std::cmp::Ordering::Less if order.batch <= purging.finished => {
+                purging.stage = Stage::Unended(None);
+            }
+            std::cmp::Ordering::Less => purging.stage = Stage::Replicas,
+            std::cmp::Ordering::Equal => {}
+        }
+        purging.order = Some(order);
+        let report = self.report_purge();
+        // The operator may have deleted a folder since, or mended what failed.
+        if let Stage::Unended(Some(_)) = &self.purging.stage {
+            self.purging.stage = Stage::Unended(None);
+        } else if matches!(&self.purging.stage, Stage::Done(kept) if !kept.is_empty()) {
+            self.end_purge();
+        }
+        report
+    }
+
+    fn report_purge(&self) -> Purged {
+        let rewriting = || "is rewriting its files".to_owned();
+        Purged::Underway(match &self.purging.stage {
+            Stage::Done(kept) => return Purged::Done(kept.clone()),
+            Stage::Replicas => {
+                let mut waits = self.groups.values().filter_map(|it| it.purge_waits_for(&self.env));
+                waits.next().unwrap_or_else(rewriting)
+            }
+            Stage::Log => match self.env.raft.condemned_entries().next() {
+                Some((group, _)) => replica::log_is_kept(&self.env, group),
+                None => rewriting(),
+            },
+            Stage::Unended(Some(error)) => format!("has failed to finish: {error}"),
+            Stage::Ending | Stage::Unended(None) => rewriting(),
+        })
+    }
+
+    pub(crate) fn tend_purge(&mut self) {
+        let Some(order) = &self.purging.order else { return };
+        if matches!(self.purging.stage, Stage::Replicas | Stage::Log) {
+            let tended = self.groups.values_mut().map(|it| it.tend_purge(&mut self.env, order));
+            let are_done = tended.filter(|is_done| !is_done).count() == 0;
+            self.purging.stage = match self.purging.stage {
+                // A replica that has only just come may have brought old entries into the new file.
+                _ if !are_done => Stage::Replicas,
+                _ if order.wave == Wave::Settle => Stage::Done(Vec::new()),
+                Stage::Replicas => {
+                    self.env.raft.condemn_log();
+                    Stage::Log
+                }
+                _ if self.env.raft.is_log_purged() => Stage::Unended(None),
+                _ => Stage::Log,
+            };
+        }
+        if self.purging.stage == Stage::Unended(None) {
+            self.purging.stage = Stage::Ending;
+            self.end_purge();
+        }
+    }
+
+    fn end_purge(&mut self) {
+        let Some(order) = self.purging.order.clone() else { return };
+        let (groups, key) =
+            (Vec::from_iter(self.groups.keys().copied()), (order.batch, order.wave));
+        let written_off = self.groups.values().filter_map(|it| it.keeps_erased(&self.env, &order));
+        let mut kept = Vec::from_iter(written_off);
+        let is_marked = order.batch <= self.purging.finished;
+        let end = move |disk: &dyn Disk| {
+            set_aside::remove_leftovers(disk, &groups)?;
+            kept.extend(set_aside::holding(disk, &order.databases)?);
+            if !is_marked {
+                disk.replace(MARK_PATH, mark(order.batch).as_bytes())?;
+            }
+            io::Result::Ok(kept)
+        };
+        self.env.spawn(JobKind::Files, end, move |core, ended| {
+            let purging = &mut core.purging;
+            if ended.is_ok() && purging.finished < key.0 {
+                metrics::counter!("tidewater_purges_total").increment(1);
+                purging.finished = key.0;
+            }
+            if purging.order.as_ref().is_some_and(|it| (it.batch, it.wave) == key) {
+                let failed = |error: io::Error| Stage::Unended(Some(error.to_string()));
+                purging.stage = ended.map_or_else(failed, Stage::Done);
+            }
+        });
+    }
+
+    /// How often checkpoints are due, if a purge waits for them.
+    pub(crate) fn purge_checkpoints_every(&self) -> Option<Duration> {
+        let (order, raft) = (self.purging.order.as_ref()?, &self.env.raft);
+        let is_awaited = match self.purging.stage {
+            Stage::Replicas => self.groups.values().any(|it| it.purge_awaits_checkpoint(&self.env)),
+            Stage::Log => raft.condemned_entries().any(|(id, last)| {
+                let applied = self.groups.get(&id).map_or(0, |group| group.replica.applied);
+                raft.trimmed(id).checkpointed < last && last <= applied
+            }),
+            _ => false,
+        };
+        let paced = self.env.config.checkpoint_every / 3;
+        is_awaited.then_some(if order.is_urgent { URGENT_CHECKPOINTS } else { paced })
+    }
+
+    pub(crate) fn is_purge_urgent(&self) -> bool {
+        self.purge_checkpoints_every() == Some(URGENT_CHECKPOINTS)
+    }
+}
+
+const URGENT_CHECKPOINTS: Duration = Duration::from_millis(250);

@@ -1,0 +1,191 @@
+//! One replica's part in a purge. A copy that replaces the replica begins again.
+
+use crate::env::{Env, JobKind};
+use crate::group::Group;
+use crate::packs::Packs;
+use crate::replica::Replica;
+use std::{io, time::Duration};
+use tidewater_model::erasure::{Purge, Wave};
+use tidewater_model::planted::planted;
+use tidewater_model::{DbId, GroupId, SnapshotId};
+use tidewater_replication::{Disk, Index};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Progress {
+    batch: SnapshotId,
+    /// From this entry on, the log has nothing of the databases.
+    settled_at: Index,
+    stage: Stage,
+}
+
+#[derive(Default)]
+enum Stage {
+    /// Until it has caught up, and the databases have left its state and its buffer.
+    #[default]
+    Holding,
+    /// Until a checkpoint has dropped their blocks and spool files.
+    Checkpointing,
+    /// A job is out.
+    Looking,
+    /// Until these files are gone.
+    Emptying {
+        condemned: Vec<String>,
+        looked: Duration,
+    },
+    Emptied,
+}
+
+impl Replica {
+    pub(super) fn holds(&self, db: DbId) -> bool {
+        self.state.stored(db).is_some() || self.buffer.bytes_of(db) > 0
+    }
+
+    fn is_past(&self, order: &Purge) -> bool {
+        // The catalog's group has no other database, and a retired one logs nothing more.
+        self.id == GroupId::CATALOG
+            || self.state.retired
+            || (self.state.time >= order.deleted_by && self.state.staged.is_empty())
+    }
+}
+
+impl Group {
+    /// Says whether it is done.
+    pub(super) fn tend_purge(&mut self, env: &mut Env, order: &Purge) -> bool {
+        if self.replica.purge.batch != order.batch {
+            self.replica.purge = Progress { batch: order.batch, ..Progress::default() };
+        }
+        let replica = &mut self.replica;
+        if matches!(replica.purge.stage, Stage::Holding)
+            && (env.raft.is_written_off(replica.id)
+                || planted("purge-before-the-delete")
+                || replica.is_past(order) && !order.databases.iter().any(|db| replica.holds(*db)))
+        {
+            (replica.purge.settled_at, replica.purge.stage) =
+                (replica.applied, Stage::Checkpointing);
+        }
+        let (trimmed, Progress { settled_at, stage, .. }) =
+            (env.raft.trimmed(replica.id), &mut replica.purge);
+        match stage {
+            Stage::Checkpointing if order.wave == Wave::Settle => {
+                return trimmed.dropped >= *settled_at;
+            }
+            Stage::Emptied => return trimmed.dropped >= *settled_at,
+            Stage::Checkpointing if trimmed.checkpointed >= *settled_at => {
+                let (id, packs) = (replica.id, replica.pages.packs.clone());
+                replica.saving.condemn_ledger();
+                self.look(env, move |disk| condemn(disk, id, &packs));
+            }
+            Stage::Emptying { condemned, looked } if env.since(*looked) >= LOOK_EVERY => {
+                // A copy on its way may have linked the packs before they went.
+                if condemned.is_empty() && !self.copies.is_receiving() {
+                    *stage = Stage::Emptied;
+                } else {
+                    let condemned = std::mem::take(condemned);
+                    self.look(env, move |disk| still_there(disk, condemned));
+                }
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// `find` gives the condemned files that are left.
+    fn look(
+        &mut self,
+        env: &mut Env,
+        find: impl FnOnce(&dyn Disk) -> io::Result<Vec<String>> + Send + 'static,
+    ) {
+        let batch = self.replica.purge.batch;
+        self.replica.purge.stage = Stage::Looking;
+        env.spawn_for(self.key(), JobKind::Files, find, move |group, env, found| {
+            if group.replica.purge.batch == batch {
+                group.replica.purge.stage = match found {
+                    Ok(condemned) => Stage::Emptying { condemned, looked: env.now.steady },
+                    Err(_) => Stage::Checkpointing,
+                };
+            }
+        });
+    }
+
+    pub(super) fn purge_awaits_checkpoint(&self, env: &Env) -> bool {
+        let Progress { settled_at, stage, .. } = &self.replica.purge;
+        match stage {
+            Stage::Checkpointing => env.raft.trimmed(self.replica.id).checkpointed < *settled_at,
+            _ => self.replica.purge.is_emptying(),
+        }
+    }
+
+    pub(super) fn purge_waits_for(&self, env: &Env) -> Option<String> {
+        let (id, Progress { settled_at, stage, .. }) = (self.replica.id, &self.replica.purge);
+        let trimmed = env.raft.trimmed(id);
+        match stage {
+            Stage::Holding => {
+                Some(format!("waits for group {id} to catch up and ship its records"))
+            }
+            _ if (trimmed.dropped + 1..=trimmed.checkpointed).contains(settled_at) => {
+                Some(log_is_kept(env, id))
+            }
+            _ => None,
+        }
+    }
+
+    /// A group that was written off logs no delete, and has writes that are nowhere else.
+    pub(super) fn keeps_erased(&self, env: &Env, order: &Purge) -> Option<(String, Vec<DbId>)> {
+        let id = Some(self.replica.id).filter(|id| env.raft.is_written_off(*id))?;
+        let kept =
+            Vec::from_iter(order.databases.iter().copied().filter(|db| self.replica.holds(*db)));
+        (!kept.is_empty()).then(|| (format!("groups/{id}"), kept))
+    }
+}
+
+impl Progress {
+    pub fn is_emptying(&self) -> bool {
+        match &self.stage {
+            Stage::Emptying { condemned, .. } => !condemned.is_empty(),
+            stage => matches!(stage, Stage::Looking),
+        }
+    }
+}
+
+pub(super) fn log_is_kept(env: &Env, group: GroupId) -> String {
+    match env.raft.is_written_off(group) {
+        true => format!("keeps the log of group {group}, which was written off: empty its folder"),
+        false => format!("keeps the log of group {group} until every member has it"),
+    }
+}
+
+/// Every file of the group but its checkpoint and its spool, which hold only what is live.
+fn condemn(disk: &dyn Disk, group: GroupId, packs: &Packs) -> io::Result<Vec<String>> {
+    if planted("keep-the-packs") {
+        return Ok(Vec::new());
+    }
+    packs.condemn();
+    let (own, top) = (&packs.folder, format!("groups/{group}"));
+    let scratch = format!("{top}/scratch");
+    let mut condemned = Vec::new();
+    for folder in [&format!("{own}/packs"), &format!("{own}/ledger"), &scratch, &top] {
+        let names = disk.list(folder)?.into_iter().filter(|name| !name.starts_with("checkpoint"));
+        condemned.extend(names.map(|name| format!("{folder}/{name}")));
+    }
+    condemned.retain(|path| **path != **own && *path != scratch);
+    Ok(condemned)
+}
+
+/// Those that it leaves out can't come back in a crash.
+fn still_there(disk: &dyn Disk, paths: Vec<String>) -> io::Result<Vec<String>> {
+    let parts = Vec::from_iter(paths.iter().filter_map(|path| path.rsplit_once('/')));
+    let mut left = Vec::new();
+    for together in parts.chunk_by(|a, b| a.0 == b.0) {
+        let (folder, before) = (together[0].0, left.len());
+        let names = disk.list(folder)?;
+        let there =
+            together.iter().filter(|it| names.binary_search_by(|name| (**name).cmp(it.1)).is_ok());
+        left.extend(there.map(|(_, name)| format!("{folder}/{name}")));
+        if left.len() - before < together.len() {
+            disk.sync_folder(folder)?;
+        }
+    }
+    Ok(left)
+}

@@ -1,0 +1,147 @@
+//! `POST /v1/databases/DB/erase` with `{"yes"?, "id"?}`, which needs an admin's token, and the work that follows.
+//!
+//! Without `yes` it only says what would go, and which forks would stay. With it, every node is told first.
+//! From then on the erasure completes by itself, for as long as any node or the bucket remembers it.
+
+use crate::History;
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::time::Duration;
+use tidewater_control::{Body, EdgePurge, Place, Segments};
+use tidewater_lake::Register;
+use tidewater_lake::manifest::{Erasures, Head};
+use tidewater_model::{Code, DbId, Result};
+
+const WRITTEN_TOGETHER: usize = 1000;
+/// The committer's node looks at the erasures this many times in `lake.erase_seconds`, within these bounds.
+const LOOKS: u32 = 1000;
+const LOOK_TIME: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(20));
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Options {
+    #[serde(default)]
+    yes: bool,
+    /// Picks one of the databases that have had the name.
+    id: Option<DbId>,
+}
+
+pub(crate) async fn post(
+    State(history): State<History>,
+    Segments(name): Segments<String>,
+    Body(Options { yes, id }): Body<Options>,
+) -> Result<Json<Value>> {
+    let (control, lake) = (&history.0.control, &history.0.lake);
+    let plan = control.plan_erasure(&name, id).await?;
+    let (db, mut reply) = (plan.database.id, json!(plan));
+    (reply["preview"], reply["erased"]) = (json!(!yes), json!(yes || lake.is_erased(db).await?));
+    if !yes {
+        return Ok(Json(reply));
+    }
+    let told = control.spread_erasure(db).await;
+    let (deleted, committed) = futures::join!(control.delete_erased(db), lake.commit_erasures());
+    let described = async {
+        told.and(deleted).and(committed)?;
+        control.erasures_of(&name).await
+    };
+    let erasures = described.await.map_err(|error| {
+        Code::OutcomeUnknown
+            .error(format!("{name} is being erased, but {error}. Then erase it again"))
+    })?;
+    reply["deleted"] = json!(true);
+    let own = erasures.iter().filter(|it| it["id"] == db.0).filter_map(Value::as_object);
+    own.flatten().for_each(|(key, value)| reply[key] = value.clone());
+    Ok(Json(reply))
+}
+
+impl History {
+    /// Reads ask whether their database is erased, so this only frees the memory and the disk.
+    pub(crate) async fn keep_dropping_erased_copies(self) {
+        let net = self.0.control.router().net().clone();
+        let mut erasures = net.erasures_changed();
+        while erasures.changed().await.is_ok() {
+            let erased = net.erased().clone();
+            let dropped = self.on_thread(move |shared| {
+                shared.copies.drop_those_of(&erased);
+                Ok(())
+            });
+            _ = dropped.await;
+        }
+    }
+
+    pub(crate) async fn keep_erasing(self) {
+        let (net, mut edges) = (self.0.control.router().net(), None);
+        loop {
+            let pause = net.config().lake.erase_time() / LOOKS;
+            tokio::time::sleep(pause.clamp(LOOK_TIME.0, LOOK_TIME.1)).await;
+            let head = self.0.lake.last_seen_head();
+            if head.committer == net.me()
+                && !head.erasures.recent.is_empty()
+                && let Err(error) = self.tend_erasures(&mut edges).await
+            {
+                tracing::warn!(%error, "erasures will be tended again");
+                tokio::time::sleep(8 * LOOK_TIME.0).await;
+            }
+        }
+    }
+
+    async fn tend_erasures(&self, edges: &mut Option<EdgePurge>) -> Result<()> {
+        let (control, head) = (&self.0.control, self.0.lake.head().await?);
+        let register = self.0.lake.erasures(&head).await?;
+        self.remind_of_erasures(&register).await?;
+        self.note_what_left_the_lake(&head.erasures, &register).await?;
+        let Head { erasures: Erasures { batch, .. }, .. } = *head;
+        if batch.to.0 == 0 {
+            return Ok(());
+        }
+        edges.take_if(|purge| purge.batch != batch.to);
+        let purge = edges.get_or_insert_with(|| control.begin_edge_purge(batch.to, batch.began));
+        let mut databases = control.yet_to_leave(Place::Edges).await?;
+        databases.retain(|db| register.had_ended_by(*db, batch.to));
+        control.purge_edges(purge, databases).await
+    }
+
+    /// A call may have broken off, or the nodes or the catalog may have been put back.
+    async fn remind_of_erasures(&self, register: &Register) -> Result<()> {
+        let control = &self.0.control;
+        let heard = control.router().net().erased();
+        if heard.count() < register.all().len() {
+            for db in
+                Vec::from_iter(register.all().map(|it| it.db).filter(|db| !heard.contains(*db)))
+            {
+                // Those that it misses hear of it from the others.
+                _ = control.spread_erasure(db).await;
+            }
+        }
+        if control.count_erasures().await? < register.all().len() {
+            for page in
+                Vec::from_iter(register.all().map(|it| (it.db, it.time))).chunks(WRITTEN_TOGETHER)
+            {
+                control.list_erasures(page).await?;
+            }
+        }
+        for page in Vec::from_iter(register.unended().iter().copied()).chunks(WRITTEN_TOGETHER) {
+            control.delete_again(page).await?;
+        }
+        Ok(())
+    }
+
+    async fn note_what_left_the_lake(
+        &self,
+        erasures: &Erasures,
+        register: &Register,
+    ) -> Result<()> {
+        let control = &self.0.control;
+        let mut waiting = control.yet_to_leave(Place::Lake).await?;
+        let recent = register.between(erasures.cleared_to, erasures.last()).iter().map(|it| it.db);
+        let mut returned = Vec::from_iter(recent.chain(register.unended().iter().copied()));
+        let has_left = |db: &DbId| register.had_ended_by(*db, erasures.cleared_to);
+        returned.retain(|db| !has_left(db) && waiting.binary_search(db).is_err());
+        waiting.retain(has_left);
+        control.note_left(Place::Lake, &returned, false).await?;
+        control.note_left(Place::Edges, &returned, false).await?;
+        control.note_left(Place::Lake, &waiting, true).await
+    }
+}

@@ -1,0 +1,235 @@
+//! Takes a batch of erased databases out of one shard's files.
+//!
+//! No more of their rows can arrive, so shredding first brings all of them into lanes. Each file that
+//! holds any is then written again without them. A lane is marked as purged by the same commit that
+//! finds all its files clean, and no job that read it before that may commit afterwards.
+
+use super::edit::{Edit, LaneEdit};
+use super::run_writer::time_for;
+use crate::files::{Columns, OpenFile, log};
+use crate::layout::Envelope;
+use crate::manifest::{File, Head, Lane, LaneFiles, ObjectId, Run};
+use crate::objects::Outcome;
+use crate::read::plan::fresh_files;
+use crate::{ALL_DATABASES, Lake, Register};
+use arrow::array::{BooleanArray, RecordBatch};
+use rustc_hash::FxHashSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+use tidewater_model::{DbId, ShardId, SnapshotId};
+
+/// One commit replaces about this much at most, so that little is lost if it fails.
+const COMMIT_BYTES: u64 = 256 << 20;
+const COMMIT_FILES: usize = 256;
+
+/// For each lane, the files that this node has found or made clean of a batch.
+pub(super) type Clean = BTreeMap<(SnapshotId, Lane), FxHashSet<ObjectId>>;
+
+#[derive(Clone)]
+pub(super) struct LanePurge {
+    batch: SnapshotId,
+    /// Each with what is left of it.
+    pub replaced: BTreeMap<ObjectId, Option<File>>,
+    clean: FxHashSet<ObjectId>,
+}
+
+impl LanePurge {
+    pub fn apply(&self, lane: &mut LaneFiles) {
+        for run in lane.bases.iter_mut().chain(&mut lane.runs) {
+            let (rows, files) = (run.rows(), std::mem::take(&mut run.files).into_iter());
+            let left = |file: File| self.replaced.get(&file.id).cloned().unwrap_or(Some(file));
+            run.files = files.filter_map(left).collect();
+            if run.rows() < rows {
+                run.growth = (run.growth as f64 * run.rows() as f64 / rows as f64) as i64;
+            }
+        }
+        lane.runs.retain(|run| !run.files.is_empty());
+        if suspects(lane, self.batch).all(|file| self.clean.contains(&file.id)) {
+            lane.purged_to = lane.purged_to.max(self.batch);
+        }
+    }
+}
+
+/// A long job's files are left out. They are clean if its inputs are, and go if any is replaced.
+fn suspects(lane: &LaneFiles, batch: SnapshotId) -> impl Iterator<Item = &File> {
+    let runs = lane.runs.iter().filter(move |run| run.span.first <= batch);
+    lane.bases.iter().chain(runs).flat_map(|run: &Run| &run.files)
+}
+
+/// Says which of a lane's rows must go.
+struct Sieve {
+    shard: ShardId,
+    lane: Lane,
+    /// Of any shard, as an inherited file has others' rows too.
+    erased: BTreeSet<DbId>,
+}
+
+impl Sieve {
+    fn may_be_in(&self, file: &File, databases: RangeInclusive<DbId>) -> bool {
+        let is_shared = file.id.inherited.is_some();
+        (self.lane.is_data() || self.lane == Lane::Log)
+            && self.erased.range(databases).any(|db| is_shared || self.shard.holds(*db))
+    }
+
+    /// The log keeps a database's positions, so that no late shipment brings it back.
+    fn erased_rows<'a>(&'a self, batch: &'a RecordBatch) -> impl Iterator<Item = bool> {
+        let rows = batch.databases().iter().zip(batch.longs(Envelope::Rowid));
+        rows.map(|(db, rowid)| {
+            (self.lane != Lane::Log || *rowid == log::OWN_SCHEMA_ROW)
+                && self.erased.contains(&DbId(*db))
+        })
+    }
+
+    fn sift(&self, batch: &RecordBatch) -> RecordBatch {
+        let rows = self.erased_rows(batch).zip(batch.databases());
+        let kept = rows.map(|(is_erased, db)| !is_erased && self.shard.holds(DbId(*db)));
+        arrow::compute::filter_record_batch(batch, &BooleanArray::from_iter(kept))
+            .expect("a flag for each row")
+    }
+}
+
+impl Lake {
+    /// Whether every row up to the batch's snapshot is in a lane.
+    async fn is_shredded_for_purge(&self, head: &Head, shard: ShardId) -> Outcome<bool> {
+        let batch = head.erasures.batch.to;
+        let fresh = fresh_files(&self.objects, head, shard, |span| span.first <= batch).await?;
+        let manifest = self.manifest(head, shard).await?;
+        Ok(manifest.shared_files().chain(&fresh).all(|mixed| mixed.span.first > batch))
+    }
+
+    pub(super) async fn is_purged(&self, head: &Head, shard: ShardId) -> Outcome<bool> {
+        let lanes = &self.manifest(head, shard).await?.lanes;
+        Ok(lanes.values().all(|lane| lane.purged_to >= head.erasures.batch.to)
+            && self.is_shredded_for_purge(head, shard).await?)
+    }
+
+    /// Does one commit's worth, and says whether there may be more to do at once.
+    pub(super) async fn purge_next(&self, shard: ShardId) -> Outcome<bool> {
+        let jobs = self.compactor.jobs_of(shard);
+        let mut clean = jobs.purge.lock().await;
+        let head = self.objects.latest();
+        let batch = head.erasures.batch.to;
+        if !head.erasures.is_purging() {
+            clean.clear();
+            return Ok(false);
+        } else if !self.is_shredded_for_purge(&head, shard).await? {
+            return self.shred_next(shard, batch).await;
+        }
+        let (register, manifest) =
+            (self.objects.register(&head).await?, self.manifest(&head, shard).await?);
+        let (mut lots, mut room) = (Vec::new(), (COMMIT_FILES, COMMIT_BYTES));
+        for (lane, recent) in manifest.lanes.iter().filter(|(_, it)| it.purged_to < batch) {
+            let (files, clean) =
+                (self.whole_lane(shard, recent).await?, clean.entry((batch, *lane)).or_default());
+            let sieve = sieve(&register, shard, *lane, files.purged_to..=batch);
+            lots.extend(next_lot(&files, batch, &sieve, clean, &mut room).map(|lot| (sieve, lot)));
+        }
+        // They share a commit, so each must outlast the fence for as long as all take.
+        let time = lots.iter().flat_map(|it| &it.1).map(|it| time_for(it.rows, it.bytes)).sum();
+        // A lane with a damaged file fails every time, and must not hold up the others.
+        let (mut edits, mut failure) = (Vec::new(), None);
+        for (sieve, lot) in lots {
+            let (lane, pool) = (sieve.lane, &self.compactor.long_mergers);
+            let clean = clean.entry((batch, lane)).or_default();
+            let (checked, job) = (lot.clone(), self.clone().purge_files(sieve, lot, time));
+            let replaced = match checked.is_empty() {
+                true => Ok(BTreeMap::new()),
+                false => self.on_one_of((pool, 0), job).await,
+            };
+            let Ok(replaced) = replaced.map_err(|fault| failure = Some(fault)) else { continue };
+            clean.extend(checked.iter().map(|it| it.id).filter(|id| !replaced.contains_key(id)));
+            clean.extend(replaced.values().flatten().map(|new| new.id));
+            edits
+                .push((lane, LaneEdit::Purge(LanePurge { batch, replaced, clean: clean.clone() })));
+        }
+        let any = !edits.is_empty() && self.commit_edit(shard, Edit::Lanes(edits)).await?;
+        failure.map_or(Ok(any), Err)
+    }
+
+    async fn purge_files(
+        self,
+        sieve: Sieve,
+        files: Vec<File>,
+        time: Duration,
+    ) -> Outcome<BTreeMap<ObjectId, Option<File>>> {
+        let mut replaced = BTreeMap::new();
+        for old in files {
+            let open = OpenFile::open(&self.objects, sieve.shard, &old, false).await?;
+            if self.holds_erased(&sieve, &old, &open).await? {
+                let id = self.new_id();
+                let id = ObjectId { born: id.born.plus(time), ..id };
+                let new = self.copy_file(sieve.shard, (&old, &open), id, |it| sieve.sift(&it));
+                replaced.insert(old.id, new.await?);
+                metrics::counter!("tidewater_lake_purged_bytes_total").increment(old.bytes);
+            }
+        }
+        Ok(replaced)
+    }
+
+    /// It reads only keys, and only of the row groups whose bounds leave that open.
+    async fn holds_erased(&self, sieve: &Sieve, file: &File, open: &OpenFile) -> Outcome<bool> {
+        for group in 0..open.group_rows().count() {
+            if sieve.may_be_in(file, open.databases(group)) {
+                let keys =
+                    open.clone().fetch(&self.objects, group, |id| id == Envelope::Rowid.field_id());
+                let keys = keys.await?.decode(&ALL_DATABASES, None)?;
+                if keys.is_some_and(|(_, keys)| sieve.erased_rows(&keys).any(|is_erased| is_erased))
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn sieve(
+    register: &Register,
+    shard: ShardId,
+    lane: Lane,
+    ended: RangeInclusive<SnapshotId>,
+) -> Sieve {
+    let erasures = register.between(*ended.start(), *ended.end()).iter();
+    Sieve { shard, lane, erased: erasures.filter(|it| it.has_ended).map(|it| it.db).collect() }
+}
+
+/// The files to look into next, as far as there is `room`. `None` if the lane must wait.
+fn next_lot(
+    lane: &LaneFiles,
+    batch: SnapshotId,
+    sieve: &Sieve,
+    clean: &mut FxHashSet<ObjectId>,
+    room: &mut (usize, u64),
+) -> Option<Vec<File>> {
+    // Replacing one of these would waste hours of that job's work.
+    let task = lane.underway.as_ref().and_then(|job| super::policy::Task::of(job, lane));
+    let being_read = FxHashSet::from_iter(task.iter().flat_map(|it| it.files()).map(|it| it.id));
+    let (mut lot, mut is_all) = (Vec::new(), true);
+    for file in suspects(lane, batch) {
+        if clean.contains(&file.id) || !sieve.may_be_in(file, file.first_db..=file.last_db) {
+            clean.insert(file.id);
+        } else if being_read.contains(&file.id) || room.0 == 0 || room.1 == 0 {
+            is_all = false;
+        } else {
+            *room = (room.0 - 1, room.1.saturating_sub(file.bytes));
+            lot.push(file.clone());
+        }
+    }
+    (is_all || !lot.is_empty()).then_some(lot)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_base_that_was_made_before_a_purge_is_not_committed_after_it() {
+        let (mut lane, batch) = (LaneFiles::default(), SnapshotId(7));
+        let base = |read_at| LaneEdit::UnlessPurged(read_at, LaneEdit::Base(Run::default()).into());
+        let early = base(lane.purged_to);
+        LanePurge { batch, replaced: [].into(), clean: Default::default() }.apply(&mut lane);
+        assert_eq!(early.apply(&mut lane, Default::default()), None);
+        assert_eq!(base(batch).apply(&mut lane, Default::default()), Some(()));
+    }
+}
