@@ -18,6 +18,8 @@ const ROWS: &str = "SELECT n FROM marks ORDER BY n";
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Drill {
+    /// A database is erased while nodes are killed, and no file may keep a value of it.
+    Erasure,
     /// A region is cut off, and then two of the catalog's voters die. It needs three regions.
     Outages,
     /// A leader loses one link, then its disk hangs, and then it is stopped cleanly under writes.
@@ -71,6 +73,7 @@ impl Drill {
         drilling.mark(1)?;
         drilling.agree()?;
         match self {
+            Self::Erasure => crate::erasures::drill(cluster),
             Self::StoreDamaged => drilling.damage_store(),
             Self::SpanningRegionLost => drilling.lose_spanning_region(),
             Self::RegionPutBack => drilling.put_back_edges(&[&drilling.region]),

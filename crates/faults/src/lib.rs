@@ -7,11 +7,13 @@
 mod app;
 mod check;
 mod drills;
+mod erasures;
 mod minio;
 mod nemesis;
 pub mod record;
 mod resources;
 mod run;
+mod traces;
 mod update;
 mod workload;
 
@@ -19,3 +21,5 @@ pub use check::{Promise, Report, Violation, check};
 pub use drills::Drill;
 pub use nemesis::Fault;
 pub use run::{RunOptions, run};
+pub use traces::traces;
+pub use workload::iceberg::rows_of as iceberg_rows;

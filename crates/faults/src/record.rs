@@ -308,6 +308,8 @@ pub enum Note {
     Resources(Resources),
     /// The bulk has this many rows, from now on.
     BulkFilled(i64),
+    /// How many databases were erased without a trace, or how that promise broke.
+    Erased(Result<usize, String>),
     /// The lake has had time to take every write, and has been read to its end.
     End,
 }

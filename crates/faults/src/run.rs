@@ -6,7 +6,7 @@ use crate::nemesis::{Fault, Nemesis};
 use crate::record::{Header, Micros, Note, Recorder, SECOND};
 use crate::update::Update;
 use crate::workload::{Load, SOAK_KEY_LIFE, Tools, Workload};
-use crate::{Report, check, resources};
+use crate::{Report, check, erasures, resources};
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 use std::path::{Path, PathBuf};
@@ -57,6 +57,9 @@ pub struct RunOptions {
     /// Require no tokens, and leave out revocations, exports, imports, Postgres and Iceberg
     #[arg(long, conflicts_with = "url")]
     plain: bool,
+    /// Erase databases all the while. Their bytes go within seconds, which no Iceberg reader would survive
+    #[arg(long, requires = "plain")]
+    erase: bool,
     /// Keep the lake in MinIO, which must be on the PATH
     #[arg(long, conflicts_with = "url")]
     minio: bool,
@@ -115,6 +118,12 @@ impl RunOptions {
                     std::thread::sleep(Duration::from_secs(2));
                 }
             });
+            if self.erase {
+                scope.spawn(|| {
+                    let outcome = erasures::under_faults(&cluster, &workload);
+                    workload.recorder.note(Note::Erased(outcome.map_err(|it| format!("{it:#}"))));
+                });
+            }
             if let Some(new) = &self.update_to {
                 let (cluster, workload, faults) = (&cluster, &workload, self.faults.clone());
                 return Update { cluster, workload, old: program, new, faults }.run();
@@ -168,6 +177,8 @@ impl RunOptions {
         }
         // So that replaced files are deleted under the readers, within the run.
         options.extend(["--retention", &retention, "--set", "lake.grace_seconds = 30"]);
+        let erase_time = format!("lake.erase_seconds={}", erasures::ERASE_SECONDS);
+        options.extend(["--set", &erase_time]);
         let key_life = format!("edge.idempotency_key_seconds={}", SOAK_KEY_LIFE.as_secs());
         if self.load.soak {
             let small = ["edge.page_cache='4 MiB'", "lake.cache='16 MiB'", "audit_entries=1000"];

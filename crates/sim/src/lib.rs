@@ -16,6 +16,7 @@ mod clocks;
 mod coverage;
 mod edges;
 mod endings;
+mod erasures;
 mod faults;
 mod lakes;
 mod leases;
@@ -39,6 +40,9 @@ use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::time::Duration;
+
+/// Of each thousand, these may end with one more storm, during which databases are erased.
+pub const ERASING_SEEDS: std::ops::Range<u64> = 700..1000;
 
 pub struct Outcome {
     pub coverage: Coverage,
@@ -71,7 +75,7 @@ fn play(seed: u64) -> (Duration, u64) {
     let finished = Rc::new(Cell::new(false));
     let flag = finished.clone();
     sim.spawn(async move |sim| {
-        script::run(&sim).await;
+        script::run(&sim, ERASING_SEEDS.contains(&(seed % 1000))).await;
         flag.set(true);
     });
     tasks.run_until_stalled();

@@ -172,7 +172,7 @@ async fn publish(sim: &Sim) {
     sim.world().history.published = version;
 }
 
-async fn delete(sim: &Sim, db: DbId) {
+pub async fn delete(sim: &Sim, db: DbId) {
     tracing::info!("deleting database {db}");
     sim.world().history.deleted.entry(db).or_insert(false);
     let mut client = Client::new(sim);

@@ -19,27 +19,35 @@ const RECOVERY_TIME: Duration = ms(90_000);
 /// P8.
 const LAG: Duration = ms(30_000);
 
-pub async fn run(sim: &Sim) {
+pub async fn run(sim: &Sim, erases: bool) {
     recovers(sim, "a healthy cluster could not be set up", set_up(sim)).await;
     let storms = sim.world().plan.storms;
     for number in 0..storms {
         if number > 0 {
             sim.with(pick_new_victim);
         }
-        storm(sim).await;
-        recovers(sim, "the groups did not regain their members", recover_groups(sim)).await;
-        let tasks = until(sim, |world| world.directory.tasks == 0);
-        recovers(sim, "the operator's work did not finish", tasks).await;
-        recovers(sim, "a database does not serve", use_every_database(sim)).await;
-        let answered = until(sim, |world| world.unanswered_calls() == 0);
-        recovers(sim, "a call was never answered", answered).await;
-        recovers(sim, "a member can't lead", read_from_other_members(sim)).await;
-        within(sim, LAG, "P8: the lake did not catch up in 30 s", lake_catches_up(sim)).await;
-        recovers(sim, "a group lacks a queue for some shard", queues_split(sim)).await;
+        weather_a_storm(sim).await;
+    }
+    if sim.with(|world| world.plan.story == Story::Storm) && erases {
+        sim.with(pick_new_victim);
+        crate::erasures::erase_during(sim, weather_a_storm(sim)).await;
     }
     sim.with(|world| world.history.check_against(&world.store.ledger));
     sim.with(|world| crate::listeners::check(&world.heard, &world.store.ledger));
     crate::endings::end(sim).await;
+}
+
+async fn weather_a_storm(sim: &Sim) {
+    storm(sim).await;
+    recovers(sim, "the groups did not regain their members", recover_groups(sim)).await;
+    let tasks = until(sim, |world| world.directory.tasks == 0);
+    recovers(sim, "the operator's work did not finish", tasks).await;
+    recovers(sim, "a database does not serve", use_every_database(sim)).await;
+    let answered = until(sim, |world| world.unanswered_calls() == 0);
+    recovers(sim, "a call was never answered", answered).await;
+    recovers(sim, "a member can't lead", read_from_other_members(sim)).await;
+    within(sim, LAG, "P8: the lake did not catch up in 30 s", lake_catches_up(sim)).await;
+    recovers(sim, "a group lacks a queue for some shard", queues_split(sim)).await;
 }
 
 /// A cluster that has recovered must survive the loss of another disk, though it has no more spares.

@@ -4,16 +4,29 @@ use tidewater_sim::{Coverage, replay_command, run};
 
 const QUICK_SEEDS: u64 = 200;
 
-#[test]
-fn the_promises_hold_under_faults() {
+fn run_all(seeds: impl Iterator<Item = u64>) -> Coverage {
     let mut reached = Coverage::new();
-    for seed in 0..QUICK_SEEDS {
+    for seed in seeds {
         let outcome = run(seed);
         if let Err(failure) = outcome.result {
             panic!("seed {seed} failed: {failure}\nreplay: {}", replay_command(seed));
         }
         reached.extend(outcome.coverage);
     }
+    reached
+}
+
+#[test]
+fn the_promises_hold_while_databases_are_erased() {
+    let reached = run_all(tidewater_sim::ERASING_SEEDS.take(40));
+    for path in ["erasure: complete in the storm", "erasure: disks searched"] {
+        assert!(reached.contains_key(path), "no seed reached \"{path}\"");
+    }
+}
+
+#[test]
+fn the_promises_hold_under_faults() {
+    let reached = run_all(0..QUICK_SEEDS);
     // Seeds that stopped reaching these would pass, and show nothing.
     for path in [
         "clocks: all wrong together",
@@ -81,10 +94,14 @@ mod planted {
     /// Some seed must fail one of the checks named. Many bugs break more than one promise: a lost
     /// write, for one, is usually noticed first by the read that misses it.
     fn is_caught(bug: &str, by: &[&str]) {
+        is_caught_among(0..5000, bug, by);
+    }
+
+    fn is_caught_among(mut seeds: std::ops::Range<u64>, bug: &str, by: &[&str]) {
         plant(Some(bug));
         let catches =
             |seed| run(seed).result.is_err_and(|it| by.iter().any(|by| it.starts_with(by)));
-        assert!((0..5000).any(catches), "{bug} went unnoticed");
+        assert!(seeds.any(catches), "{bug} went unnoticed");
     }
 
     #[test]
@@ -188,6 +205,13 @@ mod planted {
     fn a_lake_that_is_behind_the_edges_stops() {
         for bug in ["commit-behind-the-edges", "forget-the-snapshot", "share-a-store"] {
             is_caught(bug, &["one history"]);
+        }
+    }
+
+    #[test]
+    fn an_erased_database_leaves_no_byte_on_an_edge() {
+        for bug in ["keep-the-packs", "reuse-a-condemned-segment", "purge-before-the-delete"] {
+            is_caught_among(tidewater_sim::ERASING_SEEDS, bug, &["erasure: edge"]);
         }
     }
 

@@ -5,6 +5,7 @@
 //! a long record need not fit in memory.
 
 mod bulk;
+mod erasures;
 mod forks;
 mod health;
 mod ledger;
@@ -44,6 +45,7 @@ pub fn check(path: &Path) -> Result<Report> {
         releases.take(line, &event, &mut report);
         names.check(line, &event, &mut report);
         tokens.check(line, &event, &mut report);
+        erasures::check(line, &event, &mut report);
         bulk.take(line, &event, &mut report);
         order.take(line, &event);
         health.take(line, &event, &mut report);

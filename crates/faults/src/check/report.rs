@@ -26,6 +26,8 @@ pub enum Promise {
     Listeners,
     /// A token works until it is revoked, and never after.
     Revocation,
+    /// An erased database is in no answer, and soon in no file. Others' answers stay.
+    Erasure,
     /// No node ends by itself, and the cluster recovers from every fault.
     Recovers,
     /// A request is refused only for a cause that is true.

@@ -25,13 +25,8 @@ pub struct Load {
 
 impl Load {
     pub fn new(client: &Client, app: &str) -> Result<Self, Failure> {
-        let config = client.get("/iceberg/v1/config").map_err(with_code)?;
-        let prefix = config["overrides"]["prefix"].as_str().unwrap_or_default();
-        let load = |table| {
-            let reply =
-                client.get(&format!("/iceberg/v1/{prefix}/namespaces/{app}/tables/{table}"));
-            reply.map(|mut reply| reply["metadata"].take()).map_err(with_code)
-        };
+        let prefix = prefix(client)?;
+        let load = |table| load(client, &prefix, app, table);
         let (entries, tip) = (load("entries")?, load("tip")?);
         let snapshot = |table: &Value| table["current-snapshot-id"].as_u64().unwrap_or_default();
         if snapshot(&entries) != snapshot(&tip) {
@@ -48,6 +43,21 @@ impl Load {
         };
         Ok(join(self.snapshot, scan(&self.entries)?, scan(&self.tip)?))
     }
+}
+
+/// Loads one table and reads it. Each row is an object.
+pub fn rows_of(client: &Client, namespace: &str, table: &str) -> Result<Value> {
+    Ok(json!(scan(client, &load(client, &prefix(client)?, namespace, table)?)?.rows))
+}
+
+fn prefix(client: &Client) -> Result<String, Failure> {
+    let config = client.get("/iceberg/v1/config").map_err(with_code)?;
+    Ok(config["overrides"]["prefix"].as_str().unwrap_or_default().into())
+}
+
+fn load(client: &Client, prefix: &str, namespace: &str, table: &str) -> Result<Value, Failure> {
+    let reply = client.get(&format!("/iceberg/v1/{prefix}/namespaces/{namespace}/tables/{table}"));
+    reply.map(|mut reply| reply["metadata"].take()).map_err(with_code)
 }
 
 /// Iceberg's errors have only a status.

@@ -7,7 +7,7 @@ mod files;
 mod forks;
 mod homes;
 mod hrana;
-mod iceberg;
+pub mod iceberg;
 mod listeners;
 mod names;
 mod operator;

@@ -5,6 +5,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod erasures;
 mod full;
 mod measure;
 mod probes;
@@ -27,6 +28,8 @@ enum Command {
     Small(small::Small),
     /// Count the puts, files and bytes of the first minutes, with real files
     Young(young::Young),
+    /// Say how many bytes erasures would rewrite at full size
+    Erasures(erasures::Erasures),
 }
 
 fn main() {
@@ -35,5 +38,6 @@ fn main() {
         Command::Full(full) => full.run(),
         Command::Small(small) => small.run(),
         Command::Young(young) => young.run(),
+        Command::Erasures(erasures) => erasures.run(),
     }
 }

@@ -117,7 +117,7 @@ async fn bytes_to_read(node: &Node, after: Timestamp, length: Duration) -> u64 {
         envelope: Envelope::ALL.into(),
         shreds: app.shreds[&TableId(1)].iter().copied().collect(),
         defaults: Vec::new(),
-        focus: Focus { databases: None, changes_until },
+        focus: Focus { changes_until, ..Focus::default() },
     };
     node.store.take_counts();
     cold.scan(scan).try_for_each(async |_| Ok(())).await.unwrap();

@@ -76,6 +76,13 @@ pub async fn database(
     moment: Moment,
 ) -> Result<Option<Database>> {
     let db = &world.databases[&id];
+    if world.erased.contains(&id) {
+        if let Some(found) = lake.database(id, Some(moment)).await? {
+            let refusal = lake.rows(&found, TableId(1)).try_concat().await.err();
+            assert_eq!(refusal.map(|it| it.code), Some(Code::Erased));
+        }
+        return Ok(None);
+    }
     let (found, log) = (lake.database(id, Some(moment)).await?, prefix(db, moment));
     let lsn = found.as_ref().map_or(0, |found| found.position().lsn.0);
     assert_eq!(lsn, log.len() as u64, "the position of {id} at {moment}");
@@ -171,7 +178,7 @@ pub async fn across_databases(lake: &Lake, world: &World, moment: Moment) -> Res
             let some = Vec::from_iter(world.databases.keys().copied().step_by(2));
             for (id, db) in world.databases.iter().filter(|(id, _)| id.shard(view.shards) == shard)
             {
-                let mut log = prefix(db, moment);
+                let mut log = if world.erased.contains(id) { &[] } else { prefix(db, moment) };
                 if rows != Rows::Live {
                     log = &log
                         [log.partition_point(|l| l.landed.is_some_and(|landed| landed <= after))..];

@@ -5,8 +5,11 @@ mod bundles;
 mod check;
 mod completeness;
 mod damage;
+mod erasures;
 mod faults;
 mod histories;
+#[path = "../../../faults/src/traces/in_parquet.rs"]
+mod in_parquet;
 mod layers;
 mod long_jobs;
 #[path = "../../../tidewater/tests/cluster/open_bug.rs"]

@@ -1,6 +1,6 @@
 //! Each planted bug must make a test of the lake fail.
 
-use crate::{bundles, completeness, faults, histories, reshard, retention};
+use crate::{bundles, completeness, erasures, faults, histories, reshard, retention};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use tidewater_lake::protocol::WRITER_TIME;
 use tidewater_model::planted::plant;
@@ -39,4 +39,6 @@ planted! {
     read_a_siblings_rows: reshard::one_heir_sleeps();
     delete_a_bundle_early: bundles::one_shard_is_late();
     delete_a_shared_file: reshard::one_heir_sleeps();
+    show_the_erased: erasures::random_history(1);
+    keep_replaced_files: erasures::orphans();
 }

@@ -45,6 +45,8 @@ pub struct World {
     /// Whether upgrades change rows, and send those ahead in parts.
     pub has_large_upgrades: bool,
     pub parts: BTreeMap<(DbId, Lsn), Vec<bytes::Bytes>>,
+    /// No read may give their rows.
+    pub erased: BTreeSet<DbId>,
 }
 
 fn table(id: TableId, columns: Vec<Column>) -> Table {
@@ -78,6 +80,7 @@ impl World {
             cut_off,
             has_large_upgrades,
             parts,
+            erased: BTreeSet::new(),
         };
         world.publish();
         world

@@ -66,6 +66,11 @@ impl History {
         self.writes.insert(write.token, (attempt.clone(), write.clone(), Fate::Unknown));
     }
 
+    /// Whatever came of them.
+    pub fn sent_to(&self, db: DbId) -> impl Iterator<Item = &Write> {
+        self.writes.values().filter(move |it| it.0.db == db).map(|it| &it.1)
+    }
+
     /// A lock is checked at commit, so it binds a transaction that was open when it returned.
     pub fn send_commit(&mut self, token: i64) {
         self.writes.get_mut(&token).expect("it was sent").0.published = self.published;

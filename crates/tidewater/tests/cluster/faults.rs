@@ -312,6 +312,13 @@ fn every_promise_holds_while_disks_hang_and_links_and_copies_break() {
     run_with(&mut TempDir::new().unwrap(), "hang-disk,cut-link,interrupt-copy", &options);
 }
 
+#[test]
+fn every_promise_holds_while_databases_are_erased() {
+    let mut folder = TempDir::new().unwrap();
+    let report = tidewater_faults::check(&run(&mut folder, &["--plain", "--erase"])).unwrap();
+    assert!(report.figures["databases erased without a trace"] > 0, "{report}");
+}
+
 fn events_of(honest: &Path) -> Vec<Event> {
     let mut events: Vec<_> =
         record::read(honest).unwrap().1.map(|event| event.unwrap().1).collect();
