@@ -93,6 +93,7 @@ bug, named after its symptom.
 - [Checksums in the lake](checksums.md)
 - [Scrubbing](scrubbing.md)
 - [Retention and deleting files](retention.md)
+- [Erasing a database](erasing.md)
 - [Making a lake node's resources level off](lake-resources.md)
 - [The lake at 80 TB, on paper](lake-scale.md)
 - [An aged lake](aged-lake.md)
