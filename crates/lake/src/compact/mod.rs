@@ -9,6 +9,7 @@ mod earlier;
 mod edit;
 mod ended;
 mod erasing;
+mod file_copy;
 pub mod imagined;
 mod job;
 mod lanes;
