@@ -7,14 +7,17 @@ use crate::survey::Survey;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use std::collections::BTreeMap;
+use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, tables};
 use tidewater_model::config::Role;
 use tidewater_model::home::GroupCall;
 use tidewater_model::updates::{ClusterVersion, Listed, NodeVersion, Seen, Step};
 use tidewater_model::{Code, GroupId, NodeId, Result};
+use tokio::time::{Instant, sleep};
 
-/// More than there are kinds of step, as groups may be founded meanwhile.
-const MOST_ROUNDS: usize = 12;
+/// It outlasts an election or a change of committer, which the update's last restart may have begun.
+const PATIENCE: Duration = Duration::from_secs(20);
+const SHORTEST_ROUND: Duration = Duration::from_millis(200);
 
 /// How a lake node reads the version in `head`, and raises it.
 pub(crate) struct HeadVersion {
@@ -61,11 +64,8 @@ impl Control {
     /// Returns the cluster's version before and after.
     pub(crate) async fn finalize(&self) -> Result<(ClusterVersion, ClusterVersion)> {
         let mut seen = self.look_at_versions().await?;
-        let config = self.net().config();
-        // Nothing else needs a store's peer port, so one that doesn't answer there is passed over.
-        let stores =
-            self.versions_of(config.with_role(Role::Store).map(|it| it.id).collect()).await;
-        seen.nodes.extend(stores.clone().into_iter().filter(|(_, version)| version.is_some()));
+        let stores = self.stores_that_count().await;
+        seen.nodes.extend(stores.clone());
         let version = seen.finalizable().map_err(|nodes| self.refusal(&seen, &nodes))?;
         if seen.listed.decided < version {
             self.take_step(Step::Decide, version).await?;
@@ -78,6 +78,16 @@ impl Control {
             ))
         })?;
         Ok((seen.listed.in_force, version))
+    }
+
+    /// Nothing else needs a store's peer port, so one that is up and doesn't answer there is passed over.
+    async fn stores_that_count(&self) -> BTreeMap<NodeId, Option<NodeVersion>> {
+        let config = self.net().config();
+        let asks = config.with_role(Role::Store).cloned().map(|store| async move {
+            let version = self.net().ask_version(store.id, None).await.ok();
+            (version.is_some() || !self.is_up(&store).await).then_some((store.id, version))
+        });
+        join_all(asks.collect::<Vec<_>>()).await.into_iter().flatten().collect()
     }
 
     fn refusal(&self, seen: &Seen, nodes: &[NodeId]) -> tidewater_model::Error {
@@ -95,16 +105,20 @@ impl Control {
     }
 
     pub(crate) async fn finish_finalizing(&self) -> Result<()> {
-        for _ in 0..MOST_ROUNDS {
+        let give_up = Instant::now() + PATIENCE;
+        let mut failure = Code::Unavailable.error("it is taking long");
+        loop {
             let seen = self.look_at_versions().await?;
             let (steps, version) = (seen.next_steps(), seen.reached());
             if steps.is_empty() {
                 return Ok(());
+            } else if Instant::now() >= give_up {
+                return Err(failure);
             }
             let taken = join_all(steps.into_iter().map(|step| self.take_step(step, version)));
-            taken.await.into_iter().collect::<Result<()>>()?;
+            let (taken, ()) = futures::join!(taken, sleep(SHORTEST_ROUND));
+            failure = taken.into_iter().find_map(Result::err).unwrap_or(failure);
         }
-        Err(Code::Unavailable.error("the cluster's groups keep changing"))
     }
 
     async fn take_step(&self, step: Step, version: ClusterVersion) -> Result<()> {

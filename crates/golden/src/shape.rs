@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use tidewater_formats::cluster::{ClusterVersion, TIDEWATER, VERSIONS};
+use tidewater_formats::cluster::{ClusterVersion, Spoken, TIDEWATER, VERSIONS};
 
 pub(crate) const FREEZE: &str = "TIDEWATER_FREEZE";
 /// The line that says that a version's other lines are complete.
@@ -23,11 +23,11 @@ pub fn check_shape(name: &str, shape: &Shape) {
     let folder = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("shapes");
     let path = folder.join(format!("{name}.txt"));
     let mut listed = std::fs::read_to_string(&path).unwrap_or_default();
-    let Some(out) = newest_out(TIDEWATER) else { return };
     if std::env::var_os(FREEZE).is_some() {
-        listed += &lines_to_freeze(&listed, shape, out);
+        listed += &lines_to_freeze(&listed, shape, Spoken::BUILT.newest);
         std::fs::create_dir_all(folder).and_then(|()| std::fs::write(&path, &listed)).unwrap();
     }
+    let Some(out) = newest_out(TIDEWATER).max(parse(&listed).get(FROZEN).copied()) else { return };
     if let Err(why) = compare(&listed, shape, out) {
         panic!("{}: {why}", path.display());
     }

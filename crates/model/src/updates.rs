@@ -62,7 +62,7 @@ impl Seen {
         let newest = self.nodes.values().flatten().map(|node| node.speaks.newest);
         let newest = newest.fold(self.reached(), Ord::max);
         let lacking = self.nodes_without(|node| node.speaks.has(newest));
-        if lacking.is_empty() { Ok(newest) } else { Err(lacking) }
+        if lacking.is_empty() || newest == self.listed.in_force { Ok(newest) } else { Err(lacking) }
     }
 
     /// What has been decided. The catalog may have been put back from before that.
@@ -124,6 +124,11 @@ mod tests {
     fn a_node_that_is_old_or_silent_prevents_finalizing_and_none_begins_by_itself() {
         let mixed = cluster([node(NEW, Some(OLD)), node(OLD, Some(OLD)), None]);
         assert_eq!(mixed.finalizable(), Err(vec![NodeId(2), NodeId(3)]));
+        assert_eq!(
+            cluster([node(OLD, Some(OLD)), None]).finalizable(),
+            Ok(OLD),
+            "a repeat needs nobody"
+        );
         let updated = cluster([node(NEW, Some(OLD))]);
         assert_eq!((updated.finalizable(), updated.next_steps()), (Ok(NEW), Vec::new()));
     }

@@ -120,10 +120,13 @@ fn each_node_s_version_is_shown_and_finalizing_waits_for_those_that_are_needed()
     assert!(
         printed(&cluster, &["status", "--wait", "60"]).contains("run `tidewater cluster finalize`")
     );
-    cluster.kill("lake-1").unwrap();
-    assert!(complaint(&cluster, &["cluster", "finalize"]).contains("lake-1 is not answering"));
-    assert_eq!(version(&cluster), 1);
-    cluster.start_node("lake-1").unwrap();
+    for node in ["store", "lake-1"] {
+        cluster.kill(node).unwrap();
+        let said = complaint(&cluster, &["cluster", "finalize"]);
+        assert!(said.contains(&format!("{node} is not answering")), "{said}");
+        assert_eq!(version(&cluster), 1);
+        cluster.start_node(node).unwrap();
+    }
 
     for previous in [1, 2] {
         let reply = printed_json(&cluster, &["cluster", "finalize"]);
