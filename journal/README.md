@@ -46,6 +46,7 @@ bug, named after its symptom.
 - [Serving many schema versions from one set of b-trees](schema-versions.md)
 - [Making a migration do what SQLite does](migrations.md)
 - [Upgrading by comparing storages, not by replaying DDL](upgrades.md)
+- [Staging, pausing and withdrawing a release](stages.md)
 - [Versions as changes, each with an image](versions-as-changes.md)
 - [Round trips in a release](publishing.md)
 - [What a stream of releases costs an edge](releases.md)

@@ -31,3 +31,6 @@ INSERT INTO updates SELECT CAST(unixepoch('subsec') * 1000000 AS INTEGER) FROM u
 CREATE TABLE cluster_version (decided INTEGER NOT NULL, in_force INTEGER NOT NULL) STRICT;
 
 INSERT INTO cluster_version VALUES (1, 1);
+
+-- How often the rollouts of an app's versions have been changed.
+ALTER TABLE apps ADD COLUMN rollout_changes INTEGER NOT NULL DEFAULT 0;

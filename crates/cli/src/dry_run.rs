@@ -1,6 +1,6 @@
 //! `tidewater schema publish --dry-run`. It fails if publishing would, or if any sampled database does.
 
-use crate::migrations::{Migration, read_folder};
+use crate::migrations::Migration;
 use crate::remote::Remote;
 use crate::schema::Publish;
 use crate::table::{self, count, field, list};
@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 use tidewater_client::Failure;
 
 pub fn run(publish: &Publish, remote: &Remote) -> Result<()> {
-    let (migrations, had) =
-        (read_folder(&publish.folder)?, publish.published(remote)?.len() as u32);
+    let (migrations, published) = publish.migrations(remote)?;
+    let had = published.len() as u32;
     let reply = ask(publish, (&migrations, had), publish.sample, remote)?;
     remote.show(&reply, forecast)?;
     let failed = failures(&reply).len();

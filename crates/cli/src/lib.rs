@@ -21,6 +21,7 @@ mod query;
 mod region;
 mod reindex;
 mod remote;
+mod rollout;
 mod schema;
 mod shell;
 mod sql;
@@ -29,6 +30,7 @@ pub mod table;
 mod token;
 mod top;
 mod verify;
+mod withdrawn;
 
 pub use options::with_options_last;
 

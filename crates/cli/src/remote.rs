@@ -9,6 +9,7 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 use tidewater_client::{Client, Failure, json, repeat, send};
 use tidewater_model::Code;
+use tidewater_model::rollout::NOT_ROLLED_OUT;
 
 /// How long a call waits for history that isn't complete yet.
 const WAIT_FOR_HISTORY: Duration = Duration::from_secs(30);
@@ -66,7 +67,7 @@ impl Remote {
     pub fn waiting_for_history<T>(&self, call: impl FnMut() -> Result<T, Failure>) -> Result<T> {
         let (start, mut has_said) = (Instant::now(), false);
         let may_pass = |failure: &Failure| {
-            let is_early = failure.is(Code::NotYet);
+            let is_early = failure.is(Code::NotYet) && !failure.message.contains(NOT_ROLLED_OUT);
             if is_early && start.elapsed() > QUIET_WAIT && !std::mem::replace(&mut has_said, true) {
                 self.remark(&format!("Still waiting: {failure}"));
             }

@@ -2,7 +2,9 @@
 
 use crate::migrations::{Migration, read_folder};
 use crate::remote::{Remote, name};
+use crate::rollout::{course, progress, stage};
 use crate::table::{self, field, list};
+use crate::withdrawn::{Published, renumber};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::path::PathBuf;
@@ -13,6 +15,8 @@ use tidewater_model::Code;
 pub enum Command {
     /// Publish the migrations in a folder that the app doesn't have yet. The first makes the app
     Publish(Publish),
+    /// Widen, pause or withdraw an app's newest version
+    Rollout(crate::rollout::Rollout),
     /// Show how many databases are on each version, which are still used, and what failed
     Status {
         #[arg(value_parser = name)]
@@ -39,6 +43,10 @@ pub struct Publish {
     /// Stop serving clients of versions below N
     #[arg(long, value_name = "N")]
     pub retire_before: Option<u32>,
+    /// Give the new version only to these databases, or to a share such as 5%. See `schema rollout`
+    #[arg(long, value_name = "DB,DB | PERCENT%", value_parser = stage)]
+    #[arg(conflicts_with_all = ["lock", "unlock", "retire_before"])]
+    pub stage: Option<Value>,
     /// Publish nothing: show what each live version would see, and try it on real databases
     #[arg(long)]
     pub dry_run: bool,
@@ -51,6 +59,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
     match command {
         Command::Publish(publish) if publish.dry_run => crate::dry_run::run(&publish, remote),
         Command::Publish(publish) => publish.run(remote),
+        Command::Rollout(rollout) => rollout.run(remote),
         Command::Mend(mend) => mend.run(remote),
         Command::Status { app } => remote.show(&remote.get(&format!("/v1/apps/{app}"))?, rollout),
         Command::List => remote.show(&remote.get("/v1/apps")?, |reply| {
@@ -62,8 +71,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
 impl Publish {
     /// A version that the app has is sent too if its text differs, so that an edit is noticed.
     fn run(&self, remote: &Remote) -> Result<()> {
-        let (app, migrations) = (&self.app, read_folder(&self.folder)?);
-        let texts = self.published(remote)?;
+        let (app, (migrations, texts)) = (&self.app, self.migrations(remote)?);
         let had = texts.len() as u32;
         ensure!(
             had as usize <= migrations.len(),
@@ -79,7 +87,10 @@ impl Publish {
         for migration in &migrations {
             let (version, file) = (migration.version, migration.file.display());
             let is_last = version as usize == migrations.len();
-            if !is_last && texts.get(version as usize - 1) == Some(&migration.sql) {
+            let is_in = |all: &[Published]| {
+                all.get(version as usize - 1).is_some_and(|it| it.sql == migration.sql)
+            };
+            if !is_last && is_in(&texts) {
                 continue;
             }
             let body = self.body(migration, had, is_last);
@@ -87,11 +98,8 @@ impl Publish {
             // The last file asks for the retirement again, and so waits for the groups that lack it.
             let is_unknown =
                 reply.as_ref().is_err_and(|error| has_code(error, Code::OutcomeUnknown));
-            let can_go_on = is_unknown
-                && !is_last
-                && self
-                    .published(remote)
-                    .is_ok_and(|texts| texts.get(version as usize - 1) == Some(&migration.sql));
+            let can_go_on =
+                is_unknown && !is_last && self.published(remote).is_ok_and(|texts| is_in(&texts));
             if !can_go_on {
                 newest = reply.with_context(|| file.to_string())?;
             }
@@ -106,6 +114,7 @@ impl Publish {
             "locked": newest["locked"],
             "oldest_live": newest["oldest_live"],
             "published": published,
+            "rollout": newest["rollout"],
             "groups_behind": newest["groups_behind"],
         });
         remote.show(&reply, |reply| match list(&reply["groups_behind"]) {
@@ -118,9 +127,31 @@ impl Publish {
         })
     }
 
-    /// The text of each version that the app has.
-    pub fn published(&self, remote: &Remote) -> Result<Vec<String>> {
-        let text = |version: &Value| version["sql"].as_str().unwrap_or_default().into();
+    /// The folder's migrations under their versions' numbers, and the versions that the app has.
+    pub fn migrations(&self, remote: &Remote) -> Result<(Vec<Migration>, Vec<Published>)> {
+        let (files, published) = (read_folder(&self.folder)?, self.published(remote)?);
+        let (migrations, withdrawn) = renumber(files, &published);
+        let new = migrations.len().saturating_sub(published.len());
+        for file in withdrawn.iter().filter(|_| new == 0) {
+            let file = file.display();
+            remote.remark(&format!(
+                "{file} was withdrawn: edit it, or copy it to a new file, to try again."
+            ));
+        }
+        ensure!(
+            self.stage.is_none() || new <= 1,
+            "only one version can be staged at a time, and {} has {new} new migrations: put them \
+             in one file, or publish them in turn",
+            self.folder.display()
+        );
+        Ok((migrations, published))
+    }
+
+    fn published(&self, remote: &Remote) -> Result<Vec<Published>> {
+        let text = |version: &Value| Published {
+            sql: version["sql"].as_str().unwrap_or_default().into(),
+            withdraws: !version["withdraws"].is_null(),
+        };
         match remote.get(&format!("/v1/apps/{}/versions", self.app)) {
             Err(error) if has_code(&error, Code::NotFound) => Ok(Vec::new()),
             reply => Ok(list(&reply?["versions"]).iter().map(text).collect()),
@@ -130,6 +161,7 @@ impl Publish {
     pub fn body(&self, migration: &Migration, had: u32, is_last: bool) -> Value {
         json!({
             "sql": migration.sql,
+            "stage": self.stage.as_ref().filter(|_| is_last),
             "locked": (is_last && (self.lock || self.unlock)).then_some(self.lock),
             // An earlier migration may be one that the versions to retire can't survive.
             "retire_before": self.retire_before.filter(|_| migration.version > had || is_last).map(|before| {
@@ -146,22 +178,33 @@ fn has_code(error: &anyhow::Error, code: Code) -> bool {
 fn headline(app: &str, reply: &Value) -> String {
     let state = if reply["locked"] == true { "locked" } else { "open" };
     let (newest, oldest) = (&reply["newest"], &reply["oldest_live"]);
-    format!("{app} is at version {newest}, is {state}, and serves clients from version {oldest}.")
+    let line = format!(
+        "{app} is at version {newest}, is {state}, and serves clients from version {oldest}."
+    );
+    match &reply["rollout"] {
+        Value::Null => line,
+        rollout => format!("{line}\n{}", course(app, rollout)),
+    }
 }
 
 fn rollout(reply: &Value) -> String {
-    let columns = [
+    let mut columns = vec![
         ("Version", "version"),
         ("Published", "published_at"),
         ("Locked", "locked"),
         ("Retired", "retired"),
+        ("Withdrawn", "withdrawn"),
         ("Databases", "databases"),
         ("Last used", "last_used"),
     ];
     let in_use = |version: &&Value| version["retired"] == false || version["databases"] != 0;
     let versions = list(&reply["versions"]).iter().filter(in_use).cloned().collect();
-    let mut parts =
-        vec![headline(&field(reply, "name"), reply), table::records(&columns, &versions)];
+    if list(&versions).iter().all(|version| version["withdrawn"] != true) {
+        columns.retain(|(_, key)| *key != "withdrawn");
+    }
+    let mut parts = vec![headline(&field(reply, "name"), reply)];
+    parts.extend(reply["rollout"].is_object().then(|| progress(&reply["rollout"])));
+    parts.push(table::records(&columns, &versions));
     parts.push(
         "A group forgets its clients' use when its leader changes, so later use may be unknown."
             .into(),
@@ -176,7 +219,10 @@ fn rollout(reply: &Value) -> String {
         parts.push(table::records(&columns, &reply["failed_upgrades"]));
     }
     for (key, remark) in [
-        ("groups_behind", "These groups don't have the newest version yet"),
+        (
+            "groups_behind",
+            "These groups don't have the newest version yet, or the last change to its rollout",
+        ),
         ("groups_not_answering", "These groups didn't answer, so their databases aren't counted"),
     ] {
         if !list(&reply[key]).is_empty() {

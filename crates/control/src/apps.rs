@@ -6,6 +6,7 @@
 use crate::Control;
 use crate::layout::route_in;
 use crate::spreading::Release;
+use crate::stages::{WantedStage, check_may_follow};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -35,8 +36,8 @@ const PAGE: &str = "
     SELECT definition FROM starts CROSS JOIN versions USING (app, version)
     WHERE start < 4 << 20 ORDER BY version";
 /// How many races with other publishers one call may lose.
-const RACES: usize = 32;
-const HOMES: &str =
+pub(crate) const RACES: usize = 32;
+pub(crate) const HOMES: &str =
     "SELECT id, region, members FROM groups WHERE state IN ('open', 'closed') AND region != ''";
 
 #[derive(Clone, Debug, Deserialize)]
@@ -45,13 +46,16 @@ pub(crate) struct Publication {
     pub sql: String,
     pub locked: Option<bool>,
     pub retire_before: Option<Version>,
+    pub stage: Option<WantedStage>,
 }
 
 /// An app as the catalog has it. One with no versions doesn't exist yet, and has the next free id.
+#[derive(Clone)]
 pub(crate) struct App {
-    id: AppId,
+    pub id: AppId,
     pub versions: Versions,
     everywhere: Version,
+    pub rollout_changes: usize,
 }
 
 impl Control {
@@ -65,22 +69,25 @@ impl Control {
     }
 
     /// Versions never change, so only those that this node hasn't seen are read. Its newest is
-    /// checked, since a catalog that was put back gives out the numbers of lost ones again.
+    /// read again for its rollout, and since a catalog that was put back gives out the numbers of lost ones again.
     pub(crate) async fn app(&self, name: &str) -> Result<App> {
         check_name("app", name)?;
         let mut known = self.0.versions.get(name).unwrap_or_default();
         let (mut first, mut is_cached) = (known.newest(), known.last().is_some());
         loop {
             let app = Sql::new(
-                "SELECT id, everywhere, newest FROM apps WHERE name = ?
-                 UNION ALL SELECT max(?, coalesce(max(id), 0)) + 1, 0, 0 FROM apps ORDER BY 1",
+                "SELECT id, everywhere, newest, rollout_changes FROM apps WHERE name = ?
+                 UNION ALL SELECT max(?, coalesce(max(id), 0)) + 1, 0, 0, 0 FROM apps ORDER BY 1",
             );
             let app = app.bind(name).bind(crate::ids::least_app(self.now()));
             let page = Sql::new(PAGE).bind(name).bind(first);
             let [mut app, mut page] = self.catalog().read_all([app, page]).await?;
             let (id, everywhere, newest) = (app[0].get(), app[0].get(), app[0].get::<Version>());
-            let (page, before) =
-                (Vec::from_iter(page.iter_mut().map(|it| it.blob())), known.newest());
+            let rollout_changes = app[0].get();
+            let (page, before) = (
+                Vec::from_iter(page.iter_mut().map(|it| it.blob())),
+                known.last().map(|it| it.revision()),
+            );
             let follow = move || followed_by(known, first, &page);
             let Some(followed) = workers::run(Priority::Client, follow).await? else {
                 self.0.versions.remove(name);
@@ -92,11 +99,11 @@ impl Control {
                 continue;
             };
             (first, known) = (followed.newest().next(), followed);
-            if known.newest() > before {
+            if known.last().map(|it| it.revision()) > before {
                 self.0.versions.insert(name.into(), known.clone());
             }
             if known.newest() >= newest {
-                return Ok(App { id, everywhere, versions: known });
+                return Ok(App { id, everywhere, rollout_changes, versions: known });
             }
         }
     }
@@ -137,19 +144,34 @@ impl Control {
     }
 
     /// Gives an app its next version. Returns nothing if another publisher came first.
-    async fn release(&self, app: &mut App, mut versions: Versions) -> Result<Option<Release>> {
-        let version = newest(&versions).clone();
-        let Some(groups) = self.record(&version).await? else { return Ok(None) };
-        versions.share();
-        self.0.versions.insert(version.app_name.clone(), versions.clone());
+    pub(crate) async fn release(
+        &self,
+        app: &mut App,
+        versions: Versions,
+    ) -> Result<Option<Release>> {
+        let recorded = self.record(newest(&versions), Some(app.rollout_changes)).await?;
+        let Some(groups) = recorded else { return Ok(None) };
         app.versions = versions;
-        let groups_behind = self.spread(&app.versions, &groups).await;
+        Ok(Some(self.hand_out(app, &groups).await))
+    }
+
+    /// Gives the groups what the catalog has just taken.
+    pub(crate) async fn hand_out(&self, app: &mut App, groups: &[GroupRoute]) -> Release {
+        let version = newest(&app.versions).clone();
+        app.versions.share();
+        self.0.versions.insert(version.app_name.clone(), app.versions.clone());
+        let groups_behind = self.spread(&app.versions, groups).await;
         if groups_behind.is_empty() {
             // Nobody need wait for this: if it is lost, the driver does it.
-            let (control, published) = (self.clone(), version.clone());
-            tokio::spawn(async move { control.note_everywhere(&published).await });
+            let (control, app) = (self.clone(), app.clone());
+            tokio::spawn(async move { control.note_everywhere(&app).await });
         }
-        Ok(Some(Release { version, groups_behind }))
+        Release { version, groups_behind }
+    }
+
+    pub(crate) async fn time_to_publish(&self, app: &App) -> Result<Timestamp> {
+        let earliest = app.versions.last().map(|last| Timestamp(last.published_at.0 + 1));
+        Ok(self.catalog().now().await?.max(earliest.unwrap_or_default()))
     }
 
     /// The app as it would be with its next version.
@@ -158,7 +180,7 @@ impl Control {
         name: &str,
         app: &App,
         number: Version,
-        Publication { sql, locked, retire_before }: Publication,
+        publication: Publication,
     ) -> Result<Versions> {
         let next = app.versions.newest().next();
         if number != next {
@@ -166,14 +188,14 @@ impl Control {
                 "the next version of {name} is {next}: publish it before {number}"
             )));
         }
+        check_may_follow(&app.versions, &publication)?;
+        let Publication { sql, locked, retire_before, stage } = publication;
         let last = app.versions.last();
         if let Some(before) = retire_before.filter(|r| last.is_some_and(|v| *r > v.oldest_live)) {
             self.check_nothing_is_stuck(name, app.id, before).await?;
         }
-        let earliest = last.map_or(Timestamp::default(), |last| Timestamp(last.published_at.0 + 1));
-        let catalog = self.catalog();
-        let (now, cluster_version) = futures::try_join!(catalog.now(), self.cluster_version())?;
-        let published_at = now.max(earliest);
+        let (published_at, cluster_version) =
+            futures::try_join!(self.time_to_publish(app), self.cluster_version())?;
         let migration = Migration {
             app: app.id,
             app_name: name.into(),
@@ -185,17 +207,28 @@ impl Control {
             cluster_version,
         };
         let earlier = app.versions.clone();
-        workers::run(Priority::Client, move || Engine::new().publish(&earlier, &migration)).await
+        let publish = move || Engine::new().publish(&earlier, &migration);
+        let made = workers::run(Priority::Client, publish).await?;
+        match stage {
+            Some(stage) => self.with_stage(app, made, &stage).await,
+            None => Ok(made),
+        }
     }
 
-    /// Returns the groups that must log the version, or nothing if another publisher came first.
-    pub(crate) async fn record(&self, version: &StoredVersion) -> Result<Option<Vec<GroupRoute>>> {
+    /// Returns the groups that must log the version, or nothing if another publisher came first, or
+    /// the app no longer has so many `rollout_changes`.
+    pub(crate) async fn record(
+        &self,
+        version: &StoredVersion,
+        rollout_changes: Option<usize>,
+    ) -> Result<Option<Vec<GroupRoute>>> {
         let StoredVersion { app, app_name, version: number, .. } = version;
         let definition = VERSION.encode(version);
         let make = Sql::new("INSERT OR IGNORE INTO apps (id, name) VALUES (?, ?)");
         let add = Sql::new(
             "INSERT INTO versions SELECT id, ?3, ?4 FROM apps
-             WHERE id = ?1 AND name = ?2 AND newest = ?3 - 1 RETURNING 1",
+             WHERE id = ?1 AND name = ?2 AND newest = ?3 - 1
+             AND rollout_changes = coalesce(?5, rollout_changes) RETURNING 1",
         );
         let count = Sql::new(
             "UPDATE apps SET newest = (SELECT max(version) FROM versions WHERE app = ?1)
@@ -204,7 +237,11 @@ impl Control {
         let [_, added, _, mut groups] = (self.catalog())
             .write([
                 make.bind(app).bind(app_name),
-                add.bind(app).bind(app_name).bind(number).bind_blob(definition),
+                add.bind(app)
+                    .bind(app_name)
+                    .bind(number)
+                    .bind_blob(definition)
+                    .bind(rollout_changes),
                 count.bind(app),
                 Sql::new(HOMES),
             ])
@@ -214,18 +251,22 @@ impl Control {
 
     /// Names the groups that still lack the newest version.
     pub(crate) async fn finish_publishing(&self, name: &str) -> Result<Vec<String>> {
-        let versions = self.versions(name).await?;
+        let app = self.app(name).await?;
+        app.versions.last().ok_or_else(|| no_such_app(name))?;
         let groups = self.catalog().read(Sql::new(HOMES), route_in).await?;
-        let behind = self.spread(&versions, &groups).await;
+        let behind = self.spread(&app.versions, &groups).await;
         if behind.is_empty() {
-            self.note_everywhere(newest(&versions)).await?;
+            self.note_everywhere(&app).await?;
         }
         Ok(behind)
     }
 
-    async fn note_everywhere(&self, version: &StoredVersion) -> Result<()> {
-        let sql = Sql::new("UPDATE apps SET everywhere = max(everywhere, ?) WHERE id = ?");
-        self.catalog().write([sql.bind(version.version).bind(version.app)]).await.map(drop)
+    async fn note_everywhere(&self, app: &App) -> Result<()> {
+        let sql = Sql::new(
+            "UPDATE apps SET everywhere = max(everywhere, ?) WHERE id = ? AND rollout_changes = ?",
+        );
+        let sql = sql.bind(app.versions.newest()).bind(app.id).bind(app.rollout_changes);
+        self.catalog().write([sql]).await.map(drop)
     }
 
     /// With those before it, if the group lacks them too. Each try goes back further.
@@ -256,22 +297,25 @@ impl Control {
     }
 
     /// Gives a group every version but those that it `has`, which are each app's up to some number.
-    /// Returns how many it then has of the catalog's, over all apps.
+    /// Returns how many of the catalog's versions and changes to rollouts it then has, over all apps.
     pub(crate) async fn give_all_versions(
         &self,
         group: GroupId,
         has: BTreeMap<AppId, Version>,
     ) -> Result<usize> {
-        let apps = Sql::new("SELECT id, name, newest FROM apps");
-        let apps = self.catalog().read(apps, |row| (row.get(), row.get(), row.get())).await?;
-        let give = async |(app, name, newest): (AppId, String, usize)| {
+        let apps = Sql::new("SELECT id, name, newest, rollout_changes FROM apps");
+        let apps =
+            self.catalog().read(apps, |row| (row.get(), row.get(), row.get(), row.get())).await?;
+        let give = async |(app, name, newest, changes): (AppId, String, usize, usize)| {
             let had = has.get(&app).map_or(0, |version| version.0 as usize);
+            // It may have the newest with an earlier rollout.
+            let had = if changes > 0 { had.min(newest - 1) } else { had };
             if had >= newest {
                 return Ok::<_, Error>(newest);
             }
             let versions = self.versions(&name).await?;
             self.give_versions(group, &versions, Version(had as u32 + 1)).await?;
-            Ok(versions.newest().0 as usize)
+            Ok(versions.newest().0 as usize + changes)
         };
         let gives: Vec<_> = apps.into_iter().map(&give).collect();
         let counts = stream::iter(gives).buffer_unordered(APPS_AT_ONCE);
@@ -300,9 +344,9 @@ fn followed_by(
     let mut rows = rows.iter().map(AsRef::as_ref);
     if let Some(newest) = known.stored(first) {
         let again = rows.next().map(|row| decode(&Versions::default(), row)).transpose()?;
-        if again.is_none_or(|it| it.published_at != newest.published_at) {
-            return Ok(None);
-        }
+        let again = again.filter(|it| it.published_at == newest.published_at);
+        let Some(again) = again else { return Ok(None) };
+        known.set_rollout(again.rollout.clone());
     }
     for row in rows {
         let next = decode(&known, row)?;
@@ -332,6 +376,9 @@ pub(crate) fn check_same(version: &StoredVersion, again: &Publication) -> Result
         if version.locked { "as locked" } else { "without a lock" }
     } else if again.retire_before.is_some_and(|before| before > version.oldest_live) {
         "without retiring those versions"
+    } else if again.stage.is_some() && version.rollout.as_ref().is_none_or(|it| it.stage.is_none())
+    {
+        "without a stage"
     } else {
         return Ok(());
     };

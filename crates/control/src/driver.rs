@@ -9,6 +9,7 @@ use crate::balance::{self, Shift};
 use crate::distances::Distances;
 use crate::layout::{GroupState, Layout, NodeState, RegionState};
 use crate::placement::{Change, Placement};
+use crate::stages::{Stop, stops_due};
 use crate::survey::Survey;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,6 +53,7 @@ pub(crate) enum Job {
     FreeStranded { source: GroupId, target: GroupId },
     Spread(String),
     Finalize,
+    StopRollout(Stop),
 }
 
 impl std::fmt::Display for Job {
@@ -69,6 +71,7 @@ impl std::fmt::Display for Job {
             }
             Self::Spread(app) => write!(f, "publishing {app}"),
             Self::Finalize => write!(f, "spreading the cluster's version"),
+            Self::StopRollout(stop) => write!(f, "stopping the rollout of app {}", stop.app),
         }
     }
 }
@@ -176,6 +179,7 @@ impl Driver {
         late.extend(shifts.keys().cloned().map(Job::Balance));
         let versions = listed.map(|it| control.versions_seen(it, &layout, &survey, &profiles));
         late.extend(versions.is_ok_and(|it| !it.next_steps().is_empty()).then_some(Job::Finalize));
+        late.extend(stops_due(&survey).map(Job::StopRollout));
         self.start(&late, &layout, &shifts);
 
         jobs.append(&mut late);
@@ -339,6 +343,7 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift])
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
         Job::Spread(app) => control.spread_to_all(&app).await,
         Job::Finalize => control.finish_finalizing().await,
+        Job::StopRollout(stop) => control.stop_rollout(stop).await,
     }
 }
 

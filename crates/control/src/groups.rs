@@ -91,7 +91,7 @@ impl Control {
         let open = Sql::new(
             "UPDATE groups SET state = (
                 SELECT iif(state = 'open', 'open', 'closed') FROM regions WHERE name = region)
-             WHERE id = ? AND state = 'founding' AND (SELECT total(newest) FROM apps) = ?",
+             WHERE id = ? AND state = 'founding' AND (SELECT total(newest + rollout_changes) FROM apps) = ?",
         );
         self.catalog().write([open.bind(route.group).bind(versions)]).await.map(drop)
     }

@@ -4,6 +4,9 @@ use crate::apps::Publication;
 use crate::databases::Filter;
 use crate::dry_run::Proposal;
 use crate::repair::Repair;
+use crate::rollout::Course;
+use crate::spreading::Release;
+use crate::stages::Steering;
 use crate::{Control, Wanted};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequest, FromRequestParts, Path, Query, RawQuery, Request, State};
@@ -31,6 +34,7 @@ impl Control {
             .route("/v1/apps", get(list_apps))
             .route("/v1/apps/{app}", get(rollout))
             .route("/v1/apps/{app}/dry-run", post(dry_run))
+            .route("/v1/apps/{app}/rollout", post(steer))
             .route("/v1/apps/{app}/versions", get(versions))
             .route("/v1/apps/{app}/versions/{version}", put(publish).get(version))
             .route("/v1/databases", get(list).post(create_many))
@@ -159,10 +163,22 @@ async fn publish(
     Segments((app, number)): Segments<(String, Version)>,
     Body(publication): Body<Publication>,
 ) -> Reply {
-    let release = control.publish(&app, number, publication).await?;
+    control.publish(&app, number, publication).await.map(released)
+}
+
+async fn steer(
+    State(control): State<Control>,
+    Segments(app): Name,
+    Body(steering): Body<Steering>,
+) -> Reply {
+    control.steer(&app, steering).await.map(released)
+}
+
+fn released(release: Release) -> Json<Value> {
     let mut body = published(&release.version);
+    body["rollout"] = json!(Course::of(&release.version));
     body["groups_behind"] = release.groups_behind.into();
-    Ok(Json(body))
+    Json(body)
 }
 
 async fn versions(State(control): State<Control>, Segments(app): Name) -> Reply {
@@ -189,6 +205,7 @@ fn published(version: &StoredVersion) -> Value {
         "sql": version.sql(),
         "locked": version.locked,
         "oldest_live": version.oldest_live,
+        "withdraws": version.withdraws.then(|| version.version.0 - 1),
         "published_at": version.published_at.to_string(),
     })
 }

@@ -42,6 +42,7 @@ mod retired;
 mod rollout;
 mod settings;
 mod spreading;
+mod stages;
 mod status;
 mod stopping;
 mod survey;

@@ -32,7 +32,8 @@ impl Control {
             }));
         }
         let commands = vec![Command::Sequence(format!("BEGIN IMMEDIATE; {sql}\n; COMMIT"))];
-        let request = SqlRequest { commands, close: true, ..SqlRequest::default() };
+        let version = self.version_to_mend_in(entry.app.as_deref(), &info).await?;
+        let request = SqlRequest { commands, version, close: true, ..SqlRequest::default() };
         if !dry_run {
             let ran = self.router().sql(name, Some(entry.db), request, Forward::Allowed).await?;
             ran.reply.results.into_iter().try_for_each(|result| result.map(drop))?;

@@ -243,7 +243,9 @@ impl Control {
         for name in self.catalog().read(names, |row| row.get::<String>()).await? {
             let app = self.app(&name).await?.versions;
             let had = has.iter().find(|it| app.last().is_some_and(|last| last.app == it.0));
-            let lacking = had.map_or(1, |it| it.2.0 + 1)..=app.newest().0;
+            // It may have the newest, and lack the end of its rollout.
+            let whole_to = app.newest().0 - u32::from(app.rollout().is_some());
+            let lacking = had.map_or(0, |it| it.2.0).min(whole_to) + 1..=app.newest().0;
             all.extend(lacking.filter_map(|it| app.for_lake(Version(it))));
         }
         Ok(all)
@@ -450,9 +452,14 @@ impl Control {
         let group = group.bind(route.group).bind(&route.region).bind(json(&route.members));
         self.catalog().write([region, group]).await?;
         for (app, name, newest) in self.apps_of(route.group).await? {
-            let next = self.newest_version(&name).await?.next();
-            for version in self.versions_in(route.group, app, (next, newest)).await? {
-                self.record(&version).await?;
+            let known = self.newest_version(&name).await?;
+            for version in
+                self.versions_in(route.group, app, (known.max(Version(1)), newest)).await?
+            {
+                match version.version == known {
+                    true => self.relearn_rollout(&version).await?,
+                    false => self.relearn_version(&version).await?,
+                }
             }
         }
         Ok(())
@@ -463,9 +470,9 @@ impl Control {
         Ok(self.app(app).await?.versions.newest())
     }
 
-    /// Adds an app's next version, which only the lake had.
+    /// Adds an app's next version, which only the lake or a group had.
     pub async fn relearn_version(&self, version: &StoredVersion) -> Result<()> {
-        self.record(version).await.map(drop)
+        self.record(version, None).await.map(drop)
     }
 
     /// Lists as retired the groups that only the lake knows of, so that their ids stay taken.

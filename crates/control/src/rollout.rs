@@ -2,12 +2,15 @@
 
 use crate::Control;
 use crate::counting::{Reports, count, in_doubt};
+use crate::stages::progress;
 use futures::future::join_all;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_catalog::{Sql, Timeouts};
 use tidewater_model::home::{AppStatus, GroupCall, GroupReply, GroupRoute};
+use tidewater_model::rollout::Halt;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Epoch, Result, Timestamp, Version};
 use tidewater_schema::FOR_OLDER_VERSIONS;
 
@@ -15,16 +18,63 @@ use tidewater_schema::FOR_OLDER_VERSIONS;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize)]
-pub struct Rollout {
+pub struct Overview {
     name: String,
     newest: Version,
     locked: bool,
     oldest_live: Version,
+    /// Unless the newest version was simply published for all databases.
+    rollout: Option<Reach>,
     versions: Vec<VersionUse>,
     failed_upgrades: Vec<FailedUpgrade>,
     /// Their databases aren't counted.
     groups_not_answering: Vec<String>,
     groups_behind: Vec<String>,
+}
+
+/// What has been decided about the last release.
+#[derive(Debug, Serialize)]
+pub(crate) struct Course {
+    version: Version,
+    state: &'static str,
+    /// Why it has stopped by itself.
+    reason: Option<String>,
+    stage: Option<serde_json::Value>,
+}
+
+impl Course {
+    pub fn of(newest: &StoredVersion) -> Option<Self> {
+        if newest.withdraws {
+            let version = Version(newest.version.0 - 1);
+            return Some(Self { version, state: "withdrawn", reason: None, stage: None });
+        }
+        let rollout = newest.rollout.as_ref()?;
+        let (state, reason) = match rollout.halt {
+            Some(Halt::Paused) => ("paused", None),
+            Some(Halt::Stopped { failed, tried }) => {
+                ("stopped", Some(format!("{failed} of the first {tried} upgrades failed")))
+            }
+            None if rollout.is_staged() => ("staged", None),
+            None => ("released", None),
+        };
+        let stage = rollout.stage.as_ref().filter(|it| !it.is_whole());
+        let stage =
+            stage.map(|it| serde_json::json!({"databases": it.databases, "percent": it.percent()}));
+        Some(Self { version: newest.version, state, reason, stage })
+    }
+}
+
+/// How far the last release has got.
+#[derive(Debug, Serialize)]
+struct Reach {
+    #[serde(flatten)]
+    course: Course,
+    databases: u64,
+    /// Those that are on its version now.
+    upgraded: u64,
+    /// Those that can't reach it, or can't leave it once it is withdrawn.
+    failed: u64,
+    rows_changed: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -33,6 +83,7 @@ struct VersionUse {
     published_at: String,
     locked: bool,
     retired: bool,
+    withdrawn: bool,
     databases: u64,
     /// When a client last spoke it, as far as today's leaders remember.
     last_used: Option<String>,
@@ -56,7 +107,7 @@ impl Control {
         Ok(serde_json::json!({"apps": apps.await?}))
     }
 
-    async fn reports(&self, app: AppId) -> Result<Reports> {
+    pub(crate) async fn reports(&self, app: AppId) -> Result<Reports> {
         let layout = self.layout().await?;
         let mut survey = self.survey(Vec::new(), layout.homes().map(|r| r.group).collect()).await;
         let report = |route: &GroupRoute| {
@@ -81,7 +132,7 @@ impl Control {
         adopted.filter_map(|(db, epoch)| Some((db, epoch.ok()?))).collect()
     }
 
-    pub(crate) async fn rollout(&self, name: &str) -> Result<Rollout> {
+    pub(crate) async fn rollout(&self, name: &str) -> Result<Overview> {
         let versions = self.versions(name).await?;
         let newest = crate::apps::newest(&versions);
         let (mut began, mut reports) = (self.now(), self.reports(newest.app).await?);
@@ -92,7 +143,7 @@ impl Control {
         }
         let (databases, mut used) =
             (count(&reports, began, &adopted), BTreeMap::<_, Timestamp>::new());
-        for status in reports.iter().filter_map(|(_, status)| status.as_ref()) {
+        for status in statuses(&reports) {
             for (version, time) in &status.last_used {
                 used.entry(*version).and_modify(|last| *last = *time.max(last)).or_insert(*time);
             }
@@ -102,10 +153,18 @@ impl Control {
             published_at: version.published_at.to_string(),
             locked: version.locked,
             retired: version.version < newest.oldest_live,
+            withdrawn: versions.is_withdrawn(version.version),
             databases: databases.get(&version.version).copied().unwrap_or_default(),
             last_used: used.get(&version.version).map(Timestamp::to_string),
         });
-        Ok(Rollout {
+        Ok(Overview {
+            rollout: Course::of(newest).map(|course| Reach {
+                databases: databases.values().sum(),
+                upgraded: databases.get(&course.version).copied().unwrap_or_default(),
+                failed: progress(statuses(&reports), newest.version).failed,
+                rows_changed: rows_changed(&reports, course.version),
+                course,
+            }),
             name: name.into(),
             newest: newest.version,
             locked: newest.locked,
@@ -114,7 +173,7 @@ impl Control {
             failed_upgrades: failed_upgrades(&reports).collect(),
             groups_not_answering: groups_where(&reports, Option::is_none),
             groups_behind: groups_where(&reports, |status| {
-                status.as_ref().is_some_and(|status| status.newest < newest.version)
+                status.as_ref().is_some_and(|status| status.revision() < newest.revision())
             }),
         })
     }
@@ -152,9 +211,17 @@ impl Control {
     }
 }
 
+pub(crate) fn statuses(reports: &Reports) -> impl Iterator<Item = &AppStatus> {
+    reports.iter().filter_map(|(_, status)| status.as_ref())
+}
+
+fn rows_changed(reports: &Reports, version: Version) -> u64 {
+    statuses(reports).filter_map(|status| status.rows_changed.get(&version)).sum()
+}
+
 fn failed_upgrades(reports: &Reports) -> impl Iterator<Item = FailedUpgrade> {
-    let statuses = reports.iter().filter_map(|(_, status)| status.as_ref());
-    let (failed, mut seen) = (statuses.flat_map(|status| &status.failed_upgrades), BTreeSet::new());
+    let (failed, mut seen) =
+        (statuses(reports).flat_map(|status| &status.failed_upgrades), BTreeSet::new());
     failed.filter(move |info| seen.insert(info.db)).filter_map(|info| {
         let (to_version, cause) = info.failed_upgrade.clone()?;
         Some(FailedUpgrade {

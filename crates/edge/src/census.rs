@@ -1,5 +1,6 @@
 //! Running totals over a group's databases, so that a status need not visit them.
 
+use crate::leader::is_put_off;
 use crate::state::Database;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,6 +15,8 @@ pub struct Census {
     pub size_bytes: u64,
     pub by_version: BTreeMap<(AppId, Version), u64>,
     pub failed_upgrades: BTreeSet<(AppId, DbId)>,
+    /// Those of them that aren't just put off, by the version that they can't reach.
+    pub failures_by_version: BTreeMap<(AppId, Version), u64>,
     /// All that are sealed, and some that have been resumed since.
     pub sealed: BTreeSet<DbId>,
     /// The times before which databases' tokens are void, until the node has taken them.
@@ -43,6 +46,9 @@ impl Census {
         if let Some(app) = identity.app {
             *self.by_version.entry((app, identity.version)).or_default() += 1;
             self.failed_upgrades.extend(identity.failed_upgrade.as_ref().map(|_| (app, db)));
+            if let Some(version) = failed_version(database) {
+                *self.failures_by_version.entry((app, version)).or_default() += 1;
+            }
         }
     }
 
@@ -50,12 +56,23 @@ impl Census {
         self.size_bytes -= database.stored.bytes();
         self.sealed.remove(&db);
         if let Some(app) = database.identity.app {
-            let key = (app, database.identity.version);
-            match self.by_version[&key] {
-                1 => self.by_version.remove(&key),
-                count => self.by_version.insert(key, count - 1),
-            };
+            count_down(&mut self.by_version, (app, database.identity.version));
             self.failed_upgrades.remove(&(app, db));
+            if let Some(version) = failed_version(database) {
+                count_down(&mut self.failures_by_version, (app, version));
+            }
         }
     }
+}
+
+fn failed_version(database: &Database) -> Option<Version> {
+    let failure = database.identity.failed_upgrade.as_deref();
+    failure.filter(|_| !is_put_off(failure)).map(|(version, _)| *version)
+}
+
+fn count_down(counts: &mut BTreeMap<(AppId, Version), u64>, key: (AppId, Version)) {
+    match counts[&key] {
+        1 => counts.remove(&key),
+        count => counts.insert(key, count - 1),
+    };
 }

@@ -126,6 +126,9 @@ pub enum Item<'a> {
         parts: Vec<Bytes>,
         #[serde(borrow)]
         effect: Effect<'a>,
+        /// How many changes the parts hold.
+        #[serde(default)]
+        rows: u32,
     },
     /// As `Create`, for a copy.
     Reserve {

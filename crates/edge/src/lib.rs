@@ -57,6 +57,7 @@ mod state;
 mod testimony;
 mod tracked;
 mod upgrade_memory;
+mod upgraded_rows;
 mod versions;
 
 pub use crate::core::Core;

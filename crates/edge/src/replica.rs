@@ -267,8 +267,8 @@ impl Replica {
             }
             Item::Parcel { parcel, room } => self.receive(parcel.map(|it| it.within(bytes)), room),
             Item::Rewritten { db, numbers, pages } => self.take_rewritten(db, numbers, pages),
-            Item::Swap { db, position, count, parts, effect } => {
-                self.swap_rewritten((db, position), count, parts, &effect);
+            Item::Swap { db, position, count, parts, effect, rows } => {
+                self.swap_rewritten((db, position), count, (parts, rows), &effect);
             }
             Item::Part(part) => self.take_pending_part(*part),
             Item::DropParts => self.drop_parts(),
@@ -326,6 +326,10 @@ impl Replica {
             self.census.remove(db, database);
             database.identity.version = effect.version;
             self.census.add(db, database);
+        }
+        if event == Event::Upgrade {
+            let rows = Changes(bytes.slice_ref(effect.changes)).iter().count();
+            self.state.upgraded_rows.add(database.identity.app, effect.version, rows);
         }
         let delta = Delta(bytes.slice_ref(effect.delta));
         let change = PageChange::Delta { delta, checks: bytes.slice_ref(effect.checks) };

@@ -50,7 +50,7 @@ impl Replica {
         &mut self,
         (db, at): (DbId, Position),
         count: u32,
-        mut parts: Vec<Bytes>,
+        (mut parts, rows): (Vec<Bytes>, u32),
         effect: &Effect<'_>,
     ) {
         let (Some(database), Some(new)) =
@@ -81,10 +81,15 @@ impl Replica {
             (false, true) => Event::Write,
             (false, false) => Event::LargeWrite { parts },
         };
+        let changes = Changes(Bytes::copy_from_slice(effect.changes));
+        if is_upgrade {
+            let rows = rows as usize + changes.iter().count();
+            self.state.upgraded_rows.add(database.identity.app, effect.version, rows);
+        }
         self.buffer.push(Record {
             cause: database.cause(effect.cause),
             own_schema: effect.own_schema.clone(),
-            changes: Changes(Bytes::copy_from_slice(effect.changes)),
+            changes,
             ..database.append(db, self.state.time, event)
         });
         self.drop_parts();

@@ -7,6 +7,7 @@ use crate::moves::Stamp;
 use crate::pages::{FileId, Stored};
 use crate::staged::Staged;
 use crate::tracked::Tracked;
+use crate::upgraded_rows::UpgradedRows;
 use crate::versions::Logged;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -51,6 +52,8 @@ pub struct State {
     pub cluster_version: ClusterVersion,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leaders: Option<Leaders>,
+    #[serde(default)]
+    pub upgraded_rows: UpgradedRows,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

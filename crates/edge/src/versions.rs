@@ -8,22 +8,31 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_engine::App;
 use tidewater_model::schema::AppVersion;
-use tidewater_model::versions::StoredVersion;
+use tidewater_model::versions::{Revision, StoredVersion};
 use tidewater_model::{AppId, Timestamp, Version};
 
 pub type Apps = BTreeMap<AppId, App>;
-/// Versions in the order in which they were logged, each with that time.
+/// Versions in the order in which they were logged, each with that time. One comes again for each
+/// change to its rollout.
 pub type Timed = Vec<(Arc<StoredVersion>, Timestamp)>;
 
-/// Adds a version if it is its app's next, and says whether it was.
+/// Takes a version if it is its app's next, or its newest with a later rollout, and says whether it was.
 pub fn add_version(apps: &mut Apps, version: &Arc<StoredVersion>) -> bool {
-    let is_next = apps.get(&version.app).cloned().unwrap_or_default().is_followed_by(version);
-    if is_next {
-        let app = apps.entry(version.app).or_default();
+    let mut app = apps.get(&version.app).cloned().unwrap_or_default();
+    if app.is_followed_by(version) {
         app.add(version.clone());
-        app.share();
+    } else if app.last().is_some_and(|last| version.has_later_rollout_than(last)) {
+        app.set_rollout(version.rollout.clone());
+    } else {
+        return false;
     }
-    is_next
+    app.share();
+    apps.insert(version.app, app);
+    true
+}
+
+pub fn revision(apps: &Apps, app: AppId) -> Revision {
+    apps.get(&app).and_then(App::last).map(|last| last.revision()).unwrap_or_default()
 }
 
 pub fn newest_version(apps: &Apps, app: AppId) -> Version {
@@ -48,7 +57,13 @@ impl Serialize for Logged {
 impl<'de> Deserialize<'de> for Logged {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut logged = Self::default();
-        Timed::deserialize(deserializer)?.iter().for_each(|(it, time)| logged.add(it, *time));
+        for (version, time) in Timed::deserialize(deserializer)? {
+            let is_repeat =
+                logged.apps.get(&version.app).is_some_and(|it| it.last() == Some(&version));
+            if is_repeat || add_version(&mut logged.apps, &version) {
+                logged.order.push((version.app, version.version, time));
+            }
+        }
         Ok(logged)
     }
 }
@@ -58,7 +73,9 @@ impl Logged {
         let (mut logged, mut by_app) = (Self::default(), BTreeMap::<_, Vec<_>>::new());
         for (version, time) in versions {
             logged.order.push((version.app, version.version, time));
-            by_app.entry(version.app).or_default().push(version);
+            let all = by_app.entry(version.app).or_default();
+            all.pop_if(|last: &mut Arc<StoredVersion>| last.version == version.version);
+            all.push(version);
         }
         logged.apps = by_app.into_iter().map(|(id, all)| (id, App::from_iter(all))).collect();
         logged.apps.values_mut().for_each(App::share);

@@ -8,8 +8,8 @@ use crate::sqlite::File;
 use crate::{Allowance, App, Context, Delta, Engine, MemoryPages};
 use std::time::Duration;
 use tidewater_model::versions::Image;
-use tidewater_model::{Code, Result, Version};
-use tidewater_schema::{Inputs, Migration, Sample, compile};
+use tidewater_model::{Code, Result, Timestamp, Version};
+use tidewater_schema::{Inputs, Migration, Sample, compile, withdraw};
 
 /// A version whose migrations leave more than this has no image, as it must fit in a row.
 const IMAGE_BYTES: usize = 2 << 20;
@@ -32,7 +32,7 @@ impl Engine {
         let time = Allowance::default().least_time;
         let replay = |app: &App| self.next_image(app, None, time);
         match image.or_else(|| step(&app, time)).map_or_else(|| replay(&app), Ok) {
-            Ok(it) if it.pages.len() + it.rows.0.len() <= IMAGE_BYTES => app.add_image(&it),
+            Ok(it) if is_small(&it) => app.add_image(&it),
             Err(error) if error.code.is_transient() => return Err(error),
             // An app whose earlier versions fail too isn't refused for that.
             Err(error) if can_step || replay(earlier).is_ok() => {
@@ -44,8 +44,22 @@ impl Engine {
         Ok(app)
     }
 
+    /// The app with a further version, which withdraws its newest.
+    pub fn withdraw(&self, earlier: &App, published_at: Timestamp) -> Result<App> {
+        let mut app = withdraw(earlier, published_at).map_err(|why| {
+            Code::Conflict.error(format!("version {} can't be withdrawn: {why}", earlier.newest()))
+        })?;
+        if let Some(before) = app.image(app.last_standing(earlier.newest())) {
+            let image = self.next_image(&app, Some(&before), Allowance::default().least_time)?;
+            if is_small(&image) {
+                app.add_image(&image);
+            }
+        }
+        Ok(app)
+    }
+
     fn next_image(&self, app: &App, before: Option<&Image>, least_time: Duration) -> Result<Image> {
-        let from = Version(before.map_or(0, |_| app.newest().0 - 1));
+        let from = app.last_standing(Version(before.map_or(0, |_| app.newest().0 - 1)));
         let mut pages = before.map(pages_of).unwrap_or_default();
         let inputs = Inputs { earlier_rows: before.map(|it| it.rows.clone()), ..Inputs::default() };
         let allowance = Allowance { least_time, ..Allowance::default() };
@@ -77,6 +91,10 @@ fn note_replays(image: &mut Image, app: &App, from: Version, was_idle: bool) -> 
         image.filled.extend(app.pending(from)?.inserts);
     }
     Ok(())
+}
+
+fn is_small(image: &Image) -> bool {
+    image.pages.len() + image.rows.0.len() <= IMAGE_BYTES
 }
 
 fn pages_of(image: &Image) -> MemoryPages {

@@ -185,32 +185,32 @@ impl Engine {
         loop {
             let (pages, writes) = (&mut *context.pages, context.writes.clone());
             let (context, spills) = (Context { pages, writes, ..context }, scratch.is_some());
-            let failed =
-                match self.attempt(context, Job::Reach(to), (allowance, &inputs), scratch.take()) {
-                    Ok(Attempt::Overdue(time))
-                        if stalls < TRIES_AFTER_STALLS && processor_time() - began < time / 2 =>
-                    {
-                        (scratch, stalls) =
-                            (allowance.scratch.clone().filter(|_| spills), stalls + 1);
-                        continue;
-                    }
-                    Ok(Attempt::Overdue(time)) => Some((to, overdue(time))),
-                    Err(Stop::OverBudget) => return Upgraded::OverBudget,
-                    Err(stop) => return Upgraded::Refused(stop.into_error()),
-                    Ok(Attempt::Exceeded(_)) if allowance.scratch.is_none() => {
-                        return Upgraded::TooLarge;
-                    }
-                    Ok(Attempt::Exceeded(_)) if !spills => {
-                        scratch.clone_from(&allowance.scratch);
-                        continue;
-                    }
-                    Ok(Attempt::Exceeded(error)) => Some((to, error.message)),
-                    Ok(Attempt::Failed(failed)) => Some((failed.version, failed.to_string())),
-                    Ok(done) => {
-                        (reached, best) = (to, done);
-                        None
-                    }
-                };
+            // The search for the last version that the rows fit must not end on a withdrawn one.
+            let job = Job::Reach(context.app.map_or(to, |app| app.last_standing(to)));
+            let failed = match self.attempt(context, job, (allowance, &inputs), scratch.take()) {
+                Ok(Attempt::Overdue(time))
+                    if stalls < TRIES_AFTER_STALLS && processor_time() - began < time / 2 =>
+                {
+                    (scratch, stalls) = (allowance.scratch.clone().filter(|_| spills), stalls + 1);
+                    continue;
+                }
+                Ok(Attempt::Overdue(time)) => Some((to, overdue(time))),
+                Err(Stop::OverBudget) => return Upgraded::OverBudget,
+                Err(stop) => return Upgraded::Refused(stop.into_error()),
+                Ok(Attempt::Exceeded(_)) if allowance.scratch.is_none() => {
+                    return Upgraded::TooLarge;
+                }
+                Ok(Attempt::Exceeded(_)) if !spills => {
+                    scratch.clone_from(&allowance.scratch);
+                    continue;
+                }
+                Ok(Attempt::Exceeded(error)) => Some((to, error.message)),
+                Ok(Attempt::Failed(failed)) => Some((failed.version, failed.to_string())),
+                Ok(done) => {
+                    (reached, best) = (to, done);
+                    None
+                }
+            };
             // The version that a failure names is nearly always the first that fails. Only if the
             // one before it fails too is that searched for.
             let is_first = failure.is_none();

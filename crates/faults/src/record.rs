@@ -90,6 +90,11 @@ pub enum Call {
         step: ForkStep,
     },
     Token(TokenStep),
+    /// Concerns an app of its own, whose releases are staged.
+    Rollout {
+        app: String,
+        step: RolloutStep,
+    },
     Note(Note),
 }
 
@@ -219,6 +224,27 @@ pub enum NameStep {
     Read,
     Move,
     Delete,
+}
+
+/// Databases go by their numbers in the app.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RolloutStep {
+    Found,
+    Create(u32),
+    /// Publishes this version for database 0.
+    Stage(u32),
+    /// Adds database 1 to this version's stage.
+    Widen(u32),
+    Pause,
+    Release(u32),
+    Withdraw,
+    Move(u32),
+    /// Reads which migrations a database has run.
+    Read(u32),
+    /// Reads which columns analysts get.
+    Query,
+    Delete(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

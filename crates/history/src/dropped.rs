@@ -19,7 +19,7 @@ pub fn between(
 ) -> rusqlite::Result<BTreeMap<Version, Vec<String>>> {
     let mut dropped = BTreeMap::<_, Vec<_>>::new();
     let first_without = |has: &dyn Fn(&Schema) -> bool| {
-        let mut later = (from.0 + 1..=to.0).filter_map(|it| app.version(Version(it)));
+        let mut later = app.path(from, to).filter_map(|it| app.version(it));
         later.find(|it| !has(&it.schema)).map(|it| it.version)
     };
     let first = app.version(from);

@@ -35,6 +35,7 @@ mod reseed;
 mod retyped;
 mod room;
 pub mod routes;
+mod stages;
 mod tables;
 mod unexamined;
 mod verify;

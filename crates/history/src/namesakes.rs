@@ -33,6 +33,10 @@ impl Namesake {
         else {
             return Ok(Vec::new());
         };
+        let is_passed_over = |it: &Version| *it > since && app.is_withdrawn(*it);
+        if [last.version, version].iter().any(is_passed_over) {
+            return Ok(Vec::new());
+        }
         let uses_rows = app.changing_rows(last.version).next() == Some(version);
         let effects = if uses_rows { app.effects(version)? } else { Default::default() };
         let mut all = Vec::new();
@@ -40,7 +44,8 @@ impl Namesake {
             let had = last.schema.table(table.id);
             let is_made = |it: &&Column| it.generated.is_none() && !had.is_some_and(|t| has(t, it));
             let mut made: Vec<_> = table.columns.iter().filter(is_made).collect();
-            for old in (since.0..version.0).rev().filter_map(|it| app.version(Version(it))) {
+            let earlier = (since.0..version.0).rev().map(Version).filter(|it| !is_passed_over(it));
+            for old in earlier.filter_map(|it| app.version(it)) {
                 if made.is_empty() {
                     break;
                 }

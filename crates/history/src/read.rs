@@ -41,6 +41,9 @@ impl History {
                 self.check_was_live(&database, moment, version, earliest).await?;
             }
         }
+        if let Some(version) = request.version {
+            self.check_is_open(&database, version).await?;
+        }
         let now = match moment {
             Moment::Time(time) => time,
             Moment::Snapshot(_) => {

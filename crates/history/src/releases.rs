@@ -135,7 +135,7 @@ impl Carried {
             let copy = cached.change(|copy| copy.roll_forward(shared, &copy.database))?;
             let mut copy = copy.expect("a copy has its own schema");
             let mut stops: BTreeSet<_> = app.changing_rows(version).chain([to]).collect();
-            stops.extend(without);
+            stops.extend(app.path(version, to).filter(|it| without.contains(it)));
             let later = (version.0 + 1..=to.0).map(Version);
             let namesakes = later.map(|it| Ok((it, Namesake::all_in(app, past.version, it)?)));
             let namesakes = namesakes.collect::<Result<HashMap<_, _>>>()?;

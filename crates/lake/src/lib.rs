@@ -43,8 +43,8 @@ pub use options::Options;
 pub use parts::StoredPart;
 pub use read::{
     AHEAD_BYTES, ALL_DATABASES, AddedDefault, App, Cut, DELETED_DATABASES, Database, Focus,
-    Horizon, LiveRows, LoggedRecord, OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Status,
-    StoredRow, View,
+    Horizon, LiveRows, LoggedRecord, OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Standing,
+    Status, StoredRow, View,
 };
 pub use read::{Finding, Found, Window};
 

@@ -227,7 +227,8 @@ impl Lake {
     /// `versions` are in order.
     pub async fn add_versions(&self, versions: &[Arc<StoredVersion>]) -> Result<()> {
         let apps = self.objects.apps(&*self.head().await?).await?;
-        let missing = versions.iter().filter(|it| it.version > apps.newest(it.app));
+        let missing =
+            versions.iter().filter(|it| it.version > apps.newest(it.app) || it.rollout.is_some());
         let missing: Vec<_> = missing.map(|it| (it.clone(), it.published_at)).collect();
         for versions in missing.chunks(VERSIONS_AT_ONCE).map(<[_]>::to_vec) {
             self.ship(self.net.me(), &Shipment { versions, ..Shipment::default() }).await?;

@@ -154,7 +154,12 @@ impl Follower {
     async fn next_page(&mut self) -> Result<Arc<Page>> {
         loop {
             let inbox = self.subscription.inbox.clone();
-            if self.wanted.version.is_some_and(|version| version < inbox.heard().oldest_live) {
+            let heard = inbox.heard();
+            if self
+                .wanted
+                .version
+                .is_some_and(|it| it < heard.oldest_live || Some(it) == heard.withdrawn)
+            {
                 Box::pin(self.refresh()).await?;
             }
             if let Some(page) = self.page.take().filter(|page| page.memory.check().is_ok()) {

@@ -27,6 +27,7 @@ pub(crate) struct Heard {
     /// The database has committed at least this far.
     pub last: Lsn,
     pub oldest_live: Version,
+    pub withdrawn: Option<Version>,
     /// No more news will come, so the follower must look for its database again.
     pub has_ended: bool,
 }

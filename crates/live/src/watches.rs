@@ -169,12 +169,12 @@ impl Watcher {
 }
 
 impl Watch {
-    fn hand_out(&mut self, News { db, records, last, oldest_live }: News) {
+    fn hand_out(&mut self, News { db, records, last, oldest_live, withdrawn }: News) {
         let Some(watched) = self.databases.get_mut(&db) else { return };
         metrics::counter!("tidewater_watched_records_total").increment(records.len() as u64);
         let page = (!records.is_empty()).then(|| Page::new(&watched.name, records));
         let (has_ended, last) = (last.is_none(), watched.heard.last.max(last.unwrap_or_default()));
-        watched.tell(page, Heard { last, oldest_live, has_ended });
+        watched.tell(page, Heard { last, oldest_live, withdrawn, has_ended });
         if has_ended {
             self.databases.remove(&db);
             self.edited.insert(db);

@@ -82,6 +82,9 @@ pub struct News {
     pub last: Option<Lsn>,
     /// The versions of its app below this one are retired.
     pub oldest_live: Version,
+    /// The last of the others to have been withdrawn.
+    #[serde(default)]
+    pub withdrawn: Option<Version>,
 }
 
 /// A call to a lake node. It fails with `NOT_YET` while the lake lacks the record.

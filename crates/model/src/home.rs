@@ -7,9 +7,10 @@ use crate::erasure::{Purge, Purged};
 use crate::follow::{Follow, Followed};
 use crate::lineage::{Heard, Link, Rift, Sender};
 use crate::mend::{Mend, Mended};
+use crate::rollout::Rollout;
 use crate::sql::{SqlReply, SqlRequest};
 use crate::updates::{ClusterVersion, Since};
-use crate::versions::StoredVersion;
+use crate::versions::{Revision, StoredVersion};
 use crate::{AppId, DbId, Epoch, Error, GroupId, Lsn, NodeId, Position, Term, Timestamp, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -301,6 +302,21 @@ pub struct AppStatus {
     pub failed_upgrades: Vec<DatabaseInfo>,
     /// Its databases that are sealed, or that came or went lately. Another group may count them too, or none.
     pub moves: Vec<MoveSeen>,
+    /// That of the newest version.
+    #[serde(default)]
+    pub rollout: Option<Arc<Rollout>>,
+    /// How many databases have failed to reach each version. An upgrade that only waits is no failure.
+    #[serde(default)]
+    pub failures_by_version: BTreeMap<Version, u64>,
+    /// How many rows its upgrades to each of the last few versions have changed.
+    #[serde(default)]
+    pub rows_changed: BTreeMap<Version, u64>,
+}
+
+impl AppStatus {
+    pub fn revision(&self) -> Revision {
+        (self.newest, self.rollout.as_ref().map(|it| it.changed_at).unwrap_or_default())
+    }
 }
 
 /// What one end of a move knows of it.

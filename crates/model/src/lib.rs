@@ -18,6 +18,7 @@ pub mod memory;
 pub mod mend;
 pub mod planted;
 pub mod record;
+pub mod rollout;
 pub mod schema;
 pub mod settings;
 pub mod shipping;

@@ -135,6 +135,9 @@ pub struct AppVersion {
     /// version, since it gives them a value in a new column. Before 0.4.0 no version had any.
     #[serde(default)]
     pub restated: Vec<TableId>,
+    /// Whether it takes back the version before it, and so has the schema of the one before that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub withdraws: bool,
 }
 
 /// A plan starts with its magic, and then a byte for each of these.

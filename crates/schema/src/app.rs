@@ -5,6 +5,7 @@ use crate::flaws::Flaws;
 use crate::keys::ForeignKey;
 use crate::lens::Lens;
 use crate::plan::{KEYED, Plan};
+use crate::rollout::was_withdrawn;
 use crate::series::Series;
 use crate::storage::Storage;
 use crate::upgrade::wording::may_fail;
@@ -13,6 +14,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
+use tidewater_model::rollout::Rollout;
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::versions::{Image, StoredVersion};
 use tidewater_model::{AppId, Code, Result, Version};
@@ -35,7 +37,7 @@ struct Versions {
     series: Series,
     /// Those that are taken to be other than they were published.
     replaced: BTreeMap<Version, Arc<AppVersion>>,
-    /// The newest version whose migration changes rows.
+    /// The newest version whose migration changes rows, and that no database passes over.
     last_change_of_data: Version,
     lenses: Mutex<Lenses>,
     /// The answers of [`App::reads_rows`].
@@ -46,6 +48,8 @@ struct Versions {
     effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
     /// The foreign keys that each version is the last to have.
     last_keys: Mutex<LastKeys>,
+    /// The answers of [`App::up_to`].
+    shortened: Mutex<BTreeMap<Version, App>>,
 }
 
 /// A copy is made only to be changed, so it leaves out the answers that a change may outdate.
@@ -58,6 +62,7 @@ impl Clone for Versions {
             lenses: Mutex::new(self.lenses.lock().clone()),
             flaws: self.flaws.clone(),
             last_keys: Mutex::new(self.last_keys.lock().clone()),
+            shortened: Mutex::new(self.shortened.lock().clone()),
             ..Self::default()
         }
     }
@@ -73,15 +78,31 @@ impl Versions {
     fn add(&mut self, next: Arc<StoredVersion>, decoded: Option<Arc<AppVersion>>) {
         let is_first = self.series.last().is_none();
         assert!(is_first || self.is_followed_by(&next), "versions come in order");
-        if next.changes_rows {
+        if next.withdraws {
+            self.last_change_of_data = self.change_of_data_before(Version(next.version.0 - 1));
+        } else if next.changes_rows {
             self.last_change_of_data = next.version;
         }
         if next.plan_format < KEYED {
             self.flaws = Arc::default();
         }
+        self.shortened.get_mut().clear();
         self.lenses.get_mut().retain(|(_, client), _| *client >= next.oldest_live);
         self.last_keys.get_mut().retain(|version, _| *version >= next.oldest_live);
         self.series.add(next, decoded);
+    }
+
+    fn change_of_data_before(&self, version: Version) -> Version {
+        let stored = |version| self.series.stored(version);
+        let counts = |version: &Version| {
+            let changes_rows = match self.replaced.get(version) {
+                Some(replaced) => replaced.changes_rows(),
+                None => stored(*version).is_some_and(|it| it.changes_rows),
+            };
+            let mut pair = [*version, version.next()].into_iter().filter_map(stored);
+            changes_rows && !pair.any(|it| it.withdraws)
+        };
+        (1..version.0).map(Version).rfind(counts).unwrap_or_default()
     }
 }
 
@@ -143,13 +164,31 @@ impl App {
 
     /// The app as it would be with these in the place of its own versions.
     pub(crate) fn with_replaced(&self, replaced: BTreeMap<Version, Arc<AppVersion>>) -> Self {
-        let changes_rows = |it: &Version| {
-            replaced.get(it).map_or(self.changes_rows(*it), |other| other.changes_rows())
+        let mut versions =
+            Versions { series: self.0.series.clone(), replaced, ..Versions::default() };
+        versions.last_change_of_data =
+            versions.change_of_data_before(self.0.last_change_of_data.next());
+        Self(Arc::new(versions))
+    }
+
+    /// Replaces that of the newest version.
+    pub fn set_rollout(&mut self, rollout: Option<Arc<Rollout>>) {
+        if self.rollout() != rollout.as_ref() {
+            Arc::make_mut(&mut self.0).series.set_rollout(rollout);
+        }
+    }
+
+    /// The app as it was when this version was the newest.
+    #[must_use]
+    pub fn up_to(&self, version: Version) -> Self {
+        if version >= self.newest() {
+            return self.clone();
+        }
+        let shorten = || {
+            let kept = self.stored_from(self.first()).take_while(|it| it.version <= version);
+            kept.cloned().collect()
         };
-        let mut numbers = (1..=self.0.last_change_of_data.0).map(Version);
-        let last_change_of_data = numbers.rfind(changes_rows).unwrap_or_default();
-        let series = self.0.series.clone();
-        Self(Arc::new(Versions { series, replaced, last_change_of_data, ..Versions::default() }))
+        self.0.shortened.lock().entry(version).or_insert_with(shorten).clone()
     }
 
     /// Shares all that it has, lenses included, with every equal app in the process that does so.
@@ -212,28 +251,29 @@ impl App {
         self.0.replaced.get(&version).cloned().or_else(|| self.0.series.version(version))
     }
 
-    /// Those from `first` to `last`, each decoded as it is reached.
+    /// Those from `first` to `last` that `last` doesn't know as withdrawn, each decoded as it is reached.
     pub fn between(
         &self,
         first: Version,
         last: Version,
     ) -> impl DoubleEndedIterator<Item = Arc<AppVersion>> + Clone {
-        (first.0..=last.0).filter_map(|number| self.version(Version(number)))
+        let stands = move |it: &Version| *it == last || !self.is_withdrawn(*it);
+        (first.0..=last.0).map(Version).filter(stands).filter_map(|it| self.version(it))
     }
 
-    /// Each of those but the last, with the one after it.
+    /// Each version on the [path](App::path) from `first` to `last`, after the one that it is reached from.
     pub fn steps(
         &self,
         first: Version,
         last: Version,
     ) -> impl Iterator<Item = [Arc<AppVersion>; 2]> {
-        (first.0..last.0)
-            .filter_map(|it| Some([self.version(Version(it))?, self.version(Version(it + 1))?]))
+        self.path(first, last)
+            .filter_map(|it| Some([self.version(Version(it.0 - 1))?, self.version(it)?]))
     }
 
     /// All that it has.
     pub fn versions(&self) -> impl DoubleEndedIterator<Item = Arc<AppVersion>> + Clone {
-        self.between(self.first(), self.newest())
+        (self.first().0..=self.newest().0).filter_map(|number| self.version(Version(number)))
     }
 
     /// A new database at this version, if one was kept when that was published.
@@ -264,16 +304,18 @@ impl App {
     /// Whether upgrading from `from` changes rows, so that even an idle database should.
     pub fn changes_data(&self, from: Version) -> bool {
         from < self.0.last_change_of_data
+            || self.is_withdrawn(from) && self.changes_rows(from.next())
     }
 
     /// Whether upgrading from `from` changes rows, restates them, or tests them against a new rule.
     /// Even an idle database should then try, so that the feed has its rows as they now read, and a
-    /// failure is known before its version is retired.
+    /// failure is known before its version is retired. So should one whose version was withdrawn.
     pub fn reads_rows(&self, from: Version) -> bool {
         self.is_known_to_read_rows(from).unwrap_or_else(|| {
             let storage = |version| Plan::storage_of(&*self.version(version)?).ok();
             let storages = || storage(from).zip(storage(self.newest()));
-            let reads = self.stored_from(from.next()).any(|it| !it.restated.is_empty())
+            let mut later = self.path(from, self.newest()).filter_map(|it| self.stored(it));
+            let reads = later.any(|it| !it.restated.is_empty())
                 || storages().is_some_and(|(old, new)| may_fail(&old, &new));
             self.0.tested.lock().insert(from, reads);
             reads
@@ -282,7 +324,7 @@ impl App {
 
     /// The answer of [`App::reads_rows`], if that needs no plan decoded.
     pub fn is_known_to_read_rows(&self, from: Version) -> Option<bool> {
-        if from >= self.newest() || self.changes_data(from) {
+        if from >= self.newest() || self.changes_data(from) || self.is_withdrawn(from) {
             return Some(from < self.newest());
         }
         self.0.tested.lock().get(&from).copied()
@@ -334,7 +376,7 @@ impl App {
         self.stored(version).is_some_and(|version| version.plan_format >= KEYED)
     }
 
-    /// Refuses a version that is retired or not published.
+    /// Refuses a version that is retired, withdrawn or not published.
     pub fn admit(&self, version: Version) -> Result<()> {
         let name = self.last().map_or("the app", |last| &last.app_name);
         let (oldest, newest) = (self.oldest_live(), self.newest());
@@ -347,6 +389,9 @@ impl App {
                 "schema version {version} of {name} is retired: update the client to a version \
                  from {oldest} to {newest}"
             )));
+        }
+        if self.is_withdrawn(version) {
+            return Err(was_withdrawn(name, version));
         }
         Ok(())
     }
@@ -396,6 +441,9 @@ impl App {
                 "schema version {client} was retired by version {stored}: ask for a version from {}",
                 newest.oldest_live
             )));
+        }
+        if client < stored && self.is_withdrawn(client) {
+            return Err(was_withdrawn(&newest.app_name, client));
         }
         let spoken = match client == stored {
             true => newest.clone(),

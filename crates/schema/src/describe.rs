@@ -31,6 +31,15 @@ impl Ids {
         *last
     }
 
+    /// Counts those of `other` as given out too.
+    pub fn add(&mut self, other: &Self) {
+        self.last_table = self.last_table.max(other.last_table);
+        for (table, column) in &other.last_column {
+            let last = self.last_column.entry(*table).or_default();
+            *last = *column.max(last);
+        }
+    }
+
     /// Forgets the tables that are gone, which will never get another column.
     pub fn trim(&mut self, schema: &Schema) {
         self.last_column.retain(|table, _| schema.table(*table).is_some());

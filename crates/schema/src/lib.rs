@@ -24,6 +24,7 @@ mod publish;
 mod report;
 mod retypes;
 mod retyping;
+mod rollout;
 mod seeing;
 mod series;
 pub mod sql;
@@ -41,9 +42,10 @@ pub use effects::{Access, Effects, Flow, GivenRowids, Lineage, Tables, Touch, re
 pub use keys::{DroppedKey, Fate, Fates, LooseKey};
 pub use lens::{Captured, CapturedColumn, Lens};
 pub use names::HIDDEN;
-pub use publish::{Compiled, Migration, Mistake, Sample, compile, publish, same_text};
+pub use publish::{Compiled, Migration, Mistake, Sample, compile, publish, same_text, withdraw};
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, retyped_columns};
+pub use rollout::{not_rolled_out, was_withdrawn};
 pub use upgrade::{
     FOR_OLDER_VERSIONS, Failure, Inputs, Large, Part, Partings, Recorder, Repeatable, Route,
     Shortcut, has_heirs, index_doubts, is_sound_by_itself, may_have_lost_words, net_changes,

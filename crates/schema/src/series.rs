@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use tidewater_model::Version;
+use tidewater_model::rollout::Rollout;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::versions::{Chain, Image, StoredVersion};
 
@@ -64,6 +65,7 @@ impl Series {
     pub fn has_same_versions(&self, other: &Self) -> bool {
         let digest = |chain: &Arc<Chain>| chain.0.last().map(|it| it.digest);
         self.chains.iter().map(digest).eq(other.chains.iter().map(digest))
+            && self.last().map(|it| &it.rollout) == other.last().map(|it| &it.rollout)
     }
 
     /// How to store the next version.
@@ -83,6 +85,11 @@ impl Series {
 
     pub fn add_image(&mut self, image: &Image) {
         self.last_chain().add_image(image);
+    }
+
+    pub fn set_rollout(&mut self, rollout: Option<Arc<Rollout>>) {
+        let last = self.last_chain().0.last_mut().expect("no chain is empty");
+        Arc::make_mut(last).rollout = rollout;
     }
 
     fn last_chain(&mut self) -> &mut Chain {

@@ -12,7 +12,7 @@ use tidewater_model::{Result, TableId, Version};
 impl App {
     /// The versions after this one whose migrations may change rows.
     pub fn changing_rows(&self, after: Version) -> impl Iterator<Item = Version> {
-        (after.0 + 1..=self.newest().0).map(Version).filter(|it| self.changes_rows(*it))
+        self.path(after, self.newest()).filter(|it| self.changes_rows(*it))
     }
 
     /// The tables whose rows a version after this one numbers anew, with that version.

@@ -286,7 +286,8 @@ impl Client {
 /// Has each database written to while a node is paused, and reads it there as the node wakes.
 pub async fn ask_the_sleeper(sim: &Sim, node: NodeId, pause: Duration) {
     let wakes_at = sim.now() + pause;
-    let databases: Vec<_> = sim.world().directory.databases.keys().copied().collect();
+    let mut databases: Vec<_> = sim.world().directory.databases.keys().copied().collect();
+    databases.retain(|db| sim.world().directory.databases[db].app.is_none_or(|it| it == app::APP));
     for db in databases {
         let group = sim.world().hint(db);
         sim.spawn(async move |sim| {

@@ -25,6 +25,7 @@ mod operator;
 mod plan;
 mod put_back;
 mod restarts;
+mod rollouts;
 mod script;
 mod sim;
 mod store;
@@ -43,6 +44,8 @@ use std::time::Duration;
 
 /// Of each thousand, these may end with one more storm, during which databases are erased.
 pub const ERASING_SEEDS: std::ops::Range<u64> = 700..1000;
+/// The seeds from this one on play the story of staged releases.
+pub const FIRST_ROLLOUT_SEED: u64 = 1_000_000_000;
 
 pub struct Outcome {
     pub coverage: Coverage,
@@ -75,7 +78,10 @@ fn play(seed: u64) -> (Duration, u64) {
     let finished = Rc::new(Cell::new(false));
     let flag = finished.clone();
     sim.spawn(async move |sim| {
-        script::run(&sim, ERASING_SEEDS.contains(&(seed % 1000))).await;
+        match seed {
+            FIRST_ROLLOUT_SEED.. => rollouts::run(&sim).await,
+            _ => script::run(&sim, ERASING_SEEDS.contains(&(seed % 1000))).await,
+        }
         flag.set(true);
     });
     tasks.run_until_stalled();

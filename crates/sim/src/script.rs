@@ -58,7 +58,7 @@ fn pick_new_victim(world: &mut World) {
     world.plan.faults.retain(|&fault| fault != Fault::DestroyedNode);
 }
 
-async fn recovers(sim: &Sim, failure: &str, work: impl Future<Output = ()>) {
+pub async fn recovers(sim: &Sim, failure: &str, work: impl Future<Output = ()>) {
     within(sim, RECOVERY_TIME, &format!("recovery: {failure}"), work).await;
 }
 
@@ -66,7 +66,7 @@ pub fn groups(sim: &Sim) -> Vec<GroupId> {
     sim.world().directory.groups.keys().copied().collect()
 }
 
-async fn set_up(sim: &Sim) {
+pub async fn set_up(sim: &Sim) {
     let plan = sim.world().plan.clone();
     reached(format!("story: {:?}", plan.story));
     sim.with(|world| {
@@ -133,7 +133,7 @@ async fn storm(sim: &Sim) {
 
 /// Declares a destroyed node dead and replaces it, as an operator would. Like the catalog's
 /// driver it keeps declaring, since a node may crash before it has synced what it was told.
-async fn recover_groups(sim: &Sim) {
+pub async fn recover_groups(sim: &Sim) {
     let (victim, edges) = sim.with(|world| (world.plan.victim, world.live_edges()));
     if !edges.contains(&victim) {
         for node in edges {

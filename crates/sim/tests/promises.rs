@@ -1,6 +1,6 @@
 //! A quick set of seeds, and for each promise the planted bugs that the simulation catches.
 
-use tidewater_sim::{Coverage, replay_command, run};
+use tidewater_sim::{Coverage, FIRST_ROLLOUT_SEED, replay_command, run};
 
 const QUICK_SEEDS: u64 = 200;
 
@@ -20,6 +20,16 @@ fn run_all(seeds: impl Iterator<Item = u64>) -> Coverage {
 fn the_promises_hold_while_databases_are_erased() {
     let reached = run_all(tidewater_sim::ERASING_SEEDS.take(40));
     for path in ["erasure: complete in the storm", "erasure: disks searched"] {
+        assert!(reached.contains_key(path), "no seed reached \"{path}\"");
+    }
+}
+
+#[test]
+fn stages_pauses_and_withdrawals_hold_under_faults() {
+    let reached = run_all(FIRST_ROLLOUT_SEED..FIRST_ROLLOUT_SEED + 40);
+    for path in
+        ["stages: a pause held a database back", "lake: a large upgrade", "move: A to B to A"]
+    {
         assert!(reached.contains_key(path), "no seed reached \"{path}\"");
     }
 }
@@ -102,6 +112,15 @@ mod planted {
         let catches =
             |seed| run(seed).result.is_err_and(|it| by.iter().any(|by| it.starts_with(by)));
         assert!(seeds.any(catches), "{bug} went unnoticed");
+    }
+
+    #[test]
+    fn a_version_reaches_only_its_stage_and_nobody_after_a_pause() {
+        for bug in ["ignore-the-stage", "finish-a-paused-upgrade"] {
+            plant(Some(bug));
+            let catches = |seed| run(seed).result.is_err_and(|it| it.starts_with("stages"));
+            assert!((super::FIRST_ROLLOUT_SEED..).take(1000).any(catches), "{bug} went unnoticed");
+        }
     }
 
     #[test]

@@ -46,7 +46,8 @@ impl FeedKey {
         Ok(Some(key))
     }
 
-    /// Refuses changes that were made under another key. A database may upgrade long after a release.
+    /// Refuses changes that were made under another key. A database may upgrade long after a release,
+    /// or in a stage before it.
     pub async fn check(&self, lake: &Lake, scan: &Scan, batch: &RecordBatch) -> Result<()> {
         let numbers =
             |of: Envelope| stored(batch, of.name()).map(|it| it.as_primitive::<Int32Type>());
@@ -65,7 +66,7 @@ impl FeedKey {
         let last_keyless = (0..batch.num_rows()).filter(is_keyless).map(|row| versions[row]).max();
         suspects.extend(1..last_keyless.unwrap_or(0) as u32);
         for version in
-            suspects.into_iter().map(Version).filter(|it| (Version(1)..self.version).contains(it))
+            suspects.into_iter().map(Version).filter(|it| ![Version(0), self.version].contains(it))
         {
             let version = lake.version(scan.app, version).await.map_err(from_lake)?;
             self.compare(&version, scan).map_err(from_lake)?;

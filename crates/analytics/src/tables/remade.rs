@@ -66,7 +66,9 @@ impl Follower {
         if unseen.contains(&Since::AnySnapshot) || unseen.contains(&Since::AnyTimeOrLsn) {
             let passed = at_bound.as_ref().filter(|it| it.app == now.app);
             for version in (passed.map_or(0, |it| it.version.0) + 1..now.version.0).rev() {
-                versions.push(lake.version(now.app, Version(version)).await?);
+                if !app.never_released.contains(&Version(version)) {
+                    versions.push(lake.version(now.app, Version(version)).await?);
+                }
             }
         } else {
             let rank = |it: &Arc<AppVersion>| (it.app, it.version);
@@ -97,13 +99,24 @@ impl Follower {
         let read = Vec::from_iter(table.columns.iter().filter(is_read));
         for then in self.versions.iter().rev() {
             let renamed = || then.schema.table(table.id).filter(|_| then.app == scan.app);
-            let Some(old) = then.schema.table_named(&table.name).or_else(renamed) else { continue };
+            // Only a withdrawal gives a version what an earlier one had dropped.
+            let is_back =
+                |it: &Column| self.replays && then.app == scan.app && it.added_in < then.version;
+            let Some(old) = then.schema.table_named(&table.name).or_else(renamed) else {
+                if read.iter().any(|it| is_back(it)) {
+                    return Err(
+                        self.refusal(then, &format!("brought back the table {}", table.name))
+                    );
+                }
+                continue;
+            };
             if (then.app, old.id) != (scan.app, table.id) {
                 return Err(self.refusal(then, &format!("replaced the table {}", table.name)));
             }
             for new in &read {
                 let verb = match former(old, new) {
                     Some(was) if is_replaced((old, was), (table, new)) => "replaced",
+                    None if is_back(new) => "brought back",
                     None if self.replays && is_filled_unseen(lake, app, table, new).await? => {
                         "given older rows a value in"
                     }

@@ -146,6 +146,7 @@ impl Lab {
             schema: Schema { tables, objects: Vec::new() },
             plan: Default::default(),
             restated: Vec::new(),
+            withdraws: false,
         });
     }
 

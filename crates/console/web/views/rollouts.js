@@ -14,6 +14,9 @@ const FAILURES_SHOWN = 5;
 /** A group lists no more. */
 const FAILURES_LISTED = 1000;
 
+/** @type {Record<string, string>} */
+const HOLDING = { staged: "Staged", paused: "Paused", stopped: "Stopped" };
+
 const USE_IS_FORGOTTEN = "A group forgets its clients' use when its leader changes.";
 
 /** @param {AbortSignal} signal */
@@ -44,7 +47,10 @@ function rollout(app) {
     silent.length ? h("span", "unknown", n ? `At least ${number(n)}` : "Unknown") : number(n);
   const line = (/** @type {any} */ version) =>
     row([
-      [`v${version.version} `, version.retired && badge("Retired")],
+      [
+        `v${version.version} `,
+        version.withdrawn ? badge("Withdrawn") : version.retired && badge("Retired"),
+      ],
       [meter(version.databases / (total || 1)), databases(version.databases)],
       instant(version.published_at),
       version.last_used ? instant(version.last_used) : h("span", "hint", "Unknown"),
@@ -57,12 +63,31 @@ function rollout(app) {
       h("h2", "", `Rollout of ${name}`),
       badge(`v${newest}`, "accent"),
       locked && badge("Locked"),
+      app.rollout?.state in HOLDING && badge(HOLDING[app.rollout.state], "warn"),
       failed > 0 && badge(counted(app, "failed upgrade"), "warn"),
     ],
+    app.rollout && progress(app.rollout),
     table(["Version", "Databases on it", "Published", "Last used by a client"], shown.map(line)),
     failed > 0 && failures(app),
     h("footer", "", USE_IS_FORGOTTEN, silent.length > 0 && ` ${uncounted}`),
   );
+}
+
+/** @param {any} rollout */
+function progress({ version, state, reason, stage, upgraded, databases, rows_changed: rows }) {
+  const share = stage?.percent ? [`${stage.percent}% of the databases`] : [];
+  const members = [...(stage?.databases ?? []), ...share].join(", ") || "no database";
+  const text = [
+    h("strong", "", `v${version} is ${state}${reason ? `, as ${reason}` : ""}`),
+    h(
+      "p",
+      "",
+      stage && `Its stage has ${members}. `,
+      `It is on ${number(upgraded)} of ${count(databases, "database")}, `,
+      `and has changed ${count(rows, "row")}.`,
+    ),
+  ];
+  return h("div", reason ? "notice warn" : "notice", h("div", "", text));
 }
 
 /** @param {{name: string, failed_upgrades: any[]}} app */

@@ -74,6 +74,7 @@ mod tests {
             schema: Default::default(),
             plan: Default::default(),
             restated: Vec::new(),
+            withdraws: false,
         };
         (2..540).map(|n| (Arc::new(version(n)), Timestamp(n.into()))).collect()
     }

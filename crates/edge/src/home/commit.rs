@@ -9,7 +9,7 @@ use crate::entry::{Effect, Item};
 use crate::env::CallId;
 use crate::leader::{self, Began, CommitKind, Ticket, Want};
 use crate::pages::{Fault, View};
-use tidewater_engine::{App, Commit, Delta};
+use tidewater_engine::{Commit, Delta};
 use tidewater_model::changes::Changes;
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Error, Position, Version};
@@ -96,10 +96,6 @@ impl Place {
 }
 
 impl Home<'_> {
-    pub(super) fn app_of(&self, db: DbId) -> Option<&App> {
-        self.leader.apps.get(self.replica.state.databases[&db].identity.app?)
-    }
-
     pub(super) fn begin_work(&self, db: DbId) -> Began {
         let (newest, locked) = self.app_of(db).map(|app| (app.newest(), app.locked())).unzip();
         Began {
@@ -175,6 +171,10 @@ impl Home<'_> {
             {
                 ready.discard(home.env, &mut home.leader.log);
                 return then(home, Err(error));
+            }
+            if place.upgrade && home.is_called_off(place.db, summary.version) {
+                ready.discard(home.env, &mut home.leader.log);
+                return then(home, Err(super::stages::called_off()));
             }
             let ticket = home.log_ready(ready);
             home.leader.cache.put(view);

@@ -78,15 +78,15 @@ impl Home<'_> {
         if database.sealed_for.is_some() {
             return Err(Code::NotHome.error("the database is moving: try again"));
         }
+        let (app, version) = (identity.app, identity.version);
+        if let Some(app) = app.filter(|_| asked.is_some()) {
+            self.admit_client((app, db), asked)?;
+        }
         let no_app = || Code::NotFound.error("this database has no app, and so no schema versions");
         if let Some(asked) = asked {
             self.app_of(db).ok_or_else(no_app)?.admit(asked)?;
         }
-        let newest = self.app_of(db).and_then(|app| app.last()).map(|it| (it.version, it.digest));
-        let (app, version) = (identity.app, identity.version);
-        if let Some(app) = app.filter(|_| asked.is_some()) {
-            self.leader.apps.note_use(app, asked, self.leader.log.trusted_time(self.env));
-        }
+        let newest = self.app_of(db).and_then(|app| app.last().map(|it| (it.version, it.digest)));
         Ok(Standing { position, app, version, newest: newest.unwrap_or_default() })
     }
 
@@ -180,7 +180,8 @@ impl Home<'_> {
         let here = state.databases.get(&db).filter(|it| it.sealed_for.is_none());
         let app = here.and_then(|it| state.versions.apps.get(&it.identity.app?));
         let oldest_live = app.map(|app| app.oldest_live()).unwrap_or_default();
-        News { db, records, last: here.map(|it| it.position.lsn), oldest_live }
+        let withdrawn = app.and_then(|app| app.last_withdrawn());
+        News { db, records, last: here.map(|it| it.position.lsn), oldest_live, withdrawn }
     }
 }
 

@@ -126,7 +126,7 @@ impl Home<'_> {
         self.env.may_be_on_old_folder
             && self.is_trusted()
             && (Timestamp(1)..self.env.started_at).contains(&mark)
-            && versions.iter().any(|it| it.version > self.leader.apps.newest(it.app))
+            && versions.iter().any(|it| it.revision() > self.leader.apps.revision(it.app))
     }
 
     /// The commit of an entry that was proposed after a call arrived also confirms the leader.
@@ -160,7 +160,7 @@ impl Home<'_> {
         Ok(Some(first))
     }
 
-    /// Creates those of a call's databases that belong to one app, all from one run of its migrations.
+    /// Creates those of a call's databases that start at one version of one app, all from one run of its migrations.
     /// If that draws random numbers it makes only the first, and otherwise as many as the buffer has
     /// room for. The call comes again for the rest.
     fn create(&mut self, call: Call, app: Option<AppId>) {
@@ -170,10 +170,15 @@ impl Home<'_> {
             _ => None,
         };
         let wanted = databases.iter().filter(|new| new.app == app && self.is_new(new.db));
-        let databases: BTreeMap<_, _> = wanted.map(|new| (new.db, new.clone())).collect();
-        let first = *databases.keys().next().expect("one of them is new");
-        let (engine, versions) =
-            (self.env.engine.clone(), app.and_then(|app| self.leader.apps.get(app).cloned()));
+        let mut databases: BTreeMap<_, _> = wanted.map(|new| (new.db, new.clone())).collect();
+        let (&first, new) = databases.first_key_value().expect("one of them is new");
+        let version = reserved_at.unwrap_or_else(|| self.first_version(new));
+        databases.retain(|_, new| reserved_at.is_some() || self.first_version(new) == version);
+        let versions = app.and_then(|app| self.leader.apps.get(app)).map(|it| it.up_to(version));
+        let (engine, made) = (self.env.engine.clone(), databases.clone());
+        let is_open = move |home: &Home<'_>| {
+            reserved_at.is_some() || made.values().all(|new| home.may_start_at(new, version))
+        };
         let (now, seed) = (self.env.now.wall, self.env.random.random());
         let room = self.env.room.for_one_batch(self.replica.id);
         let work = move |_: &dyn Disk| {
@@ -206,7 +211,7 @@ impl Home<'_> {
             Ok((item, weight, cost)) => {
                 let want = Want::Commit { db: first, cost, bytes: item.len(), is_upgrade: false };
                 home.in_turn(want, Some(call.id), move |home, turn| match turn {
-                    Ok(_) => home.log_created(call, item, first, (weight, cost)),
+                    Ok(_) => home.log_created(call, item, first, (weight, cost), is_open),
                     Err(error) => home.refuse(call.id, error),
                 });
             }
@@ -215,8 +220,19 @@ impl Home<'_> {
     }
 
     /// Until they are applied, all of the records count in the queue of the `first`.
-    fn log_created(&mut self, call: Call, item: Vec<u8>, first: DbId, (weight, cost): (u64, u64)) {
+    fn log_created(
+        &mut self,
+        call: Call,
+        item: Vec<u8>,
+        first: DbId,
+        (weight, cost): (u64, u64),
+        is_open: impl FnOnce(&Home<'_>) -> bool + Send + 'static,
+    ) {
         self.stage(item, Some(call.id), move |home, ready| {
+            if !is_open(home) {
+                ready.discard(home.env, &mut home.leader.log);
+                return home.dispatch(call);
+            }
             if let Err(error) = home.env.room.admit(home.replica.id, 0, weight) {
                 ready.discard(home.env, &mut home.leader.log);
                 return home.refuse(call.id, error);

@@ -24,6 +24,7 @@ mod rewrites;
 mod shipping;
 mod slow;
 mod sql;
+mod stages;
 mod status;
 mod transactions;
 mod trial;

@@ -9,6 +9,7 @@ use super::{Home, Waiter};
 use crate::leader::{Began, Call, Latest, Quota, Ticket};
 use crate::pages::{Fault, View};
 use rand::Rng;
+use std::borrow::Cow;
 use std::cell::Cell;
 use tidewater_engine::{App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes};
 use tidewater_model::home::Refusal;
@@ -74,7 +75,7 @@ impl Home<'_> {
         Setting {
             engine: self.env.engine.clone(),
             db,
-            app: self.app_of(db).cloned(),
+            app: self.app_of(db).map(Cow::into_owned),
             now: self.leader.log.trusted_time(self.env),
             seed: self.env.random.random(),
             next: self.next_place(db, false).position,
@@ -105,8 +106,10 @@ impl Home<'_> {
         if sealed && !planted("skip-epoch-check") {
             return self.enqueue(db, call);
         }
-        if let Some(app) = identity.app {
-            self.leader.apps.note_use(app, request.version, self.leader.log.trusted_time(self.env));
+        if let Some(app) = identity.app
+            && let Err(error) = self.admit_client((app, db), request.version)
+        {
+            return self.fail(&call, error);
         }
         if self.still_needs_preview(&mut call) {
             return self.await_preview(call);

@@ -56,7 +56,8 @@ impl Home<'_> {
 
     fn app_status(&self, app: AppId, newest: Version) -> AppStatus {
         let (census, versions) = (&self.replica.census, (app, Version(0))..=(app, newest));
-        let counts = census.by_version.range(versions);
+        let counts = census.by_version.range(versions.clone());
+        let failures = census.failures_by_version.range(versions);
         let failed = census.failed_upgrades.range((app, DbId(0))..=(app, DbId(u64::MAX)));
         let sealed = census.sealed.iter().filter_map(|db| {
             let database = self.replica.state.databases.get(db)?;
@@ -70,6 +71,9 @@ impl Home<'_> {
             app,
             newest,
             databases_by_version: counts.map(|((_, version), count)| (*version, *count)).collect(),
+            failures_by_version: failures.map(|((_, version), count)| (*version, *count)).collect(),
+            rows_changed: self.replica.state.upgraded_rows.of(app),
+            rollout: self.replica.state.versions.apps[&app].rollout().cloned(),
             last_used: self.leader.apps.last_used(app, newest).collect(),
             failed_upgrades: failed
                 .take(LISTED_FAILURES)

@@ -54,7 +54,7 @@ impl Home<'_> {
         let GroupCall::TryRepair(db, request) = call.what.clone() else {
             unreachable!("only repairs come here")
         };
-        let Some(app) = self.app_of(db).cloned() else {
+        let Some(app) = self.app_of(db).map(|it| it.into_owned()) else {
             return self.refuse(call.id, Code::Conflict.error("the database has no app"));
         };
         let (subject, view, trier) = (self.subject(db), self.view_later(db), self.trier(app));

@@ -53,7 +53,7 @@ struct Verdict {
 }
 
 impl Home<'_> {
-    /// Logs the versions that the group lacks.
+    /// Logs the versions that the group lacks, or a later rollout of its newest.
     pub fn publish(&mut self, versions: &[Arc<StoredVersion>]) -> Result<()> {
         for version in versions {
             if self.leader.apps.publish(self.env, &mut self.leader.log, version)? {
@@ -73,6 +73,7 @@ impl Home<'_> {
             // A reseed takes a stopped group's pages and positions to stand still.
             && self.stopped().is_none()
             && !self.leader.rewrites.has(db)
+            && !self.is_failure_held(db)
             && !self.lock(db).is_held()
             && latest.upgrade_tried.is_none_or(|it| is_stale((it, self.begin_work(db).newest)))
             && self.env.room.has_reserve(0)
@@ -102,6 +103,7 @@ impl Home<'_> {
         let (locked, reached) = (self.lock(db).is_held(), self.latest(db).version >= to);
         match call {
             Some(call) if locked => self.enqueue(db, call),
+            Some(call) if self.is_called_off(db, to) => self.dispatch(call),
             Some(call) if reached && !self.latest(db).failed_upgrade => {
                 self.park(call, "the database's pages are at an older version than its log");
             }
@@ -264,6 +266,10 @@ impl Home<'_> {
 
     fn upgrade_later(&mut self, upgrade: SlowUpgrade, error: Error) {
         self.lock(upgrade.db).release();
+        if self.is_called_off(upgrade.db, upgrade.to) {
+            self.leader.sweep.restart();
+            return upgrade.call.into_iter().for_each(|call| self.dispatch(call));
+        }
         self.leader.sweep.try_again_later();
         match upgrade.call {
             Some(call) if self.find(upgrade.db).is_ok() => self.preview_or_refuse(call, error),

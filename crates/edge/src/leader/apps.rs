@@ -4,11 +4,11 @@
 use super::log::{Log, Ticket};
 use crate::entry::Item;
 use crate::env::Env;
-use crate::versions::{Apps, add_version, newest_version};
+use crate::versions::{Apps, add_version, newest_version, revision};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_engine::App;
-use tidewater_model::versions::StoredVersion;
+use tidewater_model::versions::{Revision, StoredVersion};
 use tidewater_model::{AppId, Code, GroupId, Result, Timestamp, Version};
 
 /// Every status lists when each version was last used, so that is kept for only so many retired ones.
@@ -39,12 +39,16 @@ impl ProposedApps {
         newest_version(&self.apps, app)
     }
 
+    pub fn revision(&self, app: AppId) -> Revision {
+        revision(&self.apps, app)
+    }
+
     /// The proposal that has the last of the versions.
     pub fn changed_by(&self) -> Ticket {
         self.changed_by
     }
 
-    /// Logs a version unless the group has it, and says whether it was new.
+    /// Logs a version unless the group has it with this rollout or a later one, and says whether it was new.
     pub fn publish(
         &mut self,
         env: &mut Env,
@@ -75,9 +79,8 @@ impl ProposedApps {
         Ok(false)
     }
 
-    /// Notes a client of this version, or of the newest.
-    pub fn note_use(&mut self, app: AppId, version: Option<Version>, now: Timestamp) {
-        self.last_used.insert((app, version.unwrap_or_else(|| self.newest(app))), now);
+    pub fn note_use(&mut self, app: AppId, version: Version, now: Timestamp) {
+        self.last_used.insert((app, version), now);
     }
 
     pub fn last_used(

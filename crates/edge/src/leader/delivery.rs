@@ -158,9 +158,9 @@ impl Delivery {
         self.progress = Progress::Settling;
     }
 
-    /// What the swap must name: the number of pages, and the lake's parts.
-    pub fn take_for_swap(&mut self) -> (u32, Vec<Bytes>) {
-        (self.count, std::mem::take(&mut self.parts))
+    /// What the swap must name: the number of pages, the lake's parts, and the number of their changes.
+    pub fn take_for_swap(&mut self) -> (u32, Vec<Bytes>, u32) {
+        (self.count, std::mem::take(&mut self.parts), self.changes)
     }
 
     pub fn take_failure(&mut self) -> UpgradeFailure {

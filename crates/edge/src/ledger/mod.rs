@@ -84,6 +84,7 @@ impl State {
             pending_parts: self.pending_parts.clone(),
             stubs: self.stubs.clone(),
             leaders: self.leaders.clone(),
+            upgraded_rows: self.upgraded_rows.clone(),
             ..*self
         }
     }

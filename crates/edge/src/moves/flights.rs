@@ -6,7 +6,7 @@ use super::source::Phase;
 use super::{Answer, Offer, Parcel, Part, Stamp};
 use crate::home::Home;
 use crate::peer::{Body, PeerMessage};
-use crate::versions::newest_version;
+use crate::versions::revision;
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -82,12 +82,12 @@ impl Home<'_> {
             region: self.replica.region(),
             members: members.wanted,
         };
+        let revisions =
+            apps.iter().map(|app| (*app, revision(&self.replica.state.versions.apps, *app)));
         let offer = Offer {
             number: self.env.random.random(),
-            needs: apps
-                .into_iter()
-                .map(|app| (app, newest_version(&self.replica.state.versions.apps, app)))
-                .collect(),
+            needs: revisions.clone().map(|(app, (version, _))| (app, version)).collect(),
+            rollouts: revisions.map(|(app, (_, changed_at))| (app, changed_at)).collect(),
             versions: Vec::new(),
             time: self.replica.state.time,
             parcel: Parcel { source, parts },

@@ -27,6 +27,7 @@ use crate::pages::WholePages;
 use crate::state::Identity;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::home::GroupRoute;
 use tidewater_model::record::Record;
@@ -52,6 +53,9 @@ pub struct Offer {
     /// Requests are waiting for it.
     urgent: bool,
     parcel: Parcel,
+    /// When the rollout of each needed version was last changed.
+    #[serde(default)]
+    rollouts: BTreeMap<AppId, Timestamp>,
 }
 
 impl Offer {

@@ -8,7 +8,7 @@ use crate::home::{Home, Waiter};
 use crate::peer::{Body, PeerMessage};
 use std::time::Duration;
 use tidewater_model::home::Refusal;
-use tidewater_model::{GroupId, NodeId};
+use tidewater_model::{GroupId, NodeId, Version};
 use tidewater_replication::Disk;
 
 /// How many parcels may wait to be logged.
@@ -42,9 +42,13 @@ impl Home<'_> {
         }
         // A gap shows up below, as a need.
         let _ = self.publish(versions);
-        let have = needs.iter().map(|(app, need)| (*app, self.leader.apps.newest(*app), need));
-        let lags: Vec<_> =
-            have.filter(|(_, have, need)| have < need).map(|(a, v, _)| (a, v)).collect();
+        let apps = &self.leader.apps;
+        let changed_at = |app| offer.rollouts.get(app).copied().unwrap_or_default();
+        let lags =
+            needs.iter().filter(|(app, need)| apps.revision(*app) < (*need, changed_at(app)));
+        // A rollout comes with its version.
+        let whole_to = |app, needed: Version| apps.newest(app).min(Version(needed.0 - 1));
+        let lags = Vec::from_iter(lags.map(|&(app, needed)| (app, whole_to(app, needed))));
         if !lags.is_empty() {
             return answer(self.env, from, source, number, Answer::NeedsVersions(lags));
         }

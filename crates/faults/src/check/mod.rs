@@ -16,6 +16,7 @@ mod order;
 mod refusals;
 mod releases;
 mod report;
+mod rollouts;
 mod tokens;
 mod writes;
 
@@ -34,6 +35,7 @@ pub fn check(path: &Path) -> Result<Report> {
     let mut order = order::Order::default();
     let mut health = health::Health::default();
     let mut names = names::Names::default();
+    let mut rollouts = rollouts::Rollouts::default();
     let mut bulk = bulk::Bulk::default();
     let mut tokens = tokens::Tokens::default();
     for event in events {
@@ -46,6 +48,7 @@ pub fn check(path: &Path) -> Result<Report> {
         names.check(line, &event, &mut report);
         tokens.check(line, &event, &mut report);
         erasures::check(line, &event, &mut report);
+        rollouts.check(line, &event, &mut report);
         bulk.take(line, &event, &mut report);
         order.take(line, &event);
         health.take(line, &event, &mut report);

@@ -32,7 +32,8 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
             | Call::Fork { step: ForkStep::Read | ForkStep::Peek, .. }
             | Call::Name { step: NameStep::Read, .. },
         ) => (Promise::Buffer, false),
-        ("OUTCOME_UNKNOWN" | "NOT_COMMITTED", _) | (_, Call::Name { .. }) => return,
+        ("OUTCOME_UNKNOWN" | "NOT_COMMITTED", _)
+        | (_, Call::Name { .. } | Call::Rollout { .. }) => return,
         _ if failure.is_transient() => return,
         // The catalog has an app only once compaction has got to it. A loaded table stays readable.
         (code, Call::Look(Look { via: Via::Iceberg, at, .. })) => {

@@ -28,6 +28,8 @@ pub enum Promise {
     Revocation,
     /// An erased database is in no answer, and soon in no file. Others' answers stay.
     Erasure,
+    /// A version reaches only its stage, and no database once it is paused or withdrawn.
+    Stages,
     /// No node ends by itself, and the cluster recovers from every fault.
     Recovers,
     /// A request is refused only for a cause that is true.
@@ -76,6 +78,7 @@ impl Report {
             Call::Write(write) if write.over_socket => "socket write",
             Call::Write(_) => "write",
             Call::Read { .. } => "read",
+            Call::Rollout { .. } => "rollout",
             Call::Look(look) if look.via == Via::Export => "export",
             Call::Look(look) if look.via == Via::Postgres => "postgres",
             Call::Look(look) if look.via == Via::Iceberg => "iceberg",

@@ -13,6 +13,7 @@ mod names;
 mod operator;
 mod postgres;
 mod readers;
+mod rollouts;
 mod socket;
 mod tokens;
 
@@ -222,7 +223,8 @@ impl Workload {
         let listeners =
             [Self::listen_to_a_database, Self::listen_to_a_database, Self::listen_to_the_app];
         std::thread::scope(|scope| {
-            for (task, stream) in tasks.into_iter().chain(with_tools).chain(listeners).zip(1..) {
+            let tasks = tasks.into_iter().chain(with_tools).chain(listeners);
+            for (task, stream) in tasks.chain([Self::roll_out as _]).zip(1..) {
                 scope.spawn(move || {
                     let mut rng = self.rng(stream);
                     while self.goes_on() {

@@ -9,15 +9,20 @@ use crate::pages::Store;
 use crate::{Shared, failed, wait};
 use tidewater_control::Listing;
 use tidewater_engine::{Context, MemoryPages};
-use tidewater_lake::Database;
+use tidewater_lake::{Database, Standing};
 use tidewater_model::home::DatabaseInfo;
-use tidewater_model::{Code, GroupId, Position, Result};
+use tidewater_model::{Code, GroupId, Position, Result, Version};
 
 /// Until it is adopted, the lake has the database in the `lost` group.
 pub(crate) fn start_in_lake(shared: &Shared, listing: &Listing, lost: GroupId) -> Result<Database> {
     let (lake, now) = (&shared.lake, shared.lake.now());
     let newest = wait(lake.newest_versions())?.into_iter().find(|it| Some(it.0) == listing.app);
-    let version = newest.map(|it| it.2).unwrap_or_default();
+    let version = match newest {
+        Some((app, _, it)) if wait(lake.standing(app, it))? == Standing::Staged => {
+            Version(it.0 - 1)
+        }
+        newest => newest.map(|it| it.2).unwrap_or_default(),
+    };
     let release = shared.release(listing.app, version)?;
     let (app, mut pages, mut store) =
         (release.app.as_ref(), MemoryPages::default(), Store::default());

@@ -515,7 +515,13 @@ impl Reseeding {
             }
             let mut versions = self.lake.stored_versions(app, [first, newest]).await?;
             versions.retain(|it| it.version >= first);
-            for version in versions {
+            for mut version in versions {
+                // The lake keeps each with the rollout that it first came with.
+                if self.lake.standing(app, version.version).await?
+                    != tidewater_lake::Standing::Staged
+                {
+                    std::sync::Arc::make_mut(&mut version).rollout = None;
+                }
                 control.relearn_version(&version).await?;
             }
         }

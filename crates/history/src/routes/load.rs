@@ -131,7 +131,8 @@ pub(super) async fn fork(
         let app =
             source.app.map(|app| wait(shared.lake.version(app, source.version))).transpose()?;
         let app = app.map(|version| version.app_name.clone());
-        let newest = wait(versions(&shared.control, app.as_deref()))?.newest();
+        let versions = wait(versions(&shared.control, app.as_deref()))?;
+        let newest = versions.open_to(&name, source.version, false);
         let Carried { file, version, releases, misfit, .. } =
             Carried::for_home(shared, &source, newest, &without_releases, None, &|_| true)?;
         // The copy would stay at an earlier version, and its home would then run all of the release.
@@ -217,6 +218,7 @@ pub(super) async fn begin(
         );
     }
     let versions = versions(&history.0.control, app.as_deref()).await?;
+    let versions = versions.up_to(versions.open_to(&name, Version(0), false));
     let versions = Vec::from_iter(versions.between(versions.oldest_live(), versions.newest()));
     let newest = versions.last();
     let version = newest.map_or(Version(0), |newest| newest.version);

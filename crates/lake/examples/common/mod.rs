@@ -147,6 +147,7 @@ pub fn opening(time: Timestamp, tables: u32) -> Shipment {
         schema: Schema { tables: (1..=tables).map(table).collect(), objects: Vec::new() },
         plan: Default::default(),
         restated: Vec::new(),
+        withdraws: false,
     };
     let (versions, groups) = (
         vec![(Arc::new(StoredVersion::alone(&version)), time)],

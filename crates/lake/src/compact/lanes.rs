@@ -50,14 +50,17 @@ impl TableNow {
 
 impl Lake {
     pub(super) async fn table_now(&self, apps: &Apps, lane: Lane) -> Outcome<TableNow> {
-        let Lane::Table(app, table) = lane else { return Ok(TableNow::default()) };
+        let Lane::Table(app, id) = lane else { return Ok(TableNow::default()) };
         if apps.newest(app) == Version(0) {
             return Ok(TableNow::default());
         }
         let newest = self.version(app, apps.newest(app)).await?;
-        let table = newest.schema.table(table);
+        let table = newest.schema.table(id);
         let columns = table.iter().flat_map(|table| &table.columns);
-        let defaults = columns.clone().filter_map(AddedDefault::of).collect();
+        // Outside engines read the defaults of the version that they are shown.
+        let shown = self.version(app, apps.0[&app].released()).await?;
+        let shown = shown.schema.table(id).into_iter().flat_map(|table| &table.columns);
+        let defaults = shown.filter_map(AddedDefault::of).collect();
         let columns = columns.map(|column| column.id).collect();
         Ok(TableNow { version: newest.version, defaults, dropped: table.is_none(), columns })
     }

@@ -6,7 +6,7 @@ use crate::layout::Shred;
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, ColumnId, SnapshotId, TableId, Timestamp, Version};
@@ -40,6 +40,11 @@ pub struct AppIndex {
     /// That of the newest version, unless it is an object of its own.
     #[serde(default)]
     pub digest: Option<u64>,
+    /// The versions that were published with a stage, each with the end of its rollout.
+    #[serde(default)]
+    pub staged: BTreeMap<Version, Option<Since>>,
+    #[serde(default)]
+    pub withdrawn: BTreeSet<Version>,
 }
 
 /// An object with a run of versions, of which only the first may be a checkpoint.
@@ -88,6 +93,11 @@ impl Apps {
 }
 
 impl AppIndex {
+    /// The newest version that is not in a stage.
+    pub fn released(&self) -> Version {
+        Version(self.versions.len() as u32 - u32::from(self.in_stage().is_some()))
+    }
+
     /// Takes the next version, and returns the packs that must be stored for that.
     pub fn keep(&mut self, version: Arc<StoredVersion>) -> Vec<(Path, Bytes)> {
         let earlier = version.base.is_none().then(|| self.pack_recent());
@@ -132,8 +142,18 @@ impl AppIndex {
         its.map(|(version, _)| (*version, self.versions[version.0 as usize - 1].snapshot))
     }
 
+    /// The last that had been released to all databases.
     pub fn version_at(&self, cut: Cut) -> Option<Version> {
-        let place = self.versions.iter().rposition(|since| since.holds_at(cut))?;
-        Some(Version(place as u32 + 1))
+        let is_released = |version: &Version| {
+            let arrival = &self.versions[version.0 as usize - 1];
+            self.staged.get(version).unwrap_or(&Some(*arrival)).is_some_and(|it| it.holds_at(cut))
+        };
+        (1..=self.versions.len() as u32).map(Version).rfind(is_released)
+    }
+
+    /// The newest version, if its rollout has yet to end.
+    pub fn in_stage(&self) -> Option<Version> {
+        let newest = Version(self.versions.len() as u32);
+        (self.staged.get(&newest) == Some(&None)).then_some(newest)
     }
 }

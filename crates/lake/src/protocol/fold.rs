@@ -19,7 +19,7 @@ use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::shipping::GroupNews;
 use tidewater_model::versions::StoredVersion;
-use tidewater_model::{AppId, GroupId, NodeId, SnapshotId, TableId, Timestamp};
+use tidewater_model::{AppId, GroupId, NodeId, SnapshotId, TableId, Timestamp, Version};
 
 /// How long a writer has from naming an object to committing it.
 pub const WRITER_TIME: Duration = Duration::from_secs(10 * 60);
@@ -123,7 +123,18 @@ impl Draft {
             return;
         }
         offer.senders.iter().for_each(|sender| self.add_sender(sender));
-        offer.versions.iter().for_each(|(version, time)| self.add_version(version, *time));
+        for (version, logged) in &offer.versions {
+            // What has been answered about a time that is complete must stay true.
+            let time = self.stamp.complete_to.plus(Duration::from_micros(1)).max(*logged);
+            self.add_version(version, time);
+            if !version.rollout.as_ref().is_some_and(|it| it.is_staged()) {
+                self.end_rollout(
+                    version.app,
+                    version.version,
+                    time.max(version.rollout_changed_at()),
+                );
+            }
+        }
         offer.batches.iter().for_each(|batch| self.add_batch(batch));
         offer.noted.iter().for_each(|noted| self.add_held(*noted));
         offer.groups.iter().for_each(|(group, news)| self.add_news(*group, *news));
@@ -200,9 +211,7 @@ impl Draft {
         }
     }
 
-    fn add_version(&mut self, version: &Arc<StoredVersion>, logged: Timestamp) {
-        // What has been answered about a time that is complete must stay true.
-        let time = logged.max(self.stamp.complete_to.plus(Duration::from_micros(1)));
+    fn add_version(&mut self, version: &Arc<StoredVersion>, time: Timestamp) {
         let known = self.apps.0.get(&version.app).map_or(&[][..], |index| &index.versions);
         let Some(place) = (version.version.0 as usize).checked_sub(1) else { return };
         if place > known.len() || known.get(place).is_some_and(|since| since.time <= time) {
@@ -213,6 +222,10 @@ impl Draft {
         if place == known.len() && version.base.is_some() && version.base != digest {
             return;
         }
+        // A group that was away may have missed the end of the rollout before.
+        if !version.withdraws {
+            self.end_rollout(version.app, Version(place as u32), time);
+        }
         let index = Arc::make_mut(Arc::make_mut(&mut self.apps).0.entry(version.app).or_default());
         match index.versions.get_mut(place) {
             Some(since) => since.time = time,
@@ -220,8 +233,19 @@ impl Draft {
                 index.name.clone_from(&version.app_name);
                 index.versions.push(Since { snapshot: self.head.snapshot, time });
                 index.restated.extend(version.restated.iter().map(|it| (version.version, *it)));
+                let has_stage = version.rollout.as_ref().is_some_and(|it| it.stage.is_some());
+                index.staged.extend(has_stage.then_some((version.version, None)));
+                index.withdrawn.extend(version.withdraws.then_some(Version(place as u32)));
                 self.objects.extend(index.keep(version.clone()));
             }
+        }
+    }
+
+    /// Does nothing unless the version is in its stage.
+    fn end_rollout(&mut self, app: AppId, version: Version, time: Timestamp) {
+        if self.apps.0.get(&app).is_some_and(|index| index.in_stage() == Some(version)) {
+            let index = Arc::make_mut(Arc::make_mut(&mut self.apps).0.entry(app).or_default());
+            index.staged.insert(version, Some(Since { snapshot: self.head.snapshot, time }));
         }
     }
 

@@ -134,7 +134,8 @@ impl Bulletin {
             Group::Retired => None,
         });
         let settled = apps.0.iter().map(|(app, index)| {
-            let all = index.versions.iter();
+            // One that is in its stage comes again when that ends.
+            let all = index.versions.iter().take(index.released().0 as usize);
             (*app, Version(all.take_while(|it| it.time <= head.stamp().complete_to).count() as u32))
         });
         Self {

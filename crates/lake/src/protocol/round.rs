@@ -150,8 +150,8 @@ impl<Caller> Round<Caller> {
 
     /// Puts the offer's versions in order, and returns each app's newest once it is committed.
     fn settle_versions(&mut self, bulletin: &Bulletin) -> BTreeMap<AppId, Version> {
-        self.offer.versions.sort_by_key(|(version, time)| (version.app, version.version, *time));
-        self.offer.versions.dedup_by_key(|(version, _)| (version.app, version.version));
+        self.offer.versions.sort_by_key(|(version, time)| (version.app, version.revision(), *time));
+        self.offer.versions.dedup_by_key(|(version, _)| (version.app, version.revision()));
         let mut newest = bulletin.versions.clone();
         for (version, _) in &self.offer.versions {
             let newest = newest.entry(version.app).or_default();

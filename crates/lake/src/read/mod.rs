@@ -12,6 +12,7 @@ pub(crate) mod plan;
 mod record;
 mod repick;
 mod restated;
+mod revealed;
 pub(crate) mod scan;
 pub(crate) mod source;
 mod types;

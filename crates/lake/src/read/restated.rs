@@ -36,24 +36,62 @@ const MOST_RANGES: usize = 16;
 
 /// A record that restates the table.
 #[derive(Clone, Copy)]
-struct Restatement {
-    lsn: Lsn,
-    time: Timestamp,
-    snapshot: SnapshotId,
-    version: Version,
-    cause: Option<i32>,
-    next_sequence: i32,
+pub(super) struct Restatement {
+    pub lsn: Lsn,
+    pub time: Timestamp,
+    pub snapshot: SnapshotId,
+    pub version: Version,
+    pub cause: Option<i32>,
+    pub next_sequence: i32,
+}
+
+impl Restatement {
+    pub const ENVELOPE: [Envelope; 5] =
+        [Envelope::Lsn, Envelope::Time, Envelope::Snapshot, Envelope::Version, Envelope::Cause];
+
+    /// One for each record in a batch of the log.
+    pub fn all_in(batch: &RecordBatch) -> impl Iterator<Item = (DbId, Self)> {
+        let [lsns, snapshots] = [Envelope::Lsn, Envelope::Snapshot].map(|it| batch.longs(it));
+        let (times, reached, causes) =
+            (batch.times(), batch.ints(Envelope::Version), batch.causes());
+        batch.databases().iter().enumerate().map(move |(row, db)| {
+            let record = Self {
+                lsn: Lsn(lsns[row] as u64),
+                time: Timestamp(times[row]),
+                snapshot: SnapshotId(snapshots[row] as u64),
+                version: Version(reached[row] as u32),
+                cause: causes.is_valid(row).then(|| causes.value(row)),
+                next_sequence: FIRST_SEQUENCE,
+            };
+            (DbId(*db), record)
+        })
+    }
+
+    /// The record, with the place in it of one more update.
+    pub fn take_next(&mut self) -> Self {
+        std::mem::replace(
+            self,
+            Self { next_sequence: self.next_sequence.saturating_add(1), ..*self },
+        )
+    }
 }
 
 /// Some neighbouring databases, none of which was restated in the scan's bounds by `before`.
-struct Stretch {
-    databases: RangeInclusive<DbId>,
+pub(super) struct Stretch {
+    pub databases: RangeInclusive<DbId>,
     before: SnapshotId,
 }
 
 impl Lake {
     /// The changes of a scan that [`Lake::scan`] and [`Lake::pick`] lack, in the scan's schema.
     pub fn restated(&self, scan: Scan) -> BoxStream<'static, Result<RecordBatch>> {
+        self.restated_by_upgrades(scan.clone()).chain(self.revealed(scan).err_into()).boxed()
+    }
+
+    pub(super) fn restated_by_upgrades(
+        &self,
+        scan: Scan,
+    ) -> BoxStream<'static, Result<RecordBatch>> {
         let (lake, schema) = (self.clone(), scan.schema());
         let batches = stream::once(async move {
             let versions = lake.restating_versions(&scan).await?;
@@ -102,7 +140,7 @@ impl Lake {
     }
 
     /// Whether the scan's table had ever had a row, up to a snapshot.
-    async fn has_changes_by(&self, scan: &Scan, snapshot: SnapshotId) -> Outcome<bool> {
+    pub(super) async fn has_changes_by(&self, scan: &Scan, snapshot: SnapshotId) -> Outcome<bool> {
         let target = Target { cut: Cut::at(snapshot), rows: Rows::ALL, ..scan.want().target };
         let batches = read(self.objects.clone(), Want::new(target, &[], Values::NONE));
         batches.try_any(async |batch| batch.num_rows() > 0).await
@@ -177,30 +215,21 @@ impl Lake {
         versions: &BTreeMap<Version, SnapshotId>,
         stretch: &Stretch,
     ) -> Outcome<BTreeMap<DbId, Vec<Restatement>>> {
-        use Envelope as E;
         let log = Want::new(Target { lane: Lane::Log, ..scan.want().target }, &[], Values::NONE);
         let rowids = Some([log::POSITION_ROW..=log::POSITION_ROW].into());
         let log = Want { app: Some(scan.app), rowids, focus: scan.want().focus, ..log };
-        let mut batches =
-            self.rows_since(log, stretch, &[E::Lsn, E::Time, E::Snapshot, E::Version, E::Cause]);
+        let mut batches = self.rows_since(log, stretch, &Restatement::ENVELOPE);
         let (after_snapshot, after_time) = scan.rows.bounds();
+        let apps = self.app_index(scan.cut.snapshot).await?;
+        let withdrawn = apps.0.get(&scan.app).map(|it| it.withdrawn.clone()).unwrap_or_default();
         let (mut found, mut previous) = (BTreeMap::<_, Vec<_>>::new(), None);
         while let Some(batch) = batches.try_next().await? {
-            let [lsns, snapshots] = [E::Lsn, E::Snapshot].map(|column| batch.longs(column));
-            let (times, reached, causes) = (batch.times(), batch.ints(E::Version), batch.causes());
-            for (row, db) in batch.databases().iter().copied().map(DbId).enumerate() {
-                let record = Restatement {
-                    lsn: Lsn(lsns[row] as u64),
-                    time: Timestamp(times[row]),
-                    snapshot: SnapshotId(snapshots[row] as u64),
-                    version: Version(reached[row] as u32),
-                    cause: causes.is_valid(row).then(|| causes.value(row)),
-                    next_sequence: FIRST_SEQUENCE,
-                };
+            for (db, record) in Restatement::all_in(&batch) {
+                let is_taken = |it: &Version| *it == record.version || !withdrawn.contains(it);
                 let passes_one = |(of, was): (DbId, Version)| {
                     of == db
                         && was < record.version
-                        && versions.range(was.next()..=record.version).next().is_some()
+                        && versions.range(was.next()..=record.version).any(|(it, _)| is_taken(it))
                 };
                 if previous.replace((db, record.version)).is_some_and(passes_one)
                     && record.snapshot > after_snapshot
@@ -230,7 +259,7 @@ impl Lake {
 }
 
 /// Covers the databases with a few ranges, which part at the widest gaps.
-fn stretches(upgraded: &BTreeMap<DbId, SnapshotId>) -> Vec<Stretch> {
+pub(super) fn stretches(upgraded: &BTreeMap<DbId, SnapshotId>) -> Vec<Stretch> {
     let all = Vec::from_iter(upgraded);
     let mut gaps = Vec::from_iter(all.windows(2).map(|pair| pair[1].0.0 - pair[0].0.0));
     gaps.sort_unstable_by(|a, b| b.cmp(a));
@@ -273,15 +302,14 @@ impl Restating {
             let lasts = lsns[row] + 1..if is_changed { lsns[row + 1] } else { i64::MAX };
             let records = self.records.get_mut(&DbId(databases[row])).into_iter().flatten();
             for record in records.filter(|record| lasts.contains(&(record.lsn.0 as i64))) {
-                picked.push((row as u32, *record));
-                record.next_sequence = record.next_sequence.saturating_add(1);
+                picked.push((row as u32, record.take_next()));
             }
         }
         picked
     }
 }
 
-fn as_updates(batch: &RecordBatch, picked: &[(u32, Restatement)]) -> RecordBatch {
+pub(super) fn as_updates(batch: &RecordBatch, picked: &[(u32, Restatement)]) -> RecordBatch {
     let rows = UInt32Array::from_iter_values(picked.iter().map(|it| it.0));
     let batch = take_record_batch(batch, &rows).expect("they are rows of the batch");
     let records = || picked.iter().map(|it| &it.1);

@@ -58,13 +58,23 @@ pub struct View {
 /// An app as of a cut.
 #[derive(Clone, Debug)]
 pub struct App {
-    /// Its newest version at that moment.
+    /// The last version that had been released to all databases at that moment.
     pub version: Arc<AppVersion>,
+    /// The earlier versions that were withdrawn while they were staged, and so were never that.
+    pub never_released: BTreeSet<Version>,
     /// The storage classes that each column had held by then, added defaults included.
     pub shreds: BTreeMap<TableId, BTreeSet<Shred>>,
     /// The columns that had held an integer that a double can't hold exactly, or text that isn't
     /// valid UTF-8.
     pub wide_columns: BTreeSet<(TableId, ColumnId)>,
+}
+
+/// What has become of a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Staged,
+    Released,
+    Withdrawn,
 }
 
 /// One shard's part of an app's table.

@@ -1,5 +1,6 @@
 //! Reads apps' versions. One takes a get or two, however many came before it.
 
+use super::Standing;
 use crate::Lake;
 use crate::cache::CacheKey;
 use crate::manifest::{AppIndex, Head, version_path};
@@ -31,6 +32,16 @@ impl Lake {
         };
         let key = CacheKey::Numbered(path, head.reseeded_at());
         self.needed(self.objects.cache.get_or_load(key, load).await)
+    }
+
+    /// As far as this node has heard.
+    pub async fn standing(&self, app: AppId, version: Version) -> Result<Standing> {
+        let (_, index) = self.index_with(app, version).await?;
+        Ok(match index.in_stage() {
+            Some(staged) if staged == version => Standing::Staged,
+            _ if index.withdrawn.contains(&version) => Standing::Withdrawn,
+            _ => Standing::Released,
+        })
     }
 
     /// The versions up to `last`, from the checkpoint that `first` is read from.

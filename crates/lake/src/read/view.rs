@@ -159,7 +159,10 @@ impl Lake {
                 }
             }
         }
-        let mut app = App { version, shreds: <_>::default(), wide_columns: <_>::default() };
+        let unended = index.staged.range(..version.version).filter(|(_, end)| end.is_none());
+        let never_released = unended.map(|(version, _)| *version).collect();
+        let mut app =
+            App { version, never_released, shreds: <_>::default(), wide_columns: <_>::default() };
         for (table, held) in held {
             match held {
                 Held::Class(shred) => app.shreds.entry(table).or_default().insert(shred),

@@ -107,7 +107,8 @@ impl Lake {
             };
             visit_all(sources, window, note_and_add).await?;
             if let Some(app) = restating {
-                let sources = self.restated_in(&head, (window, app), upgraded).await?;
+                let mut sources = self.restated_in(&head, (window, app), upgraded).await?;
+                sources.extend(self.revealed_in(&head, window, app).await?);
                 visit_all(sources, window, |found| add(&mut all, found)).await?;
             }
             Ok(all)

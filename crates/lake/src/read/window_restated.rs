@@ -30,7 +30,7 @@ impl Lake {
             let is_reached = |it: &&Table| index.restating(it.id).any(|it| it.0 > oldest);
             for table in app.version.schema.tables.iter().filter(is_reached) {
                 let scan = Scan { focus: focus.clone(), ..whole_rows(window, app, shard, table) };
-                let rows = self.restated(scan).map_ok(|batch| shred::unshred(&batch));
+                let rows = self.restated_by_upgrades(scan).map_ok(|batch| shred::unshred(&batch));
                 sources.push(rows.err_into().boxed());
             }
         }
@@ -58,7 +58,7 @@ impl Lake {
     }
 }
 
-fn whole_rows(window: Window, app: &App, shard: ShardId, table: &Table) -> Scan {
+pub(super) fn whole_rows(window: Window, app: &App, shard: ShardId, table: &Table) -> Scan {
     Scan {
         cut: Cut::at(window.to),
         shard,

@@ -123,6 +123,7 @@ impl World {
             schema: Schema { tables, objects: Vec::new() },
             plan: Default::default(),
             restated: Vec::new(),
+            withdraws: false,
         };
         // Every third from the second on is a checkpoint, so that a short history has packs too.
         let since_checkpoint =

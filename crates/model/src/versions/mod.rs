@@ -9,6 +9,7 @@ mod difference;
 mod tests;
 
 use crate::changes::Changes;
+use crate::rollout::Rollout;
 use crate::schema::AppVersion;
 use crate::{AppId, TableId, Timestamp, Version};
 use bytes::Bytes;
@@ -23,6 +24,8 @@ const CHAIN_VERSIONS: usize = 64;
 const CHAIN_BYTES: usize = 256 << 10;
 /// The last format of plans that 0.3.1 or earlier wrote.
 const LAST_UNCHAINED_FORMAT: u8 = 4;
+
+pub type Revision = (Version, Timestamp);
 
 /// Its public fields are as in [`AppVersion`], and cost nothing to read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,6 +49,11 @@ pub struct StoredVersion {
     sql: Difference,
     definition: Difference,
     image: Difference,
+    #[serde(default)]
+    pub withdraws: bool,
+    /// It alone may change, so the digest leaves it out. Without one, the version is for all databases.
+    #[serde(default)]
+    pub rollout: Option<Arc<Rollout>>,
 }
 
 /// A new database at one version.
@@ -71,6 +79,22 @@ impl StoredVersion {
 
     pub fn sql(&self) -> String {
         String::from_utf8(difference::apply([&self.sql])).expect("it was text")
+    }
+
+    /// Zero if it has no rollout.
+    pub fn rollout_changed_at(&self) -> Timestamp {
+        self.rollout.as_ref().map(|it| it.changed_at).unwrap_or_default()
+    }
+
+    /// Rises with each of an app's versions, and with each change to the newest one's rollout.
+    pub fn revision(&self) -> Revision {
+        (self.version, self.rollout_changed_at())
+    }
+
+    /// Whether `other` is this very version, from before a change to its rollout.
+    pub fn has_later_rollout_than(&self, other: &Self) -> bool {
+        (self.version, self.published_at) == (other.version, other.published_at)
+            && self.revision() > other.revision()
     }
 
     pub fn has_image(&self) -> bool {
@@ -119,6 +143,8 @@ impl Chain {
             sql: Difference::between(&[], version.sql.as_bytes()),
             definition: Difference::between(&before, &definition),
             image: Difference::default(),
+            withdraws: version.withdraws,
+            rollout: None,
         }
     }
 

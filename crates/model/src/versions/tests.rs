@@ -18,6 +18,7 @@ fn version(number: u32, format: u8) -> AppVersion {
         schema: Schema { tables: Vec::new(), objects: (0..1000 + number).map(view).collect() },
         plan: [b"TWSP", &[format, 0][..]].concat().into(),
         restated: Vec::new(),
+        withdraws: false,
     }
 }
 

@@ -170,7 +170,7 @@ impl App {
     /// All that the upgrade from a version to the newest reads and writes.
     pub fn pending(&self, from: Version) -> Result<Access> {
         let mut pending = Access::default();
-        for version in (from.0 + 1..=self.newest().0).map(Version) {
+        for version in self.path(from, self.newest()) {
             let effects = self.effects(version)?;
             effects.statements.iter().for_each(|it| pending.add(&it.all));
             pending.add(&effects.rules);

@@ -17,7 +17,7 @@ impl App {
         let (mut unsettled, mut varies) = (None::<Access>, false);
         let plan_of = |version| self.version(version).map(|it| Plan::of(&it)).transpose();
         let stored = plan_of(from)?.unwrap_or_default().storage;
-        for version in (from.0 + 1..=to.0).map(Version) {
+        for version in self.path(from, to) {
             let effects = self.effects(version)?;
             let before = self.version(Version(version.0 - 1));
             let table = |id: &TableId| before.as_ref().and_then(|it| it.schema.table(*id));

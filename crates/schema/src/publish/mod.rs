@@ -23,6 +23,7 @@ mod survival;
 mod temporary;
 mod transactions;
 mod triggers;
+mod withdrawal;
 
 use crate::App;
 use crate::effects::Effects;
@@ -42,6 +43,7 @@ use tidewater_model::schema::AppVersion;
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{AppId, Code, Error, Timestamp, Version};
 pub(crate) use triggers::{renames as marking_renames, spelled_out};
+pub use withdrawal::withdraw;
 
 /// What a team sends to make an app's next version.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -135,6 +137,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
             "version {version} can't retire itself: retire versions before {version} at most"
         )));
     }
+    let oldest_live = Version(oldest_live.0 + u32::from(earlier.is_withdrawn(oldest_live)));
     let sql = reading::checked_text(&migration.sql)?;
     let plan = last.map(Plan::of).transpose().map_err(|e| Mistake::new(e.message))?;
     let Plan { storage: published, mut ids, mut retypes, .. } = plan.unwrap_or_default();
@@ -185,6 +188,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
         oldest_live,
         restated: schema.filled_since(&first),
         plan: plan.encode(&schema),
+        withdraws: false,
         schema,
     });
     let mut app = earlier.clone();

@@ -89,7 +89,7 @@ fn heirs<'a>(earlier: &App, first: &'a Schema, events: &'a [ScriptEvent]) -> Vec
 impl Heir<'_> {
     fn fills(&self, earlier: &App, events: &[ScriptEvent]) -> Vec<Fill> {
         let (mut holders, mut fills) = (Vec::new(), Vec::new());
-        for version in earlier.versions() {
+        for version in earlier.between(earlier.first(), earlier.newest()) {
             copies::follow_file(&mut holders, &version.sql);
             let original = version.schema.table(self.dropped.id);
             holders.extend(original.map(|table| (table.name.clone(), None)));

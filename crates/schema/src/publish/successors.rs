@@ -85,7 +85,7 @@ impl History<'_> {
             return false;
         }
         let mut holders = vec![old];
-        for version in self.earlier.versions() {
+        for version in self.earlier.between(self.earlier.first(), self.earlier.newest()) {
             let tokens = Tokens::new(&version.sql);
             for statement in tokens.statements() {
                 spread(&mut holders, tokens.text(statement), &version.schema);

@@ -209,7 +209,7 @@ pub fn upgrade(
     let mut reached = from;
     while reached.next() < failure.version && !failure.transient && undo() {
         let middle = Version(reached.0.midpoint(failure.version.0));
-        match attempt(middle) {
+        match attempt(app.last_standing(middle)) {
             Ok(_) => reached = middle,
             Err(earlier) => failure = earlier,
         }
@@ -347,13 +347,13 @@ impl<'a> Upgrader<'a> {
             own_names::check(crate::text::read(self.connection)?, app, &shape.lens, [from, to])?;
         }
         let alters = |it| app.stored(it).is_some_and(|it| partings::alters_with_keys_on(&it.sql()));
-        let judges = inputs.is_home && (from.0 + 1..=to.0).map(Version).any(alters);
+        let judges = inputs.is_home && app.path(from, to).any(alters);
         let partings = inputs.partings.clone().or_else(|| judges.then(Partings::default));
         let partings = partings.filter(|_| Version(0) < from && from < to);
         if let Some(partings) = &partings {
             partings.meet(shape.rows(self.connection), &shape.storage)?;
         }
-        for version in (from.0 + 1..=to.0).map(Version) {
+        for version in app.path(from, to) {
             // A home may have the orphans of a version that an earlier version of Tidewater ran.
             if let Some(partings) = partings.as_ref().filter(|_| alters(version))
                 && (inputs.is_home || Plan::is_current(&*published(version)?))

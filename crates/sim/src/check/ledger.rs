@@ -2,11 +2,12 @@
 
 use crate::coverage::reached;
 use std::collections::BTreeMap;
+use tidewater_lake::Cut;
 use tidewater_lake::protocol::{Claim, State};
 use tidewater_model::lineage::Link;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
-use tidewater_model::{DbId, Epoch, GroupId, Lsn, Timestamp};
+use tidewater_model::{AppId, DbId, Epoch, GroupId, Lsn, Timestamp, Version};
 
 #[derive(Clone, Default)]
 pub struct Ledger {
@@ -90,6 +91,11 @@ impl Ledger {
 
     pub fn is_fenced(&self, group: GroupId) -> bool {
         self.newest.head.lineage.as_ref().is_some_and(|lineage| lineage.fenced.contains(&group))
+    }
+
+    /// The version whose columns analysts get.
+    pub fn shown_version(&self, app: AppId) -> Option<Version> {
+        self.newest.apps.0.get(&app)?.version_at(Cut::at(self.newest.head.snapshot))
     }
 
     pub fn has_passed(&self, group: GroupId, time: Timestamp) -> bool {

@@ -3,6 +3,7 @@
 
 use super::super::{Home, Waiter};
 use crate::entry::{Effect, Item};
+use crate::home::stages::called_off;
 use crate::leader::{Delivery, Due, Ready, Shipper};
 use crate::pages::{Fault, View, WholePages};
 use rand::Rng;
@@ -215,16 +216,21 @@ impl Home<'_> {
             return;
         }
         let (db, position) = (upgrade.db, upgrade.position);
-        let (count, parts) = self.delivery().take_for_swap();
+        let (count, parts, rows) = self.delivery().take_for_swap();
         let encode = move |rewrite: &mut Rewrite, _: &mut View, _: &dyn Disk| {
             let effect = Effect::new(&rewrite.commit, &[]);
-            Ok(Item::Swap { db, position, count, parts, effect }.to_vec())
+            Ok(Item::Swap { db, position, count, parts, effect, rows }.to_vec())
         };
         self.with_made(encode, |home, item| {
             home.stage(item, None, |home, ready| {
                 if let Err(error) = home.check_large_write() {
                     ready.discard(home.env, &mut home.leader.log);
                     return home.end_large_write(Err(error));
+                }
+                let upgrade = home.running();
+                if home.is_called_off(upgrade.db, upgrade.to) {
+                    ready.discard(home.env, &mut home.leader.log);
+                    return home.abandon_rewrite(&called_off().message);
                 }
                 let ticket = home.log_ready(ready);
                 home.after(ticket, Waiter::Then(Box::new(|home, ()| home.swapped())));

@@ -75,7 +75,9 @@ impl Home<'_> {
             let now = Some((self.latest(db).position.lsn, self.begin_work(db).newest));
             let may_start = match next {
                 NextTry::Run => self.obstacle(db).is_none() && self.lock(db).try_take(),
-                NextTry::Rehearse(failed_at) => failed_at != now && !self.lock(db).is_held(),
+                NextTry::Rehearse(failed_at) => {
+                    failed_at != now && !self.lock(db).is_held() && !self.is_failure_held(db)
+                }
             };
             if may_start {
                 return self.start_rewrite(db, next != NextTry::Run);

@@ -9,6 +9,7 @@ mod files;
 mod old_clients;
 mod retypes;
 mod tools;
+mod withdrawals;
 
 use crate::schema_model::seeds;
 use crate::support::{Home, answer, single, stored};
@@ -97,7 +98,7 @@ impl Pair {
 
     /// Whether history, built from the log's changes, has what each live version reads at home.
     pub fn assert_history_agrees(&mut self) {
-        for version in self.app.clone().versions().skip(self.app.oldest_live().0 as usize - 1) {
+        for version in self.app.clone().between(self.app.oldest_live(), self.app.newest()) {
             for table in version.schema.tables.iter().filter(|table| !table.shadow) {
                 let newest = &self.app.versions().next_back().unwrap().schema;
                 let kept = newest.table(table.id).unwrap_or(table);

@@ -40,7 +40,7 @@ pub(super) struct Writes {
 impl Route {
     /// The error says why there is none.
     pub fn new(app: &App, from: Version, to: Version) -> rusqlite::Result<Self> {
-        let later = (from.0 + 1..=to.0).map(Version);
+        let later = app.path(from, to);
         let writing = Vec::from_iter(later.clone().filter(|it| app.changes_rows(*it)));
         require(Version(0) < from && writing.len() < MOST_LEGS, "it is too long")?;
         let guards_heirs = app.flaws().heirs.iter().any(|it| from < it.0 || !writing.is_empty());

@@ -69,8 +69,9 @@ impl Upgrade {
 
     /// `None` if it wrote no row.
     pub fn sides(&self, shared: &Shared, app: &App) -> Result<Option<Sides>> {
-        let passed = app.changing_rows(self.before.version);
-        let ran = Vec::from_iter(passed.take_while(|it| *it <= self.after.version));
+        // The record ran its own version, even if that has been withdrawn since.
+        let app = &app.up_to(self.after.version);
+        let ran = Vec::from_iter(app.changing_rows(self.before.version));
         if !ran.contains(&self.version) {
             return Ok(None);
         }

@@ -1,0 +1,99 @@
+//! `tidewater schema rollout`, and how a rollout is shown.
+
+use crate::remote::{Remote, name};
+use crate::table::{count, field, list};
+use anyhow::Result;
+use serde_json::{Value, json};
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("change").required(true)))]
+pub struct Rollout {
+    #[arg(value_parser = name)]
+    app: String,
+    /// Go on with a share of the databases, such as 50%, or with more of them by name. 100% ends the stage
+    #[arg(long, value_name = "PERCENT% | DB,DB", value_parser = stage, group = "change")]
+    to: Option<Value>,
+    /// Let no further database take the version, until --to resumes it
+    #[arg(long, group = "change")]
+    pause: bool,
+    /// Take the version back, by publishing another with the tables and columns of the one before it
+    #[arg(long, group = "change")]
+    withdraw: bool,
+}
+
+/// Reads `5%` or `acme,bolt`, or both with a comma between them.
+pub fn stage(text: &str) -> Result<Value, String> {
+    let (mut stage, mut databases) = (json!({}), Vec::new());
+    for part in text.split(',').map(str::trim) {
+        let Some(number) = part.strip_suffix('%') else {
+            databases.push(name(part)?);
+            continue;
+        };
+        let percent = number.parse::<f64>().ok().filter(|it| (0.0..=100.0).contains(it));
+        let percent = percent.filter(|_| stage.get("percent").is_none());
+        stage["percent"] = percent.ok_or("give one share, from 0% to 100%")?.into();
+    }
+    if !databases.is_empty() {
+        stage["databases"] = databases.into();
+    }
+    Ok(stage)
+}
+
+impl Rollout {
+    pub fn run(self, remote: &Remote) -> Result<()> {
+        let other = if self.pause { json!({"pause": true}) } else { json!({"withdraw": true}) };
+        let reply =
+            remote.post(&format!("/v1/apps/{}/rollout", self.app), self.to.unwrap_or(other))?;
+        remote.show(&reply, |reply| match list(&reply["groups_behind"]) {
+            [] => course(&self.app, &reply["rollout"]),
+            _ => format!(
+                "{}\nThese groups have not heard, and go on as before until they answer: {}.",
+                course(&self.app, &reply["rollout"]),
+                field(reply, "groups_behind")
+            ),
+        })
+    }
+}
+
+/// What has been decided about a release, and what can be done next.
+pub fn course(app: &str, rollout: &Value) -> String {
+    let (version, command) = (&rollout["version"], format!("tidewater schema rollout {app}"));
+    let percent = rollout["stage"]["percent"].as_f64().unwrap_or(100.0);
+    let resume = format!("Resume it with `{command} --to {percent}%`, or use --withdraw.");
+    let state = match rollout["state"].as_str().unwrap_or_default() {
+        "staged" => format!(
+            "is staged for {}.\nWiden it with `{command} --to PERCENT%`, or use --pause or --withdraw.",
+            members(&rollout["stage"], percent)
+        ),
+        "paused" => format!("is paused.\n{resume}"),
+        "stopped" => format!("has stopped by itself, as {}.\n{resume}", field(rollout, "reason")),
+        "withdrawn" => format!(
+            "is withdrawn by version {}.\nDatabases that took it keep their rows: mend those with \
+             `tidewater db restore --app {app} --undo-upgrade {version}`.",
+            version.as_u64().unwrap_or_default() + 1
+        ),
+        _ => "is released to all databases.".into(),
+    };
+    format!("Version {version} of {app} {state}")
+}
+
+/// How far a release has got.
+pub fn progress(rollout: &Value) -> String {
+    format!(
+        "Version {} is on {} of {}, and has changed {}. Failed upgrades: {}.",
+        rollout["version"],
+        rollout["upgraded"],
+        count(rollout["databases"].clone(), "database"),
+        count(rollout["rows_changed"].clone(), "row"),
+        rollout["failed"]
+    )
+}
+
+fn members(stage: &Value, percent: f64) -> String {
+    let share = format!("{percent}% of the databases");
+    match field(stage, "databases") {
+        names if names.is_empty() => share,
+        names if percent == 0.0 => names,
+        names => format!("{names} and {share}"),
+    }
+}

@@ -1,0 +1,67 @@
+//! Numbers a folder's migrations for an app that has withdrawn some of its versions.
+//!
+//! A withdrawal uses up two numbers. The folder may keep the withdrawn file, or have it corrected or
+//! deleted. It needs no file for the version that withdrew it, but may have one with no statements.
+
+use crate::migrations::Migration;
+use std::path::PathBuf;
+use tidewater_schema::same_text;
+use tidewater_schema::sql::Tokens;
+
+/// A version that the app has.
+pub struct Published {
+    pub sql: String,
+    pub withdraws: bool,
+}
+
+/// One migration for each version, as far as the files go, and the files that were withdrawn.
+pub fn renumber(files: Vec<Migration>, published: &[Published]) -> (Vec<Migration>, Vec<PathBuf>) {
+    let (mut all, mut passed_over, mut spent) = (Vec::new(), Vec::new(), Vec::new());
+    for file in files {
+        let next = published.get(all.len()).filter(|next| same_text(&next.sql, &file.sql));
+        let stands_for = |place: &usize| match &published[*place] {
+            it if it.withdraws => {
+                file.version as usize == place + 1 && Tokens::new(&file.sql).all().is_empty()
+            }
+            it => same_text(&it.sql, &file.sql),
+        };
+        if let Some(at) = spent.iter().position(stands_for).filter(|_| next.is_none()) {
+            passed_over.extend((!published[spent.remove(at)].withdraws).then_some(file.file));
+            continue;
+        }
+        // After another migration, a withdrawn one's text is meant to be tried again.
+        spent.retain(stands_for);
+        all.push(Migration { version: all.len() as u32 + 1, ..file });
+        while published.iter().skip(all.len()).take(2).any(|it| it.withdraws) {
+            let (version, sql) = (all.len() as u32 + 1, published[all.len()].sql.clone());
+            spent.push(all.len());
+            all.push(Migration { version, file: format!("version {version}").into(), sql });
+        }
+    }
+    (all, passed_over)
+}
+
+#[test]
+fn a_withdrawn_file_may_be_kept_corrected_or_deleted() {
+    let numbered = |files: &str, published: &str| {
+        let file =
+            |(version, sql): (u32, &str)| Migration { version, file: sql.into(), sql: sql.into() };
+        let version = |sql: &str| Published { sql: sql.into(), withdraws: sql == "back" };
+        let published = Vec::from_iter(published.split(' ').map(version));
+        let (all, _) = renumber((1..).zip(files.split(' ')).map(file).collect(), &published);
+        assert!((1..).zip(&all).all(|(version, it)| it.version == version));
+        Vec::from_iter(all.into_iter().map(|it| it.sql)).join(" ")
+    };
+    for files in ["a bad good", "a good", "a bad --note good"] {
+        assert_eq!(numbered(files, "a bad back"), "a bad back good");
+        assert_eq!(numbered(files, "a bad back good"), "a bad back good");
+    }
+    assert_eq!(numbered("a", "a bad back"), "a bad back");
+    assert_eq!(numbered("a bad", "a bad back"), "a bad back");
+    assert_eq!(numbered("a bad bad", "a bad back"), "a bad back bad");
+    assert_eq!(numbered("a bad bad z", "a bad back bad"), "a bad back bad z");
+    assert_eq!(numbered("a bad z", "a bad back bad"), "a bad back bad z");
+    assert_eq!(numbered("a first bad", "a bad back"), "a bad back first bad");
+    assert_eq!(numbered("a worse z", "a bad back worse back"), "a bad back worse back z");
+    assert_eq!(numbered("a edited", "a b c"), "a edited");
+}

@@ -1,0 +1,151 @@
+//! Any file can be withdrawn. A database that skipped it is as it was, and one that took it shows what
+//! its older clients saw.
+
+use super::files::Author;
+use super::{Pair, Story, shown};
+use crate::schema_model::seeds;
+use crate::support::Home;
+use tidewater_engine::App;
+use tidewater_model::{Timestamp, Version};
+
+impl Pair {
+    fn follow(&mut self, app: &App) {
+        (self.app, self.home.app) = (app.clone(), Some(app.clone()));
+    }
+
+    fn withdraw(&mut self) {
+        let app = self.home.engine.withdraw(&self.app, Timestamp::default()).unwrap();
+        crate::images::assert_same_as_a_replay(&app);
+        self.follow(&app);
+    }
+
+    /// All that a version with the first one's tables reads.
+    fn contents(&mut self, version: u32) -> Vec<Vec<String>> {
+        let first = self.app.version(Version(1)).unwrap();
+        let tables = first.schema.tables.iter().filter(|it| !it.shadow);
+        let read = tables.map(|table| {
+            let select = format!("SELECT * FROM {}", table.name);
+            let mut rows = shown(&self.read(Version(version), &select));
+            rows.sort();
+            rows
+        });
+        read.collect()
+    }
+}
+
+/// A database that skipped the file, and one that took it and has come back, if it could do both.
+fn withdrawn(schema: &str, rows: &str, file: &str, later: &str) -> Option<(Pair, Option<Pair>)> {
+    let [mut skipper, mut taker] = [(); 2].map(|()| Pair::new(schema, rows));
+    let untouched = skipper.contents(1);
+    taker.publish(file, false).ok()?;
+    let took = taker.upgrade().is_ok();
+    if took {
+        taker.read(Version(2), later);
+    }
+    let expected = taker.contents(1);
+    taker.withdraw();
+    skipper.follow(&taker.app);
+
+    assert_eq!(skipper.upgrade(), Ok(()));
+    assert_eq!(skipper.home.log.last().unwrap().changes.iter().count(), 0);
+    assert_eq!(skipper.contents(3), untouched);
+    let is_back = match taker.upgrade() {
+        Ok(()) => true,
+        Err(cause) => {
+            assert!(took && cause.contains("constraint"), "{cause}");
+            false
+        }
+    };
+    if is_back {
+        assert_eq!([taker.contents(1), taker.contents(3)], [expected.clone(), expected]);
+        assert_eq!(taker.read(Version(3), "PRAGMA integrity_check"), [["ok".into()]]);
+        taker.assert_history_agrees();
+    }
+    Some((skipper, Some(taker).filter(|_| took && is_back)))
+}
+
+#[test]
+fn seeded_files_are_withdrawn_and_can_then_be_published_again() {
+    let (seeds, mut returns) = (seeds(200), 0);
+    for seed in seeds.clone() {
+        let mut author = Author::new(seed);
+        let (schema, rows, file) = (author.schema(), author.rows(), author.file());
+        let _story = Story(format!("{schema};\n{rows};\n-- withdrawn\n{file};\n"), seed);
+        let Some((mut skipper, taker)) = withdrawn(&schema, &rows, &file, "SELECT 1") else {
+            continue;
+        };
+        returns += usize::from(taker.is_some());
+        let mut direct = Pair::new(&schema, &rows);
+        let outcomes = [&mut skipper, &mut direct].map(|pair| {
+            pair.publish(&file, false).unwrap();
+            pair.upgrade().map(|()| pair.assert_history_agrees()).is_ok()
+        });
+        assert_eq!((outcomes[0], skipper.contents(1)), (outcomes[1], direct.contents(1)));
+    }
+    assert!(returns >= seeds.count() / 4, "only {returns} came back");
+}
+
+const JOBS: &str = "CREATE TABLE sites(id INTEGER PRIMARY KEY AUTOINCREMENT, town TEXT UNIQUE);
+    CREATE TABLE jobs(id INTEGER PRIMARY KEY, site REFERENCES sites, title TEXT NOT NULL, cost TEXT)";
+const ROWS: &str =
+    "INSERT INTO sites VALUES (1, 'Hull'); INSERT INTO jobs VALUES (1, 1, 'pump', '007')";
+
+fn taker(file: &str, later: &str) -> Option<Pair> {
+    withdrawn(JOBS, ROWS, file, later).expect(file).1
+}
+
+#[test]
+fn dropped_columns_and_tables_come_back_with_their_values_and_keys() {
+    let file =
+        "ALTER TABLE jobs DROP COLUMN cost; ALTER TABLE jobs DROP COLUMN site; DROP TABLE sites";
+    let mut pair = taker(file, "INSERT INTO jobs VALUES (2, 'later')").unwrap();
+    let all = pair
+        .read(Version(3), "SELECT title, cost, town FROM jobs LEFT JOIN sites ON sites.id = site");
+    assert_eq!(shown(&all), ["'pump' '007' 'Hull'", "'later' Null Null"]);
+    assert_eq!(pair.home.code("DELETE FROM sites"), "SQLITE_CONSTRAINT");
+}
+
+#[test]
+fn values_that_a_withdrawn_type_wrote_stay_as_written() {
+    let file =
+        "ALTER TABLE jobs ALTER COLUMN cost TO cost INTEGER; ALTER TABLE sites RENAME TO places";
+    let mut pair = taker(file, "INSERT INTO jobs VALUES (2, 1, 'later', '12')").unwrap();
+    pair.read(Version(3), "INSERT INTO jobs VALUES (3, 1, 'last', 13)");
+    assert_eq!(
+        shown(&pair.read(Version(3), "SELECT cost FROM jobs")),
+        ["'007'", "Integer(12)", "'13'"]
+    );
+}
+
+#[test]
+fn a_search_index_that_was_added_goes_again() {
+    let file = "CREATE VIRTUAL TABLE words USING fts5(title, content=jobs, content_rowid=id);
+        CREATE TRIGGER index_it AFTER INSERT ON jobs BEGIN
+            INSERT INTO words(rowid, title) VALUES (NEW.id, NEW.title); END;
+        INSERT INTO words(words) VALUES ('rebuild')";
+    let later = "INSERT INTO jobs VALUES (2, 1, 'valve', '1')";
+    let (skipper, taker) = withdrawn(JOBS, ROWS, file, later).unwrap();
+    for (mut pair, valves) in [(skipper, 0), (taker.unwrap(), 1)] {
+        let left = "SELECT count(*) FROM sqlite_schema WHERE sql LIKE '%words%'";
+        assert_eq!(pair.home.value(left), 0.into());
+        pair.publish(file, false).unwrap();
+        assert_eq!(pair.home.value("SELECT count(*) FROM words('valve')"), valves.into());
+    }
+}
+
+#[test]
+fn rows_that_break_a_returning_constraint_fail_the_upgrade() {
+    let later = "INSERT INTO jobs(id) VALUES (2)";
+    assert!(taker("ALTER TABLE jobs DROP COLUMN title", later).is_none());
+    assert!(taker("ALTER TABLE jobs DROP COLUMN title", "SELECT 1").is_some());
+}
+
+#[test]
+fn a_withdrawn_version_seeds_no_new_database_and_claims_no_name() {
+    let rows = format!("{ROWS}; CREATE TABLE kinds(own)");
+    let file = "CREATE TABLE kinds(name); INSERT INTO sites(town) VALUES ('Seed')";
+    let (mut skipper, _) = withdrawn(JOBS, &rows, file, "SELECT 1").unwrap();
+    assert_eq!(skipper.home.value("SELECT count(own) FROM kinds"), 0.into());
+    let mut new = Home::new(&skipper.home.engine, Some(skipper.app));
+    assert_eq!(new.value("SELECT count(*) FROM sites"), 0.into());
+}

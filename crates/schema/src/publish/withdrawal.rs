@@ -1,0 +1,125 @@
+//! Makes the version that withdraws an app's newest.
+//!
+//! It is what an empty migration would have made in the withdrawn version's place. So a database that
+//! passes over both has next to nothing to do, and one that took the withdrawn version is reshaped as
+//! between any two storages. What that version dropped is still stored, since the one before knows it.
+
+use super::{Migration, Mistake, compile};
+use crate::App;
+use crate::effects::Effects;
+use crate::names::Names;
+use crate::plan::{Action, Plan, PlanStep, Stage, StatementSettings};
+use crate::retyping;
+use crate::sql::quote;
+use crate::storage::{Storage, TreeKey};
+use crate::virtual_table::VirtualTable;
+use std::sync::Arc;
+use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::{Timestamp, Version};
+
+/// The app with one more version, which has the schema of the one before its newest.
+pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> {
+    let last = earlier.version(earlier.newest()).filter(|it| it.version > Version(1));
+    let last = last.ok_or_else(|| Mistake::new("there is no earlier version to go back to"))?;
+    let before = Version(last.version.0 - 1);
+    let plan_of = |it: &AppVersion| Plan::of(it).map_err(|error| Mistake::new(error.message));
+    let taken = plan_of(&last)?;
+    let nothing = Migration {
+        app: last.app,
+        app_name: last.app_name.clone(),
+        sql: format!("-- Withdraws version {}.\n", last.version),
+        locked: Some(last.locked),
+        retire_before: Some(last.oldest_live),
+        published_at,
+        // It runs no statement that could draw from this.
+        secret: [0; 32],
+        cluster_version: taken.cluster_version,
+    };
+    let instead = compile(&earlier.up_to(before), &nothing)?.app;
+    let instead = instead.version(last.version).expect("it was just added");
+    let mut plan = plan_of(&instead)?;
+
+    check_virtual_tables(&instead.schema, &last.schema)?;
+    check_still_stored(&plan.storage, &Names::of(&instead.schema), &taken.storage)?;
+    keep_as_written(&mut plan.storage, &taken.storage);
+    plan.ids.add(&taken.ids);
+    plan.ids.trim(&instead.schema);
+    plan.stages.extend(dropping_virtual_tables(&last.schema, &taken.storage, &instead.schema));
+    plan.effects =
+        Some(Effects::work_out([&taken.storage, &plan.storage], &instead.schema, &plan.stages));
+
+    let version = last.version.next();
+    let mut app = earlier.clone();
+    app.push(Arc::new(AppVersion {
+        version,
+        oldest_live: if last.oldest_live > before { version } else { last.oldest_live },
+        plan: plan.encode(&instead.schema),
+        withdraws: true,
+        ..AppVersion::clone(&instead)
+    }));
+    Ok(app)
+}
+
+/// All versions share a virtual table, so nothing is left of one that was dropped or made again.
+fn check_virtual_tables(wanted: &Schema, taken: &Schema) -> Result<(), Mistake> {
+    let is_changed = |old: &VirtualTable| {
+        VirtualTable::named(taken, old.name).is_none_or(|new| new.tokens.sql != old.tokens.sql)
+    };
+    let lost = wanted.tables.iter().filter(|it| it.shadow && taken.table(it.id).is_none());
+    let remade = lost.filter_map(|it| VirtualTable::claiming(wanted, &it.name));
+    match VirtualTable::all(wanted).filter(is_changed).chain(remade).next() {
+        None => Ok(()),
+        Some(table) => Err(Mistake::new(format!(
+            "it drops, renames or remakes the virtual table {}, which can't be brought back",
+            table.name
+        ))),
+    }
+}
+
+/// Only a version that retires the one before it takes a column out of storage.
+fn check_still_stored(wanted: &Storage, names: &Names, taken: &Storage) -> Result<(), Mistake> {
+    for table in &wanted.tables {
+        let is_gone = |id| taken.table(table.id).is_none_or(|it| it.column(id).is_none());
+        if let Some(column) = table.columns.iter().find(|it| is_gone(it.id)) {
+            return Err(Mistake::new(format!(
+                "it drops {}.{} and retires every version that had it, so its values are gone",
+                names.table(table.id),
+                names.column(table.id, column.id)
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// A column that the withdrawn version retyped may hold values of both types, and none is ever converted.
+fn keep_as_written(storage: &mut Storage, taken: &Storage) {
+    for table in &mut storage.tables {
+        let is_retyped =
+            |id| taken.table(table.id).and_then(|it| it.column(id)).map(|it| it.retyped);
+        for column in table.columns.iter_mut().filter(|it| it.generated.is_none()) {
+            if is_retyped(column.id) == Some(true) && table.key != TreeKey::RowidAlias(column.id) {
+                (column.retyped, table.as_declared) = (true, false);
+            }
+        }
+    }
+    retyping::stamp(storage);
+}
+
+/// No storage lists virtual tables, so it takes statements to drop those that the version added.
+fn dropping_virtual_tables(taken: &Schema, storage: &Storage, wanted: &Schema) -> Option<Stage> {
+    let added =
+        VirtualTable::all(taken).filter(|it| VirtualTable::named(wanted, it.name).is_none());
+    let steps = Vec::from_iter(added.map(|table| {
+        let sql = format!("DROP TABLE {}", quote(table.name));
+        PlanStep { line: 1, action: Action::Run { sql, settings: StatementSettings::default() } }
+    }));
+    (!steps.is_empty()).then(|| Stage {
+        line: 1,
+        schema: taken.clone(),
+        storage: storage.clone(),
+        checks_keys: false,
+        merge: None,
+        awaited: Vec::new(),
+        steps,
+    })
+}
