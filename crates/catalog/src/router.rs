@@ -283,7 +283,12 @@ impl Router {
 
     /// Its home may have missed the delete, or have been put back from before it.
     fn reads_erased(&self, call: &GroupCall) -> bool {
-        matches!(call, GroupCall::Sql { db, .. } if self.net().erased().contains(*db))
+        match call {
+            GroupCall::Sql { db, .. }
+            | GroupCall::TryRepair(db, _)
+            | GroupCall::Follow(Follow::Stand { db, .. }) => self.net().erased().contains(*db),
+            _ => false,
+        }
     }
 
     pub fn home(&self, db: DbId, route: &GroupRoute) -> Home {

@@ -65,6 +65,7 @@ impl History {
             let erased = net.erased().clone();
             let dropped = self.on_thread(move |shared| {
                 shared.copies.drop_those_of(&erased);
+                shared.unread.clear();
                 Ok(())
             });
             _ = dropped.await;

@@ -167,7 +167,9 @@ impl Lake {
     /// As far as this node has heard. It makes no request for a newer `head`.
     pub async fn is_erased(&self, db: DbId) -> Result<bool> {
         let head = self.objects.latest();
-        Ok(self.net.erased().contains(db) || self.objects.register(&head).await?.of(db).is_some())
+        let has_any = !head.erasures.recent.is_empty();
+        Ok(self.net.erased().contains(db)
+            || has_any && self.objects.register(&head).await?.of(db).is_some())
     }
 
     pub async fn erasures(&self, head: &Head) -> Result<Arc<Register>> {

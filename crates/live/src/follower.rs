@@ -175,6 +175,7 @@ impl Follower {
                             Box::pin(self.refresh()).await?;
                             continue;
                         }
+                        Err(error) if error.code == Code::Erased => return Err(absent()),
                         page => page?,
                     }
                 }
@@ -192,6 +193,9 @@ impl Follower {
 
     fn admit(&self, record: &Record) -> Result<()> {
         let (name, lsn) = (&self.wanted.name, record.lsn);
+        if self.live.0.router.net().erased().contains(record.db) {
+            return Err(absent());
+        }
         if record.epoch.last_outranking() != self.standing.position.epoch.last_outranking() {
             return Err(reseeded(self.cursor));
         }

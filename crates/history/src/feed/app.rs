@@ -2,6 +2,7 @@
 //! as server-sent events. `docs/live.md` has their form.
 //!
 //! An event depends only on its record and its snapshot, so any lake node goes on where another ended.
+//! Of an erased database, only the delete is sent.
 
 use super::cursor::Cursor;
 use super::transactions::{Heading, Transactions};
@@ -202,6 +203,12 @@ impl Stream {
                 self.mark(outlet, snapshot).await?;
             }
             let Some(heading) = next else { return Ok(()) };
+            // The window may have been gathered before the erasure.
+            if heading.record.event != record::Event::Delete
+                && self.history.0.lake.is_erased(heading.record.db).await?
+            {
+                continue;
+            }
             let record = Some((heading.record.db, heading.record.lsn));
             self.cursor = Cursor { snapshot: heading.snapshot, record };
             self.send_transaction(outlet, app, &heading, &mut window).await?;

@@ -7,7 +7,7 @@ use crate::{History, Shared, items, wait};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
-use tidewater_lake::{Database, Window};
+use tidewater_lake::{Database, Window, was_erased};
 use tidewater_model::changes::Changes;
 use tidewater_model::follow::{
     Followed, PAGE_BYTES, RECORD_BYTES, Recall, reload, reseeded, too_large,
@@ -50,6 +50,10 @@ impl Unread {
 
 impl History {
     pub(crate) async fn recall(self, call: Recall) -> Result<Followed> {
+        let (Recall::Read { db, .. } | Recall::OwnSchema(db, _)) = call;
+        if self.0.lake.is_erased(db).await? {
+            return Err(was_erased("the database"));
+        }
         match call {
             Recall::Read { db, after } => {
                 self.forget_lost_history();

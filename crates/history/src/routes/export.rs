@@ -41,6 +41,9 @@ pub(super) async fn get(
         }
         Options { at: None | Some(At::Now), .. } => {
             let (group, info) = history.0.control.written_off_copy(&name).await?;
+            if history.0.lake.is_erased(info.db).await? {
+                return Err(tidewater_lake::was_erased(&name));
+            }
             history.on_tool_thread(move |shared| from_home(shared, group, &info)).await?
         }
         _ => {

@@ -13,17 +13,22 @@ const SECRET: &str = "q7Zk2VwXe9LbT4nYc1HsG8dR";
 const JOBS: &str = "SELECT _db, title FROM jobs ORDER BY 1";
 const QUICKLY: [&str; 2] = ["--set", "lake.erase_seconds=4"];
 
-/// `acme`, which has the secret, and `zenith`, with a snapshot of both.
 fn start(options: &[&str]) -> (Cluster, Client, Value) {
     let cluster = cluster_with(&[&["--regions", "1", "--latency", "0"], options].concat());
+    let (client, snapshot) = fill(&cluster, REGIONS[0]);
+    (cluster, client, snapshot)
+}
+
+/// Makes `acme`, which has the secret, and `zenith`, and gives a snapshot of both.
+fn fill(cluster: &Cluster, region: &str) -> (Client, Value) {
     let client = cluster.client();
     client.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title TEXT)").unwrap();
     for (db, title) in [("acme", SECRET), ("zenith", "kept")] {
-        client.create(db, REGIONS[0], Some("field")).unwrap();
+        client.create(db, region, Some("field")).unwrap();
         client.sql(db, &format!("INSERT INTO jobs VALUES (1, '{title}')")).unwrap();
     }
     let snapshot = snapshot_now(&client);
-    (cluster, client, snapshot)
+    (client, snapshot)
 }
 
 fn snapshot_now(client: &Client) -> Value {
@@ -358,4 +363,33 @@ fn an_old_bucket_and_old_lake_nodes_do_not_bring_it_back() {
 #[test]
 fn old_copies_of_every_node_do_not_bring_it_back_while_the_bucket_remembers() {
     put_back(&[REGIONS[0], "lake"]);
+}
+
+#[test]
+fn a_write_off_of_its_home_neither_recovers_nor_exports_it() {
+    let options = ["--regions", "3", "--latency", "0", "--lease", "10s"];
+    let cluster = cluster_with(&[&options[..], &QUICKLY].concat());
+    let (client, _) = fill(&cluster, "ap-south");
+    let lost = ["ap-south-1", "ap-south-2", "ap-south-3"];
+    lost.iter().for_each(|node| cluster.kill(node).unwrap());
+    for path in lost.map(|node| format!("/v1/nodes/{node}/declare-dead")) {
+        eventually("it is declared dead", || client.post(&path, json!({})).ok());
+    }
+    let message = complaint(&cluster, &["db", "erase", "acme", "--yes"]);
+    assert!(message.contains("once its home answers"), "{message}");
+
+    let words = ["cluster", "write-off", "--switched-off", "--recover-to", "us-east"];
+    assert_eq!(printed_json(&cluster, &words)["recovered"], json!(["zenith"]));
+    assert_eq!(query_now(&client, "field", JOBS), kept());
+    erase(&cluster, "acme");
+    completed(&cluster);
+    assert!(traces(&cluster).iter().all(|file| file.to_str().unwrap().contains("ap-south-")));
+
+    lost.iter().for_each(|node| cluster.start_node(node).unwrap());
+    let export = |db: &str| {
+        let path = format!("/v1/history/{db}/export?written_off=true");
+        tidewater_dev::send(client.prepare(reqwest::Method::GET, &path))
+    };
+    eventually("the group answers", || export("zenith").ok());
+    assert_eq!(code(export("acme")), "ERASED");
 }

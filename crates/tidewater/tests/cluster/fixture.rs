@@ -102,6 +102,29 @@ fn every_earlier_version_s_data_opens_whole() {
     }
 }
 
+#[test]
+fn what_an_earlier_version_wrote_can_be_erased() {
+    for archive in ["0.1.0.tar.gz", "0.3.1.tar.gz"] {
+        let mut cluster = Cluster::prepare(PROGRAM, &OPTIONS, &[]).unwrap();
+        tar(cluster.dir(), "-xzf", &folder().join(archive), &[]);
+        let config = cluster.dir().join("cluster.toml");
+        let text = std::fs::read_to_string(&config).unwrap();
+        std::fs::write(config, text.replace("[lake]", "[lake]\nerase_seconds = 4")).unwrap();
+        cluster.start_again().unwrap();
+        let traces = || tidewater_faults::traces(cluster.dir(), "red kite");
+        assert!(!traces().is_empty());
+        let client = cluster.client();
+        let jobs = || query_now(&client, "field", "SELECT * FROM history.jobs");
+        client.persistently(|it| it.sql("acme", "SELECT 1")).unwrap();
+        let before = jobs();
+        eventually("it is erased", || {
+            let reply = client.post("/v1/databases/notes/erase", json!({"yes": true})).ok()?;
+            (reply["complete"] == true).then_some(())
+        });
+        assert_eq!((traces(), jobs()), (Vec::new(), before), "{archive}");
+    }
+}
+
 /// In this fixture 68 of 70 versions are retired, and so packed, and `asleep` was last used at the first.
 /// With the lake cut off, `awake` took a write that was spooled, one that was logged in chunks, and one
 /// with a key. Then every node was killed.

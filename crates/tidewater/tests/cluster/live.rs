@@ -3,6 +3,7 @@
 mod apps;
 mod cursors;
 mod databases;
+mod erasures;
 mod tokens;
 
 use serde_json::{Value, json};
