@@ -26,8 +26,7 @@ pub(crate) enum Body {
     Copied {
         copy: u64,
         chunk: u64,
-        /// The places of that chunk's offers which the receiver lacks.
-        wanted: Vec<u32>,
+        wanted: Vec<copy::Want>,
     },
     Repair {
         /// Where the sender's replica stood. Another history has other pages under the same numbers.

@@ -5,11 +5,11 @@
 //! whichever leader makes it.
 
 use super::salvage::Salvage;
-use super::{CHECKPOINT, Chunk, Offer, Piece};
+use super::{CHECKPOINT, Chunk, Offer, Piece, Want};
 use crate::buffer::Segment;
 use crate::checkpoint::{self, Checkpoint};
 use crate::files::Failure;
-use crate::packs::Packs;
+use crate::packs::{Held, Packs};
 use crate::pages::FileId;
 use crate::replica;
 use std::collections::BTreeSet;
@@ -28,8 +28,8 @@ pub struct Draft {
     origin: Option<Arc<str>>,
     /// The blocks that the present attempt has offered. The copy has no others.
     offered: BTreeSet<(FileId, u32)>,
-    /// The blocks that any attempt has brought.
-    brought: BTreeSet<(FileId, u32)>,
+    /// The blocks that any attempt has brought, and that aren't sound.
+    damaged: BTreeSet<(FileId, u32)>,
 }
 
 impl Draft {
@@ -48,17 +48,17 @@ impl Draft {
             packs: shared.unwrap_or_else(|| Packs::empty(folder, !generation)),
             origin: own.map(|it| it.folder.clone()),
             offered: BTreeSet::new(),
-            brought: BTreeSet::new(),
+            damaged: BTreeSet::new(),
         }
     }
 
-    /// Writes a chunk's pieces, and returns the places of the offers that it wants.
+    /// Writes a chunk's pieces, and returns the offers that it wants.
     pub fn take(
         &mut self,
         disk: &dyn Disk,
         chunk: &Chunk,
         pack_bytes: u64,
-    ) -> Result<Vec<u32>, Failure> {
+    ) -> Result<Vec<Want>, Failure> {
         if chunk.number == 0 {
             self.offered.clear();
         }
@@ -66,8 +66,8 @@ impl Draft {
         for piece in &chunk.pieces {
             match piece {
                 Piece::Block(block) => {
-                    self.brought.insert((block.id.file, block.id.number));
-                    writer.add_block(block);
+                    let is_sound = writer.add_block(block)?;
+                    self.damaged.extend((!is_sound).then_some((block.id.file, block.id.number)));
                 }
                 Piece::File { path, offset, bytes } => {
                     let path = format!("{}/{path}", self.packs.folder);
@@ -82,14 +82,15 @@ impl Draft {
         drop(writer);
         let mut wanted = Vec::new();
         for (place, offer) in (0..).zip(&chunk.offers) {
-            let is_here = match offer {
+            let held = match offer {
                 Offer::Block(id) => {
                     self.offered.insert((id.file, id.number));
-                    self.packs.has(*id) || planted("keep-a-stale-block") && self.origin.is_some()
+                    let is_kept = planted("keep-a-stale-block") && self.origin.is_some();
+                    self.packs.held_of(*id).filter(|_| !is_kept)
                 }
-                Offer::Spool(segment) => self.find_spool(disk, segment)?,
+                Offer::Spool(segment) => (!self.find_spool(disk, segment)?).then(Held::default),
             };
-            wanted.extend((!is_here).then_some(place));
+            wanted.extend(held.map(|held| Want { place, held }));
         }
         Ok(wanted)
     }
@@ -118,6 +119,6 @@ impl Draft {
         let mut checkpoint: Checkpoint = COPY.open(&bytes).map_err(io::Error::other)?;
         checkpoint.generation = self.generation;
         let copied = checkpoint.clone().into_replica(self.group, |_| Ok(self.packs.clone()));
-        Ok(Salvage::new(checkpoint, &copied.map_err(io::Error::other)?.0, &self.brought))
+        Ok(Salvage::new(checkpoint, &copied.map_err(io::Error::other)?.0, &self.damaged))
     }
 }

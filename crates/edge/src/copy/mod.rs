@@ -1,7 +1,7 @@
 //! Brings a member that lags behind the leader's log up to the leader's last checkpoint.
 //!
-//! The leader offers every block and spool file of that checkpoint, and sends those that the member
-//! lacks, and then the state. None of that is ever overwritten, so a copy pauses nothing but the
+//! The leader offers every block and spool file of that checkpoint, and sends the pages and files that the
+//! member lacks, and then the state. None of that is ever overwritten, so a copy pauses nothing but the
 //! deletion of old packs. The receiver builds it beside its old replica, mends it from that, and swaps
 //! at the end. If the leader's log has moved on by then, another round brings what changed meanwhile.
 
@@ -13,7 +13,7 @@ mod salvage;
 use crate::buffer::Segment;
 use crate::env::{Env, JobKind};
 use crate::group::Group;
-use crate::packs::{Block, BlockId};
+use crate::packs::{Block, BlockId, Held};
 use crate::peer::{Body, PeerMessage};
 use bytes::Bytes;
 use rand::Rng;
@@ -47,6 +47,15 @@ pub struct Chunk {
     /// The answer says which of these to send.
     offers: Vec<Offer>,
     is_last: bool,
+    /// Whether damage would have ended the attempt.
+    is_checked: bool,
+}
+
+/// One of a chunk's offers, which the receiver lacks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Want {
+    place: u32,
+    held: Held,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,14 +86,11 @@ impl Piece {
 
 #[derive(Default)]
 pub struct Copies {
-    /// Members whose copy waits until this node has checked its own files, and since when that
-    /// has been held up by repairs.
+    /// Members whose copy has not begun, and since when repairs have held it up.
     waiting: BTreeMap<NodeId, Duration>,
     sending: BTreeMap<NodeId, Sending>,
     /// How many copies in a row have ended at damage.
     failures: u32,
-    /// When a copy last arrived whole. A round that follows at once needs no new check of the files.
-    completed: Option<Duration>,
     receiving: Option<Receiving>,
     /// The attempt that made this replica, whose sender may not have heard so.
     installed: Option<u64>,
@@ -129,13 +135,10 @@ impl Copies {
 
 impl Group {
     pub fn start_copy(&mut self, env: &mut Env, member: NodeId) {
-        let Copies { waiting, sending, completed, .. } = &mut self.copies;
+        let Copies { waiting, sending, .. } = &mut self.copies;
         let can_take_it = env.raft.disk_wait_of(member) < LONGEST_SILENCE;
         if can_take_it && !sending.contains_key(&member) && !waiting.contains_key(&member) {
             waiting.insert(member, env.now.steady);
-            if completed.take().is_none_or(|at| env.since(at) > LONGEST_SILENCE) {
-                self.scrub.make_urgent();
-            }
         }
     }
 
@@ -175,6 +178,7 @@ impl Group {
             Err(error) => {
                 tracing::error!(group = %id, %error, "no copy can be made until the next checkpoint");
                 env.wants_checkpoint = true;
+                group.scrub.make_urgent();
                 group.copies.sending.remove(&member);
             }
         });
@@ -197,15 +201,17 @@ impl Group {
                 Err(error) => {
                     tracing::warn!(%error, "a copy starts again, once its files are repaired");
                     group.copies.sending.remove(&member);
-                    (group.copies.failures, group.copies.completed) =
-                        (group.copies.failures + 1, None);
+                    group.copies.failures += 1;
+                    // There may be more, which is best found and repaired in one go.
+                    group.scrub.make_urgent();
                     return group.start_copy(env, member);
                 }
             };
             let bytes: usize = pieces.iter().map(Piece::bytes).sum();
             metrics::counter!("tidewater_copied_bytes_total").increment(bytes as u64);
             let (base, is_last) = (reader.base.clone(), reader.is_done());
-            let chunk = Chunk { copy, base, number, pieces, offers, is_last };
+            let chunk =
+                Chunk { copy, base, number, pieces, offers, is_last, is_checked: reader.strict };
             env.send(member, PeerMessage::new(group.replica.id, Body::Copy(chunk.clone())));
             (sending.reader, sending.unanswered) = (Some(reader), Some(chunk));
             (sending.sent, sending.progressed) = (env.now.steady, env.now.steady);
@@ -218,7 +224,7 @@ impl Group {
         member: NodeId,
         copy: u64,
         number: u64,
-        wanted: &[u32],
+        wanted: &[Want],
     ) {
         let Some(sending) = self.copies.sending(member, copy) else { return };
         let Some(chunk) = sending.unanswered.take_if(|chunk| chunk.number == number) else {
@@ -226,14 +232,16 @@ impl Group {
         };
         match (chunk.is_last, sending.reader.take()) {
             (false, Some(mut reader)) => {
-                reader.want(wanted.iter().filter_map(|at| chunk.offers.get(*at as usize).cloned()));
+                let offer =
+                    |it: &Want| Some((chunk.offers.get(it.place as usize)?.clone(), it.held));
+                reader.want(wanted.iter().filter_map(offer));
                 self.send_chunk(env, member, copy, number + 1, reader);
             }
             // Lingering gives Raft time to hear from the member before it asks for another copy.
             _ => {
                 sending.progressed =
                     (env.now.steady + 2 * RESEND_AFTER).saturating_sub(LONGEST_SILENCE);
-                (self.copies.failures, self.copies.completed) = (0, Some(env.now.steady));
+                self.copies.failures = 0;
             }
         }
     }

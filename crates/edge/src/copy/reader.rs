@@ -4,7 +4,7 @@
 use super::{CHECKPOINT, Offer, Piece};
 use crate::buffer::Segment;
 use crate::checkpoint::{self, Checkpoint};
-use crate::packs::{Block, BlockId, Packs, Pin, Reach, Source};
+use crate::packs::{Block, BlockId, Held, Packs, Pin, Reach, Source};
 use crate::pages::FileId;
 use bytes::Bytes;
 use std::collections::{BTreeSet, VecDeque};
@@ -27,7 +27,7 @@ pub struct Reader {
     next_block: Option<(FileId, u32)>,
     /// Those that are still to be offered.
     segments: Vec<Arc<Segment>>,
-    wanted: VecDeque<Offer>,
+    wanted: VecDeque<(Offer, Held)>,
     /// Files that may have holes.
     arriving: BTreeSet<FileId>,
     /// What is left of it.
@@ -35,7 +35,7 @@ pub struct Reader {
     /// How far the next spool file has been read, or else the checkpoint.
     offset: u64,
     /// Whether damage ends the copy.
-    strict: bool,
+    pub strict: bool,
 }
 
 impl Reader {
@@ -62,7 +62,7 @@ impl Reader {
         self.checkpoint.is_empty()
     }
 
-    pub fn want(&mut self, offers: impl Iterator<Item = Offer>) {
+    pub fn want(&mut self, offers: impl Iterator<Item = (Offer, Held)>) {
         self.wanted.extend(offers);
     }
 
@@ -101,9 +101,9 @@ impl Reader {
     fn read_wanted(&mut self, disk: &dyn Disk, mut room: usize) -> io::Result<(Vec<Piece>, usize)> {
         let mut source = Source::new(Reach::Disk(disk), self.packs.clone());
         let mut pieces = Vec::new();
-        while let Some(offer) = self.wanted.pop_front_if(|_| room > 0) {
+        while let Some((offer, held)) = self.wanted.pop_front_if(|_| room > 0) {
             let piece = match offer {
-                Offer::Block(id) => Some(self.read_block(&mut source, id)?),
+                Offer::Block(id) => Some(self.read_block(&mut source, id, held)?),
                 Offer::Spool(segment) => self.read_spool(disk, segment, room)?,
             };
             room = room.saturating_sub(piece.as_ref().map_or(0, Piece::bytes) + OVERHEAD_BYTES);
@@ -112,13 +112,13 @@ impl Reader {
         Ok((pieces, room))
     }
 
-    fn read_block(&self, source: &mut Source<'_>, id: BlockId) -> io::Result<Piece> {
+    fn read_block(&self, source: &mut Source<'_>, id: BlockId, held: Held) -> io::Result<Piece> {
         let slots = source.slots(id.file, id.numbers())?;
         let is_checked = self.strict && !self.arriving.contains(&id.file);
         if let Some(page) = slots.damaged().next().filter(|_| is_checked) {
             return Err(io::Error::other(format!("page {page} of {} is damaged", id.file.db)));
         }
-        Ok(Piece::Block(Block::new(id, &source.head(id.file, id.number)?, slots)))
+        Ok(Piece::Block(Block::new(id, &source.head(id.file, id.number)?, &slots, held)))
     }
 
     /// What doesn't fit stays wanted.
@@ -142,7 +142,7 @@ impl Reader {
         let path = format!("spool/{}", segment.name());
         if end < size {
             self.offset = end;
-            self.wanted.push_front(Offer::Spool(segment));
+            self.wanted.push_front((Offer::Spool(segment), Held::default()));
         }
         Ok(Some(Piece::File { path, offset, bytes: bytes.into() }))
     }

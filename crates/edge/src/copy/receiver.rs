@@ -2,7 +2,7 @@
 
 use super::draft::Draft;
 use super::salvage::Salvage;
-use super::{Chunk, Copies, LONGEST_SILENCE};
+use super::{Chunk, Copies, LONGEST_SILENCE, Want};
 use crate::env::{Env, JobKind};
 use crate::files::Failure;
 use crate::group::Group;
@@ -26,14 +26,16 @@ pub struct Receiving {
     draft: Option<Box<Draft>>,
     next: u64,
     /// The answer to the chunk before that.
-    wanted: Vec<u32>,
+    wanted: Vec<Want>,
     writing: bool,
     installing: bool,
+    /// If so, all its files are checked once it is installed.
+    may_be_damaged: bool,
     progressed: Duration,
 }
 
 enum Written {
-    Part(Box<Draft>, Vec<u32>),
+    Part(Box<Draft>, Vec<Want>),
     /// Every file is here, and some are not checked yet.
     Arrived(Box<Salvage>),
     Stored(Box<(Replica, Base)>),
@@ -81,6 +83,7 @@ impl Copies {
             wanted: Vec::new(),
             writing: false,
             installing: false,
+            may_be_damaged: false,
             progressed: env.now.steady,
         });
     }
@@ -114,6 +117,7 @@ impl Group {
             return;
         }
         (receiving.writing, receiving.installing) = (true, chunk.is_last);
+        receiving.may_be_damaged = !chunk.is_checked;
         let (draft, generation) = (receiving.draft.take(), receiving.generation);
         let pack_bytes = env.config.pack_bytes();
         self.write_copy(env, move |disk| {
@@ -135,7 +139,7 @@ impl Group {
     ) {
         env.spawn_for(self.key(), JobKind::Files, write, |group, env, written| {
             let receiving = group.copies.receiving.as_mut().expect("it stays while it writes");
-            let (id, &Receiving { from, copy, generation, next, .. }) =
+            let (id, &Receiving { from, copy, generation, next, may_be_damaged, .. }) =
                 (group.replica.id, &*receiving);
             let wanted = match written {
                 Ok(Written::Part(draft, wanted)) => {
@@ -144,9 +148,15 @@ impl Group {
                         (next + 1, false, env.now.steady);
                     wanted
                 }
-                Ok(Written::Arrived(salvage)) => return group.salvage(env, salvage),
+                Ok(Written::Arrived(salvage)) => {
+                    receiving.may_be_damaged |= salvage.came_damaged;
+                    return group.salvage(env, salvage);
+                }
                 Ok(Written::Stored(copied)) => {
                     group.install(env, copy, copied.0, copied.1);
+                    if may_be_damaged {
+                        group.scrub.make_urgent();
+                    }
                     Vec::new()
                 }
                 Err(Failure::Write(error)) => {
@@ -185,7 +195,6 @@ impl Group {
         self.copies = Copies { installed: Some(copy), ..Copies::default() };
         env.raft.install(replica.id, base);
         self.replace_replica(env, replica);
-        self.scrub.make_urgent();
     }
 }
 

@@ -1,6 +1,6 @@
 //! Mends a copy from the replica that it is about to replace, which may be the last sound one.
 //!
-//! The receiver reads all that the copy has brought before it swaps. An old page is taken only if it is provably
+//! The receiver mends the blocks that arrived damaged before it swaps. An old page is taken only if it is provably
 //! right: its block has not changed since, or it matches the checksum beside the damaged page.
 //! A record never changes, so any with the right number will do.
 
@@ -21,6 +21,7 @@ pub struct Salvage {
     /// What the copy knows to be committed. The old replica may have more of it to apply.
     pub committed: Vec<LogId>,
     pub packs: Arc<Packs>,
+    pub came_damaged: bool,
     /// What is still to be checked.
     ranges: Vec<PageRange>,
     segments: Vec<Arc<Segment>>,
@@ -40,17 +41,18 @@ impl Salvage {
     pub fn new(
         checkpoint: Checkpoint,
         copied: &Replica,
-        brought: &BTreeSet<(FileId, u32)>,
+        damaged: &BTreeSet<(FileId, u32)>,
     ) -> Self {
         let ranges_of = |(db, stored): (_, Stored)| {
             let (file, count) = (stored.file(db), stored.extent.pages);
-            let blocks = brought.range((file, 0)..(file, count.div_ceil(BLOCK_PAGES)));
+            let blocks = damaged.range((file, 0)..(file, count.div_ceil(BLOCK_PAGES)));
             let pages = move |block| block * BLOCK_PAGES..count.min((block + 1) * BLOCK_PAGES);
             blocks.map(move |&(_, block)| PageRange { file, pages: pages(block) })
         };
         Self {
             committed: copied.committed_ends(),
             packs: copied.pages.packs.clone(),
+            came_damaged: !damaged.is_empty(),
             ranges: copied.state.files().flat_map(ranges_of).collect(),
             segments: checkpoint.segments().cloned().collect(),
             damaged_pages: Vec::new(),

@@ -7,6 +7,7 @@
 //!
 //! Any thread may read. Only jobs of the files' queue write, so never two at once.
 
+mod block;
 mod cleaning;
 mod common;
 mod edits;
@@ -21,6 +22,7 @@ mod source;
 mod tests;
 mod writer;
 
+pub use block::{Block, BlockId, Held};
 pub use cleaning::Allowance;
 pub use edits::{Edit, Edits};
 pub use flush::Flush;
@@ -31,9 +33,7 @@ pub use source::{Reach, Source};
 pub use writer::{Pack, Writer};
 
 use crate::pages::FileId;
-use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Weak};
 use std::{io, ops::Range};
 use tidewater_replication::Disk;
@@ -44,45 +44,6 @@ pub struct Packs {
     pub folder: Arc<str>,
     index: RwLock<Index>,
     state: Mutex<writer::WriterState>,
-}
-
-/// Names what a block holds. Members of one history that agree in this have the same pages there.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct BlockId {
-    pub file: FileId,
-    pub number: u32,
-    revision: u64,
-    pages: u8,
-}
-
-impl BlockId {
-    pub fn new(file: FileId, number: u32, head: Head) -> Self {
-        Self { file, number, revision: head.revision, pages: head.pages }
-    }
-
-    pub fn numbers(self) -> Range<u32> {
-        pages_of(self.number, self.pages)
-    }
-}
-
-/// A block with its chain folded in, as a copy carries it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Block {
-    pub id: BlockId,
-    slots: Bytes,
-    /// Whether other databases are likely to have the same.
-    #[serde(default)]
-    is_common: bool,
-}
-
-impl Block {
-    pub fn new(id: BlockId, head: &Head, slots: Slots) -> Self {
-        Self { id, slots: slots.into_bytes().into(), is_common: head.is_common && head.links == 0 }
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.slots.len()
-    }
 }
 
 impl Packs {
@@ -104,10 +65,6 @@ impl Packs {
         linked.and_then(|()| disk.sync_folder(&packs_folder(&folder)))?;
         let packs = state.packs.values().map(|it| Pack { live_bytes: 0, ..it.clone() });
         Ok(Self::new(folder, index.clone(), packs.collect(), seed))
-    }
-
-    pub fn has(&self, id: BlockId) -> bool {
-        BlockId::new(id.file, id.number, self.index.read().get(id.file, id.number)) == id
     }
 
     /// The first block at or after this one.

@@ -66,14 +66,21 @@ impl Slots {
         self.bytes
     }
 
+    /// A slot as it is, whether sound or not.
+    pub(super) fn raw(&self, number: u32) -> &[u8] {
+        &self.bytes[(number - self.numbers.start) as usize * SLOT_BYTES..][..SLOT_BYTES]
+    }
+
+    pub(super) fn raw_mut(&mut self, number: u32) -> &mut [u8] {
+        &mut self.bytes[(number - self.numbers.start) as usize * SLOT_BYTES..][..SLOT_BYTES]
+    }
+
     fn parts(&self, number: u32) -> (&Page, &[u8]) {
-        let slot = &self.bytes[(number - self.numbers.start) as usize * SLOT_BYTES..][..SLOT_BYTES];
-        slot.split_first_chunk().expect("a whole slot")
+        self.raw(number).split_first_chunk().expect("a whole slot")
     }
 
     fn parts_mut(&mut self, number: u32) -> (&mut Page, &mut [u8]) {
-        let start = (number - self.numbers.start) as usize * SLOT_BYTES;
-        self.bytes[start..][..SLOT_BYTES].split_first_chunk_mut().expect("a whole slot")
+        self.raw_mut(number).split_first_chunk_mut().expect("a whole slot")
     }
 
     fn claimed_revision(&self, number: u32) -> u64 {

@@ -4,7 +4,7 @@ use super::common::{ANY_DATABASE, CommonImages, Shape};
 use super::index::{Head, Index, NO_PACK, Place};
 use super::slots::{SLOT_BYTES, Slot, retie};
 use super::source::{self, Reach, Source};
-use super::{BLOCK_PAGES, Block, Packs, Pin, image};
+use super::{BLOCK_PAGES, Packs, Pin, image};
 use crate::files::Failure;
 use crate::pages::FileId;
 use parking_lot::MutexGuard;
@@ -246,11 +246,6 @@ impl Writer<'_> {
         let index = self.packs.index.read();
         let dropped = index.blocks().filter(|(file, block, _)| !is_kept(*file, *block));
         self.heads.extend(dropped.map(|(file, block, _)| (file, block, Head::default())));
-    }
-
-    pub fn add_block(&mut self, block: &Block) {
-        let add = if block.is_common { Self::add_common_image } else { Self::add_image };
-        add(self, block.id.file, block.id.number, block.id.revision, &block.slots);
     }
 
     /// Mends a file's `damaged` pages with those that are lent, which are in order, and returns

@@ -3,7 +3,7 @@
 use crate::fleet::*;
 use tidewater_model::NodeId;
 use tidewater_model::home::{GroupCall, GroupReply};
-use tidewater_replication::SimDisk;
+use tidewater_replication::{Disk, SimDisk};
 
 const MEMBER: NodeId = NodeId(3);
 
@@ -48,6 +48,39 @@ fn a_member_that_lags_is_sent_only_what_has_changed() {
     let messages = messages_to_catch_up(&mut fleet);
     assert!((1..whole / 10).contains(&messages), "{messages} messages, of {whole}");
     fleet.check_members(A, DB);
+}
+
+#[test]
+fn small_changes_all_over_a_database_cost_their_pages_and_not_their_blocks() {
+    let (mut fleet, _) = large_fleet();
+    let whole = std::mem::take(&mut fleet.copy_bytes);
+    fleet.crash(MEMBER);
+    for _ in 0..10 {
+        fleet.sql(A, DB, "UPDATE t SET body = randomblob(length(body)) WHERE id % 100 = 0");
+    }
+    fleet.wait(10.0);
+    fleet.start(MEMBER);
+    messages_to_catch_up(&mut fleet);
+    assert!((1..whole / 20).contains(&fleet.copy_bytes), "{} bytes, of {whole}", fleet.copy_bytes);
+    fleet.check_members(A, DB);
+}
+
+#[test]
+fn rebuilding_an_empty_member_reads_each_byte_once() {
+    // Routine checks of the files are as rare as checkpoints by the clock.
+    let mut fleet = Fleet::with(|config| config.checkpoint_every *= 1000);
+    (0..12).for_each(|_| fleet.fill(A, DB, 1000));
+    fleet.wait(20.0);
+    start_empty(&mut fleet);
+    let (mut read, mut steps_since) = (0, 0);
+    fleet.copy_bytes = 0;
+    while steps_since < 20 {
+        steps_since += u32::from(fleet.disks[&MEMBER].open("groups/2/checkpoint").is_ok());
+        fleet.step();
+        read += fleet.disks.values().map(SimDisk::take_read_bytes).sum::<usize>();
+    }
+    let copied = fleet.copy_bytes;
+    assert!((copied / 2..copied * 3 / 2).contains(&read), "{read} bytes, to copy {copied}");
 }
 
 #[test]

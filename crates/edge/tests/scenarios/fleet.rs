@@ -184,6 +184,7 @@ pub struct Fleet {
     pub overheard: Vec<(NodeId, NodeId, PeerMessage)>,
     /// How many messages of copies have been delivered.
     pub copy_messages: usize,
+    pub copy_bytes: usize,
     /// While set, the next slow statement doesn't run.
     pub stall_jobs: bool,
     /// While set too, nor does the work of an open transaction.
@@ -214,6 +215,7 @@ impl Fleet {
             ahead: BTreeMap::new(),
             overheard: Vec::new(),
             copy_messages: 0,
+            copy_bytes: 0,
             stall_jobs: false,
             stall_transactions: false,
             stall_files: BTreeSet::new(),
@@ -342,7 +344,10 @@ impl Fleet {
                 self.core(to).raft_message(from, message)
             }
             Output::Peer(to, message) if reaches(self, to) => {
-                self.copy_messages += usize::from(message.kind() == "copy");
+                if message.kind() == "copy" {
+                    self.copy_messages += 1;
+                    self.copy_bytes += tidewater_formats::codec::encode(&message).len();
+                }
                 if message.kind().starts_with("move") {
                     self.overheard.push((from, to, message.clone()));
                     if self.deaf.iter().any(|group| route(*group).members.contains(&to)) {
