@@ -9,8 +9,7 @@ use crate::layout::{GroupState, Layout};
 use crate::moves::Mover;
 use crate::survey::Survey;
 use std::time::Duration;
-use tidewater_catalog::Timeouts;
-use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, GroupStatus};
+use tidewater_model::home::{DatabaseInfo, GroupRoute, GroupStatus};
 use tidewater_model::{DbId, Result};
 
 /// How long a gap must last.
@@ -151,11 +150,7 @@ impl Control {
         if shift.measure != Measure::Load {
             return self.list_group(&shift.from, DbId::default(), CANDIDATES).await;
         }
-        let call = GroupCall::Busiest(BUSIEST);
-        match self.router().call_group(shift.from.group, call, Timeouts::COMMIT).await? {
-            (GroupReply::Databases(busiest), _) => Ok(busiest),
-            _ => unreachable!("Busiest is answered with databases"),
-        }
+        self.busiest_in(&shift.from, BUSIEST).await
     }
 }
 

@@ -30,7 +30,7 @@ pub struct Config {
     pub upgrade_bytes: usize,
     /// The size of one message of a move or a copy, of one shipment, and of one spool file.
     pub parcel_bytes: usize,
-    /// What the node's moves may send. Its groups share that.
+    /// What the node's moves may always send. Its groups share that, and send more if it makes no queue.
     pub move_bytes_per_second: u64,
     pub ship_every: Duration,
     /// What a group may have waiting for a lake that works, beyond what that has lately shown it can take.

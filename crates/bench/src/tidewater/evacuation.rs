@@ -3,7 +3,7 @@
 //! Clients stay where they are. The app's servers follow their databases, and stock clients keep
 //! sending to the old region's edges.
 
-use super::stage::Stage;
+use super::stage::{POLL, Stage};
 use super::timeline::ms;
 use super::{Edges, Tidewater};
 use crate::app::FIRST_VERSION;
@@ -16,6 +16,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, LogNormal};
 use serde::Serialize;
 use serde_json::json;
+use std::time::Duration;
 
 const ATTACHMENTS: &str = "CREATE TABLE attachments (id INTEGER PRIMARY KEY, body BLOB)";
 const ATTACHMENT_BYTES: u64 = 256 << 10;
@@ -30,6 +31,8 @@ pub struct Evacuation {
     seconds: f64,
     homes_per_minute: f64,
     bytes_per_second: f64,
+    /// While the middle four fifths of the bytes were sent, so without the first and last steps.
+    copying_bytes_per_second: f64,
     mean_bytes: u64,
     /// Over the moving databases that got requests, of the longest wait that each one had.
     longest_wait_p99_ms: f64,
@@ -70,12 +73,24 @@ impl Tidewater {
     pub fn evacuate(&self, driver: &mut Driver<Self>) -> Result<(Measurement, Evacuation)> {
         let (stage, (name, edges)) = (Stage::new(self, driver.fleet)?, &self.layout.regions[0]);
         let (timeline, path) = (&stage.timeline, format!("/v1/regions/{name}"));
-        let (run, (calm, during, waits)) = stage.play(driver, driver.load.time, |calm| {
+        let (run, (calm, during, waits, sent)) = stage.play(driver, driver.load.time, |calm| {
             eprintln!("Evacuating {name}");
             timeline.take_longest_waits();
             let admin = self.admin.with_timeout(None);
-            admin.persistently(|admin| admin.post(&format!("{path}/evacuate"), json!({})))?;
-            Ok((calm.clone(), calm.end..timeline.now(), timeline.take_longest_waits()))
+            let (evacuate, mut sent) = (format!("{path}/evacuate"), Vec::new());
+            std::thread::scope(|scope| {
+                let call =
+                    scope.spawn(|| admin.persistently(|admin| admin.post(&evacuate, json!({}))));
+                while !call.is_finished() {
+                    sent.push((
+                        stage.counter(0..edges.len(), "tidewater_moved_bytes_total"),
+                        timeline.now(),
+                    ));
+                    std::thread::sleep(2 * POLL);
+                }
+                call.join().expect("the evacuating thread")
+            })?;
+            Ok((calm.clone(), calm.end..timeline.now(), timeline.take_longest_waits(), sent))
         })?;
 
         let region = self.admin.persistently(|admin| admin.get(&path))?;
@@ -90,6 +105,7 @@ impl Tidewater {
             seconds,
             homes_per_minute: (60.0 * moved as f64 / seconds).round(),
             bytes_per_second: (bytes as f64 / seconds).round(),
+            copying_bytes_per_second: middle_rate(&sent).unwrap_or(0.0).round(),
             mean_bytes: bytes / moved.max(1),
             longest_wait_max_ms: waits.last().copied().map_or(0.0, ms),
             longest_wait_p99_ms: waits.get(waits.len() * 99 / 100).copied().map_or(0.0, ms),
@@ -101,12 +117,26 @@ impl Tidewater {
     }
 }
 
+/// Of a count that was read at these times, from a tenth of its rise to nine tenths.
+fn middle_rate(counts: &[(u64, Duration)]) -> Option<f64> {
+    let (first, last) = (counts.first()?.0, counts.last()?.0);
+    let tenth = last.checked_sub(first)? / 10;
+    let from = counts.iter().rfind(|it| it.0 <= first + tenth)?;
+    let to = counts.iter().find(|it| it.0 >= last - tenth && it.1 > from.1)?;
+    Some((to.0 - from.0) as f64 / (to.1 - from.1).as_secs_f64())
+}
+
 impl std::fmt::Display for Evacuation {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { moved, seconds, homes_per_minute, failed, lag_max_seconds, .. } = self;
         let (megabytes, mean) = (self.bytes_per_second / 1e6, self.mean_bytes / 1000);
         write!(f, "{moved} homes of mean {mean} KB in {seconds:.1} s: ")?;
-        write!(f, "{homes_per_minute} a minute, {megabytes:.1} MB/s; longest wait p99/max ")?;
+        write!(f, "{homes_per_minute} a minute, {megabytes:.1} MB/s, ")?;
+        write!(
+            f,
+            "{:.1} MB/s while copying; longest wait p99/max ",
+            self.copying_bytes_per_second / 1e6
+        )?;
         write!(f, "{:.0}/{:.0} ms; ", self.longest_wait_p99_ms, self.longest_wait_max_ms)?;
         let [before, during] = self.staying_p99_ms;
         write!(f, "others' p99 {before:.1} ms before and {during:.1} ms during; ")?;

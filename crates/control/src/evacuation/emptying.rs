@@ -7,6 +7,7 @@ use crate::Control;
 use crate::databases::{Entry, State};
 use crate::moves::Mover;
 use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts};
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute};
@@ -14,7 +15,9 @@ use tidewater_model::{Code, DbId, Result};
 
 /// A batch is sealed together, so these also bound how many databases wait, and for how long.
 const BATCH: (usize, u64) = (250, 64 << 20);
-const BATCHES_AT_ONCE: usize = 3;
+const BATCHES_AT_ONCE: usize = 12;
+/// The databases that get this share of a group's requests go first.
+const ACTIVE_SHARE: f32 = 0.95;
 /// Targets are chosen afresh for each page.
 const PAGE: u32 = 5000;
 const HINTS_AT_ONCE: usize = 64;
@@ -56,8 +59,9 @@ impl Control {
     async fn move_everything(&self, source: &GroupRoute) -> Result<()> {
         let (mut after, mut refusal) = (DbId::default(), None);
         loop {
-            let (page, layout) =
-                futures::try_join!(self.list_group(source, after, PAGE), self.layout())?;
+            let (busiest, page) =
+                (self.busiest_in(source, PAGE), self.list_group(source, after, PAGE));
+            let (busiest, page, layout) = futures::try_join!(busiest, page, self.layout())?;
             let Some(last) = page.last() else { return refusal.map_or(Ok(()), Err) };
             after = last.db;
             let region = &source.region;
@@ -65,9 +69,13 @@ impl Control {
                 true => std::slice::from_ref(region),
                 false => &layout.regions[region].targets,
             };
-            let mut targets = self.targets(&layout, regions).await;
-            let (dealt, no_room) = targets.deal(&page.iter().map(Mover::from).collect::<Vec<_>>());
-            refusal = refusal.or(no_room);
+            let (mut targets, mut dealt) = (self.targets(&layout, regions).await, Vec::new());
+            let rates = busiest.iter().map(|it| (it.into(), it.requests_per_second)).collect();
+            for movers in active_and_rest(rates, page.iter().map(Mover::from).collect()) {
+                let (batches, no_room) = targets.deal(&movers);
+                dealt.extend(batches);
+                refusal = refusal.or(no_room);
+            }
             let moves: Vec<_> = dealt
                 .iter()
                 .map(|(target, batch)| self.move_batch(source, target, batch))
@@ -75,6 +83,19 @@ impl Control {
             let errors = stream::iter(moves).buffer_unordered(BATCHES_AT_ONCE).try_concat().await?;
             let stayed = |code| !matches!(code, Code::NotHome | Code::NotFound);
             refusal = refusal.or(errors.into_iter().find(|error| stayed(error.code)));
+        }
+    }
+
+    /// The busiest comes first.
+    pub(crate) async fn busiest_in(
+        &self,
+        route: &GroupRoute,
+        count: u32,
+    ) -> Result<Vec<DatabaseInfo>> {
+        let call = GroupCall::Busiest(count);
+        match self.router().call_group(route.group, call, Timeouts::COMMIT).await? {
+            (GroupReply::Databases(busiest), _) => Ok(busiest),
+            _ => unreachable!("Busiest is answered with databases"),
         }
     }
 
@@ -120,6 +141,18 @@ impl Control {
     }
 }
 
+/// The active ones are in the order of their ids, so that the very busiest don't all go to one target.
+fn active_and_rest(busiest: Vec<(Mover, f32)>, mut page: Vec<Mover>) -> [Vec<Mover>; 2] {
+    let mut left = ACTIVE_SHARE * busiest.iter().map(|(_, rate)| rate).sum::<f32>();
+    let mut active = BTreeMap::new();
+    for (mover, rate) in busiest {
+        active.extend((left > 0.0).then_some((mover.db, mover)));
+        left -= rate;
+    }
+    page.retain(|mover| !active.contains_key(&mover.db));
+    [active.into_values().collect(), page]
+}
+
 /// Makes enough batches for each of so many targets to get one. A database too large to share a
 /// batch goes alone.
 pub(crate) fn batches(movers: &[Mover], targets: usize) -> Vec<Vec<Mover>> {
@@ -141,6 +174,15 @@ pub(crate) fn batches(movers: &[Mover], targets: usize) -> Vec<Vec<Mover>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_databases_that_get_nearly_all_requests_go_first_whichever_page_they_are_on() {
+        let mover = |db| Mover { db: DbId(db), epoch: <_>::default(), bytes: 1 };
+        let busiest = [(9000, 70.0), (3, 28.0), (2, 2.0)].map(|(db, rate)| (mover(db), rate));
+        let lots = active_and_rest(busiest.into(), (1..=4).map(mover).collect());
+        let ids = lots.map(|lot| Vec::from_iter(lot.iter().map(|it| it.db.0)));
+        assert_eq!(ids, [vec![3, 9000], vec![1, 2, 4]]);
+    }
 
     #[test]
     fn batches_are_bounded_in_count_and_bytes_and_a_large_database_goes_alone() {

@@ -26,6 +26,7 @@ pub(super) struct Flight {
     /// For each part, whether it was the one that may carry its database's records.
     had_records: Vec<bool>,
     bytes: usize,
+    first_sent: Duration,
     /// When it should have arrived.
     sent: Duration,
     sent_to: NodeId,
@@ -103,7 +104,8 @@ impl Home<'_> {
             link.silent_since = link.silent_since.max(now) + slack;
         }
         let (sent, sent_to, is_wanted_again) = (now, link.leader, false);
-        let flight = Flight { offer, had_records, bytes, sent, sent_to, is_wanted_again };
+        let flight =
+            Flight { offer, had_records, bytes, first_sent: now, sent, sent_to, is_wanted_again };
         link.flights.insert(number, flight);
         self.send_offer(target, number);
     }
@@ -132,7 +134,7 @@ impl Home<'_> {
     }
 
     pub fn take_answer(&mut self, from: NodeId, number: u64, answer: Answer) {
-        let now = self.env.now.steady;
+        let (now, copy_bytes) = (self.env.now.steady, self.copy_bytes());
         let mut links = self.leader.moves.links.iter_mut();
         let Some((&target, link)) = links.find(|(_, link)| link.flights.contains_key(&number))
         else {
@@ -147,9 +149,14 @@ impl Home<'_> {
         match answer {
             Answer::Outcomes(outcomes) => {
                 link.last_taken = Some(now);
-                let Flight { offer, had_records, .. } =
+                let Flight { offer, had_records, bytes, first_sent, .. } =
                     link.flights.remove(&number).expect("it is there");
                 link.is_busy &= offer.urgent;
+                if !offer.urgent && bytes >= copy_bytes {
+                    let took = now.saturating_sub(first_sent);
+                    link.quickest = link.quickest.min(took);
+                    self.leader.moves.speed.note_answer(copy_bytes, took, link.quickest);
+                }
                 for ((part, had_records), outcome) in
                     offer.parcel.parts.iter().zip(had_records).zip(outcomes)
                 {
@@ -186,6 +193,9 @@ impl Home<'_> {
         self.discard_abandoned();
         let moves = &mut self.leader.moves;
         moves.links.retain(|_, link| link.databases > 0 || link.packing > 0);
+        if moves.links.is_empty() {
+            moves.speed = Default::default();
+        }
         for target in moves.links.keys().copied().collect::<Vec<_>>() {
             self.resend(target);
         }

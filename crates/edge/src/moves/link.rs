@@ -6,6 +6,7 @@
 
 use super::flights::Flight;
 use super::packing::{Plan, Unreadable};
+use super::speed::share_of_window;
 use crate::env::PACE;
 use crate::home::Home;
 use crate::pages::Fault;
@@ -38,6 +39,8 @@ pub struct Link {
     pub packing: usize,
     /// When the target last took a parcel.
     pub last_taken: Option<Duration>,
+    /// The least time in which it has taken a full one.
+    pub quickest: Duration,
     /// Since when offers have waited without a word from the target's leader.
     pub silent_since: Duration,
     resting_until: Duration,
@@ -59,6 +62,7 @@ impl Link {
             flights: BTreeMap::new(),
             packing: 0,
             last_taken: None,
+            quickest: Duration::MAX,
             silent_since: now,
             resting_until: now,
             is_busy: false,
@@ -101,18 +105,37 @@ impl Home<'_> {
             return;
         }
         self.earn_credit();
-        for target in self.leader.moves.links.keys().copied().collect::<Vec<_>>() {
+        let moves = &self.leader.moves;
+        let mut targets: VecDeque<_> = moves.links.keys().copied().collect();
+        targets.rotate_left(targets.partition_point(|target| *target <= moves.last_served));
+        for &target in &targets {
             self.seal_ready(target);
-            while self.pack(target, true) || self.repeat_copy(target) || self.pack(target, false) {}
+            while self.pack(target, true) {}
         }
+        // They take turns, so that no one target's writes bear the whole rate.
+        while let Some(target) = targets.pop_front() {
+            if self.repeat_copy(target) || self.pack(target, false) {
+                self.leader.moves.last_served = target;
+                targets.push_back(target);
+            }
+        }
+    }
+
+    /// A parcel of copies fits one entry at the target.
+    pub(super) fn copy_bytes(&self) -> usize {
+        self.env.config.chunk_bytes * 7 / 8
     }
 
     /// Credit comes evenly and can't be saved up: a burst would hold up the target's requests.
     fn earn_credit(&mut self) {
-        let moves = &mut self.leader.moves;
+        let (bytes, moves) = (self.copy_bytes(), &mut self.leader.moves);
         let elapsed = self.env.since(moves.credited_at).min(4 * PACE);
-        let share = self.env.config.move_bytes_per_second / self.env.sending_groups.max(1) as u64;
-        let earned = (share as f64 * elapsed.as_secs_f64()) as i64;
+        let least = self.env.config.move_bytes_per_second / self.env.sending_groups.max(1) as u64;
+        let of_link =
+            |it: &Link| share_of_window((it.flights.len() + it.packing) * bytes, it.quickest);
+        let rate =
+            moves.speed.bytes_per_second(least as f64, moves.links.values().map(of_link).sum());
+        let earned = (rate * elapsed.as_secs_f64()) as i64;
         (moves.credit, moves.credited_at) = (moves.credit.min(0) + earned, self.env.now.steady);
     }
 
@@ -162,9 +185,9 @@ impl Home<'_> {
     }
 
     fn plan_parcel(&mut self, target: GroupId, urgent: bool) -> Vec<Plan> {
-        // A parcel of copies fits one entry at the target. An urgent one saves a round trip instead.
-        let (mut plans, config) = (Vec::new(), &self.env.config);
-        let mut room = if urgent { config.parcel_bytes } else { config.chunk_bytes * 7 / 8 };
+        // An urgent parcel is larger, which saves a round trip.
+        let mut room = if urgent { self.env.config.parcel_bytes } else { self.copy_bytes() };
+        let mut plans = Vec::new();
         while room > 0 {
             let link = self.link(target);
             let queue = if urgent { &mut link.urgent } else { &mut link.copying };

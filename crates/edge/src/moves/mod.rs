@@ -17,6 +17,7 @@ mod overlap;
 mod packing;
 mod sealing;
 mod source;
+mod speed;
 mod stranded;
 mod target;
 

@@ -1,6 +1,7 @@
 //! The source's leader: takes each database through its rounds of copying, and answers who asked.
 
 use super::link::Link;
+use super::speed::Speed;
 use super::{Outcome, Stamp};
 use crate::entry::Item;
 use crate::env::CallId;
@@ -29,6 +30,9 @@ pub struct Moves {
     /// Bytes that may be sent now.
     pub(super) credit: i64,
     pub(super) credited_at: Duration,
+    pub(super) speed: Speed,
+    /// The target that got the last copy.
+    pub(super) last_served: GroupId,
 }
 
 /// One call, and the results that it has so far.
