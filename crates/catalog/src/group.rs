@@ -18,7 +18,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 /// A node that has said nothing for this long, on top of the round trip, is taken to be cut off.
 const SILENCE: Duration = Duration::from_millis(300);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
-/// Between searches during an election.
+/// Between searches during an election. A handover takes only a few milliseconds, so the gap grows from the least.
+const LEAST_SEARCH_GAP: Duration = Duration::from_millis(1);
 const SEARCH_GAP: Duration = Duration::from_millis(25);
 /// How long a group may seem leaderless before every edge is asked, and between such searches.
 const WIDE_SEARCH_GAP: Duration = Duration::from_secs(2);
@@ -104,9 +105,12 @@ impl Group {
             () = self.found.notified(), if is_urgent => return true,
             search = self.search.lock() => search,
         };
+        let lasted = search.calm_since.map_or(Duration::ZERO, |since| since.elapsed());
         match search.ended {
             Some(ended) if ended > asked => return search.in_sight,
-            Some(ended) => sleep_until(ended + SEARCH_GAP).await,
+            Some(ended) => {
+                sleep_until(ended + (lasted / 4).clamp(LEAST_SEARCH_GAP, SEARCH_GAP)).await
+            }
             None => {}
         }
         metrics::counter!("tidewater_leader_searches_total").increment(1);
