@@ -22,7 +22,7 @@ pub struct Config {
     pub most_unwritten_bytes: u64,
     /// A checkpoint also starts once anything has waited this long. It spreads its writes over a part of that.
     pub checkpoint_every: Duration,
-    /// The most log that is kept in memory for the sake of copies. Past it, they need another round.
+    /// The most log that is kept on the disk for members that are catching up. Past it, they need another copy.
     pub held_log_bytes: u64,
     /// Anything larger is logged in chunks of this size, between other traffic.
     pub chunk_bytes: usize,
@@ -58,7 +58,7 @@ impl Config {
             checkpoint_bytes: 256 << 20,
             most_unwritten_bytes: 448 << 20,
             checkpoint_every: Duration::from_secs(120),
-            held_log_bytes: 2 << 30,
+            held_log_bytes: 16 << 30,
             chunk_bytes: 256 << 10,
             upgrade_bytes: limits::TRANSACTION_BYTES,
             parcel_bytes: 1 << 20,

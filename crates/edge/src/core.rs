@@ -338,6 +338,7 @@ impl Core {
         self.env.room.buffered = self.groups.values().map(Group::buffered_bytes).sum();
         self.shrink_caches();
         self.start_cold_requests();
+        self.env.start_recalls();
         self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
         self.take_ready_outputs()
     }
@@ -401,6 +402,7 @@ impl Core {
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
         self.tend_purge();
         self.tend_checkpoint();
+        self.env.bound_held_log();
         if self.next_measure.take_if(|due| *due <= self.env.now.steady).is_some() {
             self.measure();
         }

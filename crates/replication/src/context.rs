@@ -2,6 +2,7 @@
 
 use crate::fitness::Fitness;
 use crate::peers::Peers;
+use crate::shared_log::Wanted;
 use crate::{Config, Event};
 use rand::rngs::SmallRng;
 use std::collections::{BTreeSet, VecDeque};
@@ -15,6 +16,8 @@ pub(crate) struct Context {
     pub rng: SmallRng,
     pub peers: Peers,
     pub events: VecDeque<Event>,
+    /// Entries that are to be read back from the disk.
+    pub recalls: Vec<Wanted>,
     pub dead: BTreeSet<NodeId>,
     pub abdicated: bool,
     pub avoids_leading: bool,

@@ -1,4 +1,4 @@
-//! The part of one group's log that a node still keeps, in memory.
+//! The part of one group's log that a node still keeps.
 
 use crate::{Base, IncarnationId, Index, LogId, Members};
 use bytes::Bytes;
@@ -52,6 +52,8 @@ pub(crate) struct Log {
     start_offset: u64,
     /// Each entry with the running total of bytes up to its end, and its incarnation.
     entries: VecDeque<(Entry, u64, IncarnationId)>,
+    /// The entries up to here have their data only on the disk. A checkpoint covers them.
+    shelved: Index,
     /// Each membership with the index that it holds from, in order. Never empty.
     members: Vec<(Index, Members)>,
 }
@@ -59,7 +61,7 @@ pub(crate) struct Log {
 impl Log {
     pub fn after(base: Base) -> Self {
         let members = vec![(base.id.index, base.members)];
-        Self { start: base.id, start_offset: 0, entries: VecDeque::new(), members }
+        Self { start: base.id, start_offset: 0, entries: VecDeque::new(), shelved: 0, members }
     }
 
     pub fn start(&self) -> LogId {
@@ -91,8 +93,25 @@ impl Log {
 
     /// The entries after `after`, up to and including `to`.
     pub fn between(&self, after: Index, to: Index) -> impl ExactSizeIterator<Item = &Entry> {
+        assert!(after >= self.shelved || after == to, "entries that are shelved must be recalled");
         let range = (after - self.start.index) as usize..(to - self.start.index) as usize;
         self.entries.range(range).map(|(entry, ..)| entry)
+    }
+
+    pub fn shelved(&self) -> Index {
+        self.shelved.max(self.start.index)
+    }
+
+    /// Drops the data of the entries up to `index`, and keeps all else about them.
+    pub fn shelve(&mut self, index: Index) {
+        let (start, from) = (self.start.index, self.shelved());
+        self.shelved = index.clamp(from, self.last().index);
+        let places = (from - start) as usize..(self.shelved - start) as usize;
+        for (entry, ..) in self.entries.range_mut(places) {
+            if let Payload::Data(data) = &mut entry.payload {
+                *data = Bytes::new();
+            }
+        }
     }
 
     fn offset(&self, index: Index) -> u64 {
@@ -146,6 +165,7 @@ impl Log {
     /// Drops the entries after `index`.
     pub fn truncate(&mut self, index: Index) {
         self.entries.truncate((index - self.start.index) as usize);
+        self.shelved = self.shelved.min(index);
         let kept = self.members.partition_point(|(from, _)| *from <= index);
         self.members.truncate(kept.max(1));
     }

@@ -44,6 +44,8 @@ pub const WIND_DOWN: Duration = ms(2000);
 pub const SLOW_WIND_DOWN: Duration = ms(1000);
 pub const LAST_WIND_DOWN: Duration = ms(5000);
 pub const COPY_REMINDER: Duration = ms(1000);
+/// The log is kept for a member that answers, and has taken some this recently. It may pause for a checkpoint.
+pub const CATCHING_UP: Duration = ms(30_000);
 
 /// How long a node that has started must keep up with its groups before it is fit.
 pub const WARM_UP: Duration = ms(1000);

@@ -55,8 +55,8 @@ pub struct Config {
     pub seed: u64,
     /// The size at which the shared log starts a new file.
     pub segment_bytes: u64,
-    /// How much checkpointed log the node keeps, over all groups, for members that lag. One that
-    /// lags further needs a copy.
+    /// How much checkpointed log the node keeps in memory, over all groups, for members that lag.
+    /// One that is away for longer needs a copy.
     pub retain_bytes: u64,
     /// The most that a leader sends to one member of one group without an acknowledgement.
     pub window_bytes: u64,

@@ -106,6 +106,10 @@ impl Room {
         self.behind_reports.keys().any(|(of, _)| *of == group)
     }
 
+    pub fn is_any_follower_behind(&self) -> bool {
+        !self.behind_reports.is_empty()
+    }
+
     pub fn forget_old_reports(&mut self, now: Duration) {
         self.behind_reports.retain(|_, at| now < *at + REPORT_LIFE);
         self.memory_reports.retain(|_, at| now < *at + REPORT_LIFE);

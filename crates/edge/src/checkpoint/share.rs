@@ -223,7 +223,7 @@ impl Group {
         env.wants_checkpoint |= saving.is_damaged();
         self.repairs.note_saved();
         self.replica.buffer.spooled(ending.checkpoint.queues);
-        self.copies.checkpointed(env, self.replica.id, ending.checkpoint.base.id.index);
+        env.raft.checkpointed(self.replica.id, ending.checkpoint.base.id.index);
     }
 }
 

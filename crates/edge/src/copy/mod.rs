@@ -3,7 +3,8 @@
 //! The leader offers every block and spool file of that checkpoint, and sends the pages and files that the
 //! member lacks, and then the state. None of that is ever overwritten, so a copy pauses nothing but the
 //! deletion of old packs. The receiver builds it beside its old replica, mends it from that, and swaps
-//! at the end. If the leader's log has moved on by then, another round brings what changed meanwhile.
+//! at the end. The leader keeps the log that follows on its disk. If it runs out of room for that,
+//! another round brings what changed meanwhile.
 
 mod draft;
 mod reader;
@@ -22,8 +23,8 @@ use receiver::Receiving;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
-use tidewater_model::{GroupId, NodeId};
-use tidewater_replication::{Base, Disk, Index};
+use tidewater_model::NodeId;
+use tidewater_replication::{Base, Disk};
 
 const PARCELS_IN_CHUNK: usize = 4;
 /// After this many copies have ended at damage that stays, the next goes as it is.
@@ -94,8 +95,6 @@ pub struct Copies {
     receiving: Option<Receiving>,
     /// The attempt that made this replica, whose sender may not have heard so.
     installed: Option<u64>,
-    /// A checkpoint that Raft has not been told of, so that it keeps the log that a copy needs.
-    withheld: Option<Index>,
 }
 
 struct Sending {
@@ -105,8 +104,6 @@ struct Sending {
     unanswered: Option<Chunk>,
     sent: Duration,
     progressed: Duration,
-    /// The log since the checkpoint is kept, so that the member needs no further round.
-    holds_log: bool,
 }
 
 impl Copies {
@@ -121,15 +118,26 @@ impl Copies {
         self.sending.clear();
     }
 
-    pub fn checkpointed(&mut self, env: &mut Env, group: GroupId, index: Index) {
-        match self.sending.values().any(|it| it.holds_log) {
-            true => self.withheld = Some(index),
-            false => env.raft.checkpointed(group, index),
-        }
-    }
-
     fn sending(&mut self, member: NodeId, copy: u64) -> Option<&mut Sending> {
         self.sending.get_mut(&member).filter(|sending| sending.copy == copy)
+    }
+}
+
+impl Env {
+    /// The log for laggards takes half of the disk's room at most, so that it never stops writes.
+    pub fn bound_held_log(&mut self) {
+        let room = self.raft.log_bytes().midpoint(self.room.left_on_disk());
+        self.raft.set_log_room(room.min(self.config.held_log_bytes));
+    }
+
+    /// A member keeps its log in memory until a checkpoint, so it gets none while those are behind.
+    pub fn start_recalls(&mut self) {
+        while !self.room.is_any_follower_behind()
+            && let Some(recall) = self.raft.take_recall()
+        {
+            let read = move |disk: &dyn Disk| recall.run(disk);
+            self.spawn(JobKind::Any, read, |core, recalled| core.env.raft.finish_recall(recalled));
+        }
     }
 }
 
@@ -161,15 +169,9 @@ impl Group {
     fn send_copy(&mut self, env: &mut Env, member: NodeId) {
         let (id, copy, now) = (self.replica.id, env.random.random(), env.now.steady);
         tracing::info!(group = %id, %member, "sending a copy");
-        let sending = Sending {
-            copy,
-            reader: None,
-            unanswered: None,
-            sent: now,
-            progressed: now,
-            holds_log: true,
-        };
+        let sending = Sending { copy, reader: None, unanswered: None, sent: now, progressed: now };
         self.copies.sending.insert(member, sending);
+        env.raft.set_being_sent(id, true);
         let strict = self.copies.failures < STRICT_ATTEMPTS;
         let packs = self.replica.pages.packs.clone();
         let open = move |disk: &dyn Disk| Reader::open(disk, id, &packs, strict);
@@ -258,13 +260,10 @@ impl Group {
                 env.send(*member, PeerMessage::new(id, Body::Copy(chunk.clone())));
                 sending.sent = env.now.steady;
             }
-            sending.holds_log &= env.raft.uncheckpointed_bytes() < env.config.held_log_bytes
-                && env.raft.disk_wait_of(*member) < STUCK_DISK;
             env.since(sending.progressed) < LONGEST_SILENCE
         });
-        if let Some(index) = copies.withheld.take() {
-            copies.checkpointed(env, id, index);
-        }
+        let takes_it = |member: &NodeId| env.raft.disk_wait_of(*member) < STUCK_DISK;
+        env.raft.set_being_sent(id, copies.sending.keys().any(takes_it));
         copies.drop_if_stalled(env, &self.replica);
         env.raft.set_being_copied(id, copies.receiving.is_some());
     }

@@ -1,6 +1,7 @@
 //! Copies to a member that lags: what they cost, and that they end.
 
 use crate::fleet::*;
+use std::time::Duration;
 use tidewater_model::NodeId;
 use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_replication::{Disk, SimDisk};
@@ -107,6 +108,25 @@ fn a_copy_ends_though_the_leader_cannot_keep_the_log_that_follows_it() {
         crate::storage::files(fleet, MEMBER, "ledger").len() == 1
     });
     messages_to_catch_up(&mut fleet);
+    fleet.check_members(A, DB);
+}
+
+#[test]
+fn one_round_is_enough_while_the_disk_has_room_for_the_log_that_follows_it() {
+    let mut fleet = Fleet::with(|config| config.raft.window_bytes = 8 << 10);
+    (0..12).for_each(|_| fleet.fill(A, DB, 1000));
+    start_empty(&mut fleet);
+    let ledgers = |fleet: &Fleet| crate::storage::files(fleet, MEMBER, "ledger");
+    fleet.until("the member has a copy", |fleet| {
+        change_a_few_rows(fleet);
+        ledgers(fleet).len() == 1
+    });
+    let (folders, end) = (fleet.disks[&MEMBER].list("groups/2").unwrap(), fleet.now().steady);
+    while fleet.now().steady < end + Duration::from_secs(6) {
+        change_a_few_rows(&mut fleet);
+    }
+    messages_to_catch_up(&mut fleet);
+    assert_eq!(fleet.disks[&MEMBER].list("groups/2").unwrap(), folders);
     fleet.check_members(A, DB);
 }
 

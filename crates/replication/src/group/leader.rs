@@ -3,11 +3,13 @@
 //! Each member has a window of its own, so a slow one holds up nobody. The leader's own disk is
 //! just one more member: entries are sent while it writes them.
 
+use super::laggards::ReadBack;
 use super::membership::Handover;
 use super::{RaftGroup, Role, Word};
 use crate::context::Context;
 use crate::log::{Entry, Payload};
 use crate::message::{Ack, Append, Message};
+use crate::shared_log::Wanted;
 use crate::steps::count;
 use crate::{Event, Index, LogId, Round, timing};
 use std::time::Duration;
@@ -34,6 +36,10 @@ pub(super) struct Progress {
     pub node: NodeId,
     /// What it has synced, as far as the leader knows. Falls if it loses its disk.
     pub synced: Index,
+    /// When that last rose, and when it last answered.
+    advanced_at: Option<Duration>,
+    answered_at: Duration,
+    pub read_back: ReadBack,
     /// The most that it has acknowledged while it counted. Should it lose that, its floor covers it.
     counted: Index,
     sent: Index,
@@ -65,6 +71,9 @@ impl Progress {
         Self {
             node,
             synced: 0,
+            advanced_at: None,
+            answered_at: now,
+            read_back: ReadBack::default(),
             counted: 0,
             sent,
             resumed: sent,
@@ -82,6 +91,11 @@ impl Progress {
             round_turn: 0,
             admission: None,
         }
+    }
+
+    pub fn is_advancing(&self, now: Duration) -> bool {
+        now < self.answered_at + timing::PAUSE
+            && self.advanced_at.is_some_and(|at| now < at + timing::CATCHING_UP)
     }
 }
 
@@ -130,8 +144,10 @@ impl RaftGroup {
         let Some(member) = member.filter(|_| ack.term == self.term) else { return };
         (member.counts, member.may_lead) =
             (ack.counts && !self.write_off.shuts_out(from, cx), ack.may_lead);
-        member.needs_leader = ack.needs_leader;
-        member.synced = member.synced.max(ack.synced);
+        (member.needs_leader, member.answered_at) = (ack.needs_leader, cx.now);
+        if ack.synced > member.synced {
+            (member.synced, member.advanced_at) = (ack.synced, Some(cx.now));
+        }
         member.sent = member.sent.max(ack.synced);
         if let Some((_, instead)) = ack.rejected.filter(|it| it.0 == member.attempt) {
             let shared = self.log.last_that_may_match(instead).map(|id| id.index);
@@ -214,12 +230,20 @@ impl RaftGroup {
             let from = member.sent.max(start);
             let in_flight = self.log.bytes_between(member.synced.max(member.resumed), from);
             let window = cx.config.window_bytes.saturating_sub(in_flight);
-            let mut to = from;
+            let previous = self.log.id_at(from).expect("nothing is sent that the log never had");
+            let (mut to, node, is_shelved) = (from, member.node, from < self.log.shelved());
             if from < last && window > 0 && member.sent >= start && member.stranded.is_none() {
                 // Every group may send one entry, so that one that is catching up starves no other.
                 let room = BATCH_BYTES.saturating_sub(cx.peers.batch_bytes(member.node) as u64);
-                to = self.log.reach(from, window.min(room).max(1));
-                has_more |= to < last && room < window;
+                let at_hand = if is_shelved {
+                    let wanted = Wanted { group: self.id, member: node, after: previous };
+                    member.read_back.reach(&self.log, wanted, cx)
+                } else {
+                    member.read_back = ReadBack::default();
+                    last
+                };
+                to = self.log.reach(from, window.min(room).max(1)).min(at_hand);
+                has_more |= to < at_hand && room < window;
                 member.sent = to;
             }
             if to == from && !member.urgent {
@@ -227,7 +251,7 @@ impl RaftGroup {
             }
             let append = Append {
                 term: self.term,
-                previous: self.log.id_at(from).expect("nothing is sent that the log never had"),
+                previous,
                 commit: self.commit,
                 everywhere: self.everywhere,
                 round: self.rounds.started,
@@ -236,16 +260,17 @@ impl RaftGroup {
                 trust,
                 heard_run: member.run,
             };
-            let (entries, size) = (self.log.between(from, to), self.log.bytes_between(from, to));
-            let node = member.node;
-            cx.peers.send_append(
-                node,
-                self.id,
-                self.sender_of_appends(node),
-                append,
-                entries,
-                size,
-            );
+            let (sender, size) = (self.sender_of_appends(node), self.log.bytes_between(from, to));
+            match &self.role {
+                Role::Leader(leader) if is_shelved && to > from => {
+                    let entries = leader.progress[slot].read_back.between(from, to).iter();
+                    cx.peers.send_append(node, self.id, sender, append, entries, size);
+                }
+                _ => {
+                    let entries = self.log.between(from, to);
+                    cx.peers.send_append(node, self.id, sender, append, entries, size);
+                }
+            }
         }
         has_more
     }

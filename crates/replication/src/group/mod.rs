@@ -5,6 +5,7 @@ mod dispute;
 mod election;
 mod floor;
 mod follower;
+mod laggards;
 mod leader;
 mod membership;
 mod rounds;
@@ -77,6 +78,8 @@ pub(crate) struct RaftGroup {
     pub has_unfinished: bool,
     /// Whether the owner has a part of a copy, which would be lost if this node left.
     pub is_being_copied: bool,
+    /// The owner is sending a copy of it.
+    pub is_being_sent: bool,
     /// This node leads it only if no other member is able to.
     pub is_avoided: bool,
 
@@ -116,6 +119,7 @@ impl RaftGroup {
             whole: Vec::new(),
             has_unfinished: false,
             is_being_copied: false,
+            is_being_sent: false,
             is_avoided: false,
             commit: applied,
             taken: applied,
@@ -215,7 +219,9 @@ impl RaftGroup {
         self.stand_down(base.id.term, cx);
         (self.commit, self.taken, self.checkpointed) =
             (base.id.index, base.id.index, base.id.index);
-        if self.log.contains(base.id) && self.synced.index >= base.id.index {
+        if self.log.contains(base.id)
+            && (self.log.shelved()..=self.synced.index).contains(&base.id.index)
+        {
             self.log.trim(base.id.index);
             self.log.set_first_members(base.members);
             return;

@@ -38,6 +38,8 @@ pub struct Raft {
     /// That job, if it met a full disk, and when to try it again. Meanwhile nothing is acknowledged.
     stalled: Option<(Job, Duration)>,
     is_log_short: bool,
+    /// How large the shared log may grow for the sake of members that are catching up.
+    log_room_bytes: u64,
     time: Now,
     beat_at: Duration,
     flush_at: Option<Duration>,
@@ -67,6 +69,7 @@ impl Raft {
             peers: Peers::new(rng.random()),
             rng,
             events: VecDeque::new(),
+            recalls: Vec::new(),
             dead: recovered.dead,
             abdicated: false,
             avoids_leading: false,
@@ -84,6 +87,7 @@ impl Raft {
             writing: Vec::new(),
             stalled: None,
             is_log_short: false,
+            log_room_bytes: 0,
             time: now,
             beat_at: Duration::ZERO,
             flush_at: None,

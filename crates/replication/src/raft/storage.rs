@@ -2,7 +2,7 @@
 
 use super::Raft;
 use crate::group::RaftGroup;
-use crate::shared_log::{Done, Job, Record};
+use crate::shared_log::{Done, Job, Recall, Recalled, Record};
 use crate::steps::count;
 use crate::{Base, Event, Index, timing};
 use rand::Rng;
@@ -41,6 +41,27 @@ impl Raft {
         if let Some(slot) = self.groups.get_mut(&group) {
             slot.group.is_being_copied = is_being_copied;
         }
+    }
+
+    /// Says whether the owner is sending a copy. If so, the log that will follow it is kept.
+    pub fn set_being_sent(&mut self, group: GroupId, is_being_sent: bool) {
+        if let Some(slot) = self.groups.get_mut(&group) {
+            slot.group.is_being_sent = is_being_sent;
+        }
+    }
+
+    /// Says how large the shared log may grow for members that are catching up.
+    pub fn set_log_room(&mut self, bytes: u64) {
+        self.log_room_bytes = bytes;
+    }
+
+    /// A read of entries that a laggard needs. Until it is finished, that member gets none.
+    pub fn take_recall(&mut self) -> Option<Recall> {
+        self.cx.recalls.pop().map(|wanted| self.journal.recall(wanted))
+    }
+
+    pub fn finish_recall(&mut self, recalled: Recalled) {
+        self.with(recalled.wanted.group, |group, _| group.take_recalled(recalled));
     }
 
     /// The owner has made a copy from a peer its durable checkpoint. `Committed` events go on from
@@ -126,21 +147,24 @@ impl Raft {
         }
     }
 
-    /// Drops the entries that no member needs, and past the bound those that a laggard still does.
+    /// Drops the entries that no member needs, and past the bound those that only an absent one does.
+    /// The rest of what is past the bound stays on the disk alone.
     pub(super) fn trim(&mut self) {
         self.groups.values_mut().for_each(|slot| slot.group.trim_spare());
         while let Some(oldest) = self.journal.oldest() {
             let is_over = self.journal.size_bytes()
                 > self.cx.config.retain_bytes.saturating_add(self.uncheckpointed_bytes());
-            let mut is_needed = false;
+            let (is_full, mut is_needed) = (self.journal.size_bytes() > self.log_room_bytes, false);
             for (id, &last) in &oldest.last {
                 let Some(slot) = self.groups.get_mut(id) else { continue };
                 if is_over {
-                    slot.group.trim(last);
+                    let awaited = if is_full { last } else { slot.group.awaited_after(&self.cx) };
+                    slot.group.trim(last.min(awaited));
                 }
                 is_needed |= slot.group.log.start().index < last;
             }
             if is_needed {
+                self.groups.values_mut().filter(|_| is_over).for_each(|slot| slot.group.shelve());
                 break;
             }
             count("drop_segment");

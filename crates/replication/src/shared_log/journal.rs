@@ -1,6 +1,7 @@
 //! Gathers the next job for the log writer, and knows which groups each segment still serves.
 
 use super::format::{FRAME_HEADER_BYTES, HEADER_BYTES, Record, SegmentName};
+use super::recall::{Recall, Wanted};
 use super::writer::{Done, Job};
 use crate::codec::{put, put_entries};
 use crate::log::Log;
@@ -137,6 +138,11 @@ impl Journal {
 
     pub fn size_bytes(&self) -> u64 {
         self.segments.iter().map(|segment| segment.size_bytes).sum()
+    }
+
+    pub fn recall(&self, wanted: Wanted) -> Recall {
+        let has_it = |it: &&Segment| it.last.get(&wanted.group) > Some(&wanted.after.index);
+        Recall { wanted, segment: self.segments.iter().find(has_it).map(|it| it.name) }
     }
 
     /// The oldest segment, unless it is the one being written.

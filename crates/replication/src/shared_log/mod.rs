@@ -1,11 +1,12 @@
 //! The one log on disk that all of a node's groups share: a series of segment files under `log/`.
 //!
 //! [`Journal`] decides what to write and what to drop, without I/O. [`LogWriter`] does it, a job at
-//! a time, with one write and one sync. [`recover`] reads it back.
+//! a time, with one write and one sync. [`recover`] reads it back, and a [`Recall`] a part of it.
 
 mod ballast;
 mod format;
 mod journal;
+mod recall;
 mod recovery;
 #[cfg(test)]
 mod tests;
@@ -13,5 +14,7 @@ mod writer;
 
 pub(crate) use format::Record;
 pub(crate) use journal::Journal;
+pub(crate) use recall::Wanted;
+pub use recall::{Recall, Recalled};
 pub(crate) use recovery::recover;
 pub use writer::{Done, Job, LogWriter};

@@ -183,5 +183,7 @@ impl RecoveredGroup {
         for entry in entries {
             self.log.push(entry);
         }
+        // A log that was kept for a laggard may be larger than memory.
+        self.log.shelve(base.index);
     }
 }

@@ -62,6 +62,7 @@ pub struct Cluster {
     pub lossy: Option<NodeId>,
     held_until: BTreeMap<(NodeId, NodeId), Duration>,
     pub retain_bytes: u64,
+    pub log_room_bytes: u64,
     pub reads_answered: u64,
     pub messages_sent: u64,
     parcels: BTreeMap<(Duration, u64), (NodeId, NodeId, Parcel)>,
@@ -83,6 +84,7 @@ impl Cluster {
             lossy: None,
             held_until: BTreeMap::new(),
             retain_bytes: 1 << 20,
+            log_room_bytes: 0,
             reads_answered: 0,
             messages_sent: 0,
             parcels: BTreeMap::new(),
@@ -129,7 +131,8 @@ impl Cluster {
             ..Config::new(id, self.rng.random())
         };
         match Raft::open(config, Arc::new(disk), bases, self.time_at(id)) {
-            Ok((raft, writer)) => {
+            Ok((mut raft, writer)) => {
+                raft.set_log_room(self.log_room_bytes);
                 self.node(id).running = Some(Running { raft, writer, job: None, replicas });
             }
             Err(error) => self.fail(id, &error),
@@ -235,6 +238,9 @@ impl Cluster {
         let is_awake = node.paused_until <= now;
         let Some(mut running) = node.running.take_if(|_| is_awake) else { return };
         running.raft.tick(time);
+        if let Some(recall) = running.raft.take_recall() {
+            running.raft.finish_recall(recall.run(&node.disk));
+        }
         let outcome = (|| {
             self.handle_events(id, &mut running)?;
             input(self, &mut running)?;

@@ -434,6 +434,34 @@ fn the_log_stays_bounded_while_a_member_is_down() {
 }
 
 #[test]
+fn a_member_catches_up_from_the_leaders_disk_and_gets_a_copy_only_if_that_has_lost_the_log() {
+    for is_lost in [false, true] {
+        let mut cluster = Cluster::new(11, 3);
+        (cluster.retain_bytes, cluster.log_room_bytes) = (0, 1 << 20);
+        cluster.start_all();
+        cluster.found(G, &[A, B, C]);
+        settle(&mut cluster);
+        cluster.crash(C);
+        cluster.raft(A).unwrap().set_being_sent(G, true);
+        for _ in 0..20 {
+            (0..10).for_each(|_| _ = request(&mut cluster));
+            cluster.checkpoint(A);
+            cluster.run_for(ms(200));
+        }
+        let disk = cluster.node(A).disk.clone();
+        if is_lost {
+            let mut segments =
+                disk.list("log").unwrap().into_iter().filter(|it| it.ends_with(".log"));
+            disk.remove(&format!("log/{}", segments.nth(5).unwrap())).unwrap();
+        }
+        cluster.start(C);
+        settle(&mut cluster);
+        let has_a_copy = !cluster.node(C).disk.list("state").unwrap().is_empty();
+        assert_eq!(has_a_copy, is_lost);
+    }
+}
+
+#[test]
 fn the_members_that_stay_outlive_both_sides_of_a_swap_at_every_step() {
     for (leaver, is_down) in [(A, false), (A, true), (C, false), (C, true)] {
         let stayers: Vec<_> = [A, B, C].into_iter().filter(|node| *node != leaver).collect();

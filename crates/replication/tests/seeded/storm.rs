@@ -26,6 +26,7 @@ fn run(seed: u64) {
     let mut cluster = Cluster::new(seed, 3 + (seed % 3) as u32);
     cluster.latency = *[ms(1) / 5, ms(1) / 5, ms(5), ms(100)].choose(&mut cluster.rng).unwrap();
     cluster.retain_bytes = *[0, 4000, 1 << 20].choose(&mut cluster.rng).unwrap();
+    cluster.log_room_bytes = [0, 1 << 20][seed as usize / 3 % 2];
     cluster.start_all();
     let faults = (0..15).filter(|_| cluster.rng.random_bool(0.6)).chain([0]).collect();
     let ids = cluster.nodes.keys().copied().collect();
