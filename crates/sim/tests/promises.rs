@@ -48,6 +48,7 @@ fn the_promises_hold_under_faults() {
         "counter: raft_steps dispute",
         "counter: raft_steps hung_disk",
         "counter: raft_steps parted",
+        "counter: raft_steps recall",
         "counter: raft_steps truncate",
         "counter: requests_run_again",
         "ending: AnotherClustersStore",

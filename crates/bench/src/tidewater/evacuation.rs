@@ -3,7 +3,7 @@
 //! Clients stay where they are. The app's servers follow their databases, and stock clients keep
 //! sending to the old region's edges.
 
-use super::stage::{POLL, Stage};
+use super::stage::Stage;
 use super::timeline::ms;
 use super::{Edges, Tidewater};
 use crate::app::FIRST_VERSION;
@@ -16,7 +16,6 @@ use rand::{SeedableRng, rngs::SmallRng};
 use rand_distr::{Distribution, LogNormal};
 use serde::Serialize;
 use serde_json::json;
-use std::time::Duration;
 
 const ATTACHMENTS: &str = "CREATE TABLE attachments (id INTEGER PRIMARY KEY, body BLOB)";
 const ATTACHMENT_BYTES: u64 = 256 << 10;
@@ -73,24 +72,16 @@ impl Tidewater {
     pub fn evacuate(&self, driver: &mut Driver<Self>) -> Result<(Measurement, Evacuation)> {
         let (stage, (name, edges)) = (Stage::new(self, driver.fleet)?, &self.layout.regions[0]);
         let (timeline, path) = (&stage.timeline, format!("/v1/regions/{name}"));
-        let (run, (calm, during, waits, sent)) = stage.play(driver, driver.load.time, |calm| {
+        let (run, (calm, during, waits, rate)) = stage.play(driver, driver.load.time, |calm| {
             eprintln!("Evacuating {name}");
             timeline.take_longest_waits();
             let admin = self.admin.with_timeout(None);
-            let (evacuate, mut sent) = (format!("{path}/evacuate"), Vec::new());
-            std::thread::scope(|scope| {
-                let call =
-                    scope.spawn(|| admin.persistently(|admin| admin.post(&evacuate, json!({}))));
-                while !call.is_finished() {
-                    sent.push((
-                        stage.counter(0..edges.len(), "tidewater_moved_bytes_total"),
-                        timeline.now(),
-                    ));
-                    std::thread::sleep(2 * POLL);
-                }
-                call.join().expect("the evacuating thread")
-            })?;
-            Ok((calm.clone(), calm.end..timeline.now(), timeline.take_longest_waits(), sent))
+            let (done, rate) =
+                stage.rate_during(0..edges.len(), "tidewater_moved_bytes_total", || {
+                    admin.persistently(|admin| admin.post(&format!("{path}/evacuate"), json!({})))
+                });
+            done?;
+            Ok((calm.clone(), calm.end..timeline.now(), timeline.take_longest_waits(), rate))
         })?;
 
         let region = self.admin.persistently(|admin| admin.get(&path))?;
@@ -105,7 +96,7 @@ impl Tidewater {
             seconds,
             homes_per_minute: (60.0 * moved as f64 / seconds).round(),
             bytes_per_second: (bytes as f64 / seconds).round(),
-            copying_bytes_per_second: middle_rate(&sent).unwrap_or(0.0).round(),
+            copying_bytes_per_second: rate,
             mean_bytes: bytes / moved.max(1),
             longest_wait_max_ms: waits.last().copied().map_or(0.0, ms),
             longest_wait_p99_ms: waits.get(waits.len() * 99 / 100).copied().map_or(0.0, ms),
@@ -115,15 +106,6 @@ impl Tidewater {
         };
         Ok((run, evacuation))
     }
-}
-
-/// Of a count that was read at these times, from a tenth of its rise to nine tenths.
-fn middle_rate(counts: &[(u64, Duration)]) -> Option<f64> {
-    let (first, last) = (counts.first()?.0, counts.last()?.0);
-    let tenth = last.checked_sub(first)? / 10;
-    let from = counts.iter().rfind(|it| it.0 <= first + tenth)?;
-    let to = counts.iter().find(|it| it.0 >= last - tenth && it.1 > from.1)?;
-    Some((to.0 - from.0) as f64 / (to.1 - from.1).as_secs_f64())
 }
 
 impl std::fmt::Display for Evacuation {

@@ -130,7 +130,10 @@ impl Script<'_> {
         let (copied, read) = (stage.counter(SURVIVORS, COPIED_BYTES), stage.cluster.device_bytes());
         self.event = stage.timeline.next_second();
         self.machines.start(&url)?;
-        self.note("ready_after_ms", "it was ready", |it| it.answers(VICTIM, "/ready"))?;
+        let (ready, rate) = stage.rate_during(SURVIVORS, COPIED_BYTES, || {
+            self.note("ready_after_ms", "it was ready", |it| it.answers(VICTIM, "/ready"))
+        });
+        ready?;
         let took =
             self.note("member_after_ms", "the others could do without each other", |it| {
                 SURVIVORS.iter().all(|edge| it.answers(*edge, "/ready?stop"))
@@ -139,6 +142,11 @@ impl Script<'_> {
         self.spans.push(("p99_while_catching_up_ms", self.event..self.event + took));
         self.figures.extend([
             ("copied_bytes", copied.into()),
+            (
+                "copied_page_bytes",
+                stage.counter(SURVIVORS, "tidewater_copied_page_bytes_total").into(),
+            ),
+            ("copying_bytes_per_second", rate.into()),
             ("read_from_disk_bytes", stage.cluster.device_bytes().saturating_sub(read).into()),
             ("stored_bytes", files::disk_bytes(&folder).into()),
         ]);

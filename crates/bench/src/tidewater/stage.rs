@@ -123,6 +123,28 @@ impl<'a> Stage<'a> {
         edges.into_iter().map(|edge| crate::nodes::counter(&patient(edge), name)).sum()
     }
 
+    /// Also gives how fast a counter rose meanwhile, from a tenth of its rise to nine tenths.
+    pub fn rate_during<T>(
+        &self,
+        edges: impl IntoIterator<Item = usize> + Clone + Sync,
+        counter: &str,
+        act: impl FnOnce() -> T,
+    ) -> (T, f64) {
+        let read = || (self.counter(edges.clone(), counter), self.timeline.now());
+        let (mut counts, done) = (vec![read()], Stop::default());
+        let outcome = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !done.comes_within(2 * POLL) {
+                    counts.push(read());
+                }
+            });
+            let outcome = act();
+            done.now();
+            outcome
+        });
+        (outcome, middle_rate(&counts).unwrap_or(0.0).round())
+    }
+
     fn follow_readiness(&self, place: usize) {
         let (edge, is_shunned) = (self.edge(place), &self.cluster.layout.shunned[place]);
         while !self.end.comes_within(CHECK_EVERY) {
@@ -144,6 +166,14 @@ impl<'a> Stage<'a> {
             }
         }
     }
+}
+
+fn middle_rate(counts: &[(u64, Duration)]) -> Option<f64> {
+    let (first, last) = (counts.first()?.0, counts.last()?.0);
+    let tenth = last.checked_sub(first)? / 10;
+    let from = counts.iter().rfind(|it| it.0 <= first + tenth)?;
+    let to = counts.iter().find(|it| it.0 >= last - tenth && it.1 > from.1)?;
+    Some((to.0 - from.0) as f64 / (to.1 - from.1).as_secs_f64())
 }
 
 impl Tidewater {

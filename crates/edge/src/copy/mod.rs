@@ -77,6 +77,13 @@ enum Piece {
 }
 
 impl Piece {
+    fn count(&self) {
+        metrics::counter!("tidewater_copied_bytes_total").increment(self.bytes() as u64);
+        if let Self::Block(block) = self {
+            metrics::counter!("tidewater_copied_page_bytes_total").increment(block.bytes() as u64);
+        }
+    }
+
     fn bytes(&self) -> usize {
         match self {
             Self::Block(block) => block.bytes(),
@@ -209,8 +216,7 @@ impl Group {
                     return group.start_copy(env, member);
                 }
             };
-            let bytes: usize = pieces.iter().map(Piece::bytes).sum();
-            metrics::counter!("tidewater_copied_bytes_total").increment(bytes as u64);
+            pieces.iter().for_each(Piece::count);
             let (base, is_last) = (reader.base.clone(), reader.is_done());
             let chunk =
                 Chunk { copy, base, number, pieces, offers, is_last, is_checked: reader.strict };

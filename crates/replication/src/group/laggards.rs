@@ -1,11 +1,11 @@
 //! Keeping the log for members that are catching up: in memory at first, and then on the disk alone.
 
 use super::{RaftGroup, Role, TRIMMED_AT_ONCE};
+use crate::Index;
 use crate::context::Context;
 use crate::log::{Entry, Log};
 use crate::shared_log::{Recalled, Wanted};
 use crate::steps::count;
-use crate::{Index, timing};
 
 /// The entries that were last read back for one member.
 #[derive(Default)]
