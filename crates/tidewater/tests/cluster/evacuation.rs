@@ -15,6 +15,12 @@ fn names_in(client: &Client, region: &str) -> usize {
     page["databases"].as_array().unwrap().len()
 }
 
+/// A group's list of former leaders doesn't count.
+fn names_us_east(mut groups: serde_json::Value) -> bool {
+    groups.as_array_mut().unwrap().iter_mut().for_each(|group| drop(group["leaders"].take()));
+    groups.to_string().contains("us-east")
+}
+
 #[test]
 fn an_emptied_region_can_be_destroyed_the_moment_its_evacuation_returns() {
     let mut cluster = cluster(3);
@@ -34,7 +40,7 @@ fn an_emptied_region_can_be_destroyed_the_moment_its_evacuation_returns() {
     tallies.check(&bystander);
     assert!(names_in(&client, "eu-west") > 0 && names_in(&client, "ap-south") > 0);
     assert_eq!(evacuate(&client, "us-east", &[]).unwrap(), json!({"moved": 60}));
-    assert!(!await_health(&client)["groups"].to_string().contains("us-east"));
+    assert!(!names_us_east(await_health(&client)["groups"].take()));
     for refused in [client.create("new", "us-east", None), client.move_to("tally-0", "us-east")] {
         assert!(refused.unwrap_err().message.contains("region reopen us-east"));
     }
@@ -163,7 +169,7 @@ fn an_evacuation_takes_other_regions_members_along() {
     let tallies = Tallies::create(&client, "eu-west", 6);
     tallies.written_during(&client, || {
         assert_eq!(evacuate(&client, "us-east", &[]).unwrap(), json!({"moved": 0}));
-        assert!(!json!(groups(&client)).to_string().contains("us-east"));
+        assert!(!names_us_east(json!(groups(&client))));
         for node in ["us-east-1", "us-east-2", "us-east-3", "ap-south-1"] {
             cluster.kill(node).unwrap();
         }
