@@ -13,13 +13,14 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The first quarter of a run is calm, up to this.
 pub const LONGEST_CALM: Duration = Duration::from_secs(15);
 /// The first edge of the region answers the benchmark's own questions.
 pub const VICTIM: usize = 1;
 pub const COPIED_BYTES: &str = "tidewater_copied_bytes_total";
+const CHECKPOINTS: &str = "tidewater_checkpoints_total";
 const SURVIVORS: [usize; 2] = [0, 2];
 const EDGES: usize = 3;
 /// A starved edge runs for the first, and is then stopped for the second.
@@ -115,6 +116,11 @@ impl Script<'_> {
     fn bring_back(&mut self, scenario: Scenario, absence: Duration) -> Result<()> {
         let (stage, url) = (self.stage, self.url(VICTIM));
         let packed = || stage.counter(SURVIVORS, "tidewater_packed_bytes_total") / 2;
+        if scenario == Scenario::LateReturn {
+            // A copy begins from the edge's own checkpoint, which must not lack the end of the preload.
+            self.fill_until(&[VICTIM], CHECKPOINTS, 2)?;
+            self.event = stage.timeline.next_second();
+        }
         let (folder, packed_before) = (self.machines.describe(&url)?.1, packed());
         self.machines.end(&url, Signal::KILL)?;
         stage.pause(absence)?;
@@ -158,29 +164,35 @@ impl Script<'_> {
         stage.pause(AFTERMATH)
     }
 
-    /// Overwrites one row until the survivors have dropped log that the victim lacks, as minutes at a
-    /// full load would make them. Returns how many bytes that took.
+    /// Has the survivors drop log that the victim lacks, as minutes at a full load would. Returns how
+    /// many bytes that took.
     fn outrun_the_log(&self) -> Result<u64> {
+        // The second checkpoint began after the kill, so any log that goes after it is newer too.
+        let dropped = "tidewater_raft_steps_total{step=\"drop_segment\"}";
+        let written = self.fill_until(&SURVIVORS, CHECKPOINTS, 2)?
+            + self.fill_until(&SURVIVORS, dropped, 1)?;
+        self.stage.lag_seconds()?;
+        self.stage.pause(AFTERMATH).map(|()| written)
+    }
+
+    /// Overwrites one row until a counter has risen so far on each of these edges.
+    fn fill_until(&self, edges: &[usize], counter: &str, rise: u64) -> Result<u64> {
         let Tidewater { admin, layout, .. } = self.stage.cluster;
         let (db, mut written) = (format!("filler-{}", layout.prefix), 0);
         admin.persistently(|admin| admin.create(&db, &layout.regions[0].0, None))?;
         let table = "CREATE TABLE IF NOT EXISTS filler (id INTEGER PRIMARY KEY, body BLOB)";
         admin.persistently(|admin| admin.sql(&db, table))?;
-        // The second checkpoint began after the kill, so any log that goes after it is newer too.
-        let dropped = "tidewater_raft_steps_total{step=\"drop_segment\"}";
-        for (counter, rise) in [("tidewater_checkpoints_total", 2), (dropped, 1)] {
-            let counts = || SURVIVORS.map(|edge| self.stage.counter([edge], counter));
-            let before = counts();
-            while counts().iter().zip(before).any(|(now, before)| *now < before + rise) {
-                for _ in 0..16 {
-                    let sql = "REPLACE INTO filler VALUES (1, randomblob(?))";
-                    admin.persistently(|admin| admin.execute(&db, sql, &[json!(FILLER_BYTES)]))?;
-                    written += FILLER_BYTES;
-                }
+        let counts = || edges.iter().map(|edge| self.stage.counter([*edge], counter));
+        let (before, deadline) = (Vec::from_iter(counts()), Instant::now() + super::LONGEST_WAIT);
+        while counts().zip(&before).any(|(now, before)| now < before + rise) {
+            ensure!(Instant::now() < deadline, "{counter} didn't rise under {written} bytes");
+            for _ in 0..16 {
+                let sql = "REPLACE INTO filler VALUES (1, randomblob(?))";
+                admin.persistently(|admin| admin.execute(&db, sql, &[json!(FILLER_BYTES)]))?;
+                written += FILLER_BYTES;
             }
         }
-        self.stage.lag_seconds()?;
-        self.stage.pause(AFTERMATH).map(|()| written)
+        Ok(written)
     }
 
     /// As the manual's loop for an update does.
