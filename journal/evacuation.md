@@ -136,3 +136,31 @@ runs had their data in memory, on a 32-core machine that other work kept at a lo
 rate. In the first, each target's serving thread ran for 19 to 36% of the time, and waited for a core for 16 to 25%. Of its
 samples, 27% were in switching and waking, 11% in copying memory and 4% in checksums. Clearing new pages, once 40%, was 1.5%.
 So no large cost is left on that thread, and this machine can't show what a quiet one would give. Nothing else was changed.
+
+## As fast as makes no queue
+
+64 MiB/s for an edge is 1,200 homes of 10 MB a minute for a region of three, whatever its disks and links allow. A higher fixed rate would swamp a
+small target. So that is now the least rate, and a group sends more for as long as its parcels are answered within 10 ms of their link's
+quickest. An answer follows the target's commit, so it has waited in every queue that the target's own writes do.
+
+| Control, in a model of a bottleneck 200 ms away | Share of the bottleneck used | Mean and longest wait, ms |
+| --- | --- | --- |
+| A rate that doubles in a third of a second | 72% | 41, 145 |
+| One that is four times as slow | 70% | 14, 67 |
+| **A window that changes by a quarter in a round trip** | 95% | 16, 48 |
+
+A rate goes on filling the queue for a whole round trip after it has overshot, and a window doesn't. Targets now take turns, where the one with the
+lowest id took all it could. Twelve batches are under way for each group, since three of 64 MB allowed about 130 MB/s. The databases that get 95% of
+a group's requests go first, in the order of their ids. By load, the very busiest would all share one batch, and so one target.
+
+These are from a machine with two to three times as much work as cores, where waits are long whatever a move does.
+
+| | Before | After |
+| --- | --- | --- |
+| Moving one database of 450 MB over 100 ms, with no TLS, in turns | 7.4 s, 7.4 s | 6.7 s, 4.3 s |
+| A lone writer's p99 at the target meanwhile, which was 8 to 9 ms before | 16, 12 | 20, 14 |
+| `bench --traffic app --databases 240 --rows 100 --regions 2 --rate 300 --seconds 8 --evacuate 3000`: 120 homes of 3.7 MB | 16.5 s | 12.3 s |
+| The others' p99 before and during | 9, 18 | 8, 22 |
+
+That evacuation copies for under 3 s, at 169 MB/s, which is too short for the window to grow. The rest is round trips to the catalog.
+**5,000 homes of 10 MB a minute is not shown**: it needs machines with their own disks.
