@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -62,16 +63,19 @@ pub fn run(options: &Options, listeners: u32) -> Result<ExitCode> {
     let bytes_a_listener = run.nodes.resident_bytes().saturating_sub(memory) / u64::from(listeners);
     let ((beside, cores_beside), (replies, cores_heard)) = (write("quiet"), write("heard"));
     tasks.block_on(&runtime, async { tokio::time::sleep(Duration::from_secs(2)).await });
-    let delays = run.delays(&beside.and(replies)?, &arrivals)?;
+    let replies = beside.and(replies)?;
+    let mut delays = run.delays(&replies, &arrivals)?;
+    let ack_p99_ms =
+        quantile_ms(&mut Vec::from_iter(replies.iter().map(|it| it.end - it.start)), 0.99);
 
-    let delay_ms =
-        |share: f64| delays[((delays.len() - 1) as f64 * share) as usize].as_secs_f64() * 1e3;
+    let mut delay_ms = |share| quantile_ms(&mut delays, share);
     let micros = |cores: f64| (cores * 1e6 / f64::from(rate)).round();
     let figures = json!({
         "listeners": listeners, "databases": databases, "writes_per_second": rate,
         "opening_seconds": opening.as_secs_f64(), "bytes_a_listener": bytes_a_listener,
         "idle_cores": idle_cores, "idle_cores_without_listeners": idle_cores_alone,
         "event_p50_ms": delay_ms(0.5), "event_p99_ms": delay_ms(0.99), "event_max_ms": delay_ms(1.0),
+        "ack_p99_ms": ack_p99_ms,
         "cpu_us_a_write_without_listeners": micros(cores_alone),
         "cpu_us_a_write_beside_listeners": micros(cores_beside),
         "cpu_us_a_write_that_is_heard": micros(cores_heard),
@@ -82,6 +86,10 @@ pub fn run(options: &Options, listeners: u32) -> Result<ExitCode> {
         println!("{figures:#}")
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn quantile_ms(times: &mut [Duration], share: f64) -> f64 {
+    times.select_nth_unstable(((times.len() - 1) as f64 * share) as usize).1.as_secs_f64() * 1e3
 }
 
 impl Run {
@@ -125,8 +133,8 @@ impl Run {
         write % WRITTEN.min(self.databases)
     }
 
-    /// Returns when each write's reply came.
-    async fn write(&self, kind: &str) -> Result<Vec<Instant>> {
+    /// Returns when each write was sent and answered.
+    async fn write(&self, kind: &str) -> Result<Vec<Range<Instant>>> {
         let pools = Vec::from_iter(self.endpoints()?.into_iter().map(|it| Pool::new(it, 64)));
         let (pools, began) = (&pools, tokio::time::Instant::now());
         let write = async |number: usize| {
@@ -134,25 +142,25 @@ impl Run {
             let sql = "INSERT INTO notes (write, body) VALUES (?, hex(randomblob(100)))";
             let body = hrana::encode([(sql, vec![Cell::Integer(number as i64)])]);
             let path = format!("/db/{kind}-{}/v2/pipeline", self.database_of(number));
-            let pool = &pools[number % pools.len()];
+            let (pool, sent) = (&pools[number % pools.len()], Instant::now());
             let done = pool
                 .post(format_args!("{path}"), &body, |it| it.and_then(hrana::decode).map(drop))
                 .await;
-            done.map(|()| Instant::now()).map_err(|failure| anyhow!("a write failed: {failure:?}"))
+            done.map(|()| sent..Instant::now())
+                .map_err(|failure| anyhow!("a write failed: {failure:?}"))
         };
         try_join_all((0..self.rate as usize * PHASE_TIME.as_secs() as usize).map(write)).await
     }
 
-    /// In order. An event that came before its write's reply has none.
-    fn delays(&self, replies: &[Instant], arrivals: &Arrivals) -> Result<Vec<Duration>> {
+    /// An event that came before its write's reply has none.
+    fn delays(&self, replies: &[Range<Instant>], arrivals: &Arrivals) -> Result<Vec<Duration>> {
         let mut delays = Vec::new();
         for (number, reply) in replies.iter().enumerate() {
             let came = arrivals.borrow_mut().remove(&(number as u64)).unwrap_or_default();
             let due = (self.listeners - self.database_of(number)).div_ceil(self.databases);
             ensure!(came.len() == due, "write {number} had {} events, and not {due}", came.len());
-            delays.extend(came.iter().map(|at| at.saturating_duration_since(*reply)));
+            delays.extend(came.iter().map(|at| at.saturating_duration_since(reply.end)));
         }
-        delays.sort_unstable();
         Ok(delays)
     }
 }

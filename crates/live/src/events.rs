@@ -1,6 +1,6 @@
 //! Transactions as server-sent events. `docs/live.md` has their form.
 
-use crate::{Follower, Outlet, RowChange, Transaction};
+use crate::{Follower, Outlet, Pace, RowChange, Transaction};
 use bytes::Bytes;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -14,9 +14,9 @@ use tokio::sync::mpsc;
 pub const MEDIA_TYPE: &str = "text/event-stream";
 pub const LAST_EVENT_ID: &str = "last-event-id";
 /// Has a browser come back sooner than it would by itself.
-pub const RETRY: &str = "retry: 500";
-/// A listener that reads nothing for this long, while events wait, is dropped.
-const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY: &str = "retry: 500";
+const PACE: Pace =
+    Pace { piece_bytes: 8 << 10, pieces_ahead: 1, patience: Duration::from_secs(10) };
 const MEMORY_CHECK_TIME: Duration = Duration::from_millis(100);
 
 pub fn of_error(error: &Error) -> String {
@@ -28,7 +28,7 @@ impl Follower {
     /// that a listener who is cut off before the first event resumes from there.
     pub async fn into_events(mut self, names_start: bool) -> Result<mpsc::Receiver<Bytes>> {
         self.check().await?.as_ref().map_or(Ok(()), check_keys)?;
-        let (mut outlet, pieces) = Outlet::new(1, PATIENCE);
+        let (mut outlet, pieces) = Outlet::new(PACE);
         self.live.0.runtime.clone().spawn(async move {
             let start = names_start.then(|| self.cursor());
             let Err(error) = self.send_events(&mut outlet, start).await;

@@ -18,7 +18,7 @@ mod transaction;
 mod watches;
 
 pub use follower::{Follower, Wanted};
-pub use outlet::Outlet;
+pub use outlet::{Outlet, Pace};
 pub use transaction::{RowChange, Transaction};
 
 use quick_cache::sync::Cache;

@@ -8,24 +8,31 @@ use bytes::Bytes;
 use serde::Serialize;
 use std::time::Duration;
 use tidewater_model::{Code, Error, Result, ValueRef};
-use tokio::sync::mpsc::{self, error::SendTimeoutError};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
 
-const PIECE_BYTES: usize = 8 << 10;
 /// A long value is written so much at a time. Base64 needs a multiple of three.
 const SLICE_BYTES: usize = 3 << 10;
 
+#[derive(Clone, Copy)]
+pub struct Pace {
+    pub piece_bytes: usize,
+    pub pieces_ahead: usize,
+    /// A listener that takes nothing for so long is dropped.
+    pub patience: Duration,
+}
+
 pub struct Outlet {
     pieces: mpsc::Sender<Bytes>,
-    patience: Duration,
+    pace: Pace,
     buffer: Vec<u8>,
     is_in_event: bool,
 }
 
 impl Outlet {
-    /// A listener that takes nothing for as long as `patience` is dropped.
-    pub fn new(pieces_ahead: usize, patience: Duration) -> (Self, mpsc::Receiver<Bytes>) {
-        let (pieces, taken) = mpsc::channel(pieces_ahead);
-        (Self { pieces, patience, buffer: Vec::new(), is_in_event: false }, taken)
+    pub fn new(pace: Pace) -> (Self, mpsc::Receiver<Bytes>) {
+        let (pieces, taken) = mpsc::channel(pace.pieces_ahead);
+        (Self { pieces, pace, buffer: Vec::new(), is_in_event: false }, taken)
     }
 
     pub fn raw(&mut self, text: &str) -> &mut Self {
@@ -49,12 +56,13 @@ impl Outlet {
             ValueRef::Blob(blob) => {
                 self.raw(r#"{"base64":""#);
                 for slice in blob.chunks(SLICE_BYTES) {
-                    self.raw(&BASE64_STANDARD.encode(slice)).flush_past(PIECE_BYTES).await?;
+                    self.raw(&BASE64_STANDARD.encode(slice));
+                    self.flush_past(self.pace.piece_bytes).await?;
                 }
                 self.raw(r#""}"#)
             }
         };
-        self.flush_past(PIECE_BYTES).await
+        self.flush_past(self.pace.piece_bytes).await
     }
 
     /// Bytes that aren't UTF-8 become U+FFFD, as in other replies.
@@ -67,7 +75,7 @@ impl Outlet {
                 opening_quote = self.buffer.len();
                 self.json(slice).buffer.remove(opening_quote);
                 self.buffer.pop();
-                self.flush_past(PIECE_BYTES).await?;
+                self.flush_past(self.pace.piece_bytes).await?;
             }
             self.raw(if chunk.invalid().is_empty() { "" } else { "\u{fffd}" });
         }
@@ -77,35 +85,31 @@ impl Outlet {
     /// Most pieces end with an event, so that a listener who is dropped gets no half of one.
     pub async fn end_event(&mut self) -> Result<()> {
         self.raw("\n\n").is_in_event = false;
-        self.flush_past(PIECE_BYTES / 2).await
+        self.flush_past(self.pace.piece_bytes / 2).await
     }
 
     async fn flush_past(&mut self, bytes: usize) -> Result<()> {
         if self.buffer.len() > bytes { Box::pin(self.flush()).await } else { Ok(()) }
     }
 
+    /// If it is dropped, no bytes are lost.
     pub async fn flush(&mut self) -> Result<()> {
         if self.buffer.is_empty() {
             return Ok(());
         }
-        let piece = std::mem::take(&mut self.buffer).into();
-        self.pieces.send_timeout(piece, self.patience).await.map_err(|failure| {
-            if let SendTimeoutError::Timeout(_) = failure {
-                metrics::counter!("tidewater_slow_listeners_total").increment(1);
-            }
+        let Ok(room) = timeout(self.pace.patience, self.pieces.reserve()).await else {
+            metrics::counter!("tidewater_slow_listeners_total").increment(1);
             self.is_in_event = true;
-            has_gone()
-        })
+            return Err(has_gone());
+        };
+        room.map_err(|_| has_gone())?.send(std::mem::take(&mut self.buffer).into());
+        Ok(())
     }
 
     /// Sends what has been written, unless `work` is done at once. Fails if the listener leaves first.
     pub async fn while_waiting<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let idle = async {
-            // This is dropped once the work is done, so it takes the bytes only when it can send them.
-            if !self.buffer.is_empty() {
-                let room = self.pieces.reserve().await.map_err(|_| has_gone())?;
-                room.send(std::mem::take(&mut self.buffer).into());
-            }
+            Box::pin(self.flush()).await?;
             self.pieces.closed().await;
             Err(has_gone())
         };
@@ -141,6 +145,7 @@ mod tests {
     #[tokio::test]
     async fn values_of_any_size_come_whole_in_small_pieces() {
         let text = ["é\"\n€\0".repeat(9000).as_bytes(), b"\xff\xe2\x82 end"].concat();
+        let pace = Pace { piece_bytes: 8000, pieces_ahead: 999, patience: Duration::MAX };
         for (value, expected) in [
             (ValueRef::Text(&text), json!(String::from_utf8_lossy(&text))),
             (ValueRef::Blob(&text), json!({"base64": BASE64_STANDARD.encode(&text)})),
@@ -149,10 +154,10 @@ mod tests {
             (ValueRef::Real(2.0), json!(2.0)),
             (ValueRef::Real(f64::NEG_INFINITY), json!({"real": "-inf"})),
         ] {
-            let ((mut outlet, mut pieces), mut all) = (Outlet::new(999, Duration::MAX), Vec::new());
+            let ((mut outlet, mut pieces), mut all) = (Outlet::new(pace), Vec::new());
             outlet.value(value).await.and(outlet.flush().await).unwrap();
             while let Ok(piece) = pieces.try_recv() {
-                assert!(piece.len() <= PIECE_BYTES + 6 * SLICE_BYTES);
+                assert!(piece.len() <= pace.piece_bytes + 6 * SLICE_BYTES);
                 all.extend(piece);
             }
             assert_eq!(serde_json::from_slice::<Value>(&all).unwrap(), expected);

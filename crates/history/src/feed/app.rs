@@ -19,15 +19,15 @@ use tidewater_auth::Grant;
 use tidewater_control::Segments;
 use tidewater_lake::{App, Cut, Window};
 use tidewater_live::events::{Event, LAST_EVENT_ID, MEDIA_TYPE};
-use tidewater_live::{Outlet, RowChange};
+use tidewater_live::{Outlet, Pace, RowChange};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{Code, Error, Moment, Result, SnapshotId, record};
 use tokio::sync::Semaphore;
 
 /// Each has a thread, and the memory of one sort.
 static STREAMS: Semaphore = Semaphore::const_new(16);
-const PIECES_AHEAD: usize = 32;
-const PATIENCE: Duration = Duration::from_secs(60);
+const PACE: Pace =
+    Pace { piece_bytes: 64 << 10, pieces_ahead: 8, patience: Duration::from_secs(60) };
 const POLL_TIME: Duration = Duration::from_millis(200);
 /// A stream with no changes says this often how far it has got, so that its cursor never expires.
 const MARK_TIME: Duration = Duration::from_secs(10);
@@ -56,7 +56,7 @@ pub(crate) async fn get(
     let stream = Stream::open(history, name, after, options.until.as_deref()).await?;
     let busy = |_| Code::Unavailable.error("this lake node has its limit of streams: try again");
     let turn = STREAMS.try_acquire().map_err(busy)?;
-    let (outlet, mut pieces) = Outlet::new(PIECES_AHEAD, PATIENCE);
+    let (outlet, mut pieces) = Outlet::new(PACE);
     tokio::task::spawn_blocking(move || (wait(stream.run(outlet, after.is_none())), turn));
     let pieces = stream::poll_fn(move |context| pieces.poll_recv(context));
     Ok(([(CONTENT_TYPE, MEDIA_TYPE)], Body::from_stream(pieces.map(Ok::<_, Error>))))
@@ -94,6 +94,9 @@ impl Stream {
             return Err(Code::NotFound.error(format!("there is no app called {app}")));
         }
         let cursor = after.unwrap_or(Cursor::after(newest.snapshot));
+        if cursor.record.is_some() && until < cursor.snapshot {
+            return Err(Code::BadRequest.error(format!("{cursor} is past snapshot {until}")));
+        }
         let (read_to, window_snapshots) = (cursor.last_whole(), FIRST_WINDOW_SNAPSHOTS);
         lake.check_has_changes_after(read_to).await?;
         Ok(Self { history, app, cursor, read_to, until, window_snapshots, marked: None })
