@@ -19,6 +19,7 @@ bug, named after its symptom.
 - [Packs: checkpoints that cost what changed](packs.md)
 - [Data larger than memory](cold-pages.md)
 - [The buffer](buffer.md)
+- [Streams of changes](listeners.md)
 - [Moving databases](moves.md)
 - [Evacuating a region](evacuation.md)
 - [Balancing groups, leaders and databases](balancing.md)

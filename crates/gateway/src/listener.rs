@@ -72,8 +72,14 @@ pub async fn accept(
     }
 }
 
-async fn secure(socket: ClientSocket, tls: Option<Tls>, door: Arc<Door>, seat: Option<Arc<Seat>>) {
+async fn secure(
+    mut socket: ClientSocket,
+    tls: Option<Tls>,
+    door: Arc<Door>,
+    seat: Option<Arc<Seat>>,
+) {
     let end = socket.abrupt_end();
+    socket.unsent_limit = seat.as_ref().map(|seat| seat.unsent_limit.clone());
     let mut socket = TimeoutWriter::new(socket);
     socket.set_timeout(Some(WRITE_STALL_TIME));
     let socket = Box::pin(socket);

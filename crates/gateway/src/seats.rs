@@ -28,6 +28,7 @@ pub struct Seat {
     seats: Arc<Seats>,
     /// Its own, so that serving threads share no lock.
     closing: CancellationToken,
+    pub unsent_limit: tidewater_threads::UnsentLimit,
     _permit: OwnedSemaphorePermit,
     _file: SemaphorePermit<'static>,
 }
@@ -64,6 +65,7 @@ impl Seats {
         Some(Arc::new(Seat {
             seats: self.clone(),
             closing: self.closing.child_token(),
+            unsent_limit: Default::default(),
             _permit,
             _file,
         }))

@@ -61,6 +61,7 @@ impl Streams {
             );
         };
         metrics::gauge!("tidewater_listeners").increment(1);
+        seat.unsent_limit.ask_for();
         let (authority, withdrawals) = (self.authority.clone(), self.withdrawals.clone());
         Ok(Place { authority, withdrawals, token: token.map(String::from), seat, _permit })
     }

@@ -66,10 +66,15 @@ impl<'a> RowChange<'a> {
         stored.map(|column| self.with_value(column))
     }
 
-    /// It is empty if the table declares none.
+    /// It is empty if the table declares none. A row that was deleted under another version's key, as
+    /// by the upgrade that changed it, has only that one.
     pub fn primary_key(&self) -> impl Iterator<Item = (&'a Column, ValueRef<'a>)> {
-        let column = |id: &ColumnId| self.table.columns.iter().find(|column| column.id == *id);
-        self.table.primary_key.iter().filter_map(column).map(|column| self.with_value(column))
+        let declared = &self.table.primary_key;
+        let held = self.fields.iter().filter(|it| it.1 != ValueRef::Null).map(|it| it.0);
+        let is_other = self.op == Op::Delete && held.clone().any(|id| !declared.contains(&id));
+        let key = if is_other { held.collect() } else { declared.clone() };
+        let column = |id| self.table.columns.iter().find(|column| column.id == id);
+        key.into_iter().filter_map(column).map(|column| self.with_value(column))
     }
 
     fn with_value(&self, column: &'a Column) -> (&'a Column, ValueRef<'a>) {

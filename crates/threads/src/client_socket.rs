@@ -30,6 +30,8 @@ pub struct ClientSocket {
     abrupt_end: AbruptEnd,
     /// Whether closing it would reset the connection.
     resets: bool,
+    /// Until it has been applied.
+    pub unsent_limit: Option<crate::UnsentLimit>,
 }
 
 /// Once it is asked for, any end of the connection but a shutdown reaches the client as a reset,
@@ -46,7 +48,14 @@ impl AbruptEnd {
 impl ClientSocket {
     pub fn new(stream: tokio::net::TcpStream, intake: Arc<Intake>) -> io::Result<Self> {
         let stream = TcpStream::from_std(stream.into_std()?);
-        Ok(Self { stream, intake, key: None, abrupt_end: AbruptEnd::default(), resets: false })
+        Ok(Self {
+            stream,
+            intake,
+            key: None,
+            abrupt_end: AbruptEnd::default(),
+            resets: false,
+            unsent_limit: None,
+        })
     }
 
     pub fn abrupt_end(&self) -> AbruptEnd {
@@ -86,6 +95,7 @@ impl ClientSocket {
     ) -> Poll<io::Result<usize>> {
         let budget = ready!(coop::poll_proceed(cx));
         self.reset_on_close(self.abrupt_end.0.load(Relaxed))?;
+        self.unsent_limit.take_if(|limit| limit.apply(&self.stream));
         loop {
             match send(&mut self.stream) {
                 Err(error) if error.kind() == WouldBlock => {

@@ -12,6 +12,7 @@ mod pace;
 mod plan;
 mod socket;
 mod timer;
+mod unsent_limit;
 mod watch;
 pub mod workers;
 
@@ -20,6 +21,7 @@ pub use intake::Intake;
 pub use movable::{run_on, spawn_movable};
 pub use pace::{NextSync, Pace};
 pub use socket::Socket;
+pub use unsent_limit::UnsentLimit;
 
 use parking_lot::Mutex;
 use std::cell::OnceCell;

@@ -121,8 +121,12 @@ fn a_listener_whose_key_no_longer_tells_a_row_is_told_to_reload() {
     let client = workspace(&cluster, "CREATE TABLE parts (code TEXT PRIMARY KEY, serial TEXT)");
     let rebuild = "CREATE TABLE new (code TEXT, serial TEXT PRIMARY KEY);
         INSERT INTO new SELECT * FROM parts; DROP TABLE parts; ALTER TABLE new RENAME TO parts";
+    // The rebuild gives it another rowid, and so deletes and inserts it.
+    write(&client, "acme", "INSERT INTO parts (rowid, code, serial) VALUES (2, 'a', 'b')");
+    let mut any = listen(&client, "/db/acme/changes");
     client.publish("field", 2, rebuild).unwrap();
-    write(&client, "acme", "INSERT INTO parts VALUES ('a', 'b')");
+    write(&client, "acme", "INSERT INTO parts VALUES ('c', 'd')");
+    assert_eq!(each(&[next(&mut any)], "key"), json!([{"code": "a"}, {"serial": "b"}]));
     let mut events = listen(&client, "/db/acme/schema/1/changes");
     write(&client, "acme", "DELETE FROM parts");
     assert_eq!(end_of(&mut events), ("PAST_RETENTION".into(), 0));
@@ -203,7 +207,7 @@ fn a_slow_listener_holds_up_nobody_is_dropped_and_can_resume() {
     let mut got = String::new();
     slow.read_to_string(&mut got).unwrap();
     let whole = got.matches("]}\n\n").count();
-    assert!(whole < 40, "the node kept all {} bytes for it", got.len());
+    assert!(got.len() < 1 << 20, "the node kept {} bytes for it", got.len());
     let rest = up_to(&mut listen(&client, &format!("/db/acme/changes?after={}", whole + 1)), 41);
     assert_eq!(whole + rest.len(), 40);
 }
