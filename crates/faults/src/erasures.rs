@@ -32,8 +32,12 @@ struct Planted<'a> {
 /// Erases a database while lake nodes and edges are killed, until its bytes have gone.
 pub fn drill(cluster: &Cluster) -> Result<()> {
     let planted = Planted::new(cluster, "erased")?;
-    for role in [Role::Store, Role::Edge] {
-        ensure!(!planted.traces(role).is_empty(), "the value is in no file of any {role:?}");
+    // Another's purge makes the edges checkpoint, which they otherwise do only every two minutes.
+    let earlier = Planted::new(cluster, "erased-earlier")?;
+    earlier.erase().and_then(|()| earlier.check_is_gone())?;
+    for (role, place) in [(Role::Store, "parquet"), (Role::Edge, "packs")] {
+        let files = format!("{:?}", planted.traces(role));
+        ensure!(files.contains(place), "the value is in no {place}, but in {files}");
     }
     planted.erase()?;
     let mut nodes = cluster.nodes();

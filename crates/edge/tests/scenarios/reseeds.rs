@@ -1,9 +1,10 @@
 //! What a reseed leaves a group with: the word that it is no old copy, and a log of its own.
 
 use crate::fleet::*;
+use tidewater_model::erasure::{Purge, Purged, Wave};
 use tidewater_model::home::{GroupCall, GroupReply, NodeCall};
 use tidewater_model::mend::{Mend, Mended, Rejoin};
-use tidewater_model::{Code, NodeId, Timestamp};
+use tidewater_model::{Code, NodeId, SnapshotId, Timestamp};
 use tidewater_replication::{Disk, SimDisk};
 
 fn rejoin(fleet: &Fleet) -> GroupCall {
@@ -205,6 +206,33 @@ fn a_member_of_a_history_that_was_given_up_keeps_its_checkpoint() {
     route(A).members.iter().for_each(|it| put_in(&mut fleet, *it, SimDisk::default()));
     put_in(&mut fleet, node, disk);
     assert!(fleet.contents(A, DB) == lost_rows);
+}
+
+#[test]
+fn a_purge_names_a_checkpoint_that_was_set_aside_until_the_operator_deletes_it() {
+    let mut fleet = Fleet::new();
+    let backup = images(&fleet, 3);
+    write(&mut fleet, 3);
+    fleet.wait(4.0);
+    let newest = images(&fleet, 1);
+    backup.into_iter().for_each(|(node, image)| put_in(&mut fleet, node, image));
+    fleet.lake.records.clear();
+    write(&mut fleet, 1);
+    check_put_back(&mut fleet, newest);
+    fleet.call(A, GroupCall::Delete(DB)).unwrap();
+
+    let (node, databases, deleted_by) = (route(A).members[0], vec![DB], fleet.now().wall);
+    let order =
+        Purge { batch: SnapshotId(1), wave: Wave::Rewrite, databases, deleted_by, is_urgent: true };
+    let purge = |fleet: &mut Fleet| {
+        fleet.core(node).node_call(NodeCall::Purge(order.clone()));
+        fleet.wait(40.0);
+        fleet.core(node).node_call(NodeCall::Purge(order.clone())).purged.unwrap()
+    };
+    let folder = format!("parted/{}", parted(&fleet, node)[0]);
+    assert_eq!(purge(&mut fleet), Purged::Done(vec![(folder.clone(), vec![DB])]));
+    fleet.disks[&node].remove_folder(&folder).unwrap();
+    assert_eq!(purge(&mut fleet), Purged::Done(Vec::new()));
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn completed(cluster: &Cluster) -> Value {
 
 #[test]
 fn a_planted_value_leaves_every_file_though_nodes_are_killed_on_the_way() {
-    let options = ["--regions", "2", "--latency", "0", "--auth", "--set", "lake.erase_seconds=10"];
+    let options = ["--regions", "2", "--latency", "0", "--auth", "--set", "lake.erase_seconds=6"];
     Drill::Erasure.run(&cluster_with(&options)).unwrap();
 }
 

@@ -51,3 +51,25 @@ fn streams_that_are_behind_give_up_what_they_have_yet_to_send() {
     assert_eq!(end_of(&mut idle).0, "NOT_FOUND");
     assert_eq!(refusal(&client, "/db/acme/changes?after=0"), json!([404, "NOT_FOUND"]));
 }
+
+#[test]
+fn the_updates_that_end_a_rollout_lack_it() {
+    let cluster = cluster(1);
+    let client = workspace(&cluster, JOBS);
+    let all = ["acme", "bolt", "zenith"];
+    all[1..].iter().for_each(|db| drop(client.create(db, "us-east", Some("field")).unwrap()));
+    let release = json!({"sql": "ALTER TABLE jobs ADD note", "stage": {"databases": all}});
+    client.put("/v1/apps/field/versions/2", release).unwrap();
+    all.iter().for_each(|db| write(&client, db, "INSERT INTO jobs VALUES (1, 'open', 'new')"));
+    printed(&cluster, &["db", "erase", "acme", "--yes"]);
+    printed(&cluster, &["schema", "rollout", "field", "--to", "100%"]);
+    let updates = "SELECT _db, note FROM history.jobs WHERE _op = 'update' ORDER BY 1";
+    assert_eq!(query_now(&client, "field", updates), json!([["bolt", "new"], ["zenith", "new"]]));
+
+    printed(&cluster, &["db", "erase", "bolt", "--yes"]);
+    assert_eq!(query_now(&client, "field", updates), json!([["zenith", "new"]]));
+    let mut streamed = transactions(&client, "0");
+    streamed.retain(|event| event["deleted"] != true);
+    assert!(streamed.iter().all(|event| event["db"] == "zenith"));
+    assert_eq!(each(&streamed, "op"), json!(["insert", "update"]));
+}
