@@ -5,7 +5,7 @@ use std::{env, fs};
 
 include!("options.rs");
 
-const PATCHES: &str = "hooks limits guards loading versions journals damage earlier rowids stars records children stored upgrading clients picked conflicts";
+const PATCHES: &str = "hooks limits guards loading versions journals damage earlier rowids stars records children stored upgrading clients picked conflicts replanning";
 
 fn main() {
     let folder = env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys names its source");

@@ -19,8 +19,9 @@ use tidewater_schema::Part;
 use tidewater_sqlite::sharing::{self, LoadedSchema};
 
 /// Each of the two generations holds this many statements or bytes, with at most this much text each.
-const CACHED_STATEMENTS: usize = 128;
-const CACHED_BYTES: usize = 1 << 20;
+/// An ORM has about ten for each table, and preparing one costs ten times as much as running it.
+const CACHED_STATEMENTS: usize = 2048;
+const CACHED_BYTES: usize = 6 << 20;
 const CACHED_SQL_BYTES: usize = 4096;
 
 /// Stands for the lens in the key of a connection that has loaded a [`Part`].
@@ -208,6 +209,7 @@ pub struct Statement {
     pub columns: Columns,
     /// The memory that it takes.
     pub bytes: usize,
+    pub usual_reply_bytes: usize,
 }
 
 /// When the young generation fills, the old one goes: those that were not used meanwhile.

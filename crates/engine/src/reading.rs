@@ -9,6 +9,8 @@ use tidewater_sqlite::text;
 
 /// So that it is quick enough for any thread.
 const MOST_BYTES: usize = 256 << 10;
+/// The first words after which the rest of a statement makes no difference.
+const PLAIN: [&str; 4] = ["SELECT", "INSERT", "UPDATE", "DELETE"];
 
 /// Whether the request writes nothing, and leaves no new transaction open that could.
 pub fn only_reads(request: &SqlRequest) -> bool {
@@ -32,7 +34,11 @@ pub fn only_reads(request: &SqlRequest) -> bool {
 }
 
 fn script_reads(script: &str, may_begin: bool) -> bool {
-    let words = Vec::from_iter(text::tokens(script).map(|(_, bytes)| &script[bytes]));
+    let mut words = text::tokens(script).map(|(_, bytes)| &script[bytes]).peekable();
+    let says_all = |first: &&str| PLAIN.iter().any(|it| first.eq_ignore_ascii_case(it));
+    let needed =
+        if words.peek().is_some_and(says_all) && !script.contains(';') { 1 } else { usize::MAX };
+    let words = Vec::from_iter(words.take(needed));
     words.split(|word| *word == ";").all(|words| {
         let has = |name: &str| words.iter().any(|word| word.eq_ignore_ascii_case(name));
         match words.first().map_or(String::new(), |it| it.to_ascii_uppercase()).as_str() {

@@ -15,7 +15,7 @@ use crate::connection::{Connection, Statement, Statements};
 use crate::host::Host;
 use crate::meter::{BYTES_TO_A_STEP, STATEMENT_STEPS, Stop, too_big};
 use crate::pragmas::{self, Handling};
-use crate::sqlite::Row;
+use crate::sqlite::{LastError, Row};
 use crate::syntax::{self, Kind};
 use crate::unreported::Sequences;
 use crate::{App, PutOff, Writes, arguments, codes, large, remnants};
@@ -25,6 +25,9 @@ use rusqlite::ffi;
 use std::sync::Arc;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
 use tidewater_model::{Code, Error, Value, ValueRef, Version, limits};
+
+/// A statement's rows get as much room at once as they have needed before, up to this.
+const USUAL_REPLY_BYTES: usize = 14 << 10;
 
 pub enum Failure {
     Statement(SqlError),
@@ -262,15 +265,18 @@ impl Runner<'_, '_> {
         let earlier = reply_bytes.get();
         let room = limits::REPLY_BYTES.saturating_sub(earlier);
         let wanted = want_rows && !statement.columns.is_empty();
-        let mut values = Vec::with_capacity(if wanted { 512 } else { 0 });
+        let mut values = Vec::with_capacity(if wanted { statement.usual_reply_bytes } else { 0 });
         // A load stops at its first error, so it has no use for undoing one statement.
         let journals = statement.writes && !self.connection.key.settings.loading;
         let ran = host.guard.watching(statement.kind, || {
             let on_row = |row: Row<'_>| !wanted || keep(host, row, &mut values, room);
-            let run = || statement.prepared.run(arguments, on_row);
+            let run = || statement.prepared.run(arguments, on_row, || handle.last_error());
             if journals { tidewater_sqlite::journaling(handle, run) } else { run() }
         });
-        let failure = ran.err().map(|()| self.last_error());
+        let failure = ran.err().map(|error| self.explain(error));
+        if failure.is_none() && values.len() <= USUAL_REPLY_BYTES {
+            statement.usual_reply_bytes = statement.usual_reply_bytes.max(values.len());
+        }
         let is_kept = failure.is_none() && host.meter.pace(0).is_ok();
         reply_bytes.set(earlier + values.len() * usize::from(is_kept));
 
@@ -296,8 +302,7 @@ impl Runner<'_, '_> {
     }
 
     /// Why SQLite's last call failed, in our words where the cause was ours.
-    fn last_error(&mut self) -> SqlError {
-        let (code, mut message) = self.connection.handle.last_error();
+    fn explain(&mut self, LastError { code, mut message, has_place }: LastError) -> SqlError {
         match code & 0xff {
             ffi::SQLITE_TOOBIG => message = too_big(&message),
             // After these, SQLite may have dropped the schema that it had loaded.
@@ -311,7 +316,7 @@ impl Runner<'_, '_> {
             _ => {}
         }
         let refusal = self.host.guard.take_refusal();
-        let name = codes::name(code, &message, self.connection.handle.last_error_has_place());
+        let name = codes::name(code, &message, has_place);
         refusal.map_or_else(|| syntax::error(name, message), SqlError::from)
     }
 }

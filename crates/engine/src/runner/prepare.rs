@@ -53,7 +53,7 @@ impl Runner<'_, '_> {
         let prepared = guard.watching(kind, || Prepared::new(&self.connection.handle, &sql));
         let (is_reported, searched) = (guard.take_remnants_read(), guard.take_searched());
         let pragma = guard.take_pragma().filter(|_| kind == Kind::Pragma);
-        let prepared = prepared.map_err(|()| self.last_error());
+        let prepared = prepared.map_err(|()| self.explain(self.connection.handle.last_error()));
         self.host.meter.carry_on(0)?;
         let prepared = match prepared {
             Ok(Some((prepared, rest))) if syntax::is_blank(rest) => prepared,
@@ -101,6 +101,7 @@ impl Runner<'_, '_> {
             parameters,
             columns,
             bytes,
+            usual_reply_bytes: 512,
         };
         Ok((statement, pragma))
     }

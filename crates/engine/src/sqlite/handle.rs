@@ -15,6 +15,15 @@ const BARE_BYTES: usize = 100 << 10;
 
 pub struct Handle(ManuallyDrop<Connection>);
 
+/// Why a call has just failed.
+pub struct LastError {
+    /// The extended one.
+    pub code: i32,
+    pub message: String,
+    /// Whether it named a place in its SQL.
+    pub has_place: bool,
+}
+
 impl Handle {
     /// Only the main file's connection reports to the host's hooks.
     pub fn open(file: File) -> rusqlite::Result<Self> {
@@ -108,18 +117,14 @@ impl Handle {
         BARE_BYTES + schema as usize
     }
 
-    /// Whether the call that has just failed named a place in its SQL.
-    pub fn last_error_has_place(&self) -> bool {
-        // SAFETY: the connection is open.
-        unsafe { ffi::sqlite3_error_offset(self.raw()) >= 0 }
-    }
-
-    /// The extended code and the message of the call that has just failed.
-    pub fn last_error(&self) -> (i32, String) {
+    pub fn last_error(&self) -> LastError {
         // SAFETY: the connection is open, and the message is copied at once.
         unsafe {
-            let message = prepared::copy(ffi::sqlite3_errmsg(self.raw()));
-            (ffi::sqlite3_extended_errcode(self.raw()), message.unwrap_or_default())
+            LastError {
+                code: ffi::sqlite3_extended_errcode(self.raw()),
+                message: prepared::copy(ffi::sqlite3_errmsg(self.raw())).unwrap_or_default(),
+                has_place: ffi::sqlite3_error_offset(self.raw()) >= 0,
+            }
         }
     }
 }

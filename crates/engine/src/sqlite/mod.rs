@@ -16,7 +16,7 @@ mod row_hook;
 mod savepoints;
 mod vfs;
 
-pub use handle::Handle;
+pub use handle::{Handle, LastError};
 pub use heap::{bound_statement_memory, heap_bytes, is_on_a_node};
 pub use prepared::{Prepared, Row};
 pub use row_hook::RowChange;

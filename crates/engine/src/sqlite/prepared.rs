@@ -23,7 +23,9 @@ impl Prepared {
         // SAFETY: SQLite reads no more than the given length, and keeps its own copy.
         let code = unsafe {
             let (text, len) = (sql.as_ptr().cast(), c_int::try_from(sql.len()).map_err(drop)?);
-            ffi::sqlite3_prepare_v2(handle.raw(), text, len, &mut statement, &mut tail)
+            // Cached statements would use up the connection's quick blocks, which running ones need.
+            let lasting = ffi::SQLITE_PREPARE_PERSISTENT as _;
+            ffi::sqlite3_prepare_v3(handle.raw(), text, len, lasting, &mut statement, &mut tail)
         };
         let with_tail = |statement| (Self(statement), &sql[tail.addr() - sql.as_ptr().addr()..]);
         (code == ffi::SQLITE_OK).then(|| NonNull::new(statement).map(with_tail)).ok_or(())
@@ -72,15 +74,16 @@ impl Prepared {
     }
 
     /// Runs the statement to its end, and calls `row` with each row's values until that says to
-    /// stop. Every parameter must have an argument. The error is in the handle.
+    /// stop. Every parameter must have an argument. `failed` finds the error in the handle.
     ///
     /// Numbers stay bound afterwards. Unbinding that of `LIMIT ?`, as ORMs write it, would have
     /// SQLite plan the statement again each time.
-    pub fn run<'v>(
+    pub fn run<'v, E>(
         &mut self,
         args: impl Iterator<Item = ValueRef<'v>> + Clone,
         mut row: impl FnMut(Row<'_>) -> bool,
-    ) -> Result<(), ()> {
+        failed: impl FnOnce() -> E,
+    ) -> Result<(), E> {
         let statement = self.0.as_ptr();
         // SAFETY: the arguments outlive this call, and text and blobs are unbound before it returns. A row's
         // values are lent out only until the next step.
@@ -93,17 +96,12 @@ impl Prepared {
                 }
             }
             let ran = bound && ffi::sqlite3_reset(statement) == ffi::SQLITE_OK;
-            if ran {
-                let borrowed =
-                    |(_, value): &_| matches!(value, ValueRef::Text(_) | ValueRef::Blob(_));
-                for (n, _) in (1..).zip(args).filter(borrowed) {
-                    ffi::sqlite3_bind_null(statement, n);
-                }
-            } else {
-                // Unlike a bind, this leaves the error in place.
-                ffi::sqlite3_clear_bindings(statement);
+            let ran = ran.then_some(()).ok_or_else(failed);
+            let borrowed = |(_, value): &_| matches!(value, ValueRef::Text(_) | ValueRef::Blob(_));
+            for (n, _) in (1..).zip(args).filter(borrowed) {
+                ffi::sqlite3_bind_null(statement, n);
             }
-            ran.then_some(()).ok_or(())
+            ran
         }
     }
 }
