@@ -191,6 +191,10 @@ impl<'a> Attempts<'a> {
     }
 
     async fn until_replaced(&self, group: &Group, leader: NodeId, call: &GroupCall) {
+        // Thousands of calls that kept looking would leave an overloaded node no time to answer them.
+        if leader == self.net.me() {
+            return std::future::pending().await;
+        }
         let sent = Instant::now() - WATCH_GAP;
         loop {
             let noticed = Instant::now();

@@ -1,15 +1,17 @@
 //! A message as its service receives it, and the way to answer it.
 
-use crate::connection::{Connection, Waiter};
+use crate::connection::Connection;
 use crate::frame::{self, Kind};
 use crate::upkeep::TICK;
 use crate::{CallError, LARGE_REPLY_BYTES, LEASE, Service};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
+use std::any::{Any, TypeId};
 use std::sync::Arc;
 use std::time::Instant;
 use tidewater_model::NodeId;
 use tidewater_model::memory::{MEMORY, claimed};
+use tokio::sync::oneshot;
 
 pub struct Incoming {
     pub from: NodeId,
@@ -33,8 +35,17 @@ impl Incoming {
 /// Answers one call, from any thread. Dropping it fails the call as [`CallError::Unknown`].
 pub struct Responder(Option<Caller>);
 
+/// The reply to a call within one node.
+pub(crate) enum LocalReply {
+    Encoded(Bytes),
+    /// Of the type that the caller expects.
+    Value(Box<dyn Any + Send>),
+}
+
+type LocalWaiter = oneshot::Sender<Result<LocalReply, CallError>>;
+
 enum Caller {
-    Local(Waiter),
+    Local(LocalWaiter, TypeId),
     Remote(Arc<Connection>, Service, u64),
 }
 
@@ -43,8 +54,8 @@ impl Responder {
         Self(None)
     }
 
-    pub(crate) fn local(waiter: Waiter) -> Self {
-        Self(Some(Caller::Local(waiter)))
+    pub(crate) fn local<Reply: Any>(waiter: LocalWaiter) -> Self {
+        Self(Some(Caller::Local(waiter, TypeId::of::<Reply>())))
     }
 
     pub(crate) fn remote(connection: Arc<Connection>, service: Service, call: u64) -> Self {
@@ -53,7 +64,9 @@ impl Responder {
 
     pub fn reply<T: Serialize + ?Sized>(mut self, reply: &T) {
         match self.0.take() {
-            Some(Caller::Local(waiter)) => drop(waiter.send(Ok(counted(frame::encode(reply))))),
+            Some(Caller::Local(waiter, _)) => {
+                drop(waiter.send(Ok(LocalReply::Encoded(counted(frame::encode(reply))))))
+            }
             Some(Caller::Remote(connection, service, call)) => {
                 connection.reply(service, call, reply);
             }
@@ -61,10 +74,21 @@ impl Responder {
         }
     }
 
+    /// As [`Responder::reply`] for a small reply, which a caller on this node gets as it is.
+    pub fn hand_over<T: Serialize + Any + Send>(mut self, reply: T) {
+        let expects = |it: &mut _| matches!(it, Caller::Local(_, id) if *id == TypeId::of::<T>());
+        match self.0.take_if(expects) {
+            Some(Caller::Local(waiter, _)) => {
+                drop(waiter.send(Ok(LocalReply::Value(Box::new(reply)))));
+            }
+            _ => self.reply(&reply),
+        }
+    }
+
     /// Whether the caller has stopped waiting, or its connection has closed.
     pub fn is_abandoned(&self) -> bool {
         match &self.0 {
-            Some(Caller::Local(waiter)) => waiter.is_closed(),
+            Some(Caller::Local(waiter, _)) => waiter.is_closed(),
             Some(Caller::Remote(connection, _, call)) => !connection.is_awaited(*call),
             None => false,
         }
@@ -74,7 +98,9 @@ impl Responder {
     /// settled. Only calls of [`Service::Group`] renew that.
     pub fn lease_ends(&self) -> Option<Instant> {
         match self.0.as_ref()? {
-            Caller::Local(waiter) => Some(Instant::now() + LEASE).filter(|_| !waiter.is_closed()),
+            Caller::Local(waiter, _) => {
+                Some(Instant::now() + LEASE).filter(|_| !waiter.is_closed())
+            }
             Caller::Remote(connection, _, call) => connection.lease_ends(*call).map(Into::into),
         }
     }
@@ -93,7 +119,7 @@ impl Responder {
 
     fn fail(&mut self, kind: Kind, error: CallError) {
         match self.0.take() {
-            Some(Caller::Local(waiter)) => drop(waiter.send(Err(error))),
+            Some(Caller::Local(waiter, _)) => drop(waiter.send(Err(error))),
             Some(Caller::Remote(connection, service, call)) => {
                 connection.end_call(kind, service, call);
             }

@@ -311,21 +311,26 @@ impl Net {
         request: &Request,
         sent: &mut bool,
     ) -> Result<Reply, CallError> {
-        let mut stand_in: Option<Pending> = None;
-        let (_pending, reply) = if to == self.me() {
+        let body = if to == self.me() {
             let (waiter, reply) = oneshot::channel();
-            let (body, responder) = (frame::encode(request), Responder::local(waiter));
+            let (body, responder) = (frame::encode(request), Responder::local::<Reply>(waiter));
             self.deliver(Incoming { from: to, service, body, responder });
-            (None, reply)
+            *sent = true;
+            match reply.await.unwrap_or(Err(CallError::Unknown))? {
+                incoming::LocalReply::Encoded(body) => body,
+                incoming::LocalReply::Value(value) => {
+                    return Ok(*value.downcast().expect("its own type"));
+                }
+            }
         } else {
-            let mut traffic = self.way_to(to, service);
-            loop {
+            let (mut traffic, mut stand_in) = (self.way_to(to, service), None::<Pending>);
+            let (_pending, reply) = loop {
                 let connection = self.connection(to, traffic);
                 connection.opened().await?;
                 match connection.call(Kind::Call, service, request) {
                     Ok((pending, reply)) => {
                         stand_in.iter_mut().for_each(|it| it.stand_for(&pending));
-                        break (Some(pending), reply);
+                        break (pending, reply);
                     }
                     Err(Unsent::Overflows) if traffic != Traffic::Overflow => {
                         stand_in = Some(self.connection(to, traffic).stand_in());
@@ -333,10 +338,10 @@ impl Net {
                     }
                     Err(_) => return Err(CallError::NotSent),
                 }
-            }
+            };
+            *sent = true;
+            reply.await.unwrap_or(Err(CallError::Unknown))?
         };
-        *sent = true;
-        let body = reply.await.unwrap_or(Err(CallError::Unknown))?;
         let decoded = match body.len() < LARGE_REPLY_BYTES {
             true => frame::decode(&body),
             false => workers::run(Priority::Client, move || frame::decode(&body)).await,
