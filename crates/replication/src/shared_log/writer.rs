@@ -15,6 +15,7 @@ use tidewater_model::planted::planted;
 const SPARE_SEGMENTS: usize = 24;
 /// A new file grows by its own size, up to this much at a time.
 const GROWTH_BYTES: u64 = 256 << 10;
+const BLOCK_BYTES: u64 = 4096;
 pub(super) const SPARE_SUFFIX: &str = ".spare";
 
 /// Work for the [`LogWriter`].
@@ -141,7 +142,7 @@ impl LogWriter {
 }
 
 impl OpenSegment {
-    fn append(&mut self, frame: &mut [u8]) -> io::Result<()> {
+    fn append(&mut self, frame: &mut Vec<u8>) -> io::Result<()> {
         format::seal_frame(frame, self.salt);
         let end = self.end + frame.len() as u64;
         // Zeros first: once a frame is whole in the file, nothing may fail before its sync.
@@ -150,7 +151,12 @@ impl OpenSegment {
             self.file.write_at(&vec![0; growth as usize], end)?;
             self.file_bytes = end + growth;
         }
-        self.file.write_at(frame, self.end)?;
+        // The kernel would first read a block from the disk, if only a part of it were written.
+        let (length, padded_end) = (frame.len(), end.next_multiple_of(BLOCK_BYTES));
+        frame.resize((padded_end.min(self.file_bytes) - self.end) as usize, 0);
+        let written = self.file.write_at(frame, self.end);
+        frame.truncate(length);
+        written?;
         self.end = end;
         Ok(())
     }
