@@ -37,6 +37,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(120);
 const LATE_FOR_THE_LAKE: Duration = Duration::from_secs(3);
 /// No other member is elected while a leader stands still for less than this.
 const STALL: Duration = Duration::from_millis(300);
+/// Room for a wide app's statements, in the few versions that are in use around a release.
+const LEAST_POOL_BYTES: usize = 128 << 20;
 
 pub struct Core {
     pub(crate) env: Env,
@@ -69,7 +71,7 @@ impl Core {
             random: StdRng::seed_from_u64(config.raft.seed),
             engine: Engine::for_homes(
                 config.idempotency_key_life,
-                config.page_cache_bytes as usize / 4,
+                (config.page_cache_bytes as usize / 4).max(LEAST_POOL_BYTES),
             ),
             ingesters: Vec::new(),
             marks: BTreeMap::new(),
@@ -169,6 +171,11 @@ impl Core {
 
     /// The [`Now::steady`] by which `tick` and `take_outputs` must be called again.
     pub fn deadline(&self) -> Duration {
+        self.coarse_deadline().min(self.next_look_for_pages().unwrap_or(Duration::MAX))
+    }
+
+    /// As [`Core::deadline`], for a caller that heeds [`Core::next_look_for_pages`] apart.
+    pub fn coarse_deadline(&self) -> Duration {
         let now = self.env.now.steady;
         let is_throttled = self.groups.values().any(|group| group.is_throttled(now));
         let pace = if is_throttled { now + PACE } else { Duration::MAX };
@@ -316,6 +323,7 @@ impl Core {
 
     pub fn take_outputs(&mut self) -> Vec<Output> {
         self.env.release_held_replies();
+        self.resume_cold_requests();
         if self.env.now.steady >= self.next_upkeep {
             self.next_upkeep = self.env.now.steady + UPKEEP_EVERY;
             self.upkeep();
@@ -337,8 +345,8 @@ impl Core {
         }
         self.env.room.buffered = self.groups.values().map(Group::buffered_bytes).sum();
         self.shrink_caches();
-        self.start_cold_requests();
         self.env.start_recalls();
+        self.start_cold_jobs();
         self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
         self.take_ready_outputs()
     }

@@ -21,6 +21,7 @@ pub use intake::Intake;
 pub use movable::{run_on, spawn_movable};
 pub use pace::{NextSync, Pace};
 pub use socket::Socket;
+pub use timer::Timer;
 pub use unsent_limit::UnsentLimit;
 
 use parking_lot::Mutex;

@@ -17,11 +17,19 @@ impl Timer {
 
     /// A wait that was dropped may cut the next one short.
     pub async fn wait(&self, time: Duration) {
+        self.set(time);
+        self.rung().await;
+    }
+
+    pub fn set(&self, time: Duration) {
         // Zero would switch the timer off.
         let it_value = time.max(Duration::from_nanos(1)).try_into().expect("a modest time");
         let once = Itimerspec { it_interval: Timespec::default(), it_value };
         rustix::time::timerfd_settime(&self.0, TimerfdTimerFlags::empty(), &once)
             .expect("the timer and the time are valid");
+    }
+
+    pub async fn rung(&self) {
         match self.0.readable().await {
             Ok(mut rung) => rung.clear_ready(),
             // The runtime is ending, and this task with it.

@@ -10,7 +10,7 @@ use super::{Home, TermKey};
 use crate::core::Core;
 use crate::env::{Job, JobKind};
 use crate::leader::{Basis, Call, Quota, Speculation, Ticket};
-use crate::pages::{Fault, Fetched, View};
+use crate::pages::{Fetched, View};
 use std::time::Duration;
 use tidewater_engine::{Budget, Done, Outcome, Writes};
 use tidewater_model::planted::planted;
@@ -28,7 +28,6 @@ pub struct Loan {
     view: Option<View>,
     outcome: Option<Outcome>,
     fetched: Fetched,
-    needs_disk: bool,
 }
 
 impl Loan {
@@ -53,7 +52,7 @@ struct Burst {
 impl Burst {
     /// Takes the view from a loan, since one that nobody shares is cheaper to change.
     fn run(&mut self, disk: &dyn Disk, loan: &mut Loan) {
-        let ((db, request), mut view) = (loan.call.sql(), loan.view.take().expect("a new loan"));
+        let (db, mut view) = (loan.call.db(), loan.view.take().expect("a new loan"));
         if !self.quota.has_room(db, Duration::ZERO) {
             return;
         }
@@ -63,12 +62,11 @@ impl Burst {
         }
         let writes = loan.basis.writes.clone();
         let (outcome, fault) =
-            loan.setting.run_inline(request, disk, &mut view, writes, &mut self.quota);
+            loan.setting.run_inline(&mut loan.call, disk, &mut view, writes, &mut self.quota);
         if matches!(outcome, Outcome::Done(Done { commit: Some(_), .. })) {
             self.written.push(db);
         }
-        loan.outcome = fault.is_none().then_some(outcome);
-        loan.needs_disk = matches!(fault, Some(Fault::Loading));
+        loan.outcome = (fault.is_none() && loan.call.miss.is_none()).then_some(outcome);
         loan.fetched = view.take_fetched();
     }
 }
@@ -111,8 +109,8 @@ impl Home<'_> {
         let view = self.leader.cache.with(db, |view| view.clone());
         let (term, basis, saw) =
             (self.term_key(), self.basis(&setting, writes), self.latest(db).ticket);
-        let (outcome, fetched, needs_disk) = Default::default();
-        Loan { term, call, basis, saw, setting, view, outcome, fetched, needs_disk }
+        let (outcome, fetched) = Default::default();
+        Loan { term, call, basis, saw, setting, view, outcome, fetched }
     }
 
     /// The outcome of the call's speculation, if running it now would come to the same.
@@ -136,7 +134,7 @@ impl Home<'_> {
     }
 
     fn settle(&mut self, loan: Loan) {
-        let Loan { mut call, basis, saw, outcome, fetched, needs_disk, .. } = loan;
+        let Loan { mut call, basis, saw, outcome, fetched, .. } = loan;
         let position = Position { lsn: Lsn(basis.next.lsn.0 - 1), ..basis.next };
         self.leader.cache.adopt(fetched);
         match outcome {
@@ -144,7 +142,6 @@ impl Home<'_> {
                 self.answer(&call, saw, sql_reply(done, position));
             }
             outcome => {
-                call.needs_disk = needs_disk;
                 call.speculation = outcome.map(|outcome| Box::new(Speculation { basis, outcome }));
                 self.dispatch(call);
             }

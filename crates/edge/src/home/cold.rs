@@ -1,18 +1,25 @@
-//! Runs short requests that have to wait for the disk on other threads.
+//! Short requests that have to wait for the disk.
 //!
-//! Each is a [`Loan`], so it takes no lock and usually runs there only once, however many pages it
-//! misses and whether or not it writes. The pages that it reads go into the cache.
+//! One that misses a page has had no effect, and has set the kernel fetching. So it only waits until
+//! the page has come, and runs again: no thread sleeps or wakes for it. One that keeps missing, or
+//! waits long, goes to a worker as a [`Loan`], which takes no lock and runs there only once.
 
 use super::sql::Setting;
-use super::{Home, Loan};
+use super::{Home, Loan, TermKey};
 use crate::core::Core;
 use crate::env::JobKind;
 use crate::leader::Call;
-use crate::pages::View;
+use crate::pages::{Miss, View};
 use std::collections::VecDeque;
+use std::time::Duration;
 use tidewater_engine::{Done, Outcome, Writes};
-use tidewater_replication::Disk;
+use tidewater_replication::{Disk, Round};
 
+/// Past either of these, a request goes to a worker.
+const MISSES: u8 = 12;
+const PATIENCE: Duration = Duration::from_millis(50);
+/// Nothing says that a page has come, so it is looked for: first after this, and then ever less often.
+const FIRST_LOOK: Duration = Duration::from_micros(100);
 /// How many threads wait for the disk at once.
 const THREADS: usize = 32;
 /// Requests share a job, since waking a thread costs as much as a read. The kernel is already
@@ -25,22 +32,50 @@ const TRIES: u8 = 2;
 
 #[derive(Default)]
 pub struct ColdRequests {
-    waiting: VecDeque<Loan>,
+    for_pages: Vec<Waiting>,
+    for_workers: VecDeque<Loan>,
     jobs: usize,
+}
+
+struct Waiting {
+    term: TermKey,
+    call: Call,
+    miss: Box<Miss>,
+    /// The leader is confirmed meanwhile, along with the reads that came with this one.
+    round: Option<Round>,
+    since: Duration,
+    next_look: Duration,
 }
 
 impl Home<'_> {
     /// For a call that has just missed a page, and had no effect.
-    pub(super) fn run_cold(&mut self, mut call: Call, setting: Setting, writes: &Writes) {
-        if call.cold_tries == TRIES
-            || call.sql().1.session.transaction.is_some()
-            || self.env.cold.waiting.len() >= WAITING_REQUESTS
-        {
+    pub(super) fn run_cold(
+        &mut self,
+        mut call: Call,
+        miss: Box<Miss>,
+        setting: Setting,
+        writes: &Writes,
+    ) {
+        if call.sql().1.session.transaction.is_some() {
+            return self.read_slowly(call);
+        }
+        if call.misses < MISSES && self.env.cold.for_pages.len() < WAITING_REQUESTS {
+            return self.await_page(call, miss);
+        }
+        if call.cold_tries == TRIES || self.env.cold.for_workers.len() >= WAITING_REQUESTS {
             return self.read_slowly(call);
         }
         call.cold_tries += 1;
         let loan = self.loan(call, setting, writes);
-        self.env.cold.waiting.push_back(loan);
+        self.env.cold.for_workers.push_back(loan);
+    }
+
+    fn await_page(&mut self, mut call: Call, miss: Box<Miss>) {
+        (call.misses, call.pages_read) = (call.misses + 1, miss.pages_read);
+        let round = if call.confirmed { None } else { self.env.raft.confirm(self.replica.id).ok() };
+        let (term, since) = (self.term_key(), self.env.now.steady);
+        let next_look = since + FIRST_LOOK;
+        self.env.cold.for_pages.push(Waiting { term, call, miss, round, since, next_look });
     }
 
     /// Whether committing needs no disk. Pages may have been evicted while the call was away.
@@ -53,10 +88,39 @@ impl Home<'_> {
 }
 
 impl Core {
-    pub(crate) fn start_cold_requests(&mut self) {
-        while self.env.cold.jobs < THREADS && !self.env.cold.waiting.is_empty() {
-            let count = self.env.cold.waiting.len().min(REQUESTS_PER_JOB);
-            let mut loans: Vec<_> = self.env.cold.waiting.drain(..count).collect();
+    /// When to look for the pages that requests wait for. It is sooner than most timers can ring.
+    pub fn next_look_for_pages(&self) -> Option<Duration> {
+        self.env.cold.for_pages.iter().map(|it| it.next_look).min()
+    }
+
+    /// Runs the requests whose pages have come. [`Core::take_outputs`] does so too.
+    pub fn resume_cold_requests(&mut self) {
+        let (now, disk) = (self.env.now.steady, &*self.env.disk);
+        let may_go_on = |it: &mut Waiting| {
+            if now < it.next_look {
+                return false;
+            }
+            let (waited, has_come) = (now - it.since, it.miss.has_come(disk));
+            it.next_look = now + FIRST_LOOK.max(waited / 4);
+            if !has_come && waited >= PATIENCE {
+                it.call.misses = MISSES;
+            }
+            has_come || waited >= PATIENCE
+        };
+        let ready: Vec<_> = self.env.cold.for_pages.extract_if(.., may_go_on).collect();
+        for Waiting { term, mut call, round, .. } in ready {
+            if let Some(mut home) = self.home_in(term, Some(call.id)) {
+                let confirmed = home.env.raft.confirmed(home.replica.id);
+                call.confirmed |= round.is_some_and(|round| round <= confirmed);
+                home.dispatch(call);
+            }
+        }
+    }
+
+    pub(crate) fn start_cold_jobs(&mut self) {
+        while self.env.cold.jobs < THREADS && !self.env.cold.for_workers.is_empty() {
+            let count = self.env.cold.for_workers.len().min(REQUESTS_PER_JOB);
+            let mut loans: Vec<_> = self.env.cold.for_workers.drain(..count).collect();
             let run = move |disk: &dyn Disk| {
                 metrics::counter!("tidewater_cold_requests_total").increment(count as u64);
                 loans.iter_mut().for_each(|loan| loan.run_with_disk(disk));

@@ -14,7 +14,6 @@ use std::cell::Cell;
 use tidewater_engine::{App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes};
 use tidewater_model::home::Refusal;
 use tidewater_model::planted::planted;
-use tidewater_model::sql::SqlRequest;
 use tidewater_model::{DbId, Error, Position, Timestamp};
 use tidewater_replication::Disk;
 
@@ -53,20 +52,23 @@ impl Setting {
         }
     }
 
-    /// Runs a request within the small budget, and charges it to `quota`. A fault voids the outcome.
+    /// Runs a request within the small budget, and charges it to `quota`. A fault voids the outcome,
+    /// and so does a miss that it leaves in the call.
     pub fn run_inline(
         &self,
-        request: &SqlRequest,
+        call: &mut Call,
         disk: &dyn Disk,
         view: &mut View,
         writes: Writes,
         quota: &mut Quota,
     ) -> (Outcome, Option<Fault>) {
         let (steps, mut pages) = (Cell::new(0), view.inline_reader(disk));
+        pages.pages_read_before = call.pages_read;
         let context = self.context(&mut pages, writes, Budget::Inline);
-        let outcome = self.engine.run(request, Context { steps: Some(&steps), ..context });
+        let outcome = self.engine.run(call.sql().1, Context { steps: Some(&steps), ..context });
         quota.spend(self.db, steps.get());
-        (outcome, pages.fault.or(pages.needs_disk.then_some(Fault::Loading)))
+        call.miss = pages.miss.filter(|_| pages.fault.is_none());
+        (outcome, pages.fault)
     }
 }
 
@@ -115,7 +117,7 @@ impl Home<'_> {
             return self.await_preview(call);
         }
         let (db, request) = call.sql();
-        if call.speculation.is_none() {
+        if call.speculation.is_none() && call.miss.is_none() && call.misses == 0 {
             self.leader.locks.count_request(&self.replica.state, db);
         }
         if let Some(error) = self.awaited_upgrade(db, request.version) {
@@ -159,18 +161,20 @@ impl Home<'_> {
         let (locked, overloaded) = (self.lock(db).is_held(), self.is_overloaded());
         let writes = if locked || overloaded { Writes::Locked } else { self.writes(db, weight) };
         let setting = self.setting(db);
-        if std::mem::take(&mut call.needs_disk) {
-            return self.run_cold(call, setting, &writes);
+        if let Some(miss) = call.miss.take() {
+            return self.run_cold(call, miss, setting, &writes);
         }
         if self.env.loans.is_some() && call.sql().1.session.transaction.is_none() {
             return self.lend(call, setting, &writes);
         }
         let ran = match self.speculated(&mut call, &setting, &writes) {
             Some(outcome) => (outcome, None),
-            None => self.run_here(&call, &setting, writes.clone()),
+            None => self.run_here(&mut call, &setting, writes.clone()),
         };
+        if let Some(miss) = call.miss.take() {
+            return self.run_cold(call, miss, setting, &writes);
+        }
         match ran {
-            (_, Some(Fault::Loading)) => self.run_cold(call, setting, &writes),
             (_, Some(fault)) => self.wait_for_repair(db, call, &fault),
             (Outcome::Done(Done { transaction: Some(open), .. }), _)
                 if locked && !open.is_read_only() =>
@@ -194,13 +198,13 @@ impl Home<'_> {
 
     fn run_here(
         &mut self,
-        call: &Call,
+        call: &mut Call,
         setting: &Setting,
         writes: Writes,
     ) -> (Outcome, Option<Fault>) {
-        let (disk, quota) = (&*self.env.disk, &mut self.leader.quota);
-        let run = |view: &mut View| setting.run_inline(call.sql().1, disk, view, writes, quota);
-        self.leader.cache.with(call.db(), run).expect("it has just been loaded")
+        let (db, disk, quota) = (call.db(), &*self.env.disk, &mut self.leader.quota);
+        let run = |view: &mut View| setting.run_inline(call, disk, view, writes, quota);
+        self.leader.cache.with(db, run).expect("it has just been loaded")
     }
 
     pub(super) fn follow_up(&mut self, call: Call, outcome: Outcome) {

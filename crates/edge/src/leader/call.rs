@@ -3,6 +3,7 @@
 use super::log::Ticket;
 use super::previews::WantedPreview;
 use crate::env::CallId;
+use crate::pages::Miss;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -29,8 +30,11 @@ pub struct Call {
     pub writes_slowly: bool,
     /// Whether a slow read of it has lost its pages, so that the next must pin them.
     pub pins_pages: bool,
-    /// Whether it has just missed a page beside the core.
-    pub needs_disk: bool,
+    /// The page that it has just missed beside the core.
+    pub miss: Option<Box<Miss>>,
+    /// How often it has waited for a page, and how many it had read by the last.
+    pub misses: u8,
+    pub pages_read: u32,
     /// How often it has run on another thread only to wait for the disk.
     pub cold_tries: u8,
     /// When it first ran on another thread. Its time limit counts from then, however often it runs.
@@ -50,7 +54,9 @@ impl Call {
             confirmed,
             writes_slowly: false,
             pins_pages: false,
-            needs_disk: false,
+            miss: None,
+            misses: 0,
+            pages_read: 0,
             cold_tries: 0,
             began_slowly: None,
             speculation: None,

@@ -10,8 +10,6 @@ use std::collections::VecDeque;
 use std::{io, ops::Range, sync::Arc};
 use tidewater_replication::disk::{Disk, File, damage};
 
-/// A scan reads this many slots at a time: a system call costs more than copying them.
-const RUN_PAGES: u32 = 16;
 const OPEN_FILES: usize = 32;
 /// A link is the place and size of the one before, its edits, and a checksum.
 const LINK_HEADER_BYTES: usize = 12;
@@ -107,11 +105,10 @@ impl<'a> Source<'a> {
         self.newest(file, numbers, wanted)
     }
 
-    /// A page, with those of its neighbours that come at no further cost.
-    pub fn run_around(&mut self, file: FileId, number: u32) -> io::Result<Slots> {
-        self.reads_ahead = matches!(self.reach, Reach::Disk(_));
-        let start = number - number % RUN_PAGES;
-        self.newest(file, start..start + RUN_PAGES, bit(number))
+    /// A page, with those of the run around it that come at no further cost.
+    pub fn run_with(&mut self, file: FileId, number: u32, run: Range<u32>) -> io::Result<Slots> {
+        self.reads_ahead |= run.len() > 1 && matches!(self.reach, Reach::Disk(_));
+        self.newest(file, run, bit(number))
     }
 
     /// The damaged pages among these, of any number of blocks.
@@ -151,8 +148,12 @@ impl<'a> Source<'a> {
         let in_image = u32::from(head.image_pages).saturating_sub(first).min(numbers.len() as u32);
         let mut slots = Slots::new(file.db, numbers.clone());
         if in_image > 0 {
-            let stored = self.stored(head, first..first + in_image)?;
-            image::unpack(head.sizes, first, &stored, slots.bytes_mut());
+            let stored = self.stored(head, first..first + in_image);
+            if stored.is_err() && head.edited & wanted != 0 {
+                // A thread that may not wait has the kernel fetch both at once.
+                self.chain(file, block, head)?;
+            }
+            image::unpack(head.sizes, first, &stored?, slots.bytes_mut());
         }
         if head.is_common {
             retie(slots.bytes_mut(), numbers.start, ANY_DATABASE, file.db);

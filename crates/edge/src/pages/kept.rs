@@ -13,6 +13,8 @@ use tidewater_engine::{PAGE_BYTES, Page, Patch};
 /// one outlasts one lap, so a scan pushes out no page that is used again and again.
 const LAPS_FOR_A_USE: u8 = 3;
 const MOST_LAPS: u8 = 12;
+/// Fetching any page costs the same, so one that takes a fraction of the room stays that many times as long.
+const MOST_WORTH: u64 = 8;
 
 pub struct Kept {
     /// As in a [`Slot`].
@@ -37,7 +39,12 @@ impl Clone for Kept {
 impl Kept {
     fn new(revision: u64, runs: Vec<u8>, changed: u64) -> Self {
         let (runs, is_used) = (runs.into(), false.into());
-        Self { revision, runs, changed, is_whole: true, check: 0, laps: 1, is_used }
+        let kept = Self { revision, runs, changed, is_whole: true, check: 0, laps: 0, is_used };
+        Self { laps: kept.worth(), ..kept }
+    }
+
+    fn worth(&self) -> u8 {
+        (PAGE_BYTES as u64 * 3 / 2 / self.bytes()).clamp(1, MOST_WORTH) as u8
     }
 
     /// A page that was read from the packs, and completed with `part` if there is one.
@@ -78,7 +85,7 @@ impl Kept {
     }
 
     pub fn is_used_again(&self) -> bool {
-        self.laps > 1 || self.is_used.load(Relaxed)
+        self.laps > self.worth() || self.is_used.load(Relaxed)
     }
 
     pub fn note_use(&self) {
@@ -115,7 +122,8 @@ impl Kept {
     /// Lets the clock's hand pass, and says whether the page's time is up.
     pub fn age(&mut self) -> bool {
         if std::mem::take(self.is_used.get_mut()) {
-            self.laps = (self.laps + LAPS_FOR_A_USE).min(MOST_LAPS);
+            let worth = self.worth();
+            self.laps = (self.laps + LAPS_FOR_A_USE * worth).min(MOST_LAPS * worth);
             return false;
         }
         let is_up = self.laps == 0;

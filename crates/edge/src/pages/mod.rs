@@ -14,6 +14,7 @@ mod eviction;
 mod hints;
 mod kept;
 mod overlay;
+mod pattern;
 mod reader;
 mod replay;
 pub mod sparse;
@@ -28,7 +29,7 @@ pub use change::{PageChange, WholePages};
 pub use eviction::Eviction;
 pub use hints::{Hint, Hints};
 pub use overlay::Overlay;
-pub use reader::{Fault, Reader};
+pub use reader::{Fault, Miss, Reader};
 pub use store::{Backlogs, PageStore};
 pub use view::{Fetched, View};
 

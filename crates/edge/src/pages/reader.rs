@@ -1,9 +1,11 @@
-//! Reads a view's pages. A miss fetches one page from the packs, unless it looks like part of a scan.
+//! Reads a view's pages. A miss fetches one page from the packs, or the run that its
+//! [pattern](super::pattern) asks for.
 
-use super::View;
 use super::kept::Kept;
-use crate::packs::{Pin, Reach, Slot, Slots, Source};
-use std::{io, sync::Arc};
+use super::pattern::Pattern;
+use super::{FileId, View};
+use crate::packs::{Packs, Pin, Reach, Slot, Slots, Source};
+use std::{io, ops::Range, sync::Arc};
 use tidewater_engine::{PAGE_BYTES, Page, PageFault, Pages};
 use tidewater_replication::Disk;
 
@@ -11,10 +13,6 @@ use tidewater_replication::Disk;
 const INLINE_FETCHES: u32 = 256;
 /// How many pages of one request are kept, so that a scan doesn't flood the cache.
 const KEPT_FETCHES: u32 = 8192;
-/// A request is taken for a scan after this many misses, or fewer that each lie near the last.
-const SCAN_MISSES: u32 = 256;
-const SCAN_NEAR_MISSES: u32 = 8;
-const NEAR_PAGES: u32 = 8;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Fault {
@@ -38,6 +36,25 @@ impl From<io::Error> for Fault {
     }
 }
 
+/// A fetch that a thread could not wait for, and that the kernel goes on with.
+pub struct Miss {
+    packs: Arc<Packs>,
+    file: FileId,
+    number: u32,
+    run: Range<u32>,
+    /// How many pages the reader had been asked for.
+    pub pages_read: u32,
+}
+
+impl Miss {
+    /// Whether the fetch would now end at once, well or badly. If not, its next part is under way.
+    pub fn has_come(&self, disk: &dyn Disk) -> bool {
+        let mut source = Source::scattered(Reach::Cached(disk), self.packs.clone(), None);
+        let fetched = source.run_with(self.file, self.number, self.run.clone());
+        !fetched.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    }
+}
+
 /// Reads a [`View`], keeping its packs open meanwhile.
 pub struct Reader<'a> {
     view: &'a mut View,
@@ -46,14 +63,14 @@ pub struct Reader<'a> {
     /// The pages that were read last.
     run: Option<Slots>,
     pin: Option<Arc<Pin>>,
-    fetches: u32,
-    last_fetched: u32,
-    /// How many fetches in a row lay near the one before.
-    near_fetches: u32,
+    pattern: Pattern,
+    pages_read: u32,
+    /// How far an earlier run of the same request came. Reading those pages again is no further use.
+    pub pages_read_before: u32,
     /// Why the engine was refused a page.
     pub fault: Option<Fault>,
-    /// Whether it was refused one only because this thread may not wait for the disk.
-    pub needs_disk: bool,
+    /// The page that it was refused only because this thread may not wait for the disk.
+    pub miss: Option<Box<Miss>>,
 }
 
 impl View {
@@ -65,11 +82,11 @@ impl View {
             source: None,
             pin: None,
             run: None,
-            fetches: 0,
-            last_fetched: 0,
-            near_fetches: 0,
+            pattern: Pattern::default(),
+            pages_read: 0,
+            pages_read_before: 0,
             fault: None,
-            needs_disk: false,
+            miss: None,
         }
     }
 
@@ -109,7 +126,8 @@ impl Reader<'_> {
         if let Some(kept) = self.view.whole(number) {
             return Ok(slot_of(kept));
         }
-        let (is_scan, part) = (self.note_fetch(number), self.view.table.get(number));
+        self.pattern.note_read(number);
+        let (numbers, part) = (self.pattern.next_fetch(), self.view.table.get(number));
         let slot =
             |run: &Slots| part.map_or_else(|| run.slot(number), |it| it.complete(run, number));
         if let Some(slot) = self.run.as_ref().and_then(slot) {
@@ -117,20 +135,13 @@ impl Reader<'_> {
         }
         let open = || Source::scattered(self.reach, self.view.packs.clone(), self.pin.take());
         let (source, file) = (self.source.get_or_insert_with(open), self.view.file);
-        let run = self.run.insert(match is_scan {
-            true => source.run_around(file, number)?,
-            false => source.slots(file, number..number + 1)?,
-        });
-        slot(run).ok_or_else(|| Fault::Damaged(vec![number]))
-    }
-
-    /// Says whether it looks like part of a scan.
-    fn note_fetch(&mut self, number: u32) -> bool {
-        let is_near =
-            std::mem::replace(&mut self.last_fetched, number).abs_diff(number) <= NEAR_PAGES;
-        self.near_fetches = if is_near { self.near_fetches + 1 } else { 0 };
-        self.fetches += 1;
-        self.fetches > SCAN_MISSES || self.near_fetches > SCAN_NEAR_MISSES
+        let run = source.run_with(file, number, numbers.clone()).map_err(Fault::from);
+        if let Err(Fault::Loading) = run {
+            let (packs, pages_read) = (self.view.packs.clone(), self.pages_read);
+            let miss = || Box::new(Miss { packs, file, number, run: numbers, pages_read });
+            self.miss.get_or_insert_with(miss);
+        }
+        slot(self.run.insert(run?)).ok_or_else(|| Fault::Damaged(vec![number]))
     }
 
     pub fn fetch(&mut self, number: u32) -> Result<Slot, Fault> {
@@ -162,8 +173,12 @@ impl Pages for Reader<'_> {
     }
 
     fn read(&mut self, number: u32, page: &mut Page) -> Result<(), PageFault> {
+        self.pages_read = self.pages_read.saturating_add(1);
         if let Some(kept) = self.view.table.get(number).filter(|it| it.is_whole()) {
-            kept.note_use();
+            if self.pages_read > self.pages_read_before {
+                kept.note_use();
+            }
+            self.pattern.note_read(number);
             kept.copy_to(page);
             return Ok(());
         }
@@ -172,18 +187,15 @@ impl Pages for Reader<'_> {
             kept.copy_to(page);
             return Ok(());
         }
-        if self.fetches >= INLINE_FETCHES && matches!(self.reach, Reach::Cached(_)) {
+        if self.pattern.fetches >= INLINE_FETCHES && matches!(self.reach, Reach::Cached(_)) {
             return Err(PageFault::WouldBlock);
         }
         let slot = self.fetch(number).map_err(|fault| match fault {
-            Fault::Loading => {
-                self.needs_disk = true;
-                PageFault::WouldBlock
-            }
+            Fault::Loading => PageFault::WouldBlock,
             fault => PageFault::Failed(self.fault.insert(fault).to_string()),
         })?;
         *page = slot.page;
-        if self.fetches <= KEPT_FETCHES {
+        if self.pattern.fetches <= KEPT_FETCHES {
             self.keep(number, &slot);
         }
         Ok(())

@@ -174,7 +174,8 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     let node = Arc::new(Node { state, net, threads: threads.clone(), started, inboxes, jobs });
     origin::keep_noting(folder, node.clone())?;
     for (index, (calls, inputs)) in calls.into_iter().zip(inputs).enumerate() {
-        let serving = Server::new(node.clone(), index).run(calls, peers.take(), inputs);
+        let (node, peers) = (node.clone(), peers.take());
+        let serving = async move { Server::new(node, index).run(calls, peers, inputs).await };
         threads.spawn_on(index, async move {
             if tokio::spawn(serving).await.is_err_and(|error| error.is_panic()) {
                 std::process::abort();

@@ -36,9 +36,15 @@ pub struct RealFile {
 impl RealFile {
     fn read_some(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         if !self.may_wait {
+            let length = NonZero::new(buffer.len() as u64);
             let parts = &mut [IoSliceMut::new(buffer)];
             match rustix::io::preadv2(&self.file, parts, offset, ReadWriteFlags::NOWAIT) {
                 Err(Errno::OPNOTSUPP) => warn_of_waiting(),
+                // Only some kernels start to fetch what such a read has missed.
+                Err(Errno::AGAIN) => {
+                    _ = fadvise(&self.file, offset, length, Advice::WillNeed);
+                    return Err(io::ErrorKind::WouldBlock.into());
+                }
                 // Linux 5.9 and 5.10 may say this before the file's end, which would look like damage.
                 Ok(0) => {}
                 other => return Ok(other?),
