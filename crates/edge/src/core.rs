@@ -171,7 +171,8 @@ impl Core {
 
     /// The [`Now::steady`] by which `tick` and `take_outputs` must be called again.
     pub fn deadline(&self) -> Duration {
-        self.coarse_deadline().min(self.next_look_for_pages().unwrap_or(Duration::MAX))
+        self.coarse_deadline()
+            .min(self.next_look_for_pages(Duration::ZERO).unwrap_or(Duration::MAX))
     }
 
     /// As [`Core::deadline`], for a caller that heeds [`Core::next_look_for_pages`] apart.

@@ -181,3 +181,19 @@ async fn a_lease_is_renewed_for_as_long_as_its_caller_waits() {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
 }
+
+#[tokio::test]
+async fn a_reply_that_is_handed_over_reaches_any_caller_as_the_type_that_it_expects() {
+    let (config, _keep) = two_nodes();
+    let (a, b) = (start(&config, A).await, start(&config, B).await);
+    let mut calls = a.serve(Service::Group);
+    tokio::spawn(async move {
+        while let Some(call) = calls.recv().await {
+            call.responder.hand_over(7u32);
+        }
+    });
+    for caller in [&a, &b] {
+        assert_eq!(caller.call(A, Service::Group, &(), PATIENT).await, Ok(7u32));
+        assert_eq!(caller.call(A, Service::Group, &(), PATIENT).await, Ok(7u64));
+    }
+}

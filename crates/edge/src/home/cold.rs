@@ -20,6 +20,7 @@ const MISSES: u8 = 12;
 const PATIENCE: Duration = Duration::from_millis(50);
 /// Nothing says that a page has come, so it is looked for: first after this, and then ever less often.
 const FIRST_LOOK: Duration = Duration::from_micros(100);
+const UNHURRIED_MISSES: u8 = 3;
 /// How many threads wait for the disk at once.
 const THREADS: usize = 32;
 /// Requests share a job, since waking a thread costs as much as a read. The kernel is already
@@ -89,8 +90,13 @@ impl Home<'_> {
 
 impl Core {
     /// When to look for the pages that requests wait for. It is sooner than most timers can ring.
-    pub fn next_look_for_pages(&self) -> Option<Duration> {
-        self.env.cold.for_pages.iter().map(|it| it.next_look).min()
+    /// A request's first misses may wait for `gathering`, so that one look finds several pages.
+    pub fn next_look_for_pages(&self, gathering: Duration) -> Option<Duration> {
+        let due = |it: &Waiting| match it.call.misses {
+            ..=UNHURRIED_MISSES => it.next_look.max(self.env.now.steady + gathering),
+            _ => it.next_look,
+        };
+        self.env.cold.for_pages.iter().map(due).min()
     }
 
     /// Runs the requests whose pages have come. [`Core::take_outputs`] does so too.

@@ -197,7 +197,8 @@ impl Server {
         let mut state = self.run_calls(&node, state);
         gone.into_iter().for_each(|id| state.core.caller_left(id));
         self.end_burst(&mut state, began - node.started);
-        let (alarm, next_look) = (state.alarm, state.core.next_look_for_pages());
+        let gathering = node.threads.pace().beat() / LOOKS_IN_A_BEAT;
+        let (alarm, next_look) = (state.alarm, state.core.next_look_for_pages(gathering));
         drop(state);
         self.hand_out();
         if let Some(next_look) = next_look.filter(|_| self.index == 0) {
@@ -216,12 +217,9 @@ impl Server {
         }
     }
 
-    /// On beats, it lets the pages of several requests gather.
-    fn set_page_alarm(&mut self, next_look: Duration) {
-        let now = self.node.started.elapsed();
-        let alarm = next_look.max(now + self.node.threads.pace().beat() / LOOKS_IN_A_BEAT);
+    fn set_page_alarm(&mut self, alarm: Duration) {
         if self.page_alarm.is_none_or(|set| alarm < set) {
-            self.page_timer.set(alarm - now);
+            self.page_timer.set(alarm.saturating_sub(self.node.started.elapsed()));
             self.page_alarm = Some(alarm);
         }
     }

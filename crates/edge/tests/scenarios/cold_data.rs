@@ -6,7 +6,7 @@ use crate::serving::publish;
 use crate::storage::{erase, places};
 use rand::Rng;
 use std::{ops::Range, time::Duration};
-use tidewater_model::home::{GroupCall, NewDatabase};
+use tidewater_model::home::{GroupCall, NewDatabase, Refusal};
 use tidewater_model::{AppId, DbId};
 
 fn schema() -> String {
@@ -179,4 +179,24 @@ fn a_new_leader_fetches_the_pages_that_the_last_one_kept_using() {
     fleet.wait(0.3);
     assert_eq!(read_bytes(&mut fleet, DB, read), 0);
     assert!(read_bytes(&mut fleet, DB, "SELECT length(body) FROM t WHERE id = 450") > 0);
+}
+
+#[test]
+fn p3_a_read_that_waited_for_a_page_is_answered_only_by_a_confirmed_leader() {
+    let mut fleet = Fleet::with(|config| config.page_cache_bytes = 16 << 10);
+    fleet.fill(A, DB, 1000);
+    fleet.wait(10.0);
+    let old = fleet.leader(A);
+    fleet.cut.insert(old);
+    let send = |n: u32| {
+        let request = request(&format!("SELECT length(body) FROM t WHERE id = {n}"));
+        fleet.send_to(old, A, GroupCall::Sql { db: DB, request, witness: None })
+    };
+    let reads: Vec<_> = (1..1000).step_by(100).map(send).collect();
+    assert!(fleet.core(old).next_look_for_pages(Duration::ZERO).is_some());
+    fleet.sql(A, DB, "DELETE FROM t");
+    fleet.cut.clear();
+    for read in reads {
+        assert!(matches!(fleet.reply(read), Err(Refusal::NotLeader { .. })));
+    }
 }

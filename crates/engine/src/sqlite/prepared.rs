@@ -159,3 +159,30 @@ pub(super) unsafe fn copy(text: *const c_char) -> Option<String> {
     // SAFETY: as the caller promises.
     (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy().into_owned())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::connection::open_handle;
+    use crate::host::Host;
+    use crate::{Context, MemoryPages};
+
+    #[test]
+    fn neither_small_ids_nor_a_failure_have_a_statement_planned_again() {
+        let plans = Host::serve(Context::new(&mut MemoryPages::default(), None), |host| {
+            let handle = open_handle(host)?;
+            let sql =
+                "SELECT abs(?1), (SELECT name FROM sqlite_schema WHERE rootpage = ?1) LIMIT ?2";
+            let (mut prepared, _) = Prepared::new(&handle, sql).unwrap().unwrap();
+            Ok([5, 1, 5, 0, i64::MIN, 5].map(|id| {
+                let args = [id, 30].map(ValueRef::Integer).into_iter();
+                assert_eq!(prepared.run(args, |_| true, || ()).is_err(), id == i64::MIN);
+                let again = ffi::SQLITE_STMTSTATUS_REPREPARE;
+                // SAFETY: the statement is live.
+                unsafe { ffi::sqlite3_stmt_status(prepared.0.as_ptr(), again, 0) }
+            }))
+        });
+        // The first run plans for its limit.
+        assert_eq!(plans.unwrap(), [1; 6]);
+    }
+}
