@@ -23,3 +23,9 @@ SELECT source.id, made.id FROM audit
 JOIN databases made ON made.name = audit.copy AND made.id = coalesce(audit.entry->>'$.details.id', made.id)
 JOIN databases source ON source.name = audit.db AND source.id < made.id
 WHERE audit.action = 'fork';
+
+-- The last generation that a copy of the database has claimed for libSQL's sync clients.
+CREATE TABLE sync_generations (
+    db INTEGER PRIMARY KEY,
+    last INTEGER NOT NULL
+) STRICT;

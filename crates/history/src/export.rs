@@ -34,6 +34,7 @@ struct Export<'a> {
     all: Retyped,
     /// The retyped columns that keep their type.
     typed: Vec<(&'a Table, &'a Column, Affinity)>,
+    is_to_sync: bool,
 }
 
 pub fn write(
@@ -45,14 +46,18 @@ pub fn write(
     let version = app.and_then(|app| app.version(database.version));
     let retyped = version.map(|version| Retyped::of(&version)).transpose()?.unwrap_or_default();
     let schemas = tables::schemas(app, database);
-    let schemas = schemas.iter().collect();
-    let mut export =
-        Export { shared, schemas, fill, all: retyped.clone(), retyped, typed: Vec::new() };
-    loop {
-        if let Some(file) = export.attempt()? {
-            return Ok(file);
-        }
-    }
+    Export::new(shared, schemas.iter().collect(), retyped, fill).write()
+}
+
+/// The file has these schemas and nothing else, and blank free pages.
+pub fn write_to_sync(
+    shared: &Shared,
+    schemas: &[Schema],
+    retyped: Retyped,
+    fill: Fill<'_>,
+) -> Result<NamedTempFile> {
+    Export { is_to_sync: true, ..Export::new(shared, schemas.iter().collect(), retyped, fill) }
+        .write()
 }
 
 /// A scratch file, and a connection that is loading it.
@@ -68,9 +73,25 @@ pub fn open(shared: &Shared) -> Result<(NamedTempFile, Connection)> {
 }
 
 impl<'a> Export<'a> {
+    fn new(shared: &'a Shared, schemas: Vec<&'a Schema>, retyped: Retyped, fill: Fill<'a>) -> Self {
+        let (all, typed) = (retyped.clone(), Vec::new());
+        Self { shared, schemas, fill, retyped, all, typed, is_to_sync: false }
+    }
+
+    fn write(mut self) -> Result<NamedTempFile> {
+        loop {
+            if let Some(file) = self.attempt()? {
+                return Ok(file);
+            }
+        }
+    }
+
     /// `None` if it found more columns that must keep their type.
     fn attempt(&mut self) -> Result<Option<NamedTempFile>> {
         let (file, out) = open(self.shared)?;
+        if self.is_to_sync {
+            out.execute_batch("PRAGMA secure_delete = ON").map_err(failed)?;
+        }
         for (place, schema) in self.schemas.iter().enumerate() {
             let mut schema = (*schema).clone();
             let of_app = schema.tables.iter_mut().filter(|_| place == 0);
@@ -123,7 +144,9 @@ impl<'a> Export<'a> {
         if self.keep_parents(&out, &tables)? {
             return Ok(None);
         }
-        self.list_as_written(&out)?;
+        if !self.is_to_sync {
+            self.list_as_written(&out)?;
+        }
         out.execute_batch("COMMIT").map_err(failed)?;
         Ok(Some(file))
     }
@@ -243,7 +266,7 @@ impl<'a> Export<'a> {
     }
 }
 
-fn is_reported_clash(error: &Error) -> bool {
+pub fn is_reported_clash(error: &Error) -> bool {
     error.message.contains("UNIQUE constraint failed")
 }
 

@@ -36,6 +36,7 @@ mod retyped;
 mod room;
 pub mod routes;
 mod stages;
+mod synced;
 mod tables;
 mod unexamined;
 mod verify;
@@ -127,6 +128,11 @@ pub fn start(net: &Net, lake: Lake, control: Control) -> std::io::Result<History
     net.answer_while_awaited(Service::Recall, READS_IN_FLIGHT, move |_, call| {
         reader.clone().recall(call)
     });
+    let exporter = history.clone();
+    tidewater_sync::start(
+        history.0.control.router().clone(),
+        Box::new(move |subject, lsn| Box::pin(exporter.clone().export_to_sync(subject, lsn))),
+    )?;
     Ok(history)
 }
 

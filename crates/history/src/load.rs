@@ -59,7 +59,9 @@ impl Loader {
                 mended.as_ref().map_or(stored, |it| it.iter().map(Value::as_ref).collect());
             let (statement, values) = match (row.op, row.key()) {
                 (Op::Delete, key) => (&mut delete, key_values(key)),
-                (_, Key::Primary(_)) => (&mut insert, stored),
+                _ if self.table.without_rowid => (&mut insert, stored),
+                // The table is an older version's, and has lost its rowids since.
+                (_, Key::Primary(_)) => (&mut insert, [vec![ValueRef::Null], stored].concat()),
                 (_, key) => (&mut insert, [key_values(key), stored].concat()),
             };
             *room = room.saturating_sub(cost(&values));

@@ -135,7 +135,9 @@ impl<'a> Event<'a> {
 }
 
 fn is_shown(table: &Table) -> bool {
-    table.is_visible() && table.id != tidewater_model::TableId::SEQUENCE
+    table.is_visible()
+        && table.id != tidewater_model::TableId::SEQUENCE
+        && table.name != tidewater_model::schema::SYNC_CURSORS
 }
 
 /// SQLite lets many rows have a primary key with a NULL in it.

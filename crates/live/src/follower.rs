@@ -67,7 +67,8 @@ impl Live {
         })
     }
 
-    async fn stand(&self, wanted: &Wanted) -> Result<(Home, Standing)> {
+    /// How the database stands, with every write that has been acknowledged.
+    pub async fn stand(&self, wanted: &Wanted) -> Result<(Home, Standing)> {
         let Wanted { db, version, token_issued_at, token_app, .. } = *wanted;
         let call =
             Follow::Stand { db: db.unwrap_or_default(), version, token_issued_at, token_app };

@@ -6,6 +6,18 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_formats::stored::PLAN;
 
+/// The own table in which Turso's sync clients note how far they have pushed, and how they make it.
+pub const SYNC_CURSORS: &str = "turso_sync_last_change_id";
+pub const CREATE_SYNC_CURSORS: &str = "CREATE TABLE IF NOT EXISTS turso_sync_last_change_id \
+    (client_id TEXT PRIMARY KEY, pull_gen INTEGER, change_id INTEGER)";
+
+/// Whether it is that statement, as the clients spell it or as SQLite stores it.
+pub fn creates_sync_cursors(sql: &str) -> bool {
+    let stored = sql.strip_prefix("CREATE TABLE ");
+    sql == CREATE_SYNC_CURSORS
+        || stored == CREATE_SYNC_CURSORS.strip_prefix("CREATE TABLE IF NOT EXISTS ")
+}
+
 /// The schema of one app version, or a database's own additions to it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Schema {

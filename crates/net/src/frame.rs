@@ -50,6 +50,8 @@ pub enum Service {
     Version,
     /// Reads of one database's records in the lake, for its followers.
     Recall,
+    /// Reads of the copies that sync clients download.
+    Sync,
 }
 
 /// Large transfers get connections of their own, so that they never queue ahead of a commit.
@@ -74,7 +76,7 @@ pub(crate) enum Traffic {
 impl Service {
     /// Whether clients decide how large its calls and replies are. Such calls keep no order.
     pub(crate) fn may_overflow(self) -> bool {
-        matches!(self, Self::Group | Self::Past | Self::Recall)
+        matches!(self, Self::Group | Self::Past | Self::Recall | Self::Sync)
     }
 
     pub(crate) fn traffic(self) -> Traffic {

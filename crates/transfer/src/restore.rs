@@ -10,6 +10,7 @@ use crate::rows::ComparedTable;
 use crate::search::{check_contentless, is_followed, is_over, rebuild_indexes};
 use crate::{Keys, Since, Sink, Summary, TableSql, TableSummary, bare};
 use rusqlite::Connection;
+use tidewater_model::schema::SYNC_CURSORS;
 use tidewater_model::sql::Statement;
 use tidewater_model::{Code, Result, Value};
 
@@ -45,7 +46,7 @@ pub struct Restore<'a> {
 impl Restore<'_> {
     /// The statements belong in one transaction: the states between them may break foreign keys.
     pub fn plan(&self, sink: Sink<'_>) -> Result<Summary> {
-        let (now, then) = (contents::objects(self.current)?, contents::objects(self.wanted)?);
+        let (now, then) = (restorable(self.current)?, restorable(self.wanted)?);
         if let Some(table) = &self.scope.table {
             let is_it = |it: &Object| it.is_users_table() && it.name.eq_ignore_ascii_case(table);
             if !then.iter().any(is_it) {
@@ -96,7 +97,7 @@ impl Restore<'_> {
     /// Follows a plan that has run, and makes up for the writes to these keys that it didn't know of.
     /// The files have the same schema as they had for the plan. It is not for `only_deleted`.
     pub fn correct(&self, keys: &Keys, sink: Sink<'_>) -> Result<()> {
-        let (now, then) = (contents::objects(self.current)?, contents::objects(self.wanted)?);
+        let (now, then) = (restorable(self.current)?, restorable(self.wanted)?);
         let is_restored = |it: &&Object| self.has_rows_of(it, [&now, &then]);
         let mut corrected = Summary::default();
         for object in then.iter().filter(is_restored).filter(|it| now.contains(it)) {
@@ -313,6 +314,13 @@ impl Restore<'_> {
         }
         Ok(())
     }
+}
+
+/// Sync clients' cursors never go back, or those clients would push again what a restore has undone.
+fn restorable(file: &Connection) -> Result<Vec<Object>> {
+    let mut objects = contents::objects(file)?;
+    objects.retain(|object| object.table != SYNC_CURSORS);
+    Ok(objects)
 }
 
 /// Whether it is defined as it was, and so is what it belongs to.

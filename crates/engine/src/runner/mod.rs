@@ -23,6 +23,7 @@ use alter_column::AlterColumn;
 pub use doubts::IndexUse;
 use rusqlite::ffi;
 use std::sync::Arc;
+use tidewater_model::schema::creates_sync_cursors;
 use tidewater_model::sql::{self, Description, Rows, Session, SqlError};
 use tidewater_model::{Code, Error, Value, ValueRef, Version, limits};
 
@@ -137,7 +138,11 @@ impl Runner<'_, '_> {
     }
 
     pub fn execute(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
+        // A lock lets sync clients make the table for their cursors.
+        let mends = self.rules.mends;
+        self.rules.mends |= creates_sync_cursors(&call.sql);
         let result = self.keeping_transaction_whole(call);
+        self.rules.mends = mends;
         if self.is_autocommit() {
             self.first_wrote.get_or_insert_with(|| self.host.draft.borrow().is_written());
             self.rules.upgrade = self.rules.upgrade.or(self.rules.later_upgrade);

@@ -7,11 +7,13 @@ mod http;
 mod past;
 mod rollback;
 mod root;
+mod sync;
 mod target;
 mod websocket;
 
 pub use http::{Posted, Reply};
 pub use past::REVOCATION_DELAY;
+pub use target::is_pull;
 
 use crate::admission::{Admission, Admitted, claim_for_statements};
 use crate::audit::{Audit, Entry};
@@ -27,7 +29,7 @@ use serde_json::json;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
-use target::{Resource, Target};
+use target::{Resource, SyncPath, Target};
 use tidewater_auth::{Authority, Grant};
 use tidewater_catalog::{Forward, Router};
 use tidewater_hrana::Batons;
@@ -35,6 +37,7 @@ use tidewater_live::Live;
 use tidewater_model::config::Role;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
 use tidewater_model::{AppId, Code, DbId, Moment, NodeId, Result, Timestamp};
+use tidewater_sync::libsql;
 
 pub struct Databases {
     router: Router,
@@ -126,7 +129,7 @@ impl Databases {
     ) -> Result<Response> {
         let (head, body) = request.into_parts();
         let (path, headers) = (head.uri.path(), Headers::from(&head.headers));
-        if head.method == Method::POST {
+        if head.method == Method::POST && !is_pull(path) {
             return self.post(path, &headers, Posted::Arriving(body)).await.map(Response::from);
         }
         let ((target, resource), forward) = (Target::parse(path, &headers)?, forward(&headers)?);
@@ -134,6 +137,9 @@ impl Databases {
             let target = target.into_owned();
             let request = Request::from_parts(head, body);
             return websocket::accept(self.clone(), request, target, forward, seat);
+        }
+        if let Resource::Sync(path) = resource {
+            return Box::pin(self.sync((&head, body), &target, path, seat)).await;
         }
         if (resource, &head.method) == (Resource::Changes, &Method::GET) {
             let stream = Box::pin(self.changes(&head, &target, seat)).await;
@@ -160,7 +166,11 @@ impl Databases {
     pub async fn post(&self, path: &str, headers: &Headers<'_>, body: Posted<'_>) -> Result<Reply> {
         let ((target, resource), forward) = (Target::parse(path, headers)?, forward(headers)?);
         let rights = Rights::of(&self.authority.verify(headers.bearer())?, &target)?;
-        let Resource::Call(endpoint) = resource else { return Err(target::no_such_path()) };
+        let endpoint = match resource {
+            Resource::Call(endpoint) => endpoint,
+            Resource::Sync(SyncPath::Frames { .. }) => return Err(libsql::no_raw_pages()),
+            _ => return Err(target::no_such_path()),
+        };
         let is_version_3 = path.rsplit('/').filter(|it| !it.is_empty()).nth(1) == Some("v3");
         let call = http::Call { endpoint, is_version_3, path, target: &target, rights, forward };
         call.answer(self, headers, body).await

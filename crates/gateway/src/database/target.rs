@@ -31,6 +31,21 @@ pub enum Resource {
     /// The stream of its committed transactions.
     Changes,
     Call(Endpoint),
+    Sync(SyncPath),
+}
+
+/// Turso's clients use the first, and libSQL's the others.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SyncPath {
+    Pull,
+    Info,
+    Export,
+    Frames { generation: u32, first: u32 },
+}
+
+/// Its reply is no JSON, unlike that of any other `POST`.
+pub fn is_pull(path: &str) -> bool {
+    path.ends_with("/pull-updates")
 }
 
 impl<'a> Target<'a> {
@@ -65,6 +80,14 @@ impl<'a> Target<'a> {
             [Some("v1" | "v2" | "v3"), None, _] => Resource::Probe,
             [Some("edges"), None, _] => Resource::Edges,
             [Some("changes"), None, _] => Resource::Changes,
+            [Some("pull-updates"), None, _] => Resource::Sync(SyncPath::Pull),
+            [Some("info"), None, _] => Resource::Sync(SyncPath::Info),
+            [Some("export"), Some(_), None] => Resource::Sync(SyncPath::Export),
+            [Some("sync"), Some(generation), Some(first)] => {
+                let numbers = generation.parse().ok().zip(first.parse().ok());
+                let (generation, first) = numbers.ok_or_else(no_such_path)?;
+                Resource::Sync(SyncPath::Frames { generation, first })
+            }
             [None, ..] => Resource::Root,
             _ => return Err(no_such_path()),
         };

@@ -32,8 +32,13 @@ pub struct Retyped(BTreeMap<(TableId, ColumnId), Affinity>);
 
 impl Retyped {
     pub fn of(version: &AppVersion) -> Result<Self> {
+        Self::in_schema(version, &version.schema)
+    }
+
+    /// Those of a database at `version`, as this schema of a live version declares them.
+    pub fn in_schema(version: &AppVersion, schema: &Schema) -> Result<Self> {
         let mut retyped = Self::default();
-        for table in &version.schema.tables {
+        for table in &schema.tables {
             let (ids, is_strict) = (
                 retyped_columns(version, table)?,
                 TableDefinition::new(&Tokens::new(&table.sql)).strict,

@@ -135,7 +135,7 @@ async fn before_deletion(lake: &Lake, deleted: &Database) -> Result<Database> {
 
 /// The newest state in the lake, once that has reached an LSN. If the database has been deleted by
 /// then, it is the last state that had its rows.
-async fn at_least(lake: &Lake, db: DbId, lsn: Lsn) -> Result<Database> {
+pub(crate) async fn at_least(lake: &Lake, db: DbId, lsn: Lsn) -> Result<Database> {
     let deadline = Instant::now() + PATIENCE.0;
     while Instant::now() < deadline {
         match lake.database(db, None).await? {

@@ -137,6 +137,12 @@ fn the_manual_s_live_board_works_in_a_browser() {
 }
 
 #[test]
+fn the_four_sync_clients_end_equal_to_the_home() {
+    succeed(Command::new("bash").args(["install", "python"]));
+    run("js", &["node", "--test", "js/sync.test.js"]);
+}
+
+#[test]
 fn the_console_works_in_a_browser() {
     let files = ["js/console.test.js", "js/console-past.test.js", "js/console-restore.test.js"];
     run("js", &[&["node", "--test", "js/console-values.test.js"], &files[..]].concat());

@@ -1,0 +1,161 @@
+//! The task that makes one copy, feeds it, and makes it anew when it can't take a record.
+
+use crate::calls::{Delta, Revision};
+use crate::copies::Sources;
+use crate::file::CopyFile;
+use crate::pages::Pages;
+use crate::{PAGE_BYTES, Subject, blocking};
+use futures::FutureExt;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+use tidewater_live::{Follower, Transaction, Wanted};
+use tidewater_model::{Code, Lsn, Result};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+/// A copy that nobody has asked for in this time takes no records until somebody does.
+const AWAKE_TIME: Duration = Duration::from_secs(90);
+/// Records that are at hand share a commit, up to this many, or this many bytes.
+const BATCH: (usize, usize) = (1024, 4 << 20);
+/// A new export is quicker than more records than this, and ten for each page.
+const MOST_BEHIND: u64 = 50_000;
+
+/// A copy as it stands.
+pub struct Current {
+    pub revision: Revision,
+    pub lsn: Lsn,
+    /// For each page, the first revision that has it as it is.
+    written_at: Vec<u64>,
+    pages: Arc<Pages>,
+    /// The files before these, and the last revision in them, for downloads that are under way.
+    former: Option<(Revision, Arc<Pages>)>,
+}
+
+/// `None` until there is a copy. An error ends the keeper.
+pub type State = Option<Result<Current>>;
+
+/// When a copy was last asked for, and the furthest record that anyone has wanted.
+pub type Demand = (Instant, Lsn);
+
+impl Current {
+    pub fn since(&self, held: Option<Revision>) -> Delta {
+        let Self { revision, lsn, .. } = *self;
+        let held = held.filter(|it| it.copy == revision.copy && it.writes <= revision.writes);
+        let pages = (0..).zip(&self.written_at);
+        let pages = pages.filter(|(_, at)| held.is_none_or(|held| **at > held.writes));
+        let page_count = self.written_at.len() as u32;
+        Delta { revision, lsn, page_count, pages: pages.map(|it| it.0).collect() }
+    }
+
+    pub fn pages_at(&self, wanted: Revision) -> Option<Arc<Pages>> {
+        let mut all = self.former.iter().cloned().chain([(self.revision, self.pages.clone())]);
+        let found = all.rfind(|(last, pages)| {
+            last.copy == wanted.copy && (pages.first_write..=last.writes).contains(&wanted.writes)
+        });
+        found.map(|it| it.1)
+    }
+
+    /// About how much disk it takes. A former file's log was as large as the file.
+    pub fn bytes(&self) -> u64 {
+        let files = if self.former.is_some() { 3 } else { 1 };
+        (files * self.written_at.len() as u64 + self.pages.logged()) * PAGE_BYTES as u64
+    }
+
+    fn advance(&mut self, file: &CopyFile, written: &[u32], lsn: Lsn) {
+        if !Arc::ptr_eq(&self.pages, &file.pages) {
+            let former = std::mem::replace(&mut self.pages, file.pages.clone());
+            self.former = Some((self.revision, former));
+        }
+        (self.revision.writes, self.lsn) = (file.writes(), lsn);
+        self.written_at.resize(file.page_count as usize, self.revision.writes);
+        written.iter().for_each(|page| self.written_at[*page as usize] = self.revision.writes);
+    }
+}
+
+pub struct Keeper {
+    pub sources: Arc<Sources>,
+    pub subject: Subject,
+    pub state: watch::Sender<State>,
+    pub demand: watch::Receiver<Demand>,
+}
+
+impl Keeper {
+    pub async fn run(mut self) {
+        let Err(error) = self.keep().await;
+        self.state.send_replace(Some(Err(error)));
+    }
+
+    async fn keep(&mut self) -> Result<Infallible> {
+        loop {
+            let wanted = self.demand.borrow().1;
+            let (file, follower) = self.make(wanted).await?;
+            let reached = self.feed(file, follower).await?;
+            _ = self.demand.wait_for(|(_, wanted)| *wanted > reached).await;
+        }
+    }
+
+    async fn make(&self, at_least: Lsn) -> Result<(CopyFile, Follower)> {
+        let export = (self.sources.exporter)(self.subject.clone(), at_least).await?;
+        let (lsn, sources) = (export.lsn, self.sources.clone());
+        let file = blocking(move || CopyFile::new(export, &sources.folder)).await?;
+        let Subject { name, db, version, .. } = self.subject.clone();
+        let wanted = Wanted { name, after: Some(lsn), version, db: Some(db), ..Wanted::default() };
+        let follower = self.sources.live().await?.follow(wanted).await?;
+        metrics::counter!("tidewater_sync_copies_made_total").increment(1);
+        self.state.send_modify(|state| {
+            *state = Some(Ok(Current {
+                revision: Revision { copy: rand::random(), writes: 0 },
+                lsn,
+                written_at: vec![0; file.page_count as usize],
+                pages: file.pages.clone(),
+                former: state.take().and_then(Result::ok).map(|it| (it.revision, it.pages)),
+            }));
+        });
+        Ok((file, follower))
+    }
+
+    /// Returns the last record that the file has taken, once it can take no more.
+    async fn feed(&mut self, mut file: CopyFile, mut follower: Follower) -> Result<Lsn> {
+        loop {
+            let reached = follower.cursor();
+            let is_wanted = |(at, lsn): &Demand| *lsn > reached || at.elapsed() < AWAKE_TIME;
+            let wanted = self.demand.wait_for(is_wanted).await.map_err(crate::failed)?.1;
+            if wanted.0 > reached.0 + MOST_BEHIND + 10 * u64::from(file.page_count) {
+                return Ok(reached);
+            }
+            let records = match next_records(&mut follower).await {
+                Err(error) if error.code == Code::PastRetention => return Ok(reached),
+                // The follower has waited. To give up would cost every client a download.
+                Err(error) if error.code.is_transient() => continue,
+                records => records?,
+            };
+            let (sources, written) = (self.sources.clone(), &mut Vec::new());
+            (file, *written) = match blocking(move || file.apply(&records, &sources.folder)).await {
+                Ok(applied) => applied,
+                Err(cause) => {
+                    tracing::info!(db = %self.subject.db, %cause, "a sync copy will be made anew");
+                    return Ok(reached);
+                }
+            };
+            self.state.send_modify(|state| {
+                if let Some(Ok(current)) = state {
+                    current.advance(&file, written, follower.cursor());
+                }
+            });
+        }
+    }
+}
+
+async fn next_records(follower: &mut Follower) -> Result<Vec<Transaction>> {
+    let mut records = vec![follower.next().await?];
+    let mut bytes = records[0].record().changes.0.len();
+    while records.len() < BATCH.0
+        && bytes < BATCH.1
+        && let Some(Ok(next)) = follower.next().now_or_never()
+    {
+        bytes += next.record().changes.0.len();
+        records.push(next);
+    }
+    Ok(records)
+}

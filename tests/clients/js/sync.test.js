@@ -1,0 +1,260 @@
+// Turso's and libSQL's sync clients, in Node and in Python.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { dirname } from "node:path";
+import { describe, test } from "node:test";
+import { createClient } from "@libsql/client";
+import { connect } from "@tursodatabase/sync";
+import { createDatabase, manage, now, regions } from "./cluster.js";
+import { ALL, WRITING_OFFLINE, assertEqual, eventually, filesWith } from "./phones.js";
+import { newPath, phoneOf, workspace } from "./phones.js";
+
+const { TIDEWATER: program = "", TIDEWATER_DIR: dir = "" } = process.env;
+/** @type {() => {name: string, role: string, region: string, url: string, pid: number, dir: string}[]} */
+const nodes = () => JSON.parse(readFileSync(`${dir}/cluster.json`, "utf8")).nodes;
+const lakes = () => nodes().filter((node) => node.role === "lake");
+
+const FIELD = `
+  CREATE TABLE jobs (id INTEGER PRIMARY KEY, title TEXT UNIQUE, cost TEXT);
+  CREATE TABLE parts (id INTEGER PRIMARY KEY, job INTEGER REFERENCES jobs ON DELETE CASCADE);
+  CREATE TABLE log (id INTEGER PRIMARY KEY AUTOINCREMENT, what TEXT);
+  CREATE TRIGGER added AFTER INSERT ON jobs BEGIN INSERT INTO log (what) VALUES (new.title); END;
+  CREATE TRIGGER freed AFTER DELETE ON parts BEGIN INSERT INTO log (what) VALUES ('freed'); END`;
+const TABLES = ["jobs", "parts", "log"];
+const CURSORS = "SELECT * FROM turso_sync_last_change_id";
+
+/** @type {(count: number, cost: string) => string} */
+const manyJobs = (count, cost) => `
+  WITH n(i) AS (VALUES (1000) UNION ALL SELECT i + 1 FROM n LIMIT ${count})
+  INSERT INTO jobs (id, title, cost) SELECT i, hex(randomblob(8)), ${cost} FROM n ORDER BY random()`;
+
+/** A client of Turso's that keeps its requests, and the size of each reply. */
+async function recording(/** @type {import("./phones.js").Remote} */ remote, options = {}) {
+  /** @type {{url: any, init: any, bytes: number}[]} */
+  const calls = [];
+  /** @type {typeof fetch} */
+  const record = async (url, init) => {
+    const reply = await fetch(url, init);
+    calls.push({ url, init, bytes: (await reply.clone().arrayBuffer()).byteLength });
+    return reply;
+  };
+  const { url, authToken } = remote;
+  const client = await connect({ path: newPath(), url, authToken, fetch: record, ...options });
+  return { client, last: () => calls[calls.length - 1] };
+}
+
+describe("on a healthy cluster", { concurrency: true }, () => {
+  for (const client of WRITING_OFFLINE) {
+    test(`${client}: triggers and cascades take effect once`, async (t) => {
+      const db = await workspace(FIELD);
+      const phone = await phoneOf(t, client, db);
+      await phone.sql("PRAGMA foreign_keys = ON");
+      await phone.sql("INSERT INTO jobs VALUES (1, 'pump', '5')");
+      await phone.sql("INSERT INTO parts VALUES (1, 1)");
+      await db.sql("INSERT INTO jobs VALUES (2, 'valve', '6')");
+      await phone.sync();
+      await phone.sql("DELETE FROM jobs WHERE id = 1");
+      await phone.sync();
+      assert.deepEqual((await db.sql("SELECT what FROM log")).flat(), ["valve", "pump", "freed"]);
+      await assertEqual(phone, db, ...TABLES);
+    });
+
+    test(`${client}: a push with a failing step leaves nothing, not even its cursor`, async (t) => {
+      const db = await workspace(FIELD);
+      const phone = await phoneOf(t, client, db);
+      await phone.sql("INSERT INTO jobs VALUES (1, 'first', '')");
+      await phone.sync();
+      await phone.sql("INSERT INTO jobs VALUES (2, 'a', ''), (3, 'taken', ''), (4, 'b', '')");
+      await db.sql("INSERT INTO jobs VALUES (9, 'taken', '')");
+      const cursors = await db.sql(CURSORS);
+      await assert.rejects(phone.sync(), /UNIQUE constraint failed: jobs.title/);
+      assert.deepEqual(await db.sql("SELECT id FROM jobs ORDER BY 1"), [[1], [9]]);
+      assert.deepEqual(await db.sql(CURSORS), cursors);
+
+      await db.sql("DELETE FROM jobs WHERE id = 9");
+      await phone.sync();
+      assert.deepEqual((await db.sql("SELECT id FROM jobs ORDER BY 1")).flat(), [1, 2, 3, 4]);
+      await assertEqual(phone, db, ...TABLES);
+    });
+
+    test(`${client}: two phones make the same table and column`, async (t) => {
+      const db = await createDatabase();
+      const phones = [await phoneOf(t, client, db), await phoneOf(t, client, db)];
+      for (const [id, phone] of phones.entries()) {
+        await phone.sql("CREATE TABLE notes (id INTEGER PRIMARY KEY)");
+        await phone.sql("ALTER TABLE notes ADD COLUMN body TEXT");
+        await phone.sql(`INSERT INTO notes VALUES (${id}, 'from ${id}')`);
+      }
+      for (const phone of [...phones, phones[0]]) await phone.sync();
+      assert.equal((await createClient(db).execute("SELECT body FROM notes")).rows.length, 2);
+      await assertEqual(phones[0], phones[1], "notes");
+    });
+  }
+
+  test("a push that is sent again applies once, also after a restore", async () => {
+    const db = await workspace(FIELD);
+    const [{ client, last }, before] = [await recording(db), await now()];
+    await client.exec("INSERT INTO jobs VALUES (1, 'pump', '5')");
+    await client.push();
+    const [{ url, init }, cursors] = [last(), await db.sql(CURSORS)];
+    const sendAgain = async () => {
+      const { results } = await (await fetch(url, init)).json();
+      assert.deepEqual(results[0].response.result.step_errors, Array(5).fill(null));
+    };
+    await db.sql("UPDATE jobs SET cost = '6'");
+    await sendAgain();
+    assert.deepEqual(await db.sql("SELECT cost FROM jobs"), [["6"]]);
+
+    await manage("POST", `/v1/history/${db.name}/restore`, { at: before });
+    assert.deepEqual(await db.sql(CURSORS), cursors);
+    await sendAgain();
+    await client.push();
+    await client.pull();
+    assert.deepEqual(await db.sql("SELECT * FROM jobs"), []);
+    assert.deepEqual(await (await client.prepare("SELECT * FROM jobs")).all(), []);
+    await assert.rejects(manage("POST", "/v1/lake/query", { app: db.app, sql: CURSORS }), /turso/);
+  });
+
+  test("a long poll ends at a write, and a changed row costs a few pages", async () => {
+    const db = await workspace(FIELD);
+    await db.sql(manyJobs(4000, "hex(randomblob(200))"));
+    const options = { longPollTimeoutMs: 30_000, pullBytesThreshold: 500_000 };
+    const { client, last } = await recording(db, options);
+    const pulled = client.pull();
+    await now();
+    await db.sql("UPDATE jobs SET cost = 'changed' WHERE id = 2000");
+    assert.equal(await pulled, true);
+    assert.ok(last().bytes < 20_000, `${last().bytes} bytes`);
+    const count = await client.prepare("SELECT count(*), sum(cost = 'changed') FROM jobs");
+    assert.deepEqual(await count.raw(true).all(), [[4000, 1]]);
+  });
+
+  test("a file has no deleted rows and no later columns, and an erased copy leaves", async (t) => {
+    const db = await workspace(`${FIELD}; CREATE VIRTUAL TABLE docs USING fts5(body)`);
+    const costs = "iif(i % 3, 'kept-q7Zk', 'bygone') || hex(zeroblob(iif(i % 50, i % 90, 6000)))";
+    await db.sql(manyJobs(3000, `${costs} || iif(i % 3, '', 'bygone')`));
+    await db.sql("INSERT INTO docs VALUES ('bygone'), ('found')");
+    const { token } = await manage("POST", "/v1/tokens", { db: db.name, history: true });
+    const searcher = await phoneOf(t, "libsql", { ...db.at(1), authToken: token });
+    await phoneOf(t, ALL[0], db.at(1));
+    await db.publish("ALTER TABLE jobs ADD COLUMN margin TEXT; CREATE TABLE later (margin)");
+    await db.sql("UPDATE jobs SET margin = 'margin', cost = cost || hex(zeroblob(id % 20))");
+    await db.sql("DELETE FROM jobs WHERE id % 3 = 0");
+    await db.sql("DELETE FROM docs WHERE body = 'bygone'");
+    for (const client of ALL) {
+      const path = newPath();
+      await assertEqual(await phoneOf(t, client, db.at(1), path), db.at(1), ...TABLES);
+      assert.notDeepEqual(filesWith(dirname(path), "kept-q7Zk"), []);
+      for (const text of ["bygone", "margin"]) assert.deepEqual(filesWith(dirname(path), text), []);
+    }
+    await searcher.sync();
+    assert.deepEqual(await searcher.sql("SELECT rowid FROM docs('found OR bygone')"), [[2]]);
+
+    const copies = () => lakes().flatMap((node) => filesWith(`${node.dir}/sync`, "kept-q7Zk"));
+    assert.notDeepEqual(copies(), []);
+    await manage("POST", `/v1/databases/${db.name}/erase`, { yes: true });
+    await assert.rejects(searcher.sync());
+    await assert.rejects(phoneOf(t, ALL[0], db.at(1)));
+    await eventually(async () => assert.deepEqual(copies(), []));
+  });
+
+  test("a token syncs only its own database, pushes only if it may write, and can be revoked", async () => {
+    const [db, other] = [await workspace(FIELD), await createDatabase()];
+    for (const path of ["pull-updates", "info", "export/1", "sync/1/1/2"]) {
+      const method = path === "pull-updates" ? "POST" : "GET";
+      const status = async (/** @type {string} */ token, url = db.url) =>
+        (await fetch(url + path, { method, headers: { authorization: `Bearer ${token}` } })).status;
+      assert.equal(await status("none"), 401);
+      assert.equal(await status(other.authToken), 403);
+      assert.equal(await status(db.authToken, `${db.url}at/r1/`), 400);
+    }
+    const { token, id } = await manage("POST", "/v1/tokens", { db: db.name, read_only: true });
+    const { client } = await recording({ url: db.url, authToken: token });
+    await client.exec("INSERT INTO jobs VALUES (1, 'pump', '5')");
+    await assert.rejects(client.push(), /read-only/);
+    await client.pull();
+    await manage("POST", "/v1/tokens/revoke", { id });
+    await assert.rejects(client.pull(), /401/);
+  });
+
+  test("libSQL's offline writes are refused by name", async () => {
+    const { url, authToken, sql } = await workspace(FIELD);
+    const phone = createClient({
+      url: `file:${newPath()}`,
+      syncUrl: url,
+      authToken,
+      offline: true,
+    });
+    await phone.sync();
+    await phone.execute("INSERT INTO jobs VALUES (1, 'pump', '5')");
+    await assert.rejects(phone.sync(), /offline: true/);
+    assert.deepEqual(await sql("SELECT * FROM jobs"), []);
+  });
+
+  test("the manual's offline edit reaches the home", async () => {
+    const db = await workspace("CREATE TABLE jobs (id INTEGER PRIMARY KEY, state TEXT)");
+    await db.sql("INSERT INTO jobs VALUES (4, 'open')");
+    const manual = readFileSync(new URL("../../../docs/live.md", import.meta.url), "utf8");
+    const example = /## An offline edit.*?```js\n(.*?)```/s.exec(manual)?.[1];
+    const given = JSON.stringify([newPath(), db.at(1).url, db.authToken]);
+    const input = `const [path, url, token] = ${given};\n${example}`;
+    execFileSync(process.execPath, ["--input-type=module"], { input });
+    assert.deepEqual(await db.sql("SELECT state FROM jobs"), [["done"]]);
+  });
+});
+
+test("each client ends equal to the home, through kills, a move, a rename and a retype", async (t) => {
+  const db = await workspace(FIELD);
+  const home = db.at(1);
+  await home.sql(manyJobs(2000, "hex(randomblob(200))"));
+  const phones = await Promise.all(ALL.map((client) => phoneOf(t, client, home)));
+  const away = await Promise.all(WRITING_OFFLINE.map((client) => phoneOf(t, client, home)));
+  let jobs = 0;
+  const addJob = (/** @type {import("./phones.js").Phone} */ phone) =>
+    phone.sql(`INSERT INTO jobs VALUES (${++jobs}, 'job ${jobs}', '007')`);
+  for (const phone of away) await addJob(phone);
+
+  /** @type {(what: string, happen: () => Promise<unknown>) => Promise<void>} */
+  const through = async (what, happen) => {
+    for (const phone of phones) await addJob(phone);
+    await happen();
+    await eventually(() => home.sql(`DELETE FROM jobs WHERE id > ${3000 - 50 * jobs}`));
+    for (const [place, phone] of phones.entries()) {
+      await t.test(`${ALL[place]} after ${what}`, async () => {
+        await eventually(phone.sync);
+        await assertEqual(phone, home, ...TABLES);
+      });
+    }
+  };
+  const start = (/** @type {{name: string}} */ node) =>
+    execFileSync(program, ["dev", "start", node.name, "--dir", dir]);
+
+  const region = (await regions())[1];
+  await through("a move", () => manage("POST", `/v1/databases/${db.name}/move`, { region }));
+  const { leader } = await manage("GET", `/v1/databases/${db.name}`);
+  const victims = [...nodes().filter((node) => node.name === leader), ...lakes()];
+  assert.equal(victims.length, 3);
+  for (const node of victims) {
+    await through(`a kill of ${node.name}`, async () => process.kill(node.pid, "SIGKILL"));
+    start(node);
+  }
+  await through("a rename", async () => {
+    await db.publish("ALTER TABLE jobs RENAME title TO name; ALTER TABLE jobs RENAME TO tasks");
+    await db.sql("UPDATE tasks SET name = 'renamed' WHERE id = 1000");
+  });
+  await through("a retype", async () => {
+    await db.publish("ALTER TABLE tasks ALTER COLUMN cost TO cost INTEGER");
+    await db.sql("UPDATE tasks SET cost = '12' WHERE id = 1000");
+  });
+
+  for (const phone of away) {
+    await phone.sync();
+    await assertEqual(phone, home, ...TABLES);
+  }
+  assert.deepEqual(await home.sql("SELECT count(*) FROM log WHERE what LIKE 'job %'"), [[jobs]]);
+  for (const client of ALL) await assertEqual(await phoneOf(t, client, db), db, "tasks", "log");
+  await db.publish("", { retire_before: 2 });
+  for (const phone of phones) await assert.rejects(phone.sync(), /retired/);
+});
