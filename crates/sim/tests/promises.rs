@@ -118,9 +118,8 @@ mod planted {
     #[test]
     fn a_version_reaches_only_its_stage_and_nobody_after_a_pause() {
         for bug in ["ignore-the-stage", "finish-a-paused-upgrade"] {
-            plant(Some(bug));
-            let catches = |seed| run(seed).result.is_err_and(|it| it.starts_with("stages"));
-            assert!((super::FIRST_ROLLOUT_SEED..).take(1000).any(catches), "{bug} went unnoticed");
+            let first = super::FIRST_ROLLOUT_SEED;
+            is_caught_among(first..first + 1000, bug, &["stages"]);
         }
     }
 

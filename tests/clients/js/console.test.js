@@ -207,4 +207,23 @@ describe("console", () => {
     const rollout = page.locator(".card", { hasText: `Rollout of ${workspace.app}` });
     assert.match(await rollout.locator("tbody tr").first().innerText(), /^v2\s+1\s/);
   });
+
+  test("shows how far a staged release has got", async (t) => {
+    const app = `alpha-${crypto.randomUUID()}`;
+    await manage("PUT", `/v1/apps/${app}/versions/1`, {
+      sql: "CREATE TABLE jobs (title)",
+    });
+    const [staged] = [await createDatabase(app), await createDatabase(app)];
+    const release = {
+      sql: "INSERT INTO jobs VALUES ('Seed')",
+      stage: { databases: [staged.name] },
+    };
+    await manage("PUT", `/v1/apps/${app}/versions/2`, release);
+    await createClient(staged).execute("SELECT 1");
+    await manage("POST", `/v1/apps/${app}/rollout`, { pause: true });
+    const page = await open(t, "/console/overview");
+    const text = await page.locator(".card", { hasText: `Rollout of ${app}` }).innerText();
+    assert.match(text, /v2 is paused/);
+    assert.ok(text.includes(`${staged.name}. It is on 1 of 2 databases, and has changed 1 row.`));
+  });
 });

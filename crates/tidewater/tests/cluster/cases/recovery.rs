@@ -43,6 +43,7 @@ cases! {
     loss_written_off_group_is_moved_and_erased,
     promise_command_gives_no_code_for_unknown_outcome,
     promise_refused_reseed_is_applied_and_not_audited,
+    promise_reseed_keeps_a_pause_and_the_end_of_a_rollout,
     stop_delete_never_ends_after_a_reseed_of_two_former_homes,
     promise_status_is_silent_about_a_database_that_was_not_rebuilt,
     stop_drained_edge_hides_emptied_groups_from_reseed,
