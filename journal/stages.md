@@ -46,6 +46,9 @@ dropped by a statement that only a database at N runs.
 Keeping N live was the other choice. Its clients would then read columns that no backfill had filled, and a database that failed on
 one of N's names or formulas would still fail. So its clients are refused, and what it added leaves storage.
 
+One guess was wrong. The way back has no copy of a migration's, so it relies on the test for whether a rebuild changes keys. That test
+left out a table that gains rowids, which no file can do without a copy. Seed 870 of the withdrawn random files showed history with the old keys.
+
 A virtual table that N dropped or remade can't come back: its contents are gone, and the lake still has rows under its old ids. Staging
 tries the withdrawal first, and refuses a version that has none.
 

@@ -396,6 +396,7 @@ fn changed_columns(old: &StoredTable, new: &StoredTable) -> Vec<ColumnId> {
 /// Whether old rows get values or keys that history can't tell from the schema alone.
 pub fn computes_values(old: &StoredTable, new: &StoredTable) -> bool {
     renumbers(old, new)
+        || old.without_rowid() != new.without_rowid()
         || (new.columns.iter().any(is_stored) && !changed_columns(old, new).is_empty())
         || new.columns.iter().any(|column| match (column.generated, old.column(column.id)) {
             (Some(Generated::Stored), before) => {

@@ -149,3 +149,30 @@ fn a_withdrawn_version_seeds_no_new_database_and_claims_no_name() {
     let mut new = Home::new(&skipper.home.engine, Some(skipper.app));
     assert_eq!(new.value("SELECT count(*) FROM sites"), 0.into());
 }
+
+#[test]
+fn history_follows_a_table_back_to_any_key_or_kind_of_column() {
+    let shapes = [
+        "(a INT NOT NULL, b TEXT, c TEXT)",
+        "(a INT PRIMARY KEY, b TEXT, c TEXT) WITHOUT ROWID",
+        "(a INT, b TEXT COLLATE NOCASE, c TEXT, PRIMARY KEY (b, a)) WITHOUT ROWID",
+        "(c ANY, b ANY, a INT UNIQUE) STRICT",
+        "(a INT, b REAL, c)",
+        "(a INT, b TEXT, c TEXT AS (b || a))",
+        "(a INT, b TEXT, c TEXT AS (a || b) STORED)",
+    ];
+    let mut returns = 0;
+    for (old, new) in shapes.into_iter().flat_map(|old| shapes.map(|new| (old, new))) {
+        let columns = if new.contains(" AS ") { "a, b" } else { "a, b, c" };
+        let file = format!(
+            "CREATE TABLE n{new}; INSERT INTO n({columns}) SELECT {columns} FROM t;
+             DROP TABLE t; ALTER TABLE n RENAME TO t"
+        );
+        let insert = |rows| format!("INSERT INTO t(a, b) VALUES {rows}");
+        // A formula reads its inputs by the newest type, so these are spelled alike in each.
+        let (rows, later) = (insert("(9, '7.5'), (3, 'x')"), insert("(5, 1.50)"));
+        let pairs = withdrawn(&format!("CREATE TABLE t{old}"), &rows, &file, &later);
+        returns += usize::from(pairs.is_some_and(|(_, taker)| taker.is_some()));
+    }
+    assert!(returns >= 40, "only {returns} came back");
+}
