@@ -69,3 +69,14 @@ The driver already asks every group for its status every 2 s, so it decides. A g
 
 A version that had no stage never stops by itself. A failed upgrade harms no data, and the version's clients may be out already: a
 stop would refuse them at every idle database, and so turn a few failures into an outage.
+
+## What it costs
+
+These are single runs of a test build, on one region with no added latency and a machine with a load average of about 100.
+
+| Step | 20 databases | 3,000 databases |
+| --- | --- | --- |
+| `publish --stage 5%` | 118 ms | 97 ms |
+| Widening, over HTTP | 36 ms | 26 ms |
+| `rollout --pause` | 89 ms | 102 ms, in the middle of the sweep, with no upgrade after it |
+| `rollout --withdraw` | 93 ms | 84 ms, and 0.9 s more until all 1,165 that took it had left it |

@@ -2,7 +2,7 @@
 
 from harness import cluster
 from nodes import back_up, find, kill, put_back, start
-from stages_kit import Team, eventually, expect
+from stages_kit import Team, expect
 
 with cluster() as c:
     team = Team(c, ["acme", "bolt"])
