@@ -73,6 +73,7 @@ bug, named after its symptom.
 - [Tokens](tokens.md)
 - [The audit trail](audit.md)
 - [Tokens at the home](tokens-at-home.md)
+- [Residency, and an app's managing token](residency.md)
 - [Using every core](threads.md)
 - [Working in turns](turns.md)
 - [Reading clients on a beat](beats.md)

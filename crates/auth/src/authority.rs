@@ -158,7 +158,7 @@ impl Authority {
             scope,
             iat_us: now,
             exp,
-            jti: Some(TokenId::new(rand::random(), exp.map(time_of))),
+            jti: Some(TokenId::new(rand::random(), exp.map(time_of)).made_by(caller.only_app())),
             name: name.map(Arc::from),
             maker: caller.id,
             earlier_makers: caller.makers().to_vec(),

@@ -29,6 +29,10 @@ pub enum Scope {
     App {
         app: AppId,
         name: Arc<str>,
+        /// Also listing, describing, capping, moving, exporting and deleting them, and revoking the
+        /// tokens that the app's tokens made.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        manage: bool,
     },
     /// Reading across all of one app's databases.
     Lake {
@@ -59,7 +63,8 @@ impl std::fmt::Display for Scope {
                 let read_only = if *read_only { " read-only" } else { "" };
                 write!(f, "db {name}{read_only}{}", if *history { " history" } else { "" })
             }
-            Self::App { name, .. } => write!(f, "app {name}"),
+            Self::App { name, manage: false, .. } => write!(f, "app {name}"),
+            Self::App { name, .. } => write!(f, "app {name} manage"),
             Self::Lake { app, without_erased: false } => write!(f, "lake {app}"),
             Self::Lake { app, .. } => write!(f, "lake {app} without-erased"),
             Self::Support => f.write_str("support"),
@@ -141,6 +146,23 @@ impl Grant {
     /// For a route whose handler goes on to call [`Grant::check_app`].
     pub fn check_any_app(&self) -> Result<()> {
         self.allow(matches!(self.scope, Scope::Admin | Scope::App { .. }), "--app APP")
+    }
+
+    /// For a route whose handler goes on to keep to [`Grant::only_app`].
+    pub fn check_any_manager(&self) -> Result<()> {
+        let manages = matches!(self.scope, Scope::Admin | Scope::App { manage: true, .. });
+        self.allow(manages, "--app APP --manage")
+    }
+
+    pub fn check_may_revoke(&self, id: TokenId) -> Result<()> {
+        self.check_any_manager()?;
+        if self.only_app().is_none_or(|app| id.is_made_by(app)) {
+            return Ok(());
+        }
+        Err(Code::Forbidden.error(
+            "no token of this app made that one, or it was made by Tidewater 0.3.1 or earlier: \
+             revoke it with an admin's token",
+        ))
     }
 
     /// Whether the caller may create a database with this app, or with none.

@@ -140,7 +140,7 @@ fn a_token_of_an_earlier_tidewater_works_without_the_earlier_past_and_can_be_rev
 #[test]
 fn revoking_a_token_voids_all_that_were_made_through_it_unless_it_goes_alone() {
     let (_keys, authority) = cluster();
-    let app = Scope::App { app: AppId(1), name: "crm".into() };
+    let app = Scope::App { app: AppId(1), name: "crm".into(), manage: false };
     let scopes = [Scope::Admin, Scope::Admin, app, acme(false)];
     let voided_by = |revoke: fn(_) -> Revocation, link: usize| {
         let (mut maker, long_ago) = (Grant::UNCHECKED, Timestamp(1));
@@ -167,7 +167,7 @@ fn a_chain_of_admins_ends_and_its_last_token_still_fits() {
         maker = authority.issue_for(&maker, None, Scope::Admin, None).1;
     }
     assert_eq!(maker.makers().len(), 8);
-    let app = Scope::App { app: AppId(1), name: "crm".into() };
+    let app = Scope::App { app: AppId(1), name: "crm".into(), manage: false };
     maker.check_may_make(&app).unwrap();
     let app = authority.issue_for(&maker, None, app, None).1;
     let last = authority.issue_for(&app, Some(&name), acme(false), Life::default().0).0;

@@ -11,6 +11,18 @@ CREATE TABLE erasures (
 
 CREATE INDEX erasures_unfinished ON erasures (at) WHERE left_lake ISNULL OR left_edges ISNULL;
 
+-- What the nodes' files say. While those differ, a name has a row for each of its lists, and all of them bind.
+CREATE TABLE jurisdictions (
+    name TEXT NOT NULL,
+    regions TEXT NOT NULL,
+    PRIMARY KEY (name, regions)
+) STRICT, WITHOUT ROWID;
+
+-- Until the group is settled, every edge that may have a copy: its members, and those that have yet to leave.
+ALTER TABLE groups ADD COLUMN holders TEXT;
+
+CREATE INDEX databases_by_app ON databases (app, name) WHERE state != 'deleted';
+
 CREATE TABLE forks (
     source INTEGER NOT NULL,
     copy INTEGER NOT NULL,

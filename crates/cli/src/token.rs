@@ -52,6 +52,9 @@ pub struct Create {
     /// For an app's server: opening and creating its databases, and making their tokens
     #[arg(long, group = "scope", value_parser = name)]
     app: Option<String>,
+    /// With --app: also list, size, cap, move, export and delete them, and revoke the tokens that it made
+    #[arg(long, conflicts_with_all = ["db", "lake", "support", "metrics", "admin"])]
+    manage: bool,
     /// For SQL across an app's databases, and its Iceberg tables
     #[arg(long, group = "scope", value_name = "APP", value_parser = name)]
     lake: Option<String>,
@@ -118,6 +121,7 @@ fn create(options: Create, remote: &Remote) -> Result<Value> {
         read_only,
         history,
         app,
+        manage,
         lake,
         support,
         metrics,
@@ -131,7 +135,7 @@ fn create(options: Create, remote: &Remote) -> Result<Value> {
         let body = json!({
             "db": db, "read_only": read_only, "lake": lake, "metrics": metrics, "admin": admin,
             "support": support, "expires": expires, "history": history, "app": app, "name": name,
-            "without_erased": without_erased,
+            "without_erased": without_erased, "manage": manage,
         });
         return remote.post("/v1/tokens", body);
     };

@@ -66,7 +66,9 @@ pub struct Shift {
 pub fn plan(layout: &Layout, survey: &Survey, region: &str) -> Vec<Shift> {
     let well = layout.groups_in(region).map(|group| {
         let status = &survey.groups.get(&group.route.group)?.status;
-        let calm = group.settled && group.state == GroupState::Open;
+        let calm = group.settled
+            && group.state == GroupState::Open
+            && layout.outsiders(&group.route).is_empty();
         (calm && status.healthy.len() == status.members.len()).then_some((&group.route, status))
     });
     let Some(groups) = well.collect::<Option<Vec<_>>>() else { return Vec::new() };

@@ -9,6 +9,7 @@ use crate::apps::no_such_app;
 use crate::databases::{Described, Entry, State};
 use crate::ids::least_database;
 use crate::layout::Layout;
+use crate::residency::HAS_NO_OUTSIDERS;
 use futures::future::{BoxFuture, Shared, join_all};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
@@ -58,7 +59,7 @@ impl Entry {
 const TAKE_NAMES: &str = "
     WITH open AS MATERIALIZED (
         SELECT id, region, row_number() OVER region - 1 AS place, count(*) OVER region AS places
-        FROM groups WHERE state = 'open' WINDOW region AS (PARTITION BY region)
+        FROM groups WHERE state = 'open' AND {inside} WINDOW region AS (PARTITION BY region)
     ), wanted AS MATERIALIZED (
         SELECT value->>0 AS name, value->>1 AS region, value->>2 AS app,
             ?4 + row_number() OVER (PARTITION BY value->>1) AS turn
@@ -160,7 +161,8 @@ impl Control {
     ) -> Result<(BTreeSet<DbId>, HashMap<String, Entry>)> {
         let rows: Vec<_> = wanted.iter().map(|w| (&w.name, &w.region, &w.app)).collect();
         // A copy's claim goes by the catalog's clock from the start.
-        let take = Sql::new(TAKE_NAMES.replace("{clock}", CATALOG_CLOCK))
+        let take = TAKE_NAMES.replace("{clock}", CATALOG_CLOCK);
+        let take = Sql::new(take.replace("{inside}", HAS_NO_OUTSIDERS))
             .bind(json(&rows))
             .bind(hidden)
             .bind(self.now());
@@ -247,7 +249,9 @@ pub(crate) struct Choices {
 /// Says why a name that was free wasn't taken.
 pub(crate) fn why_not(wanted: &Wanted, choices: Option<&Choices>) -> Error {
     if let Some(Choices { layout, apps }) = choices {
-        if let Err(error) = layout.check_open(&wanted.region) {
+        if let Err(error) =
+            layout.check_open(&wanted.region).and(layout.check_receives(&wanted.region))
+        {
             return error;
         }
         if let Some(app) = wanted.app.as_ref().filter(|app| !apps.contains(*app)) {
@@ -269,12 +273,15 @@ fn check_same(wanted: &Wanted, entry: &Entry) -> Result<()> {
     if entry.hidden {
         return Err(Code::Conflict.error(format!("{name} is being imported: choose another name")));
     }
-    if wanted.app == entry.app
-        && [&entry.first_region, &entry.home.region].contains(&&wanted.region)
-    {
+    let app = wanted.app.as_ref().map_or("no app".into(), |app| format!("app {app}"));
+    // The caller may have a token for its own app alone, so nothing is said of another's.
+    if wanted.app != entry.app {
+        let message = format!("{name} already exists, but not with {app}: choose another name");
+        return Err(Code::Conflict.error(message));
+    }
+    if [&entry.first_region, &entry.home.region].contains(&&wanted.region) {
         return Ok(());
     }
-    let app = entry.app.as_ref().map_or("no app".into(), |app| format!("app {app}"));
     Err(Code::Conflict.error(format!(
         "{name} already exists in {}, with {app}: choose another name, or move it",
         entry.home.region

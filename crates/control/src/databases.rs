@@ -73,10 +73,14 @@ pub(crate) enum State {
 impl Entry {
     /// Selects the databases that aren't deleted and meet a condition on `d`.
     pub fn select(condition: &str) -> Sql {
+        Self::select_through("", condition)
+    }
+
+    fn select_through(index: &str, condition: &str) -> Sql {
         Sql::new(format!(
             "SELECT d.id, d.name, d.app, apps.name, d.state, d.hidden, first.region,
                 home.id, home.region, home.members
-             FROM databases d CROSS JOIN groups home ON home.id = d.home
+             FROM databases d {index} CROSS JOIN groups home ON home.id = d.home
              CROSS JOIN groups first ON first.id = d.first_home LEFT JOIN apps ON apps.id = d.app
              WHERE d.state != 'deleted' AND {condition}"
         ))
@@ -103,7 +107,7 @@ pub(crate) struct Filter {
     prefix: Option<String>,
     contains: Option<String>,
     region: Option<String>,
-    app: Option<String>,
+    pub app: Option<String>,
     limit: Option<u32>,
 }
 
@@ -118,7 +122,28 @@ fn advancing(databases: &[DbId], from: State, to: State, now: Timestamp) -> Sql 
 
 impl Control {
     pub async fn describe(&self, name: &str) -> Result<Described> {
-        self.describe_entry(&self.entry(name).await?).await
+        self.describe_in(name, None).await
+    }
+
+    pub async fn describe_in(&self, name: &str, only_app: Option<AppId>) -> Result<Described> {
+        self.describe_entry(&self.entry_in(name, only_app).await?).await
+    }
+
+    /// To a caller that is kept to one app, another's database is one that doesn't exist.
+    pub(crate) async fn entry_in(&self, name: &str, only_app: Option<AppId>) -> Result<Entry> {
+        let entry = self.entry(name).await?;
+        let is_visible = only_app.is_none() || only_app == entry.app_id;
+        if is_visible { Ok(entry) } else { Err(no_such_database(name)) }
+    }
+
+    /// Those of an app's databases that have had a name, newest first. Never empty.
+    pub async fn namesakes_in(&self, name: &str, app: AppId) -> Result<Vec<DbId>> {
+        check_name("database", name)?;
+        let sql = Sql::new(
+            "SELECT id FROM databases WHERE name = ? AND app = ? AND NOT hidden ORDER BY id DESC",
+        );
+        let found = self.catalog().read(sql.bind(name).bind(app), |row| row.get()).await?;
+        if found.is_empty() { Err(no_such_database(name)) } else { Ok(found) }
     }
 
     /// The group that has a database now, and what that says of it.
@@ -202,22 +227,34 @@ impl Control {
     }
 
     /// One page, in order of name, from the catalog alone. `next` is the following page's `after`.
-    pub(crate) async fn list(&self, filter: Filter) -> Result<serde_json::Value> {
+    pub(crate) async fn list(
+        &self,
+        filter: Filter,
+        only_app: Option<AppId>,
+    ) -> Result<serde_json::Value> {
         if let Some(region) = &filter.region {
             self.layout().await?.region(region)?;
         }
-        if let Some(app) = &filter.app {
-            self.versions(app).await?;
-        }
+        let app = match &filter.app {
+            Some(name) if only_app.is_none() => self.versions(name).await?.last().map(|it| it.app),
+            _ => only_app,
+        };
+        let (index, of_app) = match app {
+            Some(_) => ("INDEXED BY databases_by_app", "d.app = ?4"),
+            None => ("", "?4 IS NULL"),
+        };
         let limit = filter.limit.unwrap_or(PAGE).clamp(1, LARGEST_PAGE);
-        let sql = Entry::select(
-            "d.name >= max(?1, ?2) AND d.name != ?1 AND d.name < ?2 || '~' AND NOT d.hidden
-             AND (?3 IS NULL OR home.region = ?3) AND (?4 IS NULL OR apps.name = ?4)
+        let sql = Entry::select_through(
+            index,
+            &format!(
+                "d.name >= max(?1, ?2) AND d.name != ?1 AND d.name < ?2 || '~' AND NOT d.hidden
+             AND (?3 IS NULL OR home.region = ?3) AND {of_app}
              AND instr(d.name, ?6) ORDER BY d.name LIMIT ?5",
+            ),
         );
         let sql =
             sql.bind(filter.after.unwrap_or_default()).bind(filter.prefix.unwrap_or_default());
-        let sql = sql.bind(filter.region).bind(filter.app).bind(limit);
+        let sql = sql.bind(filter.region).bind(app).bind(limit);
         let sql = sql.bind(filter.contains.unwrap_or_default());
         let entries = self.catalog().read(sql, Entry::read).await?;
         let next = entries.get(limit as usize - 1).map(|entry| &entry.name);
@@ -228,17 +265,21 @@ impl Control {
     }
 
     /// Deleting what is already deleted succeeds. A name that was never used is `NOT_FOUND`.
-    pub(crate) async fn delete(&self, name: &str) -> Result<()> {
+    pub(crate) async fn delete(&self, name: &str, only_app: Option<AppId>) -> Result<()> {
         check_name("database", name)?;
         let mark = Sql::new(
-            "UPDATE databases SET state = 'deleting', since = ?
-             WHERE name = ? AND state NOT IN ('deleting', 'deleted')",
+            "UPDATE databases SET state = 'deleting', since = ?3
+             WHERE name = ?1 AND (?2 IS NULL OR app = ?2) AND state NOT IN ('deleting', 'deleted')",
         );
+        let ever = Sql::new(
+            "SELECT 1 FROM databases WHERE name = ?1 AND (?2 IS NULL OR app = ?2) LIMIT 1",
+        );
+        let named = |sql: Sql| sql.bind(name).bind(only_app);
         let [_, mut marked, ever] = (self.catalog())
             .write([
-                mark.bind(self.now()).bind(name),
-                Entry::select("d.name = ?").bind(name),
-                Sql::new("SELECT 1 FROM databases WHERE name = ? LIMIT 1").bind(name),
+                named(mark).bind(self.now()),
+                named(Entry::select("d.name = ?1 AND (?2 IS NULL OR d.app = ?2)")),
+                named(ever),
             ])
             .await?;
         let Some(entry) = marked.first_mut().map(Entry::read) else {

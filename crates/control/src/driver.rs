@@ -146,7 +146,8 @@ impl Driver {
         // Reaped before the catalog is read, so that no job starts again on a view from before it.
         self.reap().await;
         let control = self.control.clone();
-        let (layout, mut jobs) = futures::try_join!(control.layout(), control.unfinished_jobs())?;
+        let (mut layout, mut jobs) =
+            futures::try_join!(control.layout(), control.unfinished_jobs())?;
         jobs.extend(jobs_in(&layout));
         self.start(&jobs, &layout, &BTreeMap::new());
 
@@ -155,6 +156,7 @@ impl Driver {
             control.compare_settings(&layout),
             control.listed_version(Timeouts::STATUS)
         );
+        control.record_jurisdictions(&mut layout).await?;
         control.correct_hosts(&layout, &profiles).await?;
         // A catalog that was put back would found groups under ids that are in use.
         // The lake can't tell if it has lost as much, but the edges still have those groups.

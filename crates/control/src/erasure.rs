@@ -6,6 +6,7 @@ use crate::databases::Entry;
 use futures::future::BoxFuture;
 use serde::Serialize;
 use serde_json::{Value, json};
+use tidewater_auth::Grant;
 use tidewater_catalog::{Row, Sql, Timeouts, json, no_such_database};
 use tidewater_model::config::NodeConfig;
 use tidewater_model::{Code, DbId, Error, Result, Timestamp, check_name};
@@ -160,13 +161,16 @@ impl Control {
     }
 
     /// Says more of a name that no database has, if the last that had it was erased.
-    pub(crate) async fn unless_erased(&self, name: &str, error: Error) -> Error {
+    pub(crate) async fn unless_erased(&self, name: &str, caller: &Grant, error: Error) -> Error {
         if error.code != Code::NotFound || self.net().erased().count() == 0 {
             return error;
         }
         let (plan, erasures) =
             futures::join!(self.plan_erasure(name, None), self.erasures_of(name));
-        let is_last = |it: &Value| plan.as_ref().is_ok_and(|plan| it["id"] == plan.database.id.0);
+        let plan = plan.ok().filter(|plan| {
+            caller.only_app().is_none() || caller.check_app(plan.database.app.as_deref()).is_ok()
+        });
+        let is_last = |it: &Value| plan.as_ref().is_some_and(|plan| it["id"] == plan.database.id.0);
         let Some(erasure) = erasures.unwrap_or_default().into_iter().find(is_last) else {
             return error;
         };

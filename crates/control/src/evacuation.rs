@@ -108,9 +108,13 @@ impl Control {
             if target == name {
                 return Err(Code::BadRequest.error(format!("{name} can't be its own target")));
             }
+            layout.jurisdictions.check_allow(name, target)?;
         }
-        let asked: Vec<_> =
-            if given.is_empty() { others.cloned().collect() } else { given.clone() };
+        let asked = match given.is_empty() {
+            true => layout.default_destinations(name, &Vec::from_iter(others.cloned()))?,
+            false => given.clone(),
+        };
+        layout.check_room_inside(&format!("evacuating {name}"), |edge| edge.region == name)?;
         let (mut chosen, mut edges, mut refusal) = (Vec::new(), 0, None);
         for (distance, region) in self.by_distance(layout, name, asked).await? {
             if given.is_empty() && edges >= EDGES_FOR_EACH * edges_in(name).max(1) {
@@ -187,7 +191,9 @@ impl Control {
         let sql = Sql::new("UPDATE regions SET state = 'open' WHERE name = ?");
         self.catalog().write([sql.bind(name)]).await?;
         let done = |layout: &Layout| match layout.check_open(name) {
-            Ok(()) => takes_databases(layout, name).then_some(Ok(())),
+            Ok(()) => {
+                (takes_databases(layout, name) || layout.lacks_room_inside(name)).then_some(Ok(()))
+            }
             Err(_) => Some(Err(Code::OutcomeUnknown
                 .error(format!("{name} was reopened, and an evacuation has closed it again")))),
         };

@@ -49,8 +49,10 @@ impl Control {
             ))
             .bind(json(routes)),
             Change::Members { group, from, to } => Sql::new(format!(
-                "UPDATE groups SET members = ?1, settled = 0 WHERE id = ?2 AND members = ?3
-                 AND written_off ISNULL
+                "UPDATE groups SET members = ?1, settled = 0, holders = (
+                    SELECT json_group_array(value) FROM (SELECT value FROM json_each(?1) UNION
+                    SELECT value FROM json_each(iif(settled, members, coalesce(holders, members)))))
+                 WHERE id = ?2 AND members = ?3 AND written_off ISNULL
                  AND NOT EXISTS (
                     SELECT 1 FROM json_each(?1) seat
                     WHERE seat.value NOT IN (SELECT value FROM json_each(?3))

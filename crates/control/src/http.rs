@@ -212,10 +212,14 @@ fn published(version: &StoredVersion) -> Value {
 
 async fn list(
     State(control): State<Control>,
+    Extension(caller): Extension<Grant>,
     filter: Result<Query<Filter>, QueryRejection>,
 ) -> Reply {
     let Query(filter) = filter.map_err(|error| Code::BadRequest.error(error.body_text()))?;
-    reply(control.list(filter).await)
+    if caller.only_app().is_some() && filter.app.is_some() {
+        caller.check_app(filter.app.as_deref())?;
+    }
+    reply(control.list(filter, caller.only_app()).await)
 }
 
 #[derive(Deserialize)]
@@ -265,9 +269,13 @@ async fn create_many(
     Ok(Json(json!({"databases": databases, "failed": failed})))
 }
 
-async fn describe(State(control): State<Control>, Segments(name): Name) -> Reply {
-    match control.describe(&name).await {
-        Err(error) => Err(control.unless_erased(&name, error).await),
+async fn describe(
+    State(control): State<Control>,
+    Segments(name): Name,
+    Extension(caller): Extension<Grant>,
+) -> Reply {
+    match control.describe_in(&name, caller.only_app()).await {
+        Err(error) => Err(control.unless_erased(&name, &caller, error).await),
         described => reply(described),
     }
 }
@@ -276,8 +284,13 @@ async fn erasures(State(control): State<Control>, Segments(name): Name) -> Reply
     reply(control.erasures_of(&name).await.map(|erasures| json!({"erasures": erasures})))
 }
 
-async fn delete(State(control): State<Control>, Segments(name): Name) -> Reply {
-    reply(control.delete(&name).await.map(|()| json!({"name": name, "deleted": true})))
+async fn delete(
+    State(control): State<Control>,
+    Segments(name): Name,
+    Extension(caller): Extension<Grant>,
+) -> Reply {
+    let deleted = control.delete(&name, caller.only_app()).await;
+    reply(deleted.map(|()| json!({"name": name, "deleted": true})))
 }
 
 #[derive(Deserialize)]
@@ -289,9 +302,10 @@ struct Move {
 async fn move_database(
     State(control): State<Control>,
     Segments(name): Name,
+    Extension(caller): Extension<Grant>,
     Body(to): Body<Move>,
 ) -> Reply {
-    reply(control.move_database(&name, &to.region).await)
+    reply(control.move_database(&name, caller.only_app(), &to.region).await)
 }
 
 async fn progress(State(control): State<Control>, Segments(region): Name) -> Reply {

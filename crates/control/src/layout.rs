@@ -7,6 +7,7 @@ use tidewater_catalog::{Row, Sql, Timeouts};
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::home::{GroupRoute, NodeStatus};
 use tidewater_model::hosts::count_hosts;
+use tidewater_model::jurisdictions::Jurisdictions;
 use tidewater_model::{Code, GroupId, NodeId, Result, Timestamp, check_name};
 
 pub const MEMBERS: usize = 3;
@@ -20,6 +21,9 @@ pub struct Layout {
     /// Those of `groups` whose write-off has begun.
     pub written_off: BTreeSet<GroupId>,
     pub last_group: GroupId,
+    pub jurisdictions: Jurisdictions,
+    /// For each group that is not settled, its members and those that have yet to leave.
+    pub holders: BTreeMap<GroupId, Vec<NodeId>>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -123,12 +127,12 @@ impl Layout {
         active.map(|node| &node.config).filter(|node| node.role == Role::Edge)
     }
 
-    /// The active edges of the other open regions.
+    /// The active edges of the other open regions that may hold its databases.
     pub fn edges_abroad<'a>(
         &'a self,
         region: &'a str,
     ) -> impl Iterator<Item = &'a NodeConfig> + Clone {
-        self.active_edges().filter(move |edge| edge.region != region && self.is_open(&edge.region))
+        self.edges_for(region).filter(move |edge| edge.region != region)
     }
 
     /// How many of these nodes are in a region.
@@ -234,13 +238,16 @@ impl Control {
         let queries = [
             "SELECT name, state, targets, started, moved, moved_bytes FROM regions",
             "SELECT config, state FROM nodes",
-            "SELECT id, region, members, state, settled, written_off NOTNULL FROM groups
-             WHERE state != 'retired'",
+            "SELECT id, region, members, state, settled, written_off NOTNULL,
+                coalesce(iif(settled, NULL, holders), 'null')
+             FROM groups WHERE state != 'retired'",
             "SELECT max(id) FROM groups",
+            "SELECT name, regions FROM jurisdictions",
         ];
-        let [regions, nodes, groups, mut last] =
+        let [regions, nodes, groups, mut last, bounds] =
             self.catalog().within(timeouts).read_all(queries.map(Sql::new)).await?;
         let mut layout = Layout { last_group: last[0].get(), ..Layout::default() };
+        layout.jurisdictions.0.extend(bounds.into_iter().map(|mut row| (row.get(), row.json())));
         for mut row in regions {
             let (name, state, targets) = (row.get(), row.get(), row.json());
             let (started, moved, moved_bytes) = (row.get(), row.get(), row.get());
@@ -255,6 +262,7 @@ impl Control {
             let group =
                 GroupEntry { route: route_in(&mut row), state: row.get(), settled: row.flag() };
             layout.written_off.extend(row.flag().then_some(group.route.group));
+            layout.holders.extend(row.json::<Option<_>>().map(|it| (group.route.group, it)));
             self.router().learn(&group.route);
             self.0.regions.lock().insert(group.route.group, group.route.region.clone());
             layout.groups.insert(group.route.group, group);

@@ -38,6 +38,7 @@ mod reach;
 mod ready;
 mod repair;
 mod reseed;
+mod residency;
 mod retired;
 mod rollout;
 mod settings;
@@ -59,6 +60,13 @@ pub use losses::Fate;
 pub use merge::{AuditRow, DeletedDatabase};
 pub use purges::{EdgePurge, Place};
 pub use reseed::Listing;
+
+/// The decisions on where groups and databases go. They do no I/O, so the simulation runs them too.
+pub mod placing {
+    pub use crate::distances::Distances;
+    pub use crate::layout::{GroupEntry, GroupState, Layout, Node, NodeState};
+    pub use crate::placement::{Change, Placement};
+}
 
 use std::sync::{Arc, OnceLock};
 use tidewater_catalog::batch::{Batcher, batcher};

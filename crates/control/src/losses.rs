@@ -88,15 +88,19 @@ impl Control {
         self.catalog().write([sql.bind(at).bind(fate).bind(json(&losses))]).await.map(drop)
     }
 
-    /// Gives each database a group in one of `regions`, or the one that an earlier call gave it.
+    /// Gives each database of `home` a group in one of `regions`, or the one that an earlier call gave it.
     pub async fn deal_losses(
         &self,
         at: Timestamp,
         losses: &[(DbId, Timestamp)],
+        home: &str,
         regions: &[String],
     ) -> Result<BTreeMap<DbId, GroupId>> {
-        let (mut targets, mut dealt) =
-            (self.targets(&self.layout().await?, regions).await, Vec::new());
+        let layout = self.layout().await?;
+        let allowed = layout.destinations(home, regions)?;
+        let preferred = layout.with_a_way_back(home, &allowed);
+        let regions = if preferred.is_empty() { allowed } else { preferred };
+        let (mut targets, mut dealt) = (self.targets(&layout, &regions).await, Vec::new());
         for hand in
             losses.chunks(DEALT_TOGETHER.min(losses.len().div_ceil(targets.count().max(1))).max(1))
         {

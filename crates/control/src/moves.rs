@@ -13,7 +13,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 use tidewater_catalog::{Row, Sql, Timeouts, json};
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, Refusal, Verdict};
-use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result};
+use tidewater_model::{AppId, Code, DbId, Epoch, Error, GroupId, Result};
 
 /// How many other moves of the same database one call waits out, and for how long each.
 const RIVALS: (usize, Duration) = (20, Duration::from_millis(500));
@@ -44,10 +44,15 @@ struct Ended {
 }
 
 impl Control {
-    pub(crate) async fn move_database(&self, name: &str, region: &str) -> Result<Described> {
+    pub(crate) async fn move_database(
+        &self,
+        name: &str,
+        only_app: Option<AppId>,
+        region: &str,
+    ) -> Result<Described> {
         let mut refusal = None;
         for _ in 0..RIVALS.0 {
-            let (entry, layout) = futures::try_join!(self.entry(name), self.layout())?;
+            let (entry, layout) = futures::try_join!(self.entry_in(name, only_app), self.layout())?;
             layout.region(region)?;
             let (home, info, leader) = self.ask_home(&entry).await?;
             let source = self.route(home.group()).await?;
@@ -55,11 +60,12 @@ impl Control {
                 let described = self.described(&entry, &info, region, leader);
                 return Ok(Described { group: source.group, ..described });
             }
+            layout.jurisdictions.check_allow(&source.region, region)?;
             layout.check_open(region)?;
             let target = self.targets(&layout, &[region.into()]).await.take(1, info.size_bytes)?;
             match self.move_batch(&source, &target, &[(&info).into()]).await?.pop() {
                 None => {
-                    let moved = self.describe(name).await;
+                    let moved = self.describe_in(name, only_app).await;
                     return moved.map_err(|error| Code::OutcomeUnknown.error(error.message));
                 }
                 Some(error) if matches!(error.code, Code::Conflict | Code::NotHome) => {

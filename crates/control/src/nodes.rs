@@ -95,7 +95,8 @@ impl Control {
             let mut groups = layout.groups_in(&node.region);
             let seated =
                 groups.any(|group| group.settled && group.route.members.contains(&node.id));
-            let idle = !is_edge || !layout.is_open(&node.region);
+            let idle =
+                !is_edge || !layout.is_open(&node.region) || layout.lacks_room_inside(&node.region);
             (idle || seated && takes_databases(layout, &node.region)).then_some(())
         };
         self.wait_for(&format!("adding {name}"), done).await
@@ -146,6 +147,7 @@ impl Control {
             )));
         }
         self.check_spanning(&layout, &format!("draining {name}"), |other| other.id == node.id)?;
+        layout.check_room_inside(&format!("draining {name}"), |other| other.id == node.id)?;
         let same = layout.has_same_room();
         let drain = format!(
             "UPDATE nodes SET state = 'draining' WHERE id = ? AND state = 'active' AND {same}"

@@ -12,6 +12,9 @@
 //! A spanning group's own region never gets a second seat while the cluster has two edges elsewhere,
 //! and borrowed members come from as many regions as there are. Members change one at a time, so
 //! that all this holds on the way too.
+//!
+//! Before all of these, no edge is seated outside the jurisdiction of a group's region. One that is
+//! there already is replaced as soon as there is an edge inside, even if the group then ceases to span.
 
 mod catalog;
 
@@ -194,6 +197,13 @@ impl Placement<'_> {
             && *role == Role::Edge
             && !self.gone.contains(id)
             && (self.layout.is_open(region) || *region == route.region)
+            && self.layout.jurisdictions.allow(&route.region, region)
+    }
+
+    fn is_outside(&self, route: &GroupRoute, node: &NodeId) -> bool {
+        let is_allowed =
+            |it: &Node| self.layout.jurisdictions.allow(&route.region, &it.config.region);
+        !self.layout.nodes.get(node).is_none_or(is_allowed)
     }
 
     fn edges_in<'a>(&'a self, region: &'a str) -> impl Iterator<Item = NodeId> + 'a {
@@ -217,7 +227,8 @@ impl Placement<'_> {
         let seats_at_home = match spans {
             true if self.layout.room(self.layout.edges_abroad(&route.region)) >= MEMBERS - 1 => 1,
             true if route.members.len() == MEMBERS => {
-                self.layout.count_in(&route.region, &route.members).max(1)
+                let outside = route.members.iter().filter(|it| self.is_outside(route, it));
+                self.layout.count_in(&route.region, &route.members).max(1) + outside.count()
             }
             _ => MEMBERS,
         };
@@ -251,6 +262,8 @@ impl Placement<'_> {
         let mut members: Vec<_> = chosen.iter().map(|node| node.id).collect();
         let mut lost: Vec<_> =
             route.members.iter().filter(|m| !members.contains(m)).copied().collect();
+        // A swap needs the two that stay, so a member that is down goes before one that is outside.
+        lost.sort_by_key(|node| !(self.is_outside(route, node) && self.up.contains(node)));
         lost.sort_by_key(|node| spans && self.layout.count_in(&route.region, &[*node]) > 0);
         members.extend(lost.into_iter().take(MEMBERS - members.len()));
         members

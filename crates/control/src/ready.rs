@@ -88,6 +88,7 @@ impl Control {
         let layout = self.layout_within(Timeouts::STATUS).await?;
         let mut open = layout.regions.keys().filter(|region| layout.is_open(region));
         if let Some(region) = open.find(|region| !takes_databases(&layout, region)) {
+            layout.check_receives(region).map_err(|it| Code::Unavailable.error(it.message))?;
             return Err(Code::Unavailable.error(format!("{region} is still founding its groups")));
         }
         let groups = layout.open_groups(&self.net().my_config().region);

@@ -168,6 +168,7 @@ impl Control {
         findings.check_moves(&stalled);
         findings.check_layout();
         findings.check_zones();
+        findings.check_residency();
         findings.check_stopping();
         findings.check_settings();
         findings.check_clocks();
@@ -391,8 +392,8 @@ impl Findings<'_> {
                         "{region} is listed as spanning, but {at_risk} of its groups would not \
                          survive its loss"
                     ),
-                    remedy: "see that two edges are up in other open regions, and they spread by \
-                             themselves"
+                    remedy: "see that two edges are up in other open regions, inside its \
+                             jurisdiction if it has one, and they spread by themselves"
                         .into(),
                 });
             }
@@ -629,6 +630,7 @@ impl Findings<'_> {
             let led = groups.filter_map(|group| self.survey.groups.get(&group.route.group));
             let mut region = json!(Progress::of(name, &self.layout, &self.survey));
             let load: f32 = led.clone().map(|led| led.status.requests_per_second).sum();
+            region["jurisdiction"] = json!(self.layout.jurisdictions.of(name));
             region["requests_per_second"] = json!(shown_rate(load));
             region["lag_seconds"] =
                 json!(led.map(|led| self.survey.lag_seconds(led)).fold(0.0, f64::max));
@@ -686,6 +688,7 @@ impl Findings<'_> {
 mod clocks;
 mod disputes;
 mod leases;
+mod residency;
 mod stopping;
 #[cfg(test)]
 mod tests;

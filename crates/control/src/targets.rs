@@ -20,6 +20,8 @@ const DATABASE_WEIGHT: u64 = 256 << 10;
 pub struct Targets {
     regions: String,
     groups: Vec<Target>,
+    /// Why a jurisdiction keeps one of the regions from taking any database.
+    barred: Option<Error>,
 }
 
 #[derive(Debug)]
@@ -57,6 +59,7 @@ impl Targets {
     pub fn take(&mut self, count: usize, bytes: u64) -> Result<GroupRoute> {
         let regions = &self.regions;
         let Some(most_room) = self.groups.iter().map(|target| target.room).max() else {
+            self.barred.clone().map_or(Ok(()), Err)?;
             return Err(Code::Unavailable.error(format!(
                 "{regions} is unreachable, as none of its groups answers: \
                  try again later, or choose another region"
@@ -79,7 +82,8 @@ impl Targets {
 
 impl Control {
     pub(crate) async fn targets(&self, layout: &Layout, regions: &[String]) -> Targets {
-        let routes: Vec<_> = regions.iter().flat_map(|region| layout.open_groups(region)).collect();
+        let routes: Vec<_> =
+            regions.iter().flat_map(|region| layout.receiving_groups(region)).collect();
         let nodes: BTreeSet<_> = routes.iter().flat_map(|route| route.members.clone()).collect();
         let ids = routes.iter().map(|route| route.group).collect();
         let survey = self.survey(nodes.into_iter().collect(), ids).await;
@@ -93,7 +97,8 @@ impl Control {
         let mut groups: Vec<_> = routes.into_iter().filter_map(target).collect();
         // Several sources choose at once, and must not all break ties the same way.
         groups.shuffle(&mut rand::rng());
-        Targets { regions: format!("region {}", regions.join(" or ")), groups }
+        let barred = regions.iter().find_map(|region| layout.check_receives(region).err());
+        Targets { regions: format!("region {}", regions.join(" or ")), groups, barred }
     }
 }
 
@@ -106,7 +111,7 @@ mod tests {
     fn a_database_that_fits_no_group_holds_up_no_other() {
         let route = GroupRoute { group: GroupId(2), region: "oslo".into(), members: vec![] };
         let groups = vec![Target { route, weight: 0, room: 1000 }];
-        let mut targets = Targets { regions: "region oslo".into(), groups };
+        let mut targets = Targets { regions: "region oslo".into(), groups, barred: None };
         let mover = |(db, bytes)| Mover { db: DbId(db), epoch: <_>::default(), bytes };
         let (dealt, refusal) =
             targets.deal(&[(1, 2 << 30), (2, 10), (3, 5000), (4, 10)].map(mover));
@@ -122,7 +127,7 @@ mod tests {
             Target { route, weight, room }
         };
         let groups = vec![target(2, 500, 250), target(3, 0, 150)];
-        let mut targets = Targets { regions: "region oslo".into(), groups };
+        let mut targets = Targets { regions: "region oslo".into(), groups, barred: None };
         let taken: Vec<_> = (0..3).map(|_| targets.take(0, 100).unwrap().group.0).collect();
         assert_eq!(taken, [3, 2, 2]);
         assert!(targets.take(0, 100).unwrap_err().message.starts_with("region oslo is full"));

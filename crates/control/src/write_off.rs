@@ -48,6 +48,9 @@ impl Control {
             return Err(Code::BadRequest
                 .error(format!("{region} has no group left to recover to: choose another")));
         }
+        for route in lost.clone().filter(|_| !recover_to.is_empty()) {
+            layout.destinations(&route.region, recover_to)?;
+        }
         let lost: Vec<_> = lost.map(|route| route.group).collect();
         if !lost.is_empty() && recover_to.is_empty() && !may_delete {
             return Err(Code::BadRequest.error(

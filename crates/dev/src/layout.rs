@@ -197,6 +197,7 @@ impl Options {
         config.lake = saved.lake;
         config.lease = saved.lease;
         config.spanning_regions = saved.spanning_regions;
+        config.jurisdictions = saved.jurisdictions;
         Ok(())
     }
 

@@ -11,6 +11,7 @@ mod erasures;
 mod minio;
 mod nemesis;
 pub mod record;
+mod residency;
 mod resources;
 mod run;
 mod traces;

@@ -336,6 +336,8 @@ pub enum Note {
     BulkFilled(i64),
     /// How many databases were erased without a trace, or how that promise broke.
     Erased(Result<usize, String>),
+    /// How often the edges outside a jurisdiction were searched in vain, or how that promise broke.
+    Resided(Result<usize, String>),
     /// The lake has had time to take every write, and has been read to its end.
     End,
 }

@@ -4,6 +4,7 @@ use crate::drills::Drill;
 use crate::minio::{self, Minio};
 use crate::nemesis::{Fault, Nemesis};
 use crate::record::{Header, Micros, Note, Recorder, SECOND};
+use crate::residency::Resident;
 use crate::update::Update;
 use crate::workload::{Load, SOAK_KEY_LIFE, Tools, Workload};
 use crate::{Report, check, erasures, resources};
@@ -110,6 +111,7 @@ impl RunOptions {
         let mut workload = self.prepare(&cluster.client(), LOCAL_SKEW)?;
         workload.tools = (!self.plain).then(|| tools(program, &cluster)).transpose()?;
         let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
+        let resident = Resident::create(&cluster)?;
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 while workload.goes_on() {
@@ -122,6 +124,12 @@ impl RunOptions {
                 scope.spawn(|| {
                     let outcome = erasures::under_faults(&cluster, &workload);
                     workload.recorder.note(Note::Erased(outcome.map_err(|it| format!("{it:#}"))));
+                });
+            }
+            if let Some(resident) = &resident {
+                scope.spawn(|| {
+                    let outcome = resident.under_faults(&workload);
+                    workload.recorder.note(Note::Resided(outcome.map_err(|it| format!("{it:#}"))));
                 });
             }
             if let Some(new) = &self.update_to {

@@ -28,6 +28,13 @@ pub fn need(method: &Method, path: &str) -> Option<Check> {
         "/metrics" => Some(Grant::check_metrics),
         "/v1/lake" if reads => Some(|grant| grant.check_support().or(grant.check_any_lake())),
         _ if is_stream(path) => Some(Grant::check_any_lake),
+        _ if reads && is_for_managers(&Method::GET, path) => Some(|grant| {
+            grant.check_any_manager().or_else(|refusal| match grant.only_app() {
+                Some(_) => Err(refusal),
+                None => grant.check_support(),
+            })
+        }),
+        _ if is_for_managers(method, path) => Some(Grant::check_any_manager),
         _ if reads && SUPPORT_READS.iter().any(|root| is_under(path, root)) => {
             Some(Grant::check_support)
         }
@@ -39,6 +46,17 @@ pub fn need(method: &Method, path: &str) -> Option<Check> {
         _ if is_under(path, "/iceberg") => Some(Grant::check_any_lake),
         _ => Some(Grant::check_admin),
     }
+}
+
+/// The calls that an app's managing token may make. Each of their handlers keeps it to that app.
+fn is_for_managers(method: &Method, path: &str) -> bool {
+    let Some(rest) = path.strip_prefix("/v1/") else { return false };
+    matches!(
+        (method.as_str(), &Vec::from_iter(rest.split('/'))[..]),
+        ("GET", ["databases"] | ["history", _, "export"])
+            | ("GET" | "DELETE", ["databases", _])
+            | ("POST", ["databases", _, "move"] | ["tokens", "revoke"])
+    )
 }
 
 /// Whether only lake nodes have this route.

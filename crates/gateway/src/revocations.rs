@@ -87,13 +87,26 @@ impl Revocations {
         &self.0.authority
     }
 
+    fn has_in_force(&self, count: usize) -> bool {
+        let counts = |it: &&Revocation| !it.is_over() && !matches!(it, Revocation::Erased(_));
+        let list = &self.0.known.lock().list;
+        list.len() >= count && list.iter().filter(counts).count() >= count
+    }
+
+    /// Half of the room is kept for admins, so that no app's token can prevent its own revocation.
+    pub(crate) fn check_room_for_apps(&self) -> Result<()> {
+        if !self.has_in_force(MOST / 2) {
+            return Ok(());
+        }
+        Err(Code::TooLarge.error(format!(
+            "{} revocations are in force, so only an admin's token can add more",
+            MOST / 2
+        )))
+    }
+
     /// Returns the nodes that haven't taken it yet.
     pub(crate) async fn revoke(&self, revocation: Revocation) -> Result<Vec<NodeConfig>> {
-        let is_full = |list: &[Revocation]| {
-            let counts = |it: &&Revocation| !it.is_over() && !matches!(it, Revocation::Erased(_));
-            list.len() >= MOST && list.iter().filter(counts).count() >= MOST
-        };
-        if is_full(&self.0.known.lock().list) {
+        if self.has_in_force(MOST) {
             return Err(Code::TooLarge.error(format!(
                 "{MOST} revocations are in force, which is the limit: void tokens by retiring \
                  their key, with `tidewater token rotate`"

@@ -1,4 +1,4 @@
-//! `POST /v1/tokens`, for admins and apps, and `POST /v1/tokens/revoke`, for admins.
+//! `POST /v1/tokens`, for admins and apps, and `POST /v1/tokens/revoke`, for admins and apps that manage.
 
 use crate::Revocations;
 use crate::database::REVOCATION_DELAY;
@@ -29,6 +29,7 @@ struct NewToken {
     read_only: bool,
     history: bool,
     app: Option<String>,
+    manage: bool,
     lake: Option<String>,
     without_erased: bool,
     admin: bool,
@@ -60,12 +61,15 @@ impl NewToken {
         revocations: &Revocations,
         caller: &Grant,
     ) -> Result<(Scope, Timestamp)> {
-        let Self { read_only, history, without_erased, .. } = *self;
+        let Self { read_only, history, without_erased, manage, .. } = *self;
         if self.db.is_none() {
             caller.check_admin()?;
         }
         if without_erased && self.lake.is_none() {
             return Err(Code::BadRequest.error("`without_erased` goes with `lake`"));
+        }
+        if manage && self.app.is_none() {
+            return Err(Code::BadRequest.error("`manage` goes with `app`"));
         }
         let is_plain = !read_only && !history;
         let scope =
@@ -80,9 +84,11 @@ impl NewToken {
                         Scope::Database { db, name: name.as_str().into(), read_only, history };
                     return Ok((scope, now));
                 }
-                ((None, Some(name), None), [false, false, false]) if is_plain => {
-                    Scope::App { app: app_named(router, name).await?, name: name.as_str().into() }
-                }
+                ((None, Some(name), None), [false, false, false]) if is_plain => Scope::App {
+                    app: app_named(router, name).await?,
+                    name: name.as_str().into(),
+                    manage,
+                },
                 ((None, None, Some(app)), [false, false, false]) if !history => {
                     check_name("app", app)?;
                     Scope::Lake { app: app.as_str().into(), without_erased }
@@ -125,10 +131,12 @@ async fn revoke(
 ) -> Result<Json<Value>> {
     match parse(&body)? {
         Revoke { db: Some(name), id: None, keep_made: false } => {
+            caller.check_admin()?;
             revoke_all(&router, &revocations, &name).await
         }
         Revoke { db: None, id: Some(id), keep_made } => {
             let id = id.parse()?;
+            caller.check_may_revoke(id)?;
             if !keep_made && caller.makers().contains(&id) {
                 return Err(Code::Conflict.error(
                     "that would also void your own token, which was made through that one: add \
@@ -136,7 +144,13 @@ async fn revoke(
                      `tidewater token create --admin --keys FOLDER`",
                 ));
             }
-            let revocation = if keep_made { Revocation::Alone(id) } else { Revocation::Token(id) };
+            let is_by_app = caller.only_app().is_some();
+            if is_by_app {
+                revocations.check_room_for_apps()?;
+            }
+            // What an app made makes no others, so its revocation can be dropped once it has expired.
+            let revocation =
+                if keep_made || is_by_app { Revocation::Alone(id) } else { Revocation::Token(id) };
             let revoked = revoke_everywhere(&router, &revocations, revocation).await;
             revoked.map(|()| json!({"id": id, "revoked": true}))
         }

@@ -1,6 +1,7 @@
 //! The one TOML file that describes a whole cluster. Relative paths start at the file's folder.
 
 use crate::hosts::bare_host;
+use crate::jurisdictions::Jurisdictions;
 use crate::{Code, NodeId, Result, check_name, lease, limits, voters};
 use bytesize::ByteSize;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -52,6 +53,8 @@ pub struct ClusterConfig {
     /// destruction. See journal/catalog-and-routing.md, for the catalog's group, which spans.
     #[serde(default)]
     pub spanning_regions: Vec<String>,
+    #[serde(default, skip_serializing_if = "Jurisdictions::is_empty")]
+    pub jurisdictions: Jurisdictions,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeConfig>,
 }
@@ -322,6 +325,7 @@ impl ClusterConfig {
                 like_s3: None,
             },
             spanning_regions: Vec::new(),
+            jurisdictions: Jurisdictions::default(),
             nodes,
         };
         config.store.endpoints = config.with_role(Role::Store).map(|n| config.url(n)).collect();
@@ -404,7 +408,7 @@ impl ClusterConfig {
             return Err(Code::BadRequest
                 .error(format!("the spanning region {name:?} has no edges: check its name")));
         }
-        Ok(())
+        self.jurisdictions.check(|region| has_edges(&region))
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeConfig> {

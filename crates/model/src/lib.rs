@@ -11,6 +11,7 @@ pub mod follow;
 pub mod home;
 pub mod hosts;
 pub mod ids;
+pub mod jurisdictions;
 pub mod lease;
 pub mod limits;
 pub mod lineage;

@@ -2,6 +2,7 @@
 
 use crate::Timestamp;
 use crate::config::ClusterConfig;
+use crate::jurisdictions::Jurisdictions;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 use std::collections::BTreeSet;
@@ -11,6 +12,8 @@ pub struct Settings {
     pub retention: jiff::Span,
     pub grace_seconds: u64,
     pub spanning_regions: BTreeSet<String>,
+    #[serde(default)]
+    pub jurisdictions: Jurisdictions,
 }
 
 /// `now` less the retention, by the calendar in UTC. Out of the calendar's range, all is kept.
@@ -29,15 +32,17 @@ impl Settings {
         }
         self.grace_seconds = self.grace_seconds.max(other.grace_seconds);
         self.spanning_regions.extend(other.spanning_regions.iter().cloned());
+        self.jurisdictions = self.jurisdictions.and(&other.jurisdictions);
         self
     }
 
     /// Each one's name in the file, and its value in words.
-    pub fn described(&self) -> [(&'static str, String); 3] {
+    pub fn described(&self) -> [(&'static str, String); 4] {
         [
             ("lake.retention", format!("{:#}", self.retention)),
             ("lake.grace_seconds", self.grace_seconds.to_string()),
             ("spanning_regions", format!("{:?}", Vec::from_iter(&self.spanning_regions))),
+            ("jurisdictions", self.jurisdictions.to_string()),
         ]
     }
 }
@@ -48,6 +53,7 @@ impl ClusterConfig {
             retention: self.lake.retention,
             grace_seconds: self.lake.grace_seconds,
             spanning_regions: self.spanning_regions.iter().cloned().collect(),
+            jurisdictions: self.jurisdictions.clone(),
         }
     }
 
@@ -55,6 +61,7 @@ impl ClusterConfig {
         self.lake.retention = settings.retention;
         self.lake.grace_seconds = settings.grace_seconds;
         self.spanning_regions = settings.spanning_regions.into_iter().collect();
+        self.jurisdictions = settings.jurisdictions;
     }
 
     /// Names what `file` says otherwise than this, and that only a restart takes.

@@ -46,7 +46,7 @@ pub async fn erase_during(sim: &Sim, storm: impl Future<Output = ()>) {
     .await;
     let finish = async { while !driver.ask_every_edge().await {} };
     within(sim, PURGE_TIME, "erasure: the purge did not end", finish).await;
-    sim.with(|world| world.search_disks(&driver.order.databases));
+    sim.with(|world| world.search_disks("erasure", world.live_edges(), &driver.order.databases));
     reached("erasure: disks searched");
 }
 
@@ -96,32 +96,32 @@ impl<'a> Driver<'a> {
 
 impl World {
     /// Each as it is, and as a power cut would leave it.
-    fn search_disks(&mut self, erased: &[DbId]) {
+    pub fn search_disks(&mut self, promise: &str, edges: Vec<NodeId>, databases: &[DbId]) {
         let rows =
-            erased.iter().flat_map(|db| self.history.sent_to(*db)).flat_map(|write| &write.rows);
+            databases.iter().flat_map(|db| self.history.sent_to(*db)).flat_map(|write| &write.rows);
         let traces = HashSet::from_iter(rows.filter_map(|row| match &row[3] {
             Value::Blob(body) => body.first_chunk().copied(),
             _ => None,
         }));
-        for edge in self.live_edges() {
-            let disk = self.edge(edge).disk.copy();
-            search(&disk, "", &traces, edge);
+        for edge in edges {
+            let (disk, who) = (self.edge(edge).disk.copy(), format!("{promise}: edge {edge}"));
+            search(&disk, "", &traces, &who);
             disk.crash(&mut self.rng);
-            search(&disk, "", &traces, edge);
+            search(&disk, "", &traces, &who);
         }
     }
 }
 
-fn search(disk: &SimDisk, path: &str, traces: &HashSet<[u8; TRACE_BYTES]>, edge: NodeId) {
+fn search(disk: &SimDisk, path: &str, traces: &HashSet<[u8; TRACE_BYTES]>, who: &str) {
     if let Ok(Some(bytes)) = disk.read(path) {
         let mut starts = vec![false; 1 << 16];
         let start = |bytes: &[u8]| usize::from(u16::from_le_bytes([bytes[0], bytes[1]]));
         traces.iter().for_each(|trace| starts[start(trace)] = true);
         let found =
             bytes.windows(TRACE_BYTES).position(|it| starts[start(it)] && traces.contains(it));
-        assert!(found.is_none(), "erasure: edge {edge} keeps a row in {path}, at {found:?}");
+        assert!(found.is_none(), "{who} keeps a row in {path}, at {found:?}");
     }
     for name in disk.list(path).expect("a simulated disk lists") {
-        search(disk, format!("{path}/{name}").trim_start_matches('/'), traces, edge);
+        search(disk, format!("{path}/{name}").trim_start_matches('/'), traces, who);
     }
 }

@@ -24,6 +24,7 @@ mod listeners;
 mod operator;
 mod plan;
 mod put_back;
+mod residency;
 mod restarts;
 mod rollouts;
 mod script;
@@ -46,6 +47,8 @@ use std::time::Duration;
 pub const ERASING_SEEDS: std::ops::Range<u64> = 700..1000;
 /// The seeds from this one on play the story of staged releases.
 pub const FIRST_ROLLOUT_SEED: u64 = 1_000_000_000;
+/// And those from this one on, the story of a jurisdiction.
+pub const FIRST_RESIDENCY_SEED: u64 = 2_000_000_000;
 
 pub struct Outcome {
     pub coverage: Coverage,
@@ -79,6 +82,7 @@ fn play(seed: u64) -> (Duration, u64) {
     let flag = finished.clone();
     sim.spawn(async move |sim| {
         match seed {
+            FIRST_RESIDENCY_SEED.. => residency::run(&sim).await,
             FIRST_ROLLOUT_SEED.. => rollouts::run(&sim).await,
             _ => script::run(&sim, ERASING_SEEDS.contains(&(seed % 1000))).await,
         }

@@ -124,8 +124,12 @@ pub async fn found(sim: &Sim, group: GroupId) {
         let members = world.some_members(group);
         GroupRoute { group, region: world.region_name(members[0]), members }
     });
+    found_on(sim, route).await;
+}
+
+pub async fn found_on(sim: &Sim, route: GroupRoute) {
     tracing::info!("founding {route:?}");
-    let publish = publish_call(sim.world().history.published);
+    let (group, publish) = (route.group, publish_call(sim.world().history.published));
     // A founder may crash before it has synced what it was told, so all are told until one leads.
     loop {
         for &node in &route.members {
@@ -187,7 +191,7 @@ pub async fn delete(sim: &Sim, db: DbId) {
 }
 
 /// Asks once. Whatever comes of it, the groups must sort it out alone.
-async fn move_databases(sim: &Sim, from: GroupId, databases: Vec<DbId>, target: GroupRoute) {
+pub async fn move_databases(sim: &Sim, from: GroupId, databases: Vec<DbId>, target: GroupRoute) {
     tracing::info!("moving {databases:?} from group {from} to group {}", target.group);
     let to = target.group;
     let db = databases[0];

@@ -131,9 +131,14 @@ async fn storm(sim: &Sim) {
     }
 }
 
-/// Declares a destroyed node dead and replaces it, as an operator would. Like the catalog's
-/// driver it keeps declaring, since a node may crash before it has synced what it was told.
+/// Declares a destroyed node dead and replaces it, as an operator would.
 pub async fn recover_groups(sim: &Sim) {
+    declare_victim_dead(sim);
+    join_all(groups(sim).into_iter().map(|group| recover_group(sim, group))).await;
+}
+
+/// Like the catalog's driver it keeps declaring, since a node may crash before it has synced what it was told.
+pub fn declare_victim_dead(sim: &Sim) {
     let (victim, edges) = sim.with(|world| (world.plan.victim, world.live_edges()));
     if !edges.contains(&victim) {
         for node in edges {
@@ -145,7 +150,6 @@ pub async fn recover_groups(sim: &Sim) {
             });
         }
     }
-    join_all(groups(sim).into_iter().map(|group| recover_group(sim, group))).await;
 }
 
 pub async fn recover_group(sim: &Sim, group: GroupId) {
@@ -183,7 +187,7 @@ fn databases(sim: &Sim) -> Vec<DbId> {
     sim.world().directory.databases.keys().copied().collect()
 }
 
-async fn use_every_database(sim: &Sim) {
+pub async fn use_every_database(sim: &Sim) {
     let use_one = async |db| {
         let mut client = Client::new(sim);
         if sim.world().history.deleted.contains_key(&db) {

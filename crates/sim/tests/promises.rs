@@ -1,6 +1,6 @@
 //! A quick set of seeds, and for each promise the planted bugs that the simulation catches.
 
-use tidewater_sim::{Coverage, FIRST_ROLLOUT_SEED, replay_command, run};
+use tidewater_sim::{Coverage, FIRST_RESIDENCY_SEED, FIRST_ROLLOUT_SEED, replay_command, run};
 
 const QUICK_SEEDS: u64 = 200;
 
@@ -31,6 +31,15 @@ fn stages_pauses_and_withdrawals_hold_under_faults() {
         ["stages: a pause held a database back", "lake: a large upgrade", "move: A to B to A"]
     {
         assert!(reached.contains_key(path), "no seed reached \"{path}\"");
+    }
+}
+
+#[test]
+fn the_real_placement_keeps_residency_under_faults() {
+    let reached = run_all(FIRST_RESIDENCY_SEED..FIRST_RESIDENCY_SEED + 20);
+    for path in ["a copy moved in", "a member replaced inside", "a move refused", "disks searched"]
+    {
+        assert!(reached.contains_key(&*format!("residency: {path}")), "no seed reached \"{path}\"");
     }
 }
 
@@ -120,6 +129,16 @@ mod planted {
         for bug in ["ignore-the-stage", "finish-a-paused-upgrade"] {
             let first = super::FIRST_ROLLOUT_SEED;
             is_caught_among(first..first + 1000, bug, &["stages"]);
+        }
+    }
+
+    #[test]
+    fn no_copy_leaves_its_jurisdiction() {
+        plant(Some("cross-the-border"));
+        for by in [" runs group ", " stays on "] {
+            let is_it = |failure: String| failure.starts_with("residency") && failure.contains(by);
+            let catches = |seed| run(seed).result.is_err_and(is_it);
+            assert!((super::FIRST_RESIDENCY_SEED..).take(100).any(catches), "none says \"{by}\"");
         }
     }
 

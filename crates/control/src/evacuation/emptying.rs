@@ -67,7 +67,7 @@ impl Control {
             let region = &source.region;
             let regions = match layout.is_open(region) {
                 true => std::slice::from_ref(region),
-                false => &layout.regions[region].targets,
+                false => &layout.destinations(region, &layout.regions[region].targets)?,
             };
             let (mut targets, mut dealt) = (self.targets(&layout, regions).await, Vec::new());
             let rates = busiest.iter().map(|it| (it.into(), it.requests_per_second)).collect();

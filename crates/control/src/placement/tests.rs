@@ -109,7 +109,16 @@ impl World {
                             "{from:?} to {to:?}"
                         );
                         let region = &self.layout.groups[&group].route.region;
-                        if self.config.spanning_regions.contains(region) {
+                        let is_inside =
+                            |it: &NodeConfig| self.layout.jurisdictions.allow(region, &it.region);
+                        assert!(
+                            self.layout
+                                .configs(&to)
+                                .all(|it| is_inside(it) || from.contains(&it.id))
+                        );
+                        if self.config.spanning_regions.contains(region)
+                            && self.layout.configs(&from).all(is_inside)
+                        {
                             let at_home = |members| self.layout.count_in(region, members);
                             assert!(at_home(&to) <= at_home(&from).max(1), "{from:?} to {to:?}");
                         }
@@ -458,4 +467,5 @@ fn the_catalog_outlasts_any_one_of_three_zones() {
     }
 }
 
+mod residency;
 mod zones;

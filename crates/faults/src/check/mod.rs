@@ -16,6 +16,7 @@ mod order;
 mod refusals;
 mod releases;
 mod report;
+mod residency;
 mod rollouts;
 mod tokens;
 mod writes;
@@ -48,6 +49,7 @@ pub fn check(path: &Path) -> Result<Report> {
         names.check(line, &event, &mut report);
         tokens.check(line, &event, &mut report);
         erasures::check(line, &event, &mut report);
+        residency::check(line, &event, &mut report);
         rollouts.check(line, &event, &mut report);
         bulk.take(line, &event, &mut report);
         order.take(line, &event);

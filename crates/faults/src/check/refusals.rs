@@ -118,7 +118,9 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
             (Promise::HonestErrors, in_force.count() > 1)
         }
         ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
-            if failure.message.contains("closed by an evacuation") =>
+            if ["closed by an evacuation", "must stay in jurisdiction"]
+                .iter()
+                .any(|why| failure.message.contains(why)) =>
         {
             return;
         }

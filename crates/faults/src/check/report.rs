@@ -28,6 +28,8 @@ pub enum Promise {
     Revocation,
     /// An erased database is in no answer, and soon in no file. Others' answers stay.
     Erasure,
+    /// No copy of a database is on an edge outside its jurisdiction.
+    Residency,
     /// A version reaches only its stage, and no database once it is paused or withdrawn.
     Stages,
     /// No node ends by itself, and the cluster recovers from every fault.

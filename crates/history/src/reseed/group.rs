@@ -428,7 +428,7 @@ impl Reseeding {
     }
 
     /// The group in which the lake last saw a database, or else the one that the catalog names. For
-    /// a stray's or a retired group's, it is one in the same region if there is any.
+    /// a stray's or a retired group's, it is one in the same region, or else jurisdiction, if there is any.
     pub(super) fn target_of(&self, database: &Database) -> GroupId {
         let listed = self.listings.get(&database.db).map_or(database.group, |it| it.home);
         let takes_any = |group| self.routes.contains_key(&group) && !self.retired.contains(&group);
@@ -438,11 +438,23 @@ impl Reseeding {
         }
         let homes =
             self.routes.values().filter(|it| it.group != GroupId::CATALOG && takes_any(it.group));
-        homes.max_by_key(|it| it.region == database.region).map_or(last, |it| it.group)
+        let rank = |it: &&GroupRoute| {
+            (self.check_residency(database, it.group).is_ok(), it.region == database.region)
+        };
+        homes.max_by_key(rank).map_or(last, |it| it.group)
     }
 
-    pub(super) async fn recover(&mut self, databases: Vec<Database>) -> Result<()> {
+    fn check_residency(&self, database: &Database, target: GroupId) -> Result<()> {
+        let route = self.routes.get(&target).filter(|_| target != GroupId::CATALOG);
+        route.map_or(Ok(()), |route| self.control().check_may_rebuild(&database.region, route))
+    }
+
+    pub(super) async fn recover(&mut self, mut databases: Vec<Database>) -> Result<()> {
         self.seen_to.extend(databases.iter().map(|it| it.db));
+        databases.retain(|it| {
+            let checked = self.check_residency(it, self.target_of(it));
+            checked.map_err(|error| self.unrecovered.add_one(it.db, &it.name, error)).is_ok()
+        });
         let recovery = |database: Database| {
             let (target, listing) = (self.target_of(&database), self.listings.get(&database.db));
             self.note(Action::Recover, target, None, Some(&database));

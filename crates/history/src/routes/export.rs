@@ -9,12 +9,14 @@ use super::At;
 use crate::load::Loader;
 use crate::reseed::home::{HomeCopy, app_in};
 use crate::{History, Shared, export, failed, tables, wait};
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use std::fs::File;
+use tidewater_auth::Grant;
 use tidewater_control::Segments;
 use tidewater_lake::Database;
 use tidewater_model::home::DatabaseInfo;
@@ -32,14 +34,16 @@ pub(super) struct Options {
 pub(super) async fn get(
     State(history): State<History>,
     Segments(name): Segments<String>,
+    Extension(caller): Extension<Grant>,
     Query(options): Query<Options>,
 ) -> Result<impl IntoResponse> {
     let (file, position) = match options {
         Options { at, written_off: false } => {
-            let database = history.named(&name, at.or(Some(At::Now))).await?;
+            let database = history.named_in(&name, caller.only_app(), at.or(Some(At::Now))).await?;
             history.on_tool_thread(move |shared| from_lake(shared, &database)).await?
         }
         Options { at: None | Some(At::Now), .. } => {
+            caller.check_support()?;
             let (group, info) = history.0.control.written_off_copy(&name).await?;
             if history.0.lake.is_erased(info.db).await? {
                 return Err(tidewater_lake::was_erased(&name));

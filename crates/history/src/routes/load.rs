@@ -127,6 +127,7 @@ pub(super) async fn fork(
     Body(Fork { name, region, at, without_releases }): Body<Fork>,
 ) -> Result<Json<Value>> {
     let source = history.named(&source, at.or(Some(At::Now))).await?;
+    history.0.control.check_may_fork(source.db, &source.region, &region).await?;
     let fork = move |shared: &Shared| {
         let app =
             source.app.map(|app| wait(shared.lake.version(app, source.version))).transpose()?;

@@ -1,4 +1,5 @@
 //! The routes under `/v1/history/`, which need a support token, or to fork or import an admin's.
+//! An app's managing token may export.
 //!
 //! A moment is a snapshot id, an RFC 3339 time, a record such as `r118`, or `now`, which waits a second
 //! or two for every write that has been acknowledged.
@@ -48,7 +49,7 @@ use serde::{Deserialize, Deserializer};
 use std::time::{Duration, Instant};
 use tidewater_lake::{Database, Lake};
 use tidewater_model::sql::{Command, Condition, Output, SqlReply, Statement, Step};
-use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, SnapshotId};
+use tidewater_model::{AppId, Code, DbId, Error, Lsn, Moment, Result, SnapshotId};
 
 /// How long to wait for the lake to have a write, and how often to look.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(30), Duration::from_millis(100));
@@ -79,26 +80,44 @@ impl History {
 
     /// Whichever database had the name at the moment.
     async fn named(&self, name: &str, at: Option<At>) -> Result<Database> {
+        self.named_in(name, None, at).await
+    }
+
+    /// The same, as if there were no databases but those of `only_app`.
+    async fn named_in(
+        &self,
+        name: &str,
+        only_app: Option<AppId>,
+        at: Option<At>,
+    ) -> Result<Database> {
         let moment = match at {
             None => None,
             Some(At::Moment(moment)) => Some(moment),
             Some(At::Now) => {
-                let home = self.0.control.describe(name).await?;
+                let home = self.0.control.describe_in(name, only_app).await?;
                 return at_least(&self.0.lake, home.id, home.lsn).await;
             }
         };
-        let candidates = self.candidates(name, moment).await?;
+        let candidates = match only_app {
+            Some(app) => self.0.control.namesakes_in(name, app).await?,
+            None => self.candidates(name, moment).await?,
+        };
         tokio::select! {
             found = self.find(name, &candidates, moment) => found,
-            Some(never) = self.lacks_record(name, moment) => Err(never),
+            Some(never) = self.lacks_record(name, only_app, moment) => Err(never),
         }
     }
 
     /// For a record that the lake keeps its reader waiting for, and that the home has not written.
-    async fn lacks_record(&self, name: &str, moment: Option<Moment>) -> Option<Error> {
+    async fn lacks_record(
+        &self,
+        name: &str,
+        only_app: Option<AppId>,
+        moment: Option<Moment>,
+    ) -> Option<Error> {
         let Some(Moment::Record { lsn, db }) = moment else { return None };
         tokio::time::sleep(USUAL_LAG).await;
-        let home = self.0.control.describe(name).await.ok()?;
+        let home = self.0.control.describe_in(name, only_app).await.ok()?;
         (db.is_none_or(|db| db == home.id) && home.lsn < lsn).then(|| {
             Code::NotFound.error(format!("{name} has no record {lsn}: its last is r{}", home.lsn))
         })

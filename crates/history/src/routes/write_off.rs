@@ -215,14 +215,31 @@ impl WriteOff<'_> {
         Ok(listings.into_iter().map(candidate).collect())
     }
 
+    /// Gives each a group that the region which it was lost in allows.
+    async fn deal(&self, candidates: &[&Candidate]) -> Result<BTreeMap<DbId, GroupId>> {
+        let (control, mut by_region) = (&self.history.0.control, BTreeMap::<_, Vec<_>>::new());
+        for Candidate { listing, database, lost_after, .. } in candidates {
+            let held = database.as_ref().filter(|_| !self.lost.contains(&listing.home));
+            let region = held.map(|it| it.region.clone()).or(control.region_of(listing.home));
+            by_region
+                .entry(region.unwrap_or_default())
+                .or_default()
+                .push((listing.db, *lost_after));
+        }
+        let mut targets = BTreeMap::new();
+        for (region, losses) in by_region {
+            targets.extend(control.deal_losses(self.at, &losses, &region, self.recover_to).await?);
+        }
+        Ok(targets)
+    }
+
     /// One that never reached the lake starts again, empty.
     async fn recover(&self, candidates: &[&Candidate]) -> Result<Unrecovered> {
         if candidates.is_empty() {
             return Ok(Unrecovered::default());
         }
         let control = &self.history.0.control;
-        let losses: Vec<_> = candidates.iter().map(|it| (it.listing.db, it.lost_after)).collect();
-        let targets = control.deal_losses(self.at, &losses, self.recover_to).await?;
+        let targets = self.deal(candidates).await?;
         let (mut recoveries, mut homes) = (Vec::new(), Vec::new());
         let mut unrecovered = Unrecovered::default();
         for Candidate { listing, database, .. } in candidates {

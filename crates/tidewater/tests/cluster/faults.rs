@@ -18,6 +18,10 @@ fn run(folder: &mut TempDir, options: &[&str]) -> PathBuf {
 }
 
 fn run_with(folder: &mut TempDir, faults: &str, options: &[&str]) -> PathBuf {
+    run_on(folder, faults, options, &["--regions", "2"])
+}
+
+fn run_on(folder: &mut TempDir, faults: &str, options: &[&str], cluster: &[&str]) -> PathBuf {
     let record = folder.path().join("honest");
     let shared =
         ["", "--program", PROGRAM, "--faults", faults, "--record", record.to_str().unwrap()];
@@ -25,7 +29,7 @@ fn run_with(folder: &mut TempDir, faults: &str, options: &[&str]) -> PathBuf {
         "--seconds 25 --clients 6 --databases 4 --retention-seconds 3600 --bulk-mib 1"
             .split(' ')
             .collect();
-    let arguments = [&shared[..], &small, options, &["--", "--regions", "2"]].concat();
+    let arguments = [&shared[..], &small, options, &["--"], cluster].concat();
     let report = tidewater_faults::run(&RunOptions::parse_from(arguments)).unwrap();
     folder.disable_cleanup(!report.violations.is_empty());
     assert!(report.violations.is_empty(), "{report}\nthe record is {}", record.display());
@@ -317,6 +321,15 @@ fn every_promise_holds_while_databases_are_erased() {
     let mut folder = TempDir::new().unwrap();
     let report = tidewater_faults::check(&run(&mut folder, &["--plain", "--erase"])).unwrap();
     assert!(report.figures["databases erased without a trace"] > 0, "{report}");
+}
+
+#[test]
+fn every_promise_holds_in_a_cluster_with_a_jurisdiction() {
+    let (mut folder, bounds) = (TempDir::new().unwrap(), "jurisdictions.eu=['eu-west','ap-south']");
+    let cluster = ["--edges", "2", "--replace-after", "2", "--set", bounds];
+    let record = run_on(&mut folder, "kill,pause,isolate,cut-region,empty", &["--plain"], &cluster);
+    let report = tidewater_faults::check(&record).unwrap();
+    assert!(report.figures["searches outside the jurisdiction"] > 0, "{report}");
 }
 
 fn events_of(honest: &Path) -> Vec<Event> {

@@ -1,0 +1,37 @@
+//! Which copies are outside their jurisdiction, and which regions can't keep theirs inside.
+
+use super::Findings;
+use std::collections::BTreeMap;
+
+impl Findings<'_> {
+    pub(super) fn check_residency(&mut self) {
+        let layout = self.layout.clone();
+        for region in layout.regions.keys() {
+            let Some(name) = layout.jurisdictions.of(region) else { continue };
+            let mut outside = BTreeMap::<_, Vec<_>>::new();
+            for route in layout.groups_in(region).map(|group| &group.route) {
+                for edge in layout.outsiders(route) {
+                    outside.entry(edge).or_default().push(route.group.to_string());
+                }
+            }
+            for (edge, groups) in outside {
+                self.problem(
+                    format!(
+                        "{edge} is outside jurisdiction {name}, and holds copies of these groups \
+                         of {region}: {}",
+                        groups.join(", ")
+                    ),
+                    format!(
+                        "see that {name} has edges up on three hosts, and they move in by themselves"
+                    ),
+                );
+            }
+            if layout.is_open(region) && layout.lacks_room_inside(region) {
+                self.problem(
+                    format!("jurisdiction {name} has too few edges for the groups of {region}"),
+                    format!("add edges in {name}, until they are on three hosts"),
+                );
+            }
+        }
+    }
+}
