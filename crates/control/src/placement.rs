@@ -227,8 +227,14 @@ impl Placement<'_> {
         let seats_at_home = match spans {
             true if self.layout.room(self.layout.edges_abroad(&route.region)) >= MEMBERS - 1 => 1,
             true if route.members.len() == MEMBERS => {
-                let outside = route.members.iter().filter(|it| self.is_outside(route, it));
-                self.layout.count_in(&route.region, &route.members).max(1) + outside.count()
+                let seats = |members: &Vec<NodeId>| {
+                    let outside = members.iter().filter(|it| self.is_outside(route, it));
+                    self.layout.count_in(&route.region, members).max(1) + outside.count()
+                };
+                // The edge that was to replace a voter outside may have died since.
+                let voters = self.led.get(&route.group);
+                let voters = voters.filter(|all| all.iter().any(|it| self.is_outside(route, it)));
+                seats(&route.members).max(voters.map_or(0, seats))
             }
             _ => MEMBERS,
         };

@@ -72,3 +72,17 @@ fn a_new_region_founds_no_group_until_its_jurisdiction_has_three_edges() {
     });
     assert_eq!((groups, world.holding("r1")), ([0, 0, 6], vec!["r1"]));
 }
+
+#[test]
+fn a_voter_outside_is_replaced_though_the_edge_that_was_to_replace_it_died() {
+    let mut world = World::new(&[2, 2, 2], &["r0"]).bind(&["r0", "r1"]);
+    world.bury(4);
+    let ids = |ids: &[u32]| Vec::from_iter(ids.iter().copied().map(NodeId));
+    let (group, from) = (GroupId(2), ids(&[1, 3, 4]));
+    world.layout.groups.get_mut(&group).unwrap().route.members = from.clone();
+    let World { layout, config, gone, distances, .. } = &world;
+    let (up, led) =
+        (&BTreeSet::from_iter(ids(&[1, 2, 3, 5, 6])), &[(group, ids(&[1, 5, 3]))].into());
+    let changes = Placement { layout, config, is_agreed: true, up, led, gone, distances }.changes();
+    assert_eq!(changes, [Change::Members { group, from, to: ids(&[1, 3, 2]) }]);
+}
