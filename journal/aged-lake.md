@@ -42,9 +42,42 @@ are footers and lists of words, which would be less in full-size files. With row
 No span meets all three aims. The week makes a query on some days 18 to 29 times cheaper. It costs 43% more storage, and takes the cold read past 500 ms.
 The span is `Options::longest_run`. Short runs can be merged later if it is raised, but nothing cuts long ones.
 
+## Where the bytes go
+
+The 95 had since become 101. A packed column's path has two parts, and its encoding was asked for under one, so numbers and the lengths of text were stored plain.
+
+| Bytes a change | Settled changes | The base | The log | All | CPU a change |
+| --- | --- | --- | --- | --- | --- |
+| Before | 72.0 | 24.7 | 4.0 | 101.1 | |
+| With the encodings, and zstd 9 for files whose rows took three days to gather | 64.9 | 21.2 | 4.0 | **90.5** | 28 µs |
+| The same with `--run-days 273` | 37.1 | 21.2 | 4.0 | 62.7 | 37 µs |
+
+Of a settled change's 65 bytes, text takes 42, other values 11, the envelope 8 and lists of words 5. Its `cause` takes under 0.1. The CPU includes the example's own.
+Levels were compared over 100 days: zstd 1 stored 87.5 bytes for 17 µs, zstd 9 about 83 for 25, and zstd 16 stored 81.8 for 94.
+Splitting times into streams of bytes gained nothing. A purge still writes at zstd 1.
+
+### Why 56 bytes are out of reach
+
+A day's changes show whole rows. To read them from two weeks' bytes, each week must hold every row that it touches whole, or else each old row costs a request.
+On paper four changes in five are their row's first of the week, and a row's [entropy](packing.md#the-floor) is 54 bytes. That is 43 bytes, and a time takes 3.5 and one copy of the
+live rows 11. So a perfect coder would store 57. Giving up the cheap day isn't enough either: that stores 63, as outside engines must read the base.
+We kept the week, which meets the other two aims.
+
+## Fewer requests in a row
+
+A cold read was ten requests deep, and fetched and decoded a row group from each of up to 98 runs. These runs have 0.5% of stragglers and as many failures.
+
+| Step | Median | p99 |
+| --- | --- | --- |
+| Before | 469 ms | 744 ms |
+| The tables that the SQL names are opened while the database is still looked up. From over 16 files only keys are fetched at first, and a run without the row is skipped | 352 ms | 571 ms |
+| The keys too are fetched meanwhile, and decoded once | 339 ms | 568 ms |
+| A run is skipped if a later one has the same rows | **300 ms** | **436 ms** |
+
+The probe's row changes in most weeks, which is why the last step mattered. A read of all of such a table now waits for one more round of requests after the keys.
+
 ## What is left
 
-- **56 bytes a change is out of reach** at any span. One base takes 25, since outside engines must read it, and a change's time takes 9, as both it and its record have one.
 - A lake that has passed its retention keeps a second base. By the model, bases take 64 bytes a change at 36 months, if no row is ever deleted.
+- The model of sizes still has 95 bytes a change.
 - The log has 13,000 files in each shard, so a read of an old moment fetches a list of 1.6 MB.
-- A cold read is ten requests deep, so it takes 300 ms before any work.

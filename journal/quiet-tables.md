@@ -35,6 +35,9 @@ A pass over a shard's tables commits all their merges together, or every ten sec
 Compaction then makes 9 puts a second. Hardly any table has runs to merge so early, so this shows nothing of the shared commits. A test counts
 one manifest for five tables' merges.
 
+With `--short-rows` a change takes 54.8 bytes, against 50.4 for three tables. After only 135 s it is 67.9 against 53.7, because 64 shards' fresh files
+take about 2 MB however long the lake has run. Compressing the shared files' envelope with zstd saved 0.4 bytes, and was left out.
+
 ## What it costs
 
 A read of a quiet table fetches and decodes up to 2 MiB of other tables' rows from each layer. Damage to a shared file reaches all its tables, and stops the

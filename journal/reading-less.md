@@ -17,7 +17,8 @@ A scan has a *focus*: a set of databases, and a point after which it needs no ch
 Restated rows obey the same focus. That relies on a database's times never falling, as every read at a time does.
 
 Plain files now have statistics for `_db` and for users' columns other than blobs. Outside engines skip row groups by them.
-Our own scans don't use them yet.
+Packed files have them for numbers. Our own scans use them after rows are picked by their keys, so an old image never stands in for
+a newer one that the filter drops. The bounds come from the physical filter, where a collation or an affinity is already a function around the column.
 
 ## Many tables of one workspace
 
@@ -37,7 +38,7 @@ database: one write to a huge workspace reads all of its keys, and a new base re
 
 A data file keeps its URL, so its position deletes are put again only if its bitmap has changed. Folders are swept after an
 hour, so every half hour all files are listed anew, from the bitmaps. All of a load's puts go side by side. A node's first
-load of a table still picks every row.
+load of a table still picks every row, inside the request, so it won't take under a second at full size.
 
 Manifests have bounds on `_db`. Files are sorted by id and not by name, so bounds skip much only where a file or a row
 group has few databases, or names follow the order of creation. Files from 0.3.1 and earlier have none.

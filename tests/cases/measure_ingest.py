@@ -50,7 +50,8 @@ def measure(c: Cluster, tables: int, seconds: int) -> None:
     print(f"{1000 * seconds / took:.0f} changes a second for {took:.0f} s")
     print(f"lag: p50 {lags[len(lags) // 2]:.1f} s, p99 {lags[len(lags) * 99 // 100]:.1f} s")
     print("a second:", ", ".join(f"{n / took:.1f} {what}" for what, n in sorted(used.items())))
-    print(c.manage("GET", "lake")["files"], "files")
+    lake, changes = c.manage("GET", "lake"), 1000 * (WARM_UP + seconds)
+    print(f"{lake['files']} files, with {lake['bytes'] / changes:.0f} bytes a change")
 
 
 if __name__ == "__main__":

@@ -33,6 +33,9 @@ impl History {
         if candidates.is_empty() {
             candidates = self.candidates_in_lake(&name, Some(moment)).await?;
         }
+        let words = words(&request);
+        let likely = move |table: &Table| is_named(table, &words);
+        let _ahead = candidates.first().and_then(|db| self.0.lake.foresee(*db, moment, likely));
         let database = self.find(&name, &candidates, Some(moment)).await?;
         request.check_app(database.app)?;
         if let Some(earliest) = earliest {

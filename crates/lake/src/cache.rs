@@ -31,6 +31,8 @@ pub(crate) enum CacheKey {
     Footer(ObjectId),
     /// A column chunk, by its offset.
     Chunk(ObjectId, u64),
+    /// One database's in a row group.
+    Keys(ObjectId, usize, DbId),
     Database(DbId, Moment),
     /// A page of stamps or a version, and when the lake was last reseeded. After that either may be
     /// written anew.
@@ -42,7 +44,9 @@ impl CacheKey {
         match self {
             Self::Object(path) => ObjectId::from_path(path),
             Self::Apps(id) => *id,
-            Self::Inherited(id) | Self::Footer(id) | Self::Chunk(id, _) => Some(*id),
+            Self::Inherited(id) | Self::Footer(id) | Self::Chunk(id, _) | Self::Keys(id, ..) => {
+                Some(*id)
+            }
             Self::Database(..) | Self::Numbered(..) => None,
         }
     }

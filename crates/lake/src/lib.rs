@@ -44,7 +44,7 @@ pub use parts::StoredPart;
 pub use read::{
     AHEAD_BYTES, ALL_DATABASES, AddedDefault, App, Cut, DELETED_DATABASES, Database, Focus,
     Horizon, LiveRows, LoggedRecord, OwnSchemaRecord, Picked, RowGroup, Rows, Scan, Standing,
-    Status, StoredRow, View,
+    Status, StoredRow, ValueRange, View,
 };
 pub use read::{Finding, Found, Window};
 

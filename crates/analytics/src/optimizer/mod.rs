@@ -20,6 +20,7 @@ mod projecting;
 mod reordering;
 mod repeats;
 mod sharing;
+mod skipping;
 mod uniqueness;
 mod window_keys;
 
@@ -117,6 +118,7 @@ pub fn physical_rules(
     let covers_merge_joins = !planted("projections-into-merge-joins");
     rules.insert(after + 1, Arc::new(forget::Forgetting { covers_merge_joins }));
     rules.insert(after + 2, Arc::new(offsets::Offsets));
+    rules.insert(0, Arc::new(skipping::Skipping));
     rules.push(Arc::new(long_limits::LongLimits));
     rules.push(Arc::new(loops::Looping));
     rules.push(Arc::new(pause::Pausing));

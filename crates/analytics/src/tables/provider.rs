@@ -288,9 +288,9 @@ impl LakeTable {
             defaults: defaults.collect(),
             shreds: shreds.into_iter().collect(),
             focus: Focus {
-                databases: None,
                 changes_until: bounds.until(self.view.cut),
                 erased_to: Some(self.erased.to),
+                ..Focus::default()
             },
         }
     }

@@ -96,6 +96,7 @@ async fn cold_at_each_mark<Read: Future<Output = ()> + Send>(
 
 /// Makes the requests that a read of the past makes for one row, and checks the row.
 async fn read_row(lake: Lake, table: TableId, (mark, _): (usize, SnapshotId), time: Timestamp) {
+    let _ahead = lake.foresee(PROBE, Moment::Time(time), move |it| it.id == table);
     let database = lake.database(PROBE, Some(Moment::Time(time))).await.unwrap().unwrap();
     let version = lake.version(APP, database.version).await.unwrap();
     let columns = &version.schema.table(table).unwrap().columns;

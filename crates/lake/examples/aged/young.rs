@@ -3,11 +3,13 @@
 use crate::common::support::{Clock, alone};
 use crate::common::{GROUP, Traffic, opening};
 use crate::shape::table_shares;
-use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
-use rustc_hash::FxHashMap;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::hash::BuildHasher;
 use std::time::Duration;
-use tidewater_bench::rows::Place;
+use tidewater_bench::rows::{Cell, Place};
 use tidewater_model::shipping::{GroupNews, Shipment};
 
 const DATABASES: u32 = 640;
@@ -26,6 +28,28 @@ pub struct Young {
     rate: u32,
     #[arg(long, default_value_t = 420.0)]
     seconds: f64,
+    /// Rows of three numbers, a state and twelve words, which are half as long as the benchmark's
+    #[arg(long)]
+    short_rows: bool,
+}
+
+/// An update changes the state and one number.
+fn short_row((place, _): (Place, u32), random: &mut SmallRng) -> Vec<Cell<'static>> {
+    let mut lasting =
+        SmallRng::seed_from_u64(FxBuildHasher.hash_one((place.db, place.table, place.id)));
+    let word = |_| {
+        let among = lasting.random_range(1..=3000);
+        let mut letters = SmallRng::seed_from_u64(lasting.random_range(0..among));
+        String::from_iter((0..6).flat_map(|_| char::from_digit(letters.random_range(0..36), 36)))
+    };
+    let note = Vec::from_iter((0..12).map(word)).join(" ");
+    vec![
+        Cell::Integer(place.id.into()),
+        Cell::Integer(lasting.random_range(0..300)),
+        Cell::Text(["new", "booked", "done", "billed"][random.random_range(0..4)].into()),
+        Cell::Integer(random.random_range(0..100_000)),
+        Cell::Text(note.into()),
+    ]
 }
 
 impl Young {
@@ -52,7 +76,12 @@ impl Young {
                     let revision = revisions.entry((db, table, id)).and_modify(|it| *it += 1);
                     (Place { db, table, id }, *revision.or_insert(1))
                 });
-                traffic.change(&changes, clock.advance(gap))
+                let time = clock.advance(gap.mul_f64(traffic.random.random_range(0.1..1.9)));
+                if !self.short_rows {
+                    return traffic.change(&changes, time);
+                }
+                let rows = changes.map(|change| short_row(change, &mut traffic.random));
+                traffic.change_to(&changes, &rows, time)
             };
             let records = (0..ROUND.div_duration_f64(gap) as u32).map(transaction).collect();
             node.land(&Shipment { records, groups, ..Shipment::default() }).await;

@@ -81,12 +81,26 @@ impl Traffic {
 
     /// Takes some rows of one database to these revisions. Tables past the benchmark's have its rows too.
     pub fn change(&mut self, changes: &[(Place, u32)], time: Timestamp) -> Record {
-        let mut bytes = Vec::new();
-        for &(place, revision) in changes {
-            let op = if revision == 1 { Op::Insert } else { Op::Update };
+        let row = |&(place, revision): &(Place, u32)| {
             let (table, round) = (place.table % TABLES.len(), (place.table / TABLES.len()) as u32);
             let like = Place { table, db: place.db + round * self.fleet.databases(), ..place };
-            encode(place.table, op, place.id, &self.fleet.rows.row(like, revision, 10), &mut bytes);
+            self.fleet.rows.row(like, revision, 10)
+        };
+        let rows = Vec::from_iter(changes.iter().map(row));
+        self.change_to(changes, &rows, time)
+    }
+
+    /// The same, with these rows for those revisions.
+    pub fn change_to(
+        &mut self,
+        changes: &[(Place, u32)],
+        rows: &[Vec<Cell>],
+        time: Timestamp,
+    ) -> Record {
+        let mut bytes = Vec::new();
+        for (&(place, revision), row) in changes.iter().zip(rows) {
+            let op = if revision == 1 { Op::Insert } else { Op::Update };
+            encode(place.table, op, place.id, row, &mut bytes);
             self.changes += 1;
         }
         self.record(changes[0].0.db, time, Event::Write, bytes)

@@ -3,8 +3,9 @@
 use super::archive::split_off_archive;
 use super::edit::LaneEdit;
 use super::policy::{Situation, Task, next_task};
+use super::run_writer::{effort_for, span_of};
 use crate::files::shred::{shred, shreds_for};
-use crate::files::{FileWriter, GROUP_RAW_BYTES, Style, conform};
+use crate::files::{Effort, FileWriter, GROUP_RAW_BYTES, Style, conform};
 use crate::layout::{self, Envelope, Shred};
 use crate::manifest::{File, LaneFiles, ObjectId, Run, Span, Tail};
 use crate::{Horizon, Options};
@@ -119,7 +120,8 @@ pub fn real_file(id: ObjectId, rows: &RecordBatch, is_packed: bool, of: &Options
     let shreds = Vec::from_iter(BTreeSet::from_iter(shreds_for(rows, &[])));
     let schema = layout::schema(&Envelope::ALL, &shreds);
     let style = if is_packed { Style::Packed } else { Style::Plain };
-    let mut writer = FileWriter::new(id, schema.clone(), style, of.group_rows);
+    let effort = span_of(rows).map_or(Effort::Quick, effort_for);
+    let mut writer = FileWriter::with_effort(id, schema.clone(), (style, effort), of.group_rows);
     writer.write(&conform(&shred(rows, None), &schema));
     writer.finish()
 }

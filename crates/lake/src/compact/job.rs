@@ -166,7 +166,11 @@ impl Job {
         let stored = runs.iter().flat_map(|run| run.shreds.iter().copied());
         let defaults = self.table.defaults.iter().map(|default| default.shred);
         let shreds = Vec::from_iter(stored.chain(defaults).collect::<BTreeSet<_>>());
-        let mut writer = RunWriter::new(&self.lake, self.shard, &shreds, self.style, self.time);
+        // A base spans all of history, however soon it is replaced.
+        let gathered = &runs[usize::from(rows == Rows::Live && runs.len() > 1)..];
+        let span = gathered.iter().map(|run| run.span).reduce(Span::join).unwrap_or_default();
+        let mut writer = RunWriter::new(&self.lake, self.shard, &shreds, self.style, self.time)
+            .for_rows_of(span);
         let cut = Cut::at(to);
         let values = Values::Typed(shreds, self.table.defaults.clone());
         let want = self.want(self.lane, cut, rows, &Envelope::ALL, values);

@@ -1,7 +1,7 @@
 //! Writing one lane's rows as a run of files.
 
 use crate::files::shred::{fill_defaults, shred};
-use crate::files::{Columns, FileWriter, Style, conform, slices};
+use crate::files::{Columns, Effort, FileWriter, Style, conform, slices};
 use crate::layout::{self, Envelope, Shred, op_number};
 use crate::manifest::{Defaults, File, Kind, ObjectId, Run, Span};
 use crate::objects::Outcome;
@@ -13,15 +13,23 @@ use std::time::Duration;
 use tidewater_model::changes::Op;
 use tidewater_model::{ColumnId, ShardId, SnapshotId, Timestamp, Version};
 
+const LASTING_TIME: Duration = Duration::from_secs(3 * 24 * 60 * 60);
+
 /// Several times what rewriting them takes, whether they are many or wide.
 pub(super) fn time_for(rows: u64, bytes: u64) -> Duration {
     Duration::from_micros(10 * rows + bytes / 10)
+}
+
+/// Rows that took long to gather will lie at least as long before they are written again.
+pub(super) fn effort_for(span: Span) -> Effort {
+    if span.latest.since(span.earliest) < LASTING_TIME { Effort::Quick } else { Effort::Thorough }
 }
 
 pub(super) struct RunWriter<'a> {
     lake: &'a Lake,
     shard: ShardId,
     style: Style,
+    effort: Effort,
     time: Duration,
     schema: SchemaRef,
     open: Option<FileWriter>,
@@ -48,6 +56,7 @@ impl<'a> RunWriter<'a> {
             lake,
             shard,
             style,
+            effort: Effort::Quick,
             time,
             schema,
             open: None,
@@ -57,6 +66,13 @@ impl<'a> RunWriter<'a> {
             group_bytes: 0,
             oldest: Version(u32::MAX),
             used,
+        }
+    }
+
+    pub fn for_rows_of(self, span: Span) -> Self {
+        match effort_for(span) {
+            Effort::Quick => self,
+            effort => Self { effort, time: 2 * self.time, ..self },
         }
     }
 
@@ -88,7 +104,8 @@ impl<'a> RunWriter<'a> {
         let new_file = || {
             let id = self.lake.new_id();
             let id = ObjectId { born: id.born.plus(self.time), ..id };
-            FileWriter::new(id, self.schema.clone(), self.style, self.lake.options.group_rows)
+            let (form, group_rows) = ((self.style, self.effort), self.lake.options.group_rows);
+            FileWriter::with_effort(id, self.schema.clone(), form, group_rows)
         };
         let open = self.open.get_or_insert_with(new_file);
         open.write(&batch);

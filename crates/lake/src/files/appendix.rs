@@ -7,7 +7,7 @@
 
 use super::encoder::Encoder;
 use super::shred::fill_defaults;
-use super::writer::{Style, properties};
+use super::writer::{Effort, Style, properties};
 use super::{Columns, OpenFile, batch_of, conform, slices};
 use crate::layout::{self, Envelope, Shred};
 use crate::manifest::File;
@@ -76,7 +76,8 @@ impl Lake {
         let unreadable = |error: ParquetError| Fault::unreadable(open.path(), error);
         let name = (!suffixes.is_empty()).then_some(Envelope::DbName);
         let schema = layout::schema(name.as_slice(), &lacking.shreds);
-        let mut writer = Encoder::new(schema.clone(), &schema, properties(&schema, Style::Plain));
+        let mut writer =
+            Encoder::new(schema.clone(), &schema, properties(&schema, Style::Plain, Effort::Quick));
         let envelope = [Envelope::Version, Envelope::Op].into_iter().chain(name);
         let envelope = Vec::from_iter(envelope.map(Envelope::field_id));
         let is_needed = |id| {

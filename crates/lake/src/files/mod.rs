@@ -20,7 +20,7 @@ pub(crate) use encoder::raw_bytes;
 pub use fresh::is_wide;
 pub(crate) use fresh::{bundle, encode_fresh, encode_part};
 pub(crate) use reader::{OpenFile, start_of};
-pub(crate) use writer::{FileWriter, GROUP_RAW_BYTES, Style};
+pub(crate) use writer::{Effort, FileWriter, GROUP_RAW_BYTES, Style};
 
 use crate::layout::Envelope;
 use arrow::array::{

@@ -9,6 +9,7 @@ use super::signed::{signed_schema, unsigned};
 use super::words::Words;
 use super::writer::{CHECKSUMS_KEY, FORMAT_KEY, MAGIC, WHOLE_FILE_BYTES, WORDS_KEY};
 use super::writer::{PACKED_FORMAT, PLAIN_FORMAT, SIGNED_FORMAT};
+use crate::ValueRange;
 use crate::cache::CacheKey;
 use crate::damage::Piece;
 use crate::layout::{Envelope, Shred};
@@ -41,6 +42,9 @@ const UNCHECKED_BYTES: u64 = 64 << 10;
 const COLUMN_BYTES: usize = 1024;
 /// The decoder of a column takes 100 KB or more, however little it holds.
 const COLUMNS_AT_ONCE: usize = 256;
+
+/// `None` if there are no rows.
+type Keys = Arc<Option<RecordBatch>>;
 
 struct Footer {
     metadata: ArrowReaderMetadata,
@@ -98,6 +102,12 @@ impl OpenFile {
             None => Arc::new(load.await?.0),
         };
         Ok(Self { id: file.id, path: path.clone(), footer, fills_cache })
+    }
+
+    pub fn cached(objects: &Objects, shard: ShardId, file: &File) -> Option<Self> {
+        let footer = objects.cache.peek(&CacheKey::Footer(file.id))?;
+        let path = file.id.path(Some(shard), Kind::Parquet);
+        Some(Self { id: file.id, path, footer, fills_cache: true })
     }
 
     /// Reads and checks all of a file as the store has it now, whatever is cached.
@@ -206,6 +216,13 @@ impl OpenFile {
         self.bounds(group, Envelope::Rowid).is_none_or(|held| meet(rowids, &held))
     }
 
+    pub fn may_hold_values(&self, group: usize, range: &ValueRange) -> bool {
+        let column = self.footer.ids.iter().position(|id| *id == range.shred.field_id());
+        let group = &self.groups()[group];
+        let held = column.and_then(|column| group.column(column).statistics());
+        held.is_none_or(|held| range.may_meet(held, group.num_rows() as u64))
+    }
+
     pub fn may_hold_table(&self, group: usize, table: TableId) -> bool {
         self.bounds(group, Envelope::Table).is_none_or(|held| held.contains(&table.0.into()))
     }
@@ -227,6 +244,26 @@ impl OpenFile {
     /// What all of a row group costs, once the file is open.
     pub fn bytes_to_fetch(&self, group: usize) -> u64 {
         if self.whole_file().is_some() { 0 } else { self.groups()[group].compressed_size() as u64 }
+    }
+
+    /// The tables and keys that one database has in a row group.
+    pub async fn keys_of(&self, objects: &Objects, group: usize, db: DbId) -> Outcome<Keys> {
+        let load = async {
+            let is_key = |id| {
+                [Envelope::Table, Envelope::Rowid, Envelope::Key]
+                    .iter()
+                    .any(|it| it.field_id() == id)
+            };
+            let fetched = self.clone().fetch(objects, group, is_key).await?;
+            let keys = fetched.decode(&(db..=db), None)?.map(|(_, keys)| keys);
+            let bytes = keys.as_ref().map_or(0, |it| COLUMN_BYTES + it.get_array_memory_size());
+            Ok((keys, bytes))
+        };
+        objects.cache.get_or_load(CacheKey::Keys(self.id, group, db), load).await
+    }
+
+    pub fn cached_keys_of(&self, objects: &Objects, group: usize, db: DbId) -> Option<Keys> {
+        objects.cache.peek(&CacheKey::Keys(self.id, group, db))
     }
 
     /// Fetches the database id, and the columns whose field ids are `wanted`.

@@ -56,6 +56,14 @@ pub(crate) enum Style {
     Packed,
 }
 
+/// How hard a file is compressed. Readers can't tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Effort {
+    Quick,
+    /// For one that is likely to stay for weeks, so that its bytes cost more than the CPU.
+    Thorough,
+}
+
 pub(crate) struct FileWriter {
     parquet: Encoder,
     style: Style,
@@ -79,7 +87,16 @@ impl FileWriter {
     }
 
     pub fn new(id: ObjectId, schema: SchemaRef, style: Style, group_rows: usize) -> Self {
-        let (columns, properties) = (schema.fields().len(), properties(&schema, style));
+        Self::with_effort(id, schema, (style, Effort::Quick), group_rows)
+    }
+
+    pub fn with_effort(
+        id: ObjectId,
+        schema: SchemaRef,
+        (style, effort): (Style, Effort),
+        group_rows: usize,
+    ) -> Self {
+        let (columns, properties) = (schema.fields().len(), properties(&schema, style, effort));
         let words = (style == Style::Packed).then(WordWriter::default);
         let schema = if words.is_some() { packed_schema(&schema) } else { schema };
         let stored = if style == Style::Plain { signed_schema(&schema) } else { schema.clone() };
@@ -188,13 +205,16 @@ impl FileWriter {
     }
 }
 
-pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
+pub(super) fn properties(schema: &Schema, style: Style, effort: Effort) -> WriterProperties {
     let is_packed = style == Style::Packed;
-    let compression = match style {
-        Style::Mixed => Compression::LZ4_RAW,
+    let zstd = |level| Compression::ZSTD(ZstdLevel::try_new(level).expect("a valid level"));
+    let (compression, page_rows) = match (style, effort) {
+        (Style::Mixed, _) => (Compression::LZ4_RAW, PAGE_ROWS),
         // Whole rows compress worse than columns do, and this makes up for it.
-        Style::Shared => Compression::ZSTD(ZstdLevel::try_new(5).expect("a valid level")),
-        _ => Compression::ZSTD(ZstdLevel::try_new(1).expect("a valid level")),
+        (Style::Shared, _) => (zstd(5), PAGE_ROWS),
+        (_, Effort::Thorough) => (zstd(9), 4 * PAGE_ROWS),
+        (Style::Packed, Effort::Quick) => (zstd(1), 4 * PAGE_ROWS),
+        (Style::Plain, Effort::Quick) => (zstd(1), PAGE_ROWS),
     };
     let mut properties = WriterProperties::builder()
         .set_compression(compression)
@@ -202,7 +222,7 @@ pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
         .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true)
         .set_max_row_group_row_count(None)
-        .set_data_page_row_count_limit(if is_packed { 4 * PAGE_ROWS } else { PAGE_ROWS });
+        .set_data_page_row_count_limit(page_rows);
     for field in schema.fields() {
         let encoding = match field.data_type() {
             DataType::Float64 => Encoding::PLAIN,
@@ -210,7 +230,9 @@ pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
             DataType::Utf8View | DataType::BinaryView => Encoding::DELTA_LENGTH_BYTE_ARRAY,
             _ => Encoding::DELTA_BINARY_PACKED,
         };
-        let depth = if field.data_type().is_nested() { 2 } else { 1 };
+        let is_users = Envelope::ALL.iter().all(|it| it.name() != field.name());
+        // A packed file wraps each of those in a struct of the same name.
+        let depth = if is_packed && is_users { 2 } else { 1 };
         let path = ColumnPath::new(vec![field.name().clone(); depth]);
         // Dates, states and prices repeat, and a dictionary reads far faster than zstd's repeats.
         if style == Style::Plain && encoding == Encoding::PLAIN {
@@ -220,10 +242,14 @@ pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
                 .set_column_dictionary_enabled(path.clone(), true)
                 .set_column_dictionary_page_size_limit(path.clone(), bytes);
         }
-        // Outside engines skip row groups by these.
-        let is_shown =
-            Envelope::ALL.iter().all(|it| *it == Envelope::DbName || it.name() != field.name());
-        if style == Style::Plain && is_shown && *field.data_type() != DataType::BinaryView {
+        // Scans and outside engines skip row groups by these.
+        let is_shown = is_users || field.name() == Envelope::DbName.name();
+        let has_order = match style {
+            Style::Plain => *field.data_type() != DataType::BinaryView,
+            Style::Packed => field.data_type().is_numeric(),
+            Style::Mixed | Style::Shared => false,
+        };
+        if is_shown && has_order {
             properties =
                 properties.set_column_statistics_enabled(path.clone(), EnabledStatistics::Chunk);
         }
@@ -246,4 +272,28 @@ pub(super) fn properties(schema: &Schema, style: Style) -> WriterProperties {
         properties = properties.set_column_compression(column.name().into(), quick);
     }
     properties.build()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::Shred;
+    use arrow::array::{ArrayRef, Int64Array, UInt64Array};
+    use std::sync::Arc;
+    use tidewater_model::{ColumnId, StorageClass};
+
+    #[test]
+    fn a_packed_column_of_rising_numbers_takes_under_a_bit_a_row() {
+        const ROWS: usize = 30_000;
+        let shred = Shred { column: ColumnId(1), class: StorageClass::Integer };
+        let schema = layout::schema(&[Envelope::DbId], &[shred]);
+        let columns: Vec<ArrayRef> = vec![
+            Arc::new(UInt64Array::from_value(1, ROWS)),
+            Arc::new(Int64Array::from_iter_values((0..).step_by(7).take(ROWS))),
+        ];
+        let mut writer = FileWriter::new(ObjectId::default(), schema.clone(), Style::Packed, ROWS);
+        writer.write(&RecordBatch::try_new(schema, columns).unwrap());
+        let bytes = writer.finish().1.len();
+        assert!(bytes < ROWS / 8, "{bytes}");
+    }
 }

@@ -66,6 +66,10 @@ impl Lake {
         self.once_complete(moment, resolve).await
     }
 
+    pub(super) fn has_looked_up(&self, db: DbId, moment: Moment) -> bool {
+        self.objects.cache.peek::<Option<Database>>(&CacheKey::Database(db, moment)).is_some()
+    }
+
     /// A time that was once complete for a database stays so. Finding that out again would take a
     /// request to the store, for as long as any other group is behind.
     fn database_again(&self, db: DbId, moment: Moment) -> Option<Option<Database>> {

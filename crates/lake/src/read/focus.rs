@@ -1,7 +1,7 @@
 //! What a scan's caller has no use for, so that files and row groups can be skipped.
 
 use super::plan::Source;
-use super::{Cut, Rows};
+use super::{Cut, Rows, ValueRange};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -20,6 +20,9 @@ pub struct Focus {
     /// node knows of when the scan starts.
     #[serde(default)]
     pub erased_to: Option<SnapshotId>,
+    /// The caller drops every row that isn't in one range of each list, so any such may be missing.
+    #[serde(default)]
+    pub values: Arc<[Vec<ValueRange>]>,
 }
 
 impl Focus {
@@ -34,7 +37,7 @@ impl Focus {
             let inside = all.range(range.start()..).take_while(|db| *db <= range.end());
             Arc::new(inside.copied().filter(|db| shard.holds(*db)).collect())
         };
-        Self { databases: self.databases.as_ref().map(own), ..*self }
+        Self { databases: self.databases.as_ref().map(own), ..self.clone() }
     }
 
     /// From the first of its databases to the last.

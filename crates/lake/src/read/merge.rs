@@ -40,7 +40,7 @@ pub(crate) fn merge(
 pub(super) fn merge_in_order(want: Want, parts: Vec<Batches>, ended: Option<Ended>) -> Batches {
     let streams: Vec<_> = parts.into_iter().map(Cursor::open).collect();
     let start = async move {
-        let cursors = stream::iter(streams).buffered(2 * CONCURRENCY);
+        let cursors = stream::iter(streams).buffered(4 * CONCURRENCY);
         let cursors: Vec<_> = cursors.try_collect().await?;
         let merge = Merge {
             cursors: cursors.into_iter().flatten().collect(),

@@ -10,7 +10,7 @@ use super::{Database, Rows};
 use crate::Lake;
 use crate::files::{Columns, OpenFile};
 use crate::layout::Envelope;
-use crate::manifest::{Head, Lane};
+use crate::manifest::{File, Head, Lane};
 use crate::objects::{CONCURRENCY, Objects, Outcome};
 use arrow::array::RecordBatch;
 use futures::future::try_join_all;
@@ -20,7 +20,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::changes::{Op, Row};
 use tidewater_model::schema::Column;
-use tidewater_model::{DbId, Result, TableId, ValueRef, Version};
+use tidewater_model::{DbId, Result, ShardId, TableId, ValueRef, Version};
+
+/// From so few files, values come along with the keys, and the read that follows finds them cached.
+/// From more, they would take longer than the request that they save.
+const FEW_FILES: usize = 16;
 
 /// What one row group holds of one database's table.
 #[derive(Clone, Debug)]
@@ -67,16 +71,26 @@ impl Lake {
         let target = &self.live(database, table).await?.target;
         let list = |head: Arc<Head>| async move {
             let sources = target.plan(&self.objects, &head).await?;
-            let files = sources.iter().flat_map(|source| &source.files);
-            let of_file = files.map(|file| async {
-                let open = OpenFile::open(&self.objects, target.shard, file, true).await?;
-                let groups = (0..open.group_rows().count())
-                    .map(|group| held_in(&self.objects, &open, group, (database.db, table)));
-                Outcome::Ok(Vec::from_iter(try_join_all(groups).await?.into_iter().flatten()))
-            });
-            stream::iter(of_file.collect::<Vec<_>>()).buffered(4 * CONCURRENCY).try_concat().await
+            let files = Vec::from_iter(sources.iter().flat_map(|source| &source.files));
+            self.groups_in(target.shard, &files, (database.db, table), are_few(&files)).await
         };
         Ok(self.objects.planned(database.cut.snapshot, list).await?)
+    }
+
+    pub(super) async fn groups_in(
+        &self,
+        shard: ShardId,
+        files: &[&File],
+        of: (DbId, TableId),
+        with_values: bool,
+    ) -> Outcome<Vec<RowGroup>> {
+        let of_file = files.iter().map(|file| async {
+            let open = OpenFile::open(&self.objects, shard, file, true).await?;
+            let groups = (0..open.group_rows().count())
+                .map(|group| held_in(&self.objects, &open, group, of, with_values));
+            Outcome::Ok(Vec::from_iter(try_join_all(groups).await?.into_iter().flatten()))
+        });
+        stream::iter(of_file.collect::<Vec<_>>()).buffered(4 * CONCURRENCY).try_concat().await
     }
 
     /// The live rows with these rowids, which are in order and don't overlap. Only the values of
@@ -127,23 +141,29 @@ impl Lake {
     }
 }
 
+/// A file that is fetched whole doesn't count, as it brings its values anyway.
+fn are_few(files: &[&File]) -> bool {
+    files.iter().filter(|file| file.first_read_bytes() < file.bytes).count() <= FEW_FILES
+}
+
 /// The footer tells, unless the row group has other databases or tables too. Then its keys do.
 async fn held_in(
     objects: &Objects,
     open: &OpenFile,
     group: usize,
     (db, table): (DbId, TableId),
+    with_values: bool,
 ) -> Outcome<Option<RowGroup>> {
     let may_hold = open.may_hold(group, &(db..=db)) && open.may_hold_table(group, table);
     let Some(whole) = may_hold.then(|| open.describe(group)).flatten() else { return Ok(None) };
     if open.holds_one_table(group) {
         return Ok(Some(whole));
     }
-    // A small table is read next, and then finds its row groups cached.
-    open.clone().fetch(objects, group, |_| true).await?;
-    let is_key = |id| [Envelope::Table, Envelope::Rowid].iter().any(|it| it.field_id() == id);
-    let keys = open.clone().fetch(objects, group, is_key).await?;
-    let Some((_, keys)) = keys.decode(&(db..=db), None)? else { return Ok(None) };
+    if with_values {
+        open.clone().fetch(objects, group, |_| true).await?;
+    }
+    let keys = open.keys_of(objects, group, db).await?;
+    let Some(keys) = &*keys else { return Ok(None) };
     let mut rowids = keys.longs(Envelope::Rowid);
     if keys.column_by_name(Envelope::Table.name()).is_some() {
         let before = |table| keys.tables().partition_point(|it| u64::from(*it) < table);

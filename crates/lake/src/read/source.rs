@@ -2,7 +2,7 @@
 
 use super::part::meet;
 use super::plan::{Form, Source, Target};
-use super::{AddedDefault, Focus, Rows};
+use super::{AddedDefault, Focus, Rows, ValueRange};
 use crate::files::{Columns, OpenFile, conform, shred, slices};
 use crate::layout::{self, Envelope, Shred};
 use crate::manifest::{Head, Lane};
@@ -98,7 +98,9 @@ impl Want {
         if !self.focus.has_any(&self.target.databases) {
             return Ok(Vec::new());
         }
-        Ok(self.focus.prune(self.target.plan(objects, head).await?, self.target.rows))
+        let mut sources = self.target.plan(objects, head).await?;
+        self.drop_superseded(objects, &mut sources);
+        Ok(self.focus.prune(sources, self.target.rows))
     }
 
     /// Whether rows of several tables come, so that the table is part of the order.
@@ -277,6 +279,15 @@ impl SourceReader {
         batches.try_flatten().boxed()
     }
 
+    /// Whether a row group may have a row with the values that the caller wants.
+    fn may_have_values(&self, open: &OpenFile, group: usize) -> bool {
+        let may_hold = |range: &ValueRange| {
+            self.defaults.iter().any(|default| default.shred == range.shred)
+                || open.may_hold_values(group, range)
+        };
+        self.want.focus.values.iter().all(|ranges| ranges.iter().any(may_hold))
+    }
+
     /// The rows of one row group of the source's only file, for which `keep` is set.
     pub async fn picked(
         &self,
@@ -286,6 +297,9 @@ impl SourceReader {
     ) -> Outcome<Option<RecordBatch>> {
         let Target { shard, databases, .. } = &self.want.target;
         let open = OpenFile::open(objects, *shard, &self.source.files[0], true).await?;
+        if !self.may_have_values(&open, group) {
+            return Ok(None);
+        }
         let fetched = open.fetch(objects, group, |id| self.reads(id)).await?;
         let decoded = fetched.decode(databases, Some(&keep))?;
         Ok(decoded.and_then(|(_, batch)| self.shape(self.stamp(batch), None)))

@@ -1,5 +1,6 @@
 //! The lake's real nodes in one process, on a store in memory.
 
+mod aged;
 mod backups;
 mod bundles;
 mod check;

@@ -20,6 +20,7 @@ cases! {
     promise_sort_with_a_large_limit_does_not_spill,
     range_past_the_largest_integer,
     recursive_union_of_nocase,
+    slow_filter_on_a_column_reads_every_row_group,
     slow_history_of_a_slice_of_time_reads_all_history,
     slow_query_for_a_few_databases_scans_them_all,
     star_with_using,
