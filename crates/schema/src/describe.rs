@@ -154,7 +154,8 @@ pub(crate) fn follow(
     let is_alter = Tokens::new(ddl).is(0, "ALTER");
     // An ALTER drops no table, so those whose names are gone were renamed. Only those behind a
     // virtual table go together, and they keep their order even where the database was rebuilt.
-    let names: HashSet<_> = listed.iter().map(|(_, name, _)| name.to_ascii_lowercase()).collect();
+    let tables = listed.iter().filter(|(kind, ..)| kind == "table");
+    let names: HashSet<_> = tables.map(|(_, name, _)| name.to_ascii_lowercase()).collect();
     let mut renamed = before
         .tables
         .iter()

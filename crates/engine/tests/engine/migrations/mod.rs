@@ -6,6 +6,7 @@
 mod cases;
 mod dropped_keys;
 mod files;
+mod names;
 mod old_clients;
 mod retypes;
 mod tools;
