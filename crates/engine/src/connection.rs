@@ -89,7 +89,8 @@ impl Connection {
     /// Opens one for upgrades, which knows only a part of the schema.
     pub fn open_part(part: &Part, host: &Host<'_>) -> rusqlite::Result<Self> {
         Self::with_only(part, host, |handle| {
-            Ok(Self::new(Key::of_part(part), handle, Arc::default()))
+            let fitted = LoadedSchema::of(&handle);
+            Ok(Self { fitted, ..Self::new(Key::of_part(part), handle, Arc::default()) })
         })
     }
 
@@ -232,6 +233,12 @@ impl Statements {
         let repeats =
             !matches!(statement.kind, Kind::Ddl | Kind::Explain | Kind::Vacuum | Kind::Upkeep);
         (repeats && sql.len() <= CACHED_SQL_BYTES).then(|| sql.into())
+    }
+
+    /// Of those that read or write rows.
+    pub fn texts(&self) -> Vec<Box<str>> {
+        let all = self.young.iter().chain(&self.old);
+        all.filter(|it| it.1.kind == Kind::Rows).map(|it| it.0.clone()).collect()
     }
 
     fn retain(&mut self, keep: impl Fn(&Statement) -> bool) {

@@ -12,6 +12,7 @@ use crate::pool::Pool;
 use crate::runner::Progress;
 use crate::shortcut::Releases;
 use crate::side::Side;
+use crate::warm_up::WarmedSchemas;
 use crate::{Delta, Rewrite, Trail, request};
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,6 +32,7 @@ pub(crate) struct Shared {
     pub side: Side,
     pub own_tables: KnownOwnTables,
     pub releases: Releases,
+    pub warmed: WarmedSchemas,
 }
 
 /// Under any outcome but the first, nothing happened.

@@ -46,6 +46,7 @@ mod syntax;
 mod trail;
 mod unreported;
 mod upgrade;
+mod warm_up;
 
 pub use client::Client;
 pub use context::{Budget, Context, PutOff, Writes};

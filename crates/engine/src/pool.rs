@@ -1,6 +1,8 @@
 //! Idle connections, by key. None of them holds a page or a transaction.
 
 use crate::connection::{Connection, Key};
+use crate::header::Fingerprint;
+use crate::pragmas::Settings;
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::thread::ThreadId;
@@ -74,6 +76,15 @@ impl Pool {
         let evicted = self.idle.lock().put(connection, self.most_bytes.max(LEAST_BYTES));
         self.changed.notify_all();
         drop(evicted);
+    }
+
+    /// What the most used of a schema's idle connections has prepared, and under which settings.
+    pub fn statements_for(&self, fingerprint: Fingerprint) -> (Settings, Vec<Box<str>>) {
+        let idle = self.idle.lock();
+        let all =
+            idle.by_key.iter().filter(|it| it.0.fingerprint == fingerprint).flat_map(|it| it.1);
+        let most_used = all.map(|it| &it.1).max_by_key(|it| it.bytes());
+        most_used.map(|it| (it.key.settings, it.statements.texts())).unwrap_or_default()
     }
 
     /// Closes those that have not been used since the last call.

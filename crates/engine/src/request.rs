@@ -25,6 +25,8 @@ use tidewater_schema::Lens;
 
 /// The thread that serves requests parses no schema of an app with more tables than this.
 const NARROW_TABLES: usize = 16;
+/// One for the thread that serves requests, and one for a worker.
+const OPENED_AHEAD: usize = 2;
 
 pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Result<Done, Stop> {
     let (app, newest) = (context.app, version_to_reach(&context));
@@ -105,6 +107,41 @@ pub fn resume(
             ))
             .into(),
         other => other,
+    })
+}
+
+/// Leaves connections in the pool for the clients of a version, with these statements prepared.
+pub fn open_ahead(
+    shared: &Shared,
+    context: Context<'_>,
+    (client, settings): (Version, Settings),
+    texts: &[Box<str>],
+) -> Result<(), Stop> {
+    let (app, request) = (context.app, SqlRequest::default());
+    let all_rules = [(); OPENED_AHEAD].map(|()| rules(&request, &context));
+    Host::serve(context, |host| {
+        commands::admit(&host.meter, &request)?;
+        let lens = lens(app, host.draft.borrow().header.version, Some(client), None)?;
+        let mut opened = Vec::new();
+        for rules in all_rules {
+            let mut connection = Work::LoadingSchema(host.db).run(|| {
+                borrow_connection(shared, host, &request, (app, lens.clone()), settings)
+            })??;
+            let (session, progress, has_logged, first_wrote) = Default::default();
+            let mut runner = Runner {
+                host,
+                connection: &mut connection,
+                rules,
+                session,
+                progress,
+                has_logged,
+                first_wrote,
+            };
+            texts.iter().for_each(|sql| runner.prepare_ahead(sql));
+            opened.push(connection);
+        }
+        opened.into_iter().for_each(|connection| give_back(shared, host, connection));
+        Ok(())
     })
 }
 
@@ -331,7 +368,7 @@ fn run_commands(runner: &mut Runner, request: &SqlRequest) -> Result<Results, St
     Ok(results)
 }
 
-fn give_back(shared: &Shared, host: &Host<'_>, mut connection: Box<Connection>) {
+pub fn give_back(shared: &Shared, host: &Host<'_>, mut connection: Box<Connection>) {
     // After a stop, the rollback itself may be cut short. The connection is then just closed.
     if connection.handle.is_autocommit() || connection.handle.execute_batch("ROLLBACK").is_ok() {
         connection.tainted |= host.meter.has_spoilt_connection();

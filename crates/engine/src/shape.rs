@@ -83,6 +83,14 @@ pub struct Shape {
 
 impl Shape {
     pub fn read(connection: &Connection, own: Own) -> rusqlite::Result<Self> {
+        let shape = Self::read_unexamined(connection, own)?;
+        let has_suspect_index =
+            shape.may_have_lost_words || !with_suspect_indexes(connection)?.is_empty();
+        Ok(Self { has_suspect_index, ..shape })
+    }
+
+    /// Leaves out the search for suspect indexes, which reads every definition.
+    pub fn read_unexamined(connection: &Connection, own: Own) -> rusqlite::Result<Self> {
         let tables = own.followed.schema.tables.iter();
         let own_tables = tables.map(|table| (table.name.clone(), table.into())).collect();
         let namesakes = PutAside::watched(&own.followed.schema);
@@ -109,8 +117,6 @@ impl Shape {
             shape.may_have_lost_words =
                 objects.iter().any(|it| it.kind == "table" && may_have_lost_words(&it.sql));
         }
-        shape.has_suspect_index =
-            shape.may_have_lost_words || !with_suspect_indexes(connection)?.is_empty();
         shape.full_text.retain(|name| {
             connection.table_exists(Some("main"), format!("{name}{CONFIG}").as_str()) == Ok(true)
         });

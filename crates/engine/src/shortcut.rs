@@ -113,11 +113,12 @@ impl Engine {
 
     fn survey(&self, host: &Host<'_>, app: &App, route: &Route) -> Result<Survey, Stop> {
         let (shortcut, part) = self.transact(host, &Part::default(), |connection| {
-            Ok((Shortcut::new(connection, app, route)?, Part::read(connection, Shape::may_read)?))
+            Shortcut::new(connection, app, route, Shape::may_read)
         })?;
         let own = self.0.side.own(host)?;
-        let shape =
-            Arc::new(self.transact(host, &part, |connection| Shape::read(connection, own))?);
+        let shape = Arc::new(
+            self.transact(host, &part, |connection| Shape::read_unexamined(connection, own))?,
+        );
         host.meter.carry_on(0)?;
         Ok(Survey { shortcut, shape, part, reached: OnceLock::new() })
     }
@@ -179,7 +180,7 @@ impl Engine {
 }
 
 impl Shared {
-    /// Runs `work` on a connection that has loaded `part`. An error closes that.
+    /// Runs `work` on a connection that has loaded `part`. An error rolls it back.
     pub fn lend<T>(
         &self,
         host: &Host<'_>,
@@ -187,14 +188,13 @@ impl Shared {
         work: impl FnOnce(&rusqlite::Connection) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<T> {
         host.draft.borrow_mut().hides_cookie = true;
-        let mut connection = match self.pool.take(&Key::of_part(part)) {
+        let connection = match self.pool.take(&Key::of_part(part)) {
             Some(connection) => connection,
             None => Connection::open_part(part, host)?.into(),
         };
-        let done = work(&connection.handle)?;
+        let done = work(&connection.handle);
+        request::give_back(self, host, connection);
         host.draft.borrow_mut().hides_cookie = false;
-        connection.tainted |= host.meter.has_spoilt_connection();
-        self.pool.give_back(connection);
-        Ok(done)
+        done
     }
 }

@@ -29,6 +29,9 @@ pub struct Row {
     pub sql: Option<String>,
 }
 
+const ROOM: i64 = 8;
+const ROOM_FOR_A_KIND: i64 = 4096;
+
 pub const PUT: &str = "REPLACE INTO main.sqlite_schema(rowid, type, name, tbl_name, rootpage, sql) \
                        VALUES (?, ?, ?, ?, ?, ?)";
 
@@ -36,6 +39,11 @@ impl Row {
     /// Whether it is an index that no constraint of a table makes.
     pub fn is_declared_index(&self) -> bool {
         self.kind == "index" && self.sql.is_some()
+    }
+
+    /// The entry that it would belong to: whether that is a trigger, and its name.
+    fn entry(&self) -> (bool, &str) {
+        (self.kind == "trigger", if self.sql.is_none() { &self.table_name } else { &self.name })
     }
 
     pub fn bytes(&self) -> usize {
@@ -77,9 +85,19 @@ pub fn spread(rows: &mut [Row]) {
     let (mut rowid, mut last) = (0, None);
     for row in rows {
         let kind = Some((row.root_page > 0, row.is_declared_index()));
-        rowid += if std::mem::replace(&mut last, kind) == kind { 8 } else { 4096 };
+        rowid += if std::mem::replace(&mut last, kind) == kind { ROOM } else { ROOM_FOR_A_KIND };
         row.rowid = Some(rowid);
     }
+}
+
+/// As [`spread`], for the rows that SQLite has added after this rowid.
+pub fn spread_after(connection: &Connection, last: i64) -> rusqlite::Result<()> {
+    let renumber = "UPDATE main.sqlite_schema SET rowid = ?2 + ?3 * (rowid - ?1) WHERE rowid > ?1";
+    let highest = "SELECT ifnull(max(rowid), 0) FROM main.sqlite_schema";
+    let highest: i64 = connection.query_row(highest, [], |row| row.get(0))?;
+    connection.execute_batch("PRAGMA writable_schema = ON")?;
+    let moved = connection.execute(renumber, [last, highest + ROOM_FOR_A_KIND, ROOM]);
+    connection.execute_batch("PRAGMA writable_schema = OFF").and(moved.map(drop))
 }
 
 /// Makes the connection forget its schema and load what `sqlite_schema` says now.
@@ -87,29 +105,37 @@ pub fn reload(connection: &Connection) -> rusqlite::Result<()> {
     connection.execute_batch("PRAGMA writable_schema = RESET; SELECT 1 FROM sqlite_schema LIMIT 0")
 }
 
+/// The rows that belong to none of these entries.
+pub fn others<'a>(rows: &'a [Row], entries: &'a [Entry]) -> impl Iterator<Item = &'a Row> {
+    let entries: HashSet<_> = entries.iter().map(|it| (it.kind == "trigger", &*it.name)).collect();
+    rows.iter().filter(move |row| !entries.contains(&row.entry()))
+}
+
 /// `rows` with the entries `old` taken out and `new` put in, over the same b-trees. A new index
 /// that has no b-tree yet is left out, and a virtual table takes the place of its namesake.
-pub fn exchange(mut rows: Vec<Row>, old: &[Entry], new: &[Entry]) -> Vec<Row> {
+pub fn exchange<'a>(
+    had: Vec<Row>,
+    old: impl IntoIterator<Item = &'a Entry>,
+    new: &'a [Entry],
+) -> Vec<Row> {
     let redefined = new.iter().filter(|entry| entry.kind == "table" && entry.table.is_none());
     let leaving: HashMap<_, _> = old
-        .iter()
+        .into_iter()
         .chain(redefined)
         .map(|entry| ((entry.kind == "trigger", &*entry.name), entry.table))
         .collect();
     // A table's own b-tree, then those of its constraints.
     let mut tables: HashMap<TableId, Vec<Row>> = HashMap::new();
-    let mut indexes = HashMap::new();
-    rows.retain(|row| {
-        let name = if row.sql.is_none() { &row.table_name } else { &row.name };
-        let Some(table) = leaving.get(&(row.kind == "trigger", name)) else { return true };
-        if let Some(table) = table {
-            tables.entry(*table).or_default().push(row.clone());
-        } else if row.kind == "index" {
-            indexes.insert(row.name.clone(), row.root_page);
+    let (mut rows, mut indexes) =
+        (Vec::with_capacity(had.len()), HashMap::with_capacity(had.len()));
+    for row in had {
+        match leaving.get(&row.entry()).copied() {
+            None => rows.push(Row { rowid: None, ..row }),
+            Some(Some(table)) => tables.entry(table).or_default().push(row),
+            Some(None) if row.kind == "index" => _ = indexes.insert(row.name, row.root_page),
+            Some(None) => {}
         }
-        false
-    });
-    rows.iter_mut().for_each(|row| row.rowid = None);
+    }
     for entry in new {
         let trees = entry.table.and_then(|table| tables.remove(&table)).unwrap_or_default();
         let root_page = match (entry.kind, indexes.get(&entry.name)) {
@@ -117,14 +143,13 @@ pub fn exchange(mut rows: Vec<Row>, old: &[Entry], new: &[Entry]) -> Vec<Row> {
             ("index", None) => continue,
             _ => trees.first().map_or(0, |table| table.root_page),
         };
-        let Entry { kind, name, table_name, sql, .. } = entry.clone();
         rows.push(Row {
             rowid: None,
-            kind: kind.into(),
-            name,
-            table_name,
+            kind: entry.kind.into(),
+            name: entry.name.clone(),
+            table_name: entry.table_name.clone(),
             root_page,
-            sql: Some(sql),
+            sql: Some(entry.sql.clone()),
         });
         rows.extend(trees.into_iter().skip(1).map(|index| {
             let number = index.name.rsplit('_').next().unwrap_or_default();

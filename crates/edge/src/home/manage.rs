@@ -83,6 +83,9 @@ impl Home<'_> {
             GroupCall::Publish(versions) if self.holds_back(versions) => Ok(Need::Park(
                 "another group on the same folders is or may be an old copy: see `tidewater status`",
             )),
+            GroupCall::Publish(versions) if self.is_warming_up_for(versions) => {
+                Ok(Need::Park("the group is warming up for the version"))
+            }
             GroupCall::Publish(versions) => {
                 self.publish(versions).map_err(Refusal::Failed).and(DONE)
             }

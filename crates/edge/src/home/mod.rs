@@ -31,6 +31,7 @@ mod trial;
 mod turns;
 mod upgrades;
 mod waiting;
+mod warm_up;
 mod warming;
 
 pub use beside::Loan;
@@ -77,6 +78,7 @@ pub struct Leader {
     deadlines: Deadlines,
     loads: Loads,
     pub warming: warming::Warming,
+    warm_ups: warm_up::WarmUps,
     comparisons: Comparisons,
     pub watches: Watches,
     /// The latest by which members were asked for.
@@ -106,6 +108,7 @@ impl Leader {
             deadlines: Deadlines::default(),
             loads: Loads::new(env.now.steady),
             warming: Default::default(),
+            warm_ups: Default::default(),
             comparisons: Comparisons::default(),
             watches: Watches::default(),
             members_turn: Turn(term, Duration::ZERO),

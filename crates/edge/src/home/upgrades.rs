@@ -58,6 +58,7 @@ impl Home<'_> {
         for version in versions {
             if self.leader.apps.publish(self.env, &mut self.leader.log, version)? {
                 self.leader.sweep.restart();
+                self.leader.warm_ups.end(version);
             }
         }
         Ok(())

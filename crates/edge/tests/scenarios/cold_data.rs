@@ -2,7 +2,7 @@
 
 use crate::fleet::*;
 use crate::packs::bytes_in;
-use crate::serving::publish;
+use crate::serving::{next_version, publish};
 use crate::storage::{erase, places};
 use rand::Rng;
 use std::{ops::Range, time::Duration};
@@ -199,4 +199,47 @@ fn p3_a_read_that_waited_for_a_page_is_answered_only_by_a_confirmed_leader() {
     for read in reads {
         assert!(matches!(fleet.reply(read), Err(Refusal::NotLeader { .. })));
     }
+}
+
+/// Gives the app's group some hundreds of requests a second.
+fn keep_busy(fleet: &mut Fleet, ids: Range<u64>) {
+    let send = |db| fleet.send_sql(A, DbId(db), request("SELECT count(*) FROM t1"));
+    let calls = Vec::from_iter(ids.cycle().take(3000).map(send));
+    calls.into_iter().for_each(|call| _ = sql_reply(fleet.reply(call)));
+}
+
+#[test]
+fn a_busy_group_fetches_what_its_upgrades_will_read_before_it_logs_a_version() {
+    let (mut fleet, mut versions) = (Fleet::new(), Vec::new());
+    publish(&mut fleet, &mut versions, &schema(), false);
+    create(&mut fleet, 100..104);
+    (100..104).for_each(|db| fill(&mut fleet, db, 0, 100));
+    fleet.wait(40.0);
+    fleet.restart_group(A);
+    (100..103).for_each(|db| _ = fleet.sql(A, DbId(db), "SELECT count(*) FROM t1"));
+    keep_busy(&mut fleet, 100..103);
+    let migration = "ALTER TABLE t7 ADD due; CREATE INDEX by_title ON t0 (title)";
+    publish(&mut fleet, &mut versions, migration, false);
+    let read =
+        [100, 101, 102, 103].map(|db| read_bytes(&mut fleet, DbId(db), "SELECT count(*) FROM t1"));
+    assert!(read[..3] == [0; 3] && read[3] > 20_000, "{read:?}");
+}
+
+#[test]
+fn a_warm_up_that_hangs_holds_up_no_write_and_the_version_only_for_a_while() {
+    let (mut fleet, mut versions) = (Fleet::new(), Vec::new());
+    publish(&mut fleet, &mut versions, "CREATE TABLE t1 (n)", false);
+    create(&mut fleet, 100..101);
+    fleet.sql(A, DbId(100), "INSERT INTO t1 VALUES (1)");
+    keep_busy(&mut fleet, 100..101);
+    fleet.stall_jobs = true;
+    let version = next_version(&versions, "UPDATE t1 SET n = 10 * n", false);
+    let published = fleet.send(A, GroupCall::Publish(vec![version]));
+    fleet.until("the warm-up has begun", |fleet| fleet.stalled_jobs() == 1);
+    fleet.sql(A, DbId(100), "INSERT INTO t1 VALUES (2)");
+    assert!(!fleet.is_answered(published));
+    fleet.reply(published).unwrap();
+    fleet.stall_jobs = false;
+    assert_eq!(fleet.sql(A, DbId(100), "SELECT sum(n) FROM t1"), [[30.into()]]);
+    fleet.check_lake(A, DbId(100));
 }

@@ -137,6 +137,14 @@ impl Runner<'_, '_> {
         })
     }
 
+    /// Leaves a statement prepared for a later request.
+    pub fn prepare_ahead(&mut self, sql: &str) {
+        if let Ok((statement, None)) = self.limited(sql, |runner| runner.prepare(sql)) {
+            self.connection.statements.take(sql);
+            self.connection.statements.put(sql.into(), statement);
+        }
+    }
+
     pub fn execute(&mut self, call: &sql::Statement) -> Result<Rows, Failure> {
         // A lock lets sync clients make the table for their cursors.
         let mends = self.rules.mends;

@@ -167,6 +167,54 @@ fn a_release_logs_little_however_wide_the_schema() {
     }
 }
 
+#[test]
+fn a_new_database_has_room_in_its_schema_for_its_first_releases() {
+    let table =
+        |n| format!("CREATE TABLE t{n}(id TEXT PRIMARY KEY, due); CREATE INDEX i{n} ON t{n}(due);");
+    let (engine, mut app) = (Engine::new(), App::default());
+    // The first image is made from nothing, and the second from the first.
+    for sql in [(0..200).map(table).collect(), table(200)] {
+        app = engine.publish(&app, &Migration { sql, ..Migration::default() }).unwrap();
+        let mut home = Home::new(&engine, Some(app.clone()));
+        let logged = upgrade(&mut home, &table(201)).unwrap().delta.0.len();
+        assert!(logged < 8000, "{logged}");
+
+        release(home.app.as_mut().unwrap(), "ALTER TABLE t0 ADD n CHECK (n > 0)");
+        let to = Version(app.newest().0 + 2);
+        let upgraded = engine.upgrade_the_long_way(home.context(Budget::Full), to, &at_home());
+        let Upgraded::Done { commit: Some(commit), .. } = upgraded else { panic!("it failed") };
+        assert!(commit.delta.0.len() < 8000, "{}", commit.delta.0.len());
+    }
+}
+
+#[test]
+fn after_one_database_has_warmed_up_the_others_upgrade_and_are_served_inline() {
+    let mut one = workspace(20, "");
+    let (engine, mut other) = (one.engine.clone(), Home::new(&one.engine, one.app.clone()));
+    other.sql("INSERT INTO u VALUES (7)").unwrap();
+    let migration = "ALTER TABLE u ADD b; CREATE INDEX by_b ON u(b); UPDATE u SET b = 1";
+    release(one.app.as_mut().unwrap(), migration);
+    other.app.clone_from(&one.app);
+    assert!(engine.warm_up(one.context(Budget::Full), &at_home(), &[Version(1), Version(2)]));
+
+    let upgraded =
+        engine.upgrade_by_shortcut(other.context(Budget::Inline), Version(2), &at_home());
+    let Upgraded::Done { commit, failure: None } = upgraded else { panic!("it needed a worker") };
+    assert!(commit == other.checked_shortcut(Version(2)));
+    other.apply(commit);
+    for version in [1, 2].map(Version).map(Some) {
+        let request = SqlRequest { version, ..crate::support::single("SELECT * FROM u") };
+        assert!(matches!(other.attempt(&request, Budget::Inline), Outcome::Done(_)));
+    }
+    // It was prepared ahead, and fits only the version that it was written for.
+    let insert = crate::support::single(" INSERT INTO u VALUES (0), (0), (1)");
+    for (version, fits) in [(1, true), (2, false)] {
+        let request = SqlRequest { version: Some(Version(version)), ..insert.clone() };
+        assert_eq!(other.request(request).unwrap()[0].is_ok(), fits);
+    }
+    assert_eq!(other.value("SELECT count(*) FROM u"), 4.into());
+}
+
 /// Whether a pooled connection serves it, since a wide schema is never parsed inline.
 fn runs_inline(home: &mut Home, sql: &str) -> bool {
     let request = SqlRequest::single(Statement::new(sql, Vec::new()));

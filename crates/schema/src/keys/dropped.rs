@@ -7,6 +7,7 @@ use crate::plan::{KEYED, Plan};
 use crate::storage::Storage;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema, Table};
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Result, Version};
 
 /// It goes by the names in storage.
@@ -76,6 +77,9 @@ impl App {
 
     /// The keys of a version that the next one drops.
     fn last_keys(&self, version: Version) -> Result<Arc<[ForeignKey]>> {
+        if !self.stored(version.next()).is_some_and(|next| may_drop(next)) {
+            return Ok(Arc::default());
+        }
         match (self.version(version), self.version(version.next())) {
             (Some(last), Some(next)) if drops_a_column([&last.schema, &next.schema]) => {
                 let had = Plan::storage_of(&last)?;
@@ -87,6 +91,14 @@ impl App {
             _ => Ok(Arc::default()),
         }
     }
+}
+
+/// Most versions can't, and so need not be decoded. `TO` is for `ALTER COLUMN`.
+fn may_drop(version: &StoredVersion) -> bool {
+    let sql = version.sql();
+    let mut words = sql.split(|it: char| !it.is_ascii_alphabetic());
+    version.withdraws
+        || words.any(|word| ["DROP", "TO"].iter().any(|it| word.eq_ignore_ascii_case(it)))
 }
 
 fn drops_a_column([last, next]: [&Schema; 2]) -> bool {

@@ -48,7 +48,7 @@ pub use partings::Partings;
 pub(crate) use rebuild::computes_values;
 pub use repeatable::Repeatable;
 pub(crate) use repeatable::may_read_clock;
-use reshape::ReshapeOptions;
+use reshape::{Numbering, ReshapeOptions};
 use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::{Connection, ErrorCode};
 pub use shortcut::{Part, Route, Shortcut};
@@ -333,6 +333,11 @@ impl<'a> Upgrader<'a> {
         let spares = inputs.is_home || Plan::is_current(&*published(to)?);
         let goal = if from == Version(0) { &nothing } else { &last.storage };
         let is_replay = !inputs.is_home && from > Version(0);
+        let numbering = match () {
+            () if from == Version(0) || inputs.earlier_rows.is_some() => Numbering::Spread,
+            () if inputs.is_home => Numbering::Kept,
+            () => Numbering::Dense,
+        };
         let missed = &app.flaws().missed_defaults;
         let way = ReshapeOptions {
             merge: None,
@@ -341,10 +346,10 @@ impl<'a> Upgrader<'a> {
             spares,
             read: None,
             missed,
-            is_replay,
+            numbering,
         };
         if spares && from > Version(0) && from < to {
-            own_names::check(crate::text::read(self.connection)?, app, &shape.lens, [from, to])?;
+            own_names::check(&crate::text::read(self.connection)?, app, &shape.lens, [from, to])?;
         }
         let alters = |it| app.stored(it).is_some_and(|it| partings::alters_with_keys_on(&it.sql()));
         let judges = inputs.is_home && app.path(from, to).any(alters);

@@ -7,12 +7,12 @@ use tidewater_model::Version;
 /// Fails if one of the database's own objects has a name that the upgrade makes the app's. `stored`
 /// is the lens of the version that it starts from.
 pub fn check(
-    rows: Vec<text::Row>,
+    rows: &[text::Row],
     app: &App,
     stored: &Lens,
     versions: [Version; 2],
 ) -> rusqlite::Result<()> {
-    let mut own = text::exchange(rows, &stored.entries, &[]);
+    let mut own = Vec::from_iter(text::others(rows, &stored.entries));
     own.retain(|row| !stored.owns(&row.name) && !row.name.starts_with("sqlite_"));
     if own.is_empty() {
         return Ok(());

@@ -33,15 +33,15 @@ struct State {
     now: String,
     random: ChaCha8Rng,
     has_drawn: bool,
-    /// Has the built-in functions.
-    stock: Connection,
+    /// Has the built-in functions. Most migrations never read the clock.
+    stock: Option<Connection>,
 }
 
 pub struct Repeatable(Arc<Mutex<State>>);
 
 impl Repeatable {
     pub fn install(connection: &Connection) -> rusqlite::Result<Self> {
-        let (random, stock) = (ChaCha8Rng::from_seed([0; 32]), Connection::open_in_memory()?);
+        let (random, stock) = (ChaCha8Rng::from_seed([0; 32]), None);
         let shared =
             Arc::new(Mutex::new(State { now: String::new(), random, has_drawn: false, stock }));
         let varying = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
@@ -95,7 +95,7 @@ impl State {
     }
 
     fn call(
-        &self,
+        &mut self,
         function: &str,
         time_at: usize,
         call: &Context,
@@ -118,6 +118,10 @@ impl State {
         }
         let select = format!("SELECT {function}({})", commas(arguments.iter().map(|_| "?")));
         let arguments = arguments.into_iter().map(to_sqlite);
-        self.stock.prepare_cached(&select)?.query_row(params_from_iter(arguments), |row| row.get(0))
+        let stock = match &mut self.stock {
+            Some(stock) => stock,
+            none => none.insert(Connection::open_in_memory()?),
+        };
+        stock.prepare_cached(&select)?.query_row(params_from_iter(arguments), |row| row.get(0))
     }
 }

@@ -3,7 +3,7 @@
 use super::counters::Counters;
 use super::rebuild::{NEW, Rebuild};
 use super::touched::Touched;
-use super::{NamedStorage, misfit, own_names};
+use super::{NamedStorage, misfit, own_names, shortcut};
 use crate::flaws::MissedDefault;
 use crate::names::HIDDEN;
 use crate::own::OwnRows;
@@ -30,8 +30,34 @@ pub struct ReshapeOptions<'a> {
     /// What older live versions read, if a merge of an earlier format must not overwrite that.
     pub read: Option<&'a Schema>,
     pub missed: &'a [MissedDefault],
-    /// It then numbers `sqlite_schema` as 0.2.0 did, whose migrations could read the last rowid there.
-    pub is_replay: bool,
+    pub numbering: Numbering,
+}
+
+/// Which rowids the rows of `sqlite_schema` get.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Numbering {
+    /// For a replay. That is as 0.2.0 had it, whose migrations could read the last rowid there.
+    Dense,
+    /// For a new database, so that its upgrades find room.
+    Spread,
+    /// For a home, which then logs only the rows that change.
+    Kept,
+}
+
+impl Numbering {
+    fn write(
+        self,
+        connection: &Connection,
+        old: &[text::Row],
+        new: &mut [text::Row],
+    ) -> rusqlite::Result<()> {
+        match self {
+            Self::Kept => return shortcut::Edits::between(old, new).apply(connection),
+            Self::Spread => text::spread(new),
+            Self::Dense => {}
+        }
+        text::write(connection, new)
+    }
 }
 
 pub fn reshape(
@@ -45,7 +71,7 @@ pub fn reshape(
     if merge.is_none() && is_same(from, to) {
         return Ok(());
     }
-    check_names_are_free(text::read(connection)?, from, to)?;
+    check_names_are_free(&text::read(connection)?, from, to)?;
     if way.spares {
         spare_false_shadows(connection, from, to)?;
     }
@@ -90,13 +116,11 @@ pub fn reshape(
         }
     }
     counters.write(connection)?;
-    let mut rows = text::read(connection)?;
+    let had = text::read(connection)?;
+    let mut rows = had.clone();
     follow_in_own(&mut rows, &present, [from, to], way.spares)?;
     rows = text::exchange(rows, &present, &to.lens.entries);
-    if !way.is_replay {
-        text::spread(&mut rows);
-    }
-    text::write(connection, &rows)?;
+    way.numbering.write(connection, &had, &mut rows)?;
     let cookie: i32 = connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?;
     connection.execute_batch(&format!("PRAGMA schema_version = {}", cookie.wrapping_add(1)))?;
     text::reload(connection)?;
@@ -105,6 +129,9 @@ pub fn reshape(
         if copied.contains(&index.table) || !from.storage.indexes.contains(index) {
             connection.execute(&entry.sql, [])?;
         }
+    }
+    if way.numbering != Numbering::Dense {
+        text::spread_after(connection, rows.last().and_then(|row| row.rowid).unwrap_or(0))?;
     }
     check_new_constraints(connection, from, to, checks_keys)
 }
@@ -258,15 +285,14 @@ fn can_be_absent(column: &StoredColumn, strict: bool) -> bool {
 }
 
 pub fn check_names_are_free(
-    rows: Vec<text::Row>,
+    rows: &[text::Row],
     from: &NamedStorage,
     to: &NamedStorage,
 ) -> rusqlite::Result<()> {
-    let rows = text::exchange(rows, &from.lens.entries, &[]);
     let is_claimed =
-        |name: &String| to.lens.entries.iter().any(|e| e.name.eq_ignore_ascii_case(name));
-    match rows.into_iter().map(|row| row.name).find(is_claimed) {
-        Some(name) => Err(own_names::taken(&name)),
+        |name: &&String| to.lens.entries.iter().any(|e| e.name.eq_ignore_ascii_case(name));
+    match text::others(rows, &from.lens.entries).map(|row| &row.name).find(is_claimed) {
+        Some(name) => Err(own_names::taken(name)),
         None => Ok(()),
     }
 }

@@ -12,7 +12,7 @@ const ROOM_AT_THE_END: i64 = 512;
 pub struct Edits {
     deleted: Vec<i64>,
     put: Vec<Row>,
-    /// The rowids of those rows and of their neighbours.
+    /// The rowids of those rows, and of the neighbours of each that takes a new place.
     near: Vec<i64>,
 }
 
@@ -25,9 +25,13 @@ impl Edits {
         let mut left: BTreeMap<_, _> = old.iter().map(|row| (row.rowid, row)).collect();
         let mut edits = Self::default();
         for (at, row) in new.iter().enumerate() {
-            if left.remove(&row.rowid) != Some(row) {
+            let replaced = left.remove(&row.rowid);
+            if replaced != Some(row) {
                 edits.put.push(row.clone());
-                let around = new.iter().take(at + 2).skip(at.saturating_sub(1));
+                let stays =
+                    replaced.is_some_and(|it| (&it.kind, &it.name) == (&row.kind, &row.name));
+                let reach = usize::from(!stays);
+                let around = new.iter().take(at + 1 + reach).skip(at.saturating_sub(reach));
                 edits.near.extend(around.filter_map(|row| row.rowid));
             }
         }

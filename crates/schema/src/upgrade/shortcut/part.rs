@@ -27,11 +27,6 @@ impl Part {
         Self { rows, digest }
     }
 
-    /// Some of a database's tables, with their indexes.
-    pub fn read(connection: &Connection, has: impl Fn(&str) -> bool) -> rusqlite::Result<Self> {
-        Ok(Self::of_tables(&text::read(connection)?, has))
-    }
-
     /// All but these tables, named in lower case, with their indexes and triggers.
     pub fn without(connection: &Connection, tables: &[String]) -> rusqlite::Result<Self> {
         let (rows, tables) = (text::read(connection)?, HashSet::<_>::from_iter(tables));

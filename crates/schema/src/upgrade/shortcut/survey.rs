@@ -7,15 +7,22 @@ use super::{Part, Route, Shortcut, SurveyedLeg, require};
 use crate::text::{self, Row};
 use crate::{App, COUNTERS};
 use rusqlite::Connection;
+use std::borrow::Cow;
 use std::collections::HashSet;
 
 impl Shortcut {
-    /// It only reads, and needs no schema loaded. The error says why there is none.
-    pub fn new(connection: &Connection, app: &App, route: &Route) -> rusqlite::Result<Self> {
+    /// It only reads, and needs no schema loaded. The error says why there is none. It comes with the
+    /// `wanted` tables and their indexes.
+    pub fn new(
+        connection: &Connection,
+        app: &App,
+        route: &Route,
+        wanted: fn(&str) -> bool,
+    ) -> rusqlite::Result<(Self, Part)> {
         let first = text::read(connection)?;
-        own_names::check(first.clone(), app, &route.legs[0].from.lens, route.versions)?;
+        own_names::check(&first, app, &route.legs[0].from.lens, route.versions)?;
         let page_bytes = connection.pragma_query_value(None, "page_size", |row| row.get(0))?;
-        let (mut rows, mut legs, mut written) = (first.clone(), Vec::new(), HashSet::new());
+        let (mut rows, mut legs, mut written) = (Cow::from(&first), Vec::new(), HashSet::new());
         for leg in &route.legs {
             let surveyed = survey(leg, &mut rows, page_bytes)?;
             for name in surveyed.reach.iter().flat_map(Part::tables) {
@@ -25,22 +32,25 @@ impl Shortcut {
             legs.push(surveyed);
         }
         let written = route.writes().then(|| Part::of_tables(&rows, |it| written.contains(it)));
-        Ok(Self { anchors: Anchors::new(first, legs.iter().map(|leg| &leg.edits)), legs, written })
+        let part = Part::of_tables(&first, wanted);
+        let anchors = Anchors::new(first, legs.iter().map(|leg| &leg.edits));
+        Ok((Self { anchors, legs, written }, part))
     }
 }
 
 /// Takes `rows` to the end of the leg.
-fn survey(leg: &Leg, rows: &mut Vec<Row>, page_bytes: u32) -> rusqlite::Result<SurveyedLeg> {
+fn survey(leg: &Leg, rows: &mut Cow<[Row]>, page_bytes: u32) -> rusqlite::Result<SurveyedLeg> {
     let Leg { from, to, .. } = leg;
     let (mut trees, mut edits) = (Vec::new(), Edits::default());
     if !reshape::is_same(from, to) {
         let counts = |it: &crate::storage::StoredTable| !it.counters.is_empty();
         let has_counters = rows.iter().any(|row| row.name == COUNTERS);
         require(has_counters || !to.storage.tables.iter().any(counts), "it begins to count")?;
-        reshape::check_names_are_free(rows.clone(), from, to)?;
-        let mut next = rows.clone();
-        reshape::follow_in_own(&mut next, &from.lens.entries, [from, to], true)?;
-        require(next == *rows, "the database's own objects change")?;
+        let own = Vec::from_iter(text::others(rows, &from.lens.entries).cloned());
+        reshape::check_names_are_free(&own, from, to)?;
+        let mut followed = own.clone();
+        reshape::follow_in_own(&mut followed, &[], [from, to], true)?;
+        require(followed == own, "the database's own objects change")?;
 
         let mut made = leg.made.clone();
         let mut root = rows.iter().map(|row| row.root_page as u32).max().unwrap_or(0);
@@ -55,12 +65,11 @@ fn survey(leg: &Leg, rows: &mut Vec<Row>, page_bytes: u32) -> rusqlite::Result<S
             made.into_iter().partition(Row::is_declared_index);
         let is_new = |id| from.storage.table(id).is_none();
         let added = to.lens.entries.iter().filter(|entry| entry.table.is_some_and(is_new));
-        let present = Vec::from_iter(from.lens.entries.iter().chain(added).cloned());
-        next.extend(tables);
-        next = text::exchange(next, &present, &to.lens.entries);
+        let had = Vec::from_iter(rows.iter().cloned().chain(tables));
+        let mut next = text::exchange(had, from.lens.entries.iter().chain(added), &to.lens.entries);
         next.extend(indexes);
         edits = Edits::between(rows, &mut next);
-        *rows = next;
+        *rows = next.into();
     }
     let is_empty = |table: &str| leg.made.iter().any(|row| row.name == table);
     let indexes =
