@@ -52,6 +52,7 @@ bug, named after its symptom.
 - [Round trips in a release](publishing.md)
 - [What a stream of releases costs an edge](releases.md)
 - [Upgrades that cost the same at any width](upgrade-shortcuts.md)
+- [A release under a real app's load](releases-under-load.md)
 - [Upgrading a database that doesn't fit in memory](large-upgrades.md)
 - [Older clients keep their collations, conflict targets and cascades](old-clients.md)
 - [A dropped foreign key with no action](dropped-keys.md)

@@ -36,7 +36,7 @@ One run of the engine's example `wide`, on a busy machine. Each cell has the CPU
 | A table | 5.2 ms, 28 KB | 0.45 ms, 20 KB | 2.3 ms, 38 KB |
 | A backfill | 6.6 ms, 0.2 KB | 0.19 ms, 0.2 KB | 1.8 ms, 0.2 KB |
 
-The table probably pays for a renumbering, as a new database's indexes follow its tables with no gap. On a cluster, a read among 3,000
+[Later work](releases-under-load.md) cut these further. On a cluster, a read among 3,000
 databases with an own table went from five times a plain one's CPU to 1.13 times. The pool's size, the turns at opening and the sweep's
 budget were not measured by themselves.
 

@@ -16,8 +16,10 @@ use tidewater_model::Version;
 /// So many of the latest schemas are known to have their connections.
 const SCHEMAS: usize = 64;
 
+type Warmed = (Fingerprint, Version, Arc<OnceLock<()>>);
+
 #[derive(Default)]
-pub struct WarmedSchemas(Mutex<VecDeque<(Fingerprint, Version, Arc<OnceLock<()>>)>>);
+pub struct WarmedSchemas(Mutex<VecDeque<Warmed>>);
 
 impl WarmedSchemas {
     /// Runs `open` for the first caller. The others wait for that, as their release must too.

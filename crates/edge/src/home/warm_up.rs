@@ -14,7 +14,9 @@ use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, DbId, Version};
 use tidewater_replication::Disk;
 
-/// With fewer requests a second to an app's databases, too few would wait for a release to queue up.
+/// With fewer requests a second, a database's pages may leave the cache again before it upgrades.
+const ACTIVE: f32 = 0.2;
+/// With fewer to all of an app's active databases, too few would wait for a release to queue up.
 const BUSY: f32 = 50.0;
 const LONGEST: Duration = Duration::from_secs(3);
 /// A try at one database may take this long, and more if it is large.
@@ -67,7 +69,7 @@ impl Home<'_> {
         let (id, now) = (version.app, self.env.now.steady);
         let is_of_app = |db| self.find(db).is_ok_and(|it| it.identity.app == Some(id));
         let mut rates = Vec::from_iter(self.leader.locks.rates(now));
-        rates.retain(|&(db, rate)| rate > 0.0 && is_of_app(db));
+        rates.retain(|&(db, rate)| rate >= ACTIVE && is_of_app(db));
         rates.sort_unstable_by(|a, b| a.1.total_cmp(&b.1).then(a.0.cmp(&b.0)));
         if rates.iter().map(|it| it.1).sum::<f32>() < BUSY {
             return None;

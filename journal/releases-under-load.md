@@ -1,0 +1,48 @@
+# A release under a real app's load
+
+## The problem
+
+In `tidewater bench --databases 600 --rate 1000 --seconds 24 --each-second`, the second of the first release had a p99 of 200 to 900 ms.
+An upgrade took 3 to 4 ms there, and 0.5 in the engine's example. Noting each upgrade's time and delta showed why.
+
+## What each change gained
+
+The machine had three to eight times as much work as cores, and these are single runs. Times in the benchmark are medians by the clock.
+The example is the engine's `wide`, which counts CPU.
+
+| Change | Where | Before | After |
+| --- | --- | --- | --- |
+| An image leaves gaps between the rowids of `sqlite_schema`. It was numbered as a replay is, so every database renumbered at its first upgrade | The benchmark's first release | 114 KB, 4.0 ms | 5.9 KB, and 0.3 ms with the next row's change |
+| A connection for upgrades goes back to the pool. None ever had, as the pool took its schema for changed. A migration also opens its second connection only if it reads the clock | The example's table, and its backfill | 0.18 and 0.34 ms | 0.06 and 0.11 ms |
+| Indexes that the long way makes get gaps too | The example's first new table | 20 KB | 2.3 KB |
+| The long way at a home writes only the rows that change | The example's column, the long way | 47 KB | 1.1 KB |
+| A survey reads the schema once less, copies it less, and seeks no suspect indexes | The example beside an own table | 1.8 to 2.6 ms | 1.1 to 1.5 ms, and 1.1 to 1.2 with the pool |
+| A version that can drop nothing isn't decoded in search of dropped keys. This was measured with the fourth row | Waking after 78 releases | 217 ms | 179 ms |
+
+## Warming up
+
+A release outdates every pooled connection and prepared statement, and its upgrades read pages that no request does. So a group whose
+app has 50 requests a second first runs its active databases' upgrades on snapshots, one at a time, and throws them away. That leaves the plan
+worked out and the pages cached. On the first result it opens connections, and prepares what the old ones had. It logs the version when that is
+done, or after 3 s. A staged version or a withdrawal doesn't wait.
+
+| The benchmark's first release | Without | With |
+| --- | --- | --- |
+| Upgrades for a request that had to go to a worker | 124 of 128 | 3 of 62 |
+| The 90th percentile of an upgrade on a worker | 3.1 ms | 0.9 ms |
+| Shipping a release | 0.3 s | 0.4 to 0.8 s |
+
+That run warmed every database with a request in the last 20 s. For a release with no sweep, two thirds of them had lost the pages again by their
+next request, so now it takes one in 5 s. This limit was not measured.
+
+We rejected serving a new version's requests before the upgrade where they can't tell. Writes would still wait, and a read
+could succeed at a version that its database then fails to reach.
+
+## What is left
+
+- The p99 is not settled. Ordinary seconds had 15 to 120 ms on that machine. The first release's second had 490 ms before, and 181 and 43 ms in two runs after, of which the second upgraded
+  only on workers. Its median went from 184 ms to 18 and 11, beside a usual 20 and then 10 to 14. Without the warm-up it had 95 ms, so the noise hides what that gains.
+  The serving threads use about a twentieth more CPU in the 0.8 s around a release.
+- Retiring the last version that has a dropped column copies its table, the long way. That took 20 ms for each database.
+- A create takes 7 ms of CPU on all nodes. It is three commits on three members each, and 42% of it is system calls. No part stands out.
+- A fork waits for the lake to take its rows, which is up to 0.2 s for shipping and then a round of 0.6 s. Only a second source for those rows would avoid that.
