@@ -235,10 +235,13 @@ impl Statements {
         (repeats && sql.len() <= CACHED_SQL_BYTES).then(|| sql.into())
     }
 
-    /// Of those that read or write rows.
+    /// Of some that read or write rows, the young first.
     pub fn texts(&self) -> Vec<Box<str>> {
         let all = self.young.iter().chain(&self.old);
-        all.filter(|it| it.1.kind == Kind::Rows).map(|it| it.0.clone()).collect()
+        all.filter(|it| it.1.kind == Kind::Rows)
+            .take(CACHED_STATEMENTS / 2)
+            .map(|it| it.0.clone())
+            .collect()
     }
 
     fn retain(&mut self, keep: impl Fn(&Statement) -> bool) {
