@@ -30,6 +30,7 @@ done, or after 3 s. A staged version or a withdrawal doesn't wait.
 | --- | --- | --- |
 | Upgrades for a request that had to go to a worker | 124 of 128 | 3 of 62 |
 | The 90th percentile of an upgrade on a worker | 3.1 ms | 0.9 ms |
+| Lenses built on serving threads, in a profile of four releases | 56 ms each | Not among the 20 largest costs |
 | Shipping a release | 0.3 s | 0.4 to 0.8 s |
 
 That run warmed every database with a request in the last 20 s. For a release with no sweep, two thirds of them had lost the pages again by their
@@ -38,11 +39,24 @@ next request, so now it takes one in 5 s. This limit was not measured.
 We rejected serving a new version's requests before the upgrade where they can't tell. Writes would still wait, and a read
 could succeed at a version that its database then fails to reach.
 
+## The p99 of writes
+
+These are all the runs with a release every 8 s, and then every 4 s. In milliseconds, each has the worse of the two seconds around each release.
+
+| Build | A usual second | At the releases |
+| --- | --- | --- |
+| Before | 86 | 490, 163 |
+| Without the warm-up | 38 | 125, 101 |
+| With it | 42 | 181, 49 |
+| With it, and every upgrade on a worker | 46 | 43, 43 |
+| Without it, every 4 s, twice | 28 and 23 | 99, 135, 106, 127, 207 and 158, 183, 186, 126, 129 |
+| With it, every 4 s, twice | 43 and 25 | 68, 28, 73, 206, 48 and 37, 45, 256, 356, 367 |
+
+The 206 came while reads of the disk took 30 ms. The last three came as the machine's load rose to 260, and the seconds between them were as bad.
+
 ## What is left
 
-- The p99 is not settled. Ordinary seconds had 15 to 120 ms on that machine. The first release's second had 490 ms before, and 181 and 43 ms in two runs after, of which the second upgraded
-  only on workers. Its median went from 184 ms to 18 and 11, beside a usual 20 and then 10 to 14. Without the warm-up it had 95 ms, so the noise hides what that gains.
-  The serving threads use about a twentieth more CPU in the 0.8 s around a release.
+- Twice the usual p99 is not shown, and needs a quiet machine.
 - Retiring the last version that has a dropped column copies its table, the long way. That took 20 ms for each database.
 - A create takes 7 ms of CPU on all nodes. It is three commits on three members each, and 42% of it is system calls. No part stands out.
 - A fork waits for the lake to take its rows, which is up to 0.2 s for shipping and then a round of 0.6 s. Only a second source for those rows would avoid that.
