@@ -115,3 +115,19 @@ suspected the loads, and sampled the best of the three over those seconds. The s
 waited for a core for 28 and 37%, and the generator's waited twice as long as they ran. The profile was that of ordinary
 traffic, with no load and no page fault among its 14 largest entries. Since a thread's load is its CPU time, a starved one wakes no other.
 So we put these misses down to the machine, and **the target for the others' p99 is not shown to be met**.
+
+## On the real app
+
+`tidewater bench --traffic app --databases 600 --scenario kill` ran seven times, at 500 and 1,000 writes a second, on a machine with up to three times as
+much work as cores. No request failed. In six runs the longest write took 0.08 to 0.32 s.
+
+**In the seventh it took 3.2 s.** That is how long an edge waits, after it has forwarded a write to a leader that vanishes, until the write can no
+longer land. A write with a key is now repeated at once. If that reply shows a changed row and no error, the key is stored and the first attempt can't
+land. After any other reply the edge waits as before, and asks again.
+
+**The others' worst second still misses 30 ms**: it was 55 to 227 ms, where the p99 before was 9 to 100. In the quietest run they waited 40 to 80 ms for the
+150 ms after the election. Each survivor had one serving thread awake, three quarters full before the kill and nearly full after it, and no second one woke
+within 350 ms. Evicting pages took 17% of that thread. We tried the longest beat, with and without a further thread, from the moment that a node takes over a group.
+The machine was too busy to show any effect, so that was not kept.
+
+An edge now looks for a new leader after 1 ms, and then less and less often, where it always waited 25 ms. What that gains in a handover was too small to measure here.

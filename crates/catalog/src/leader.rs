@@ -3,16 +3,17 @@
 //! A call is sent again only if it is known not to have run, or is safe to repeat. Once an attempt
 //! has an unknown outcome, no later failure is reported as "not applied". Nothing is reported
 //! or sent again until that attempt's lease has run out, so that it can't land after a later read.
+//! The exception is a write with a key, which can't land once a repeat of it has.
 
 use crate::Router;
 use crate::group::{Group, is_silent};
-use crate::repeatable::{is_repeatable, may_write};
+use crate::repeatable::{has_own_key, is_repeatable, may_write};
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal};
 use tidewater_model::{Code, Epoch, Error, NodeId, limits};
 use tidewater_net::{CallError, LEASE_HAS_ENDED, Net, Service};
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// How often a call that is still out checks on its leader.
 const WATCH_GAP: Duration = Duration::from_millis(100);
@@ -56,6 +57,9 @@ pub(crate) struct Attempts<'a> {
     in_doubt: bool,
     last_doubt: Option<Box<(NodeId, Error)>>,
     has_lost_a_leader: bool,
+    may_hurry: bool,
+    /// When the lease ends of an attempt that was repeated at once.
+    lease_ends: Option<Instant>,
     extended: bool,
     retries: u32,
     /// How long its attempts so far have taken.
@@ -80,9 +84,26 @@ impl<'a> Attempts<'a> {
             in_doubt: false,
             last_doubt: None,
             has_lost_a_leader: false,
+            may_hurry: false,
+            lease_ends: None,
             extended: false,
             retries: 0,
             ran_for: Duration::ZERO,
+        }
+    }
+
+    /// For a caller that calls [`Attempts::outwait_earlier`], unless its reply shows the key to be stored.
+    pub fn in_a_hurry(router: &'a Router, timeouts: Timeouts) -> Self {
+        Self { may_hurry: true, ..Self::new(router, timeouts) }
+    }
+
+    pub fn has_hurried(&self) -> bool {
+        self.lease_ends.is_some()
+    }
+
+    pub async fn outwait_earlier(&mut self) {
+        if let Some(end) = self.lease_ends.take() {
+            sleep_until(end).await;
         }
     }
 
@@ -152,7 +173,11 @@ impl<'a> Attempts<'a> {
     }
 
     async fn after_losing_leader(&mut self, call: &GroupCall) -> Result<(), Error> {
-        outwait_lease(call).await;
+        if std::mem::take(&mut self.may_hurry) && has_own_key(call) {
+            self.lease_ends = Some(Instant::now() + LEASE_HAS_ENDED);
+        } else {
+            outwait_lease(call).await;
+        }
         self.doubt(call, leader_vanished())?;
         self.extend();
         let is_second = std::mem::replace(&mut self.has_lost_a_leader, true);

@@ -3,9 +3,9 @@
 //! The answer errs towards "no": a wrong "no" costs the client an `OUTCOME_UNKNOWN`, and a wrong
 //! "yes" could apply a write twice.
 
-use tidewater_model::home::GroupCall;
+use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::planted::planted;
-use tidewater_model::sql::{Access, Command, SqlRequest, Statement};
+use tidewater_model::sql::{Access, Command, Output, SqlRequest, Statement};
 
 pub(crate) fn is_repeatable(call: &GroupCall) -> bool {
     let GroupCall::Sql { request, .. } = call else { return true };
@@ -16,6 +16,25 @@ pub(crate) fn is_repeatable(call: &GroupCall) -> bool {
 pub(crate) fn may_write(call: &GroupCall) -> bool {
     let GroupCall::Sql { request, .. } = call else { return false };
     request.session.transaction.is_some() || !only_reads(request)
+}
+
+/// Whether it is a write that its key covers from start to end.
+pub(crate) fn has_own_key(call: &GroupCall) -> bool {
+    let GroupCall::Sql { request, .. } = call else { return false };
+    request.idempotency_key.is_some() && request.session.transaction.is_none() && may_write(call)
+}
+
+/// A home stores the key of any request that it lets write. This errs towards "no".
+pub(crate) fn shows_key_is_stored(reply: &GroupReply) -> bool {
+    let GroupReply::Sql(reply) = reply else { return false };
+    let affected = |output: &Output| match output {
+        Output::Execute(rows) => Some(rows.affected),
+        Output::Batch(steps) => {
+            steps.iter().flatten().map(|it| Some(it.as_ref().ok()?.affected)).sum()
+        }
+        _ => Some(0),
+    };
+    reply.results.iter().map(|it| affected(it.as_ref().ok()?)).sum::<Option<u64>>() > Some(0)
 }
 
 fn only_reads(request: &SqlRequest) -> bool {

@@ -9,6 +9,7 @@ use crate::batch::{Batcher, batcher};
 use crate::group::Group;
 use crate::leader::{Attempts, Outcome, Timeouts};
 use crate::names::no_such_database;
+use crate::repeatable::shows_key_is_stored;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -128,7 +129,21 @@ impl Router {
         let GroupCall::Sql { db, .. } = call else { unreachable!("only SQL goes by name") };
         *db = home.db;
         let (reply, leader) = match forward {
-            Forward::Allowed => self.follow_name(name, expect, &mut home, call).await?,
+            Forward::Allowed => {
+                let mut attempts = Attempts::in_a_hurry(self, Timeouts::SQL);
+                loop {
+                    let replied =
+                        self.follow_name(&mut attempts, name, expect, &mut home, call).await;
+                    if !attempts.has_hurried()
+                        || replied.as_ref().is_ok_and(|it| shows_key_is_stored(&it.0))
+                    {
+                        break replied?;
+                    }
+                    // The first attempt may yet land, so only a later reply can speak for it.
+                    Box::pin(attempts.outwait_earlier()).await;
+                    replied.map_err(|error| attempts.fail(error))?;
+                }
+            }
             Forward::Never => Box::pin(self.call_here(name, expect, &mut home, call)).await?,
         };
         let GroupReply::Sql(reply) = reply else { unreachable!("SQL is answered with SQL") };
@@ -151,20 +166,21 @@ impl Router {
     ) -> Result<(GroupReply, Home)> {
         let (mut home, mut call) = (self.home_of(name, expect).await?, GroupCall::Follow(call));
         redirect(name, expect, home.clone(), &mut home, &mut call)?;
-        Ok((self.follow_name(name, expect, &mut home, &mut call).await?.0, home))
+        let attempts = &mut Attempts::new(self, Timeouts::SQL);
+        Ok((self.follow_name(attempts, name, expect, &mut home, &mut call).await?.0, home))
     }
 
     async fn follow_name(
         &self,
+        attempts: &mut Attempts<'_>,
         name: &str,
         expect: Option<DbId>,
         home: &mut Home,
         call: &mut GroupCall,
     ) -> Result<(GroupReply, NodeId)> {
-        let mut attempts = Attempts::new(self, Timeouts::SQL);
         loop {
             let first = home.group();
-            let found = match self.follow_moves(&mut attempts, home, call).await {
+            let found = match self.follow_moves(attempts, home, call).await {
                 Ok(replied) => {
                     if home.group() != first {
                         self.0.names.insert(name.into(), home.clone());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_catalog::{Forward, Router};
 use tidewater_model::config::Role;
 use tidewater_model::home::*;
-use tidewater_model::sql::{SqlReply, SqlRequest, Statement};
+use tidewater_model::sql::{Output, Rows, SqlReply, SqlRequest, Statement};
 use tidewater_model::{Code, DbId, Epoch, GroupId, NodeId, Result, Term};
 use tidewater_net::{Net, Service, loopback};
 
@@ -17,6 +17,8 @@ const WRITE: &str = "DELETE FROM jobs";
 /// What the edge does with a call.
 enum Answer {
     Reply,
+    /// A reply that says that a row was changed.
+    Wrote,
     Vanish,
     /// Works for longer than a leader is looked for, and then no longer leads.
     HandOverLate,
@@ -68,6 +70,11 @@ async fn scripted(script: impl Into<VecDeque<Answer>>) -> Scripted {
                     },
                     epoch: Epoch(epoch),
                 }),
+                Answer::Wrote => Ok(GroupReply::Sql(SqlReply {
+                    results: vec![Ok(Output::Execute(Rows { affected: 1, ..Rows::default() }))],
+                    session: <_>::default(),
+                    position: <_>::default(),
+                })),
                 Answer::Reply => Ok(GroupReply::Sql(SqlReply {
                     results: Vec::new(),
                     session: <_>::default(),
@@ -93,7 +100,7 @@ impl Scripted {
 #[tokio::test]
 async fn p2_a_write_in_doubt_is_never_sent_again_without_a_key() {
     for doubt in [|| Answer::Vanish, || Answer::Refuse(Code::OutcomeUnknown)] {
-        let edge = scripted([doubt(), doubt(), Answer::Reply, doubt()]).await;
+        let edge = scripted([doubt(), doubt(), Answer::Wrote, doubt()]).await;
         assert_eq!(edge.send(WRITE, None).await, (Err(Code::OutcomeUnknown), vec![2]));
         assert_eq!(edge.send(WRITE, Some("key")).await, (Ok(()), vec![2, 2]));
         assert_eq!(edge.send("SELECT 1", None).await, (Ok(()), vec![2, 2]));
@@ -143,12 +150,21 @@ async fn a_request_that_two_leaders_vanish_over_goes_to_no_third() {
 }
 
 #[tokio::test]
-async fn a_write_in_doubt_is_neither_reported_nor_sent_again_while_its_lease_may_last() {
+async fn a_write_in_doubt_is_not_reported_while_it_may_still_land() {
     for key in [None, Some("key")] {
         let (edge, sent) = (scripted([Answer::Vanish]).await, std::time::Instant::now());
         assert_eq!(edge.send(WRITE, key).await.0.is_ok(), key.is_some());
         assert!(sent.elapsed() > tidewater_net::LEASE);
     }
+}
+
+#[tokio::test]
+async fn a_write_in_doubt_with_a_key_waits_for_no_lease_if_its_repeat_writes() {
+    let (edge, sent) = (scripted([Answer::Vanish, Answer::Wrote]).await, std::time::Instant::now());
+    assert_eq!(edge.send(WRITE, Some("key")).await, (Ok(()), vec![2, 2]));
+    assert!(sent.elapsed() < tidewater_net::LEASE);
+    let edge = scripted([Answer::Vanish, Answer::Reply, Answer::Wrote]).await;
+    assert_eq!(edge.send(WRITE, Some("key")).await, (Ok(()), vec![2, 2, 2]));
 }
 
 #[tokio::test]
