@@ -28,7 +28,7 @@ return. Changing the member's replica in place: it would be neither old nor new 
 
 - **That rounds alone would end.** The last one needs the log. That was held in memory, and only for 2 s after the copy was installed, so a member
   with more to replay was stranded again. And a round reads a block of 64 KiB for each small write, so with a large working set it never gets short.
-- **That blocks were fine enough.** After 45 s of the real app, an edge was sent 553 MB, where a whole copy was 641.
+- **That blocks were fine enough.** After the end of a load and a minute of the real app, an edge was sent 553 MB, where a whole copy was 641.
 - **That resuming helped an empty member.** It left its group after 10 s without a call, and its draft went too. It now stays while it has one.
 
 ## What each change gained
@@ -44,6 +44,9 @@ return. Changing the member's replica in place: it would be neither old nor new 
 | A rebuild: MB sent | 641 | 593, 541 | No zeros |
 | MB read | 1,060 | 459, 425 | No passes |
 | Seconds until it is a full member | 3.5 | 2.9, 3.2 | Both |
+
+Those late returns also brought the end of the preload, which the edge's own checkpoint lacked. The scenario now has it checkpoint first. In one such
+run it was sent 35 MB, where each survivor had written 37 MB of packs meanwhile, and it was a full member in 2.9 s.
 
 The last rebuild copied at 575 MB/s, or 1.7 s a GB. The other 2 s are the start, the log's replay and the second for which a member must keep up.
 The log on the disk changes nothing at this size.
