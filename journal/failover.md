@@ -124,6 +124,7 @@ much work as cores. No request failed. In six runs the longest write took 0.08 t
 **In the seventh it took 3.2 s.** That is how long an edge waits, after it has forwarded a write to a leader that vanishes, until the write can no
 longer land. A write with a key is now repeated at once. If that reply shows a changed row and no error, the key is stored and the first attempt can't
 land. After any other reply the edge waits as before, and asks again.
+With `--stock-clients`, which have most writes forwarded, the longest write went from 3.9 s to 0.09 s. That is one run each, and the first was also starved of CPU.
 
 **The others' worst second still misses 30 ms**: it was 55 to 227 ms, where the p99 before was 9 to 100. In the quietest run they waited 40 to 80 ms for the
 150 ms after the election. Each survivor had one serving thread awake, three quarters full before the kill and nearly full after it, and no second one woke
