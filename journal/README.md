@@ -57,6 +57,7 @@ bug, named after its symptom.
 - [Older clients keep their collations, conflict targets and cascades](old-clients.md)
 - [A dropped foreign key with no action](dropped-keys.md)
 - [Comparing a column whose values were never converted](retyped-columns.md)
+- [SQLite's hooks in Rust](hooks-in-rust.md)
 - [One judge of a retype's orphans](retype-orphans.md)
 - [What a release reads and writes](release-records.md)
 - [Values that a release moves](moved-values.md)

@@ -28,7 +28,7 @@ Only the last was built. The others were ruled out on paper.
 
 ## The choice
 
-`sqlite/c/hooks.patch` adds or changes about 75 lines of SQLite, which call 800 lines of our own.
+`sqlite/c/hooks.patch` adds or changes about 75 lines of SQLite, which call `sqlite/src/retyped/`.
 Nothing happens unless a schema has our mark in a column's type, or an insert has it in its list.
 
 - After names are resolved, each retyped column that is compared, sorted or grouped is wrapped in a

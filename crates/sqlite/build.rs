@@ -1,4 +1,6 @@
-//! Compiles the SQLite source that `libsqlite3-sys` ships, with our options and the hooks in `c/`.
+//! Compiles the SQLite source that `libsqlite3-sys` ships, with our options and the patches in `c/`.
+
+mod shims;
 
 use std::path::PathBuf;
 use std::{env, fs};
@@ -26,6 +28,7 @@ fn main() {
         build.flag(format!("-D{option}"));
     }
     let is_checked = env::var_os("CARGO_FEATURE_CHECKED").is_some();
+    fs::write(out.join("shims.c"), shims::source(is_checked)).expect("it can be written");
     if is_checked {
         build.define("SQLITE_DEBUG", None).flag("-fsanitize=address,undefined");
         build.flag("-fno-sanitize-recover=all");

@@ -55,7 +55,7 @@ becomes a `GROUP BY`, and a conversion in a view or trigger is a subquery that h
 
 - A column whose values its type would all leave alone keeps the type. If all do, nothing is rewritten.
 - Otherwise each view and trigger that reads such a column is parsed whole, by SQLite's grammar, and gets the conversions of
-  `sqlite/c/comparing.c`, `results.c` and `merging.c`, rule for rule. So a change to those must be made in `history/src/retyped` too.
+  `sqlite/src/retyped/comparing.rs`, `results.rs` and `merging.rs`, rule for rule. So a change to those must be made in `history/src/retyped` too.
   Each name is resolved, `*` is listed and `USING` becomes `ON`. `DISTINCT` and compounds number their rows, group them by
   converted values and give the row that SQLite keeps, in its order. A trigger's assignments convert too.
 - A database's own views, triggers and indexes were left out, and are now rewritten too.

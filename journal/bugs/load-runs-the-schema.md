@@ -8,7 +8,7 @@ every past moment, export, fork and recovery of the database refused.
 **Cause:** Rows were loaded by plain `INSERT`, which computes every generated column, and `CREATE VIRTUAL TABLE` ran a
 constructor that looks up other tables.
 
-**Fix:** SQLite has a loading mode (`sqlite/c/loading.c`), which the past, exports, forks, imports, restores and
+**Fix:** SQLite has a loading mode (`sqlite/src/loading.rs`), which the past, exports, forks, imports, restores and
 recoveries all use. It computes only the virtual columns that an index or a stored column needs. It enters a virtual
 table without its constructor, and the loader makes the shadow tables.
 

@@ -11,7 +11,7 @@
 - **Cost:** None.
 - **Test:** The cases, and `versions/views.rs`.
 - **Where only SQLite can expand a `*`,** as in a `NATURAL JOIN`, the table first became a subquery. That had no rowid, no
-  schema name and no `INDEXED BY`. The table's name now carries the order to SQLite (`sqlite/c/stars.c`). The test is
+  schema name and no `INDEXED BY`. The table's name now carries the order to SQLite (`sqlite/src/stars.rs`). The test is
   `views::an_older_client_reads_a_rowid_beside_the_star_of_a_natural_join`.
 - **That fix's first form leaked,** as the tester of the fixes found. A client could type such a name, and so read an
   index's own tables unseen by their guard, or have a table of that name read another. It now leads only to an ordinary

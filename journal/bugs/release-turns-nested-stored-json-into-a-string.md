@@ -7,7 +7,7 @@
 - **Cause:** The copy [kept](copy-computes-a-stored-column-again.md) the inner column and computed the outer one. A value
   that is given has no JSON subtype.
 - **Fix:** If a copy computes any stored column, it runs the formulas of those that it keeps too, and takes just their
-  subtypes (`sqlite/c/upgrading.c`).
+  subtypes (`sqlite/src/upgrading.rs`).
 - **Not taken:** Computing each stored column that a computed one reads. That quotes the JSON which the inner one has nested.
 - **As in SQLite:** A column that is computed again quotes the JSON that it reads from an ordinary column, as any `UPDATE` does.
 - **Data that it reached:** None, as no release had the bug.

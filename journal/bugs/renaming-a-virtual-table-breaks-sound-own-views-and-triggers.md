@@ -6,7 +6,7 @@
   said nothing.
 - **Cause:** The table's hidden column takes its new name, and SQLite doesn't follow that. The rename runs with `writable_schema`, to
   [pass over what is broken already](broken-own-view-fails-a-rename.md), which also hid this error.
-- **Fix:** Under `writable_schema`, `ALTER TABLE` renames that column where it renames the table (`sqlite/c/upgrading.c`). If a view or
+- **Fix:** Under `writable_schema`, `ALTER TABLE` renames that column where it renames the table (`sqlite/src/upgrading.rs`). If a view or
   trigger that compiled before still doesn't, as when the new name is ambiguous, the upgrade fails as it would in SQLite.
 - **Data that it reached:** None, as no release had the bug.
 - **Cost:** Such a rename compiles each view and trigger twice.

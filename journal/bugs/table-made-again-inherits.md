@@ -13,7 +13,7 @@
   replay keeps its result.
 - **A database that had already upgraded** keeps those children, since deleting them would lose data. Its home looks for
   them once (`engine/src/examination.rs`). If it finds any, foreign keys refuse a parent that would adopt one
-  (`sqlite/c/adoption.c`). SQLite counts the keys that a transaction breaks, so a child that turns up while that count is
+  (`sqlite/src/adoption.rs`). SQLite counts the keys that a transaction breaks, so a child that turns up while that count is
   zero was stored before. `REPLACE` and deferred keys therefore work as ever. Children that had a new parent by then
   can't be told from its own.
 - **Not taken:** A trigger on the parent can't see that count, and would refuse `REPLACE`. A guard in every database of

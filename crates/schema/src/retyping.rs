@@ -1,4 +1,4 @@
-//! How a retyped column is declared to SQLite, whose hooks (`sqlite/c`) then store its values as
+//! How a retyped column is declared to SQLite, whose hooks (`crates/sqlite`) then store its values as
 //! they are written, and compare them by a declared type.
 //!
 //! Keys and constraints compare by the newest type. Each one that depends on it carries a stamp, a

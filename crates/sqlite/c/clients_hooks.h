@@ -1,24 +1,14 @@
-/* What clients.patch calls, from clients.c. */
+/* What clients.patch calls, in src/clients.rs and src/client_keys.rs. */
 
-static int twTakeCollation(Column*, const char*);
-static const char *twCollationOf(Parse*, const Expr*, Column*);
-static void twHideFromPlanner(Index*);
-static void twTakeFormerKey(Index*);
-static int twIsKeyHere(Parse*, const Index*, int, int, int);
-static void twTakeNewerKey(Parse*, Index*, const Token*);
-static void twCheckFormerKeys(Parse*, Table*, int, int, int);
-static int twStartKeyCheck(Parse*, Index*, int, int, int, int, const Upsert*, int);
-static void twCheckNewerKeys(Parse*, Table*, int, const int*, int, const Upsert*);
-static int twFires(Parse*, const Trigger*, int);
-static int twIsHiddenKey(const FKey*);
-
-/* These are in src/clients.rs. */
-int tidewater_is_hidden(const char *zName);
-int tidewater_is_unlisted(const char *zIndex);
-u8 tidewater_marked_collation(const char *zName);
-const char *tidewater_client_collation(u8 marked, int isInSchema, int isInTrigger);
-int tidewater_is_former_key(const char *zName);
-int tidewater_is_newer_key(const char *zText, unsigned nText);
-int tidewater_resolves_conflicts(int isUpdate, int isInTrigger, int isUpsert, int skipsOrReplaces);
-int tidewater_fires(const char *zTrigger, int isInTrigger, int onError, int isUpsert, int hasTarget,
-    int doesUpdate);
+_Bool twTakeCollation(Column*, const char*);
+const char *twCollationOf(Parse*, const Expr*, Column*);
+void twHideFromPlanner(Index*);
+void twTakeFormerKey(Index*);
+_Bool twIsKeyHere(Parse*, const Index*, _Bool, u8, _Bool);
+void twTakeNewerKey(Parse*, Index*, const Token*);
+void twCheckFormerKeys(Parse*, Table*, int, int, u8);
+u8 twStartKeyCheck(Parse*, Index*, int, int, u8, _Bool, const Upsert*, int);
+void twCheckNewerKeys(Parse*, Table*, int, const int*, u8, const Upsert*);
+_Bool twFires(Parse*, const Trigger*, u8);
+_Bool twIsHiddenKey(const FKey*);
+_Bool twIsUnlisted(const Index*);

@@ -12,8 +12,7 @@ static int twIsTooDeep(sqlite3*, uptr nRoom);
 /* A statement starts only with this much room, as its hooks don't all survive a lack of memory. */
 #define TW_STEP_STACK 65536
 
-/* rusqlite panics if an authorizer is given anything else. A null pointer passes. */
-static int twIsUtf8(const char*);
-
-/* Whether the module is there only once a statement has named it, perhaps another tenant's. */
-static int twIsMadeOnUse(Module*);
+/* src/stack.rs, src/text.rs and src/sharing.rs */
+_Bool twIsBelowFloor(sqlite3*, uptr, uptr*);
+_Bool twIsUtf8(const char*);
+_Bool twIsMadeOnUse(Module*);

@@ -1,11 +1,11 @@
-/* What loading.patch, earlier.patch and stored.patch call, from loading.c. */
+/* What loading.patch, earlier.patch and stored.patch call, in src/loading.rs. */
 
-static int twIsGiven(Parse*, Table*, int);
-static void twSkipGenerated(Parse*, Table*, int);
-static int twSkipsConstructor(sqlite3*, Table*);
-static void twRefuseOtherLike(Parse*, Table*, Index*);
-static int twStaysReal(Mem*);
-static void twConvertComputed(Parse*, Column*, int);
-static void twConvertStored(Parse*, Table*, int);
-static int twLoadsDefault(sqlite3*, Table*, Column*, Mem*);
-static int twMayComeOutOtherwise(sqlite3*, Table*, int);
+_Bool twIsGiven(Parse*, Table*, int);
+void twSkipGenerated(Parse*, Table*, int);
+_Bool twSkipsConstructor(sqlite3*, Table*);
+void twRefuseOtherLike(Parse*, Table*, Index*);
+_Bool twStaysReal(Mem*);
+void twConvertComputed(Parse*, Column*, int);
+void twConvertStored(Parse*, Table*, int);
+_Bool twLoadsDefault(sqlite3*, Table*, Column*, Mem*);
+_Bool twMayComeOutOtherwise(sqlite3*, Table*, int);

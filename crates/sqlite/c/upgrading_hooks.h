@@ -1,6 +1,6 @@
-/* What upgrading.patch calls, from upgrading.c. */
+/* What upgrading.patch calls, in src/upgrading.rs. */
 
-static void twRenameOwnColumn(Parse*, RenameCtx*, Expr*);
-static void twRenameListedColumn(Parse*, RenameCtx*, IdList*);
-static void twAwaitSubtypes(Parse*, Table*);
-static int twTakeSubtype(Parse*, Table*, int, int);
+void twRenameOwnColumn(Parse*, RenameCtx*, Expr*);
+void twRenameListedColumn(Parse*, RenameCtx*, IdList*);
+void twAwaitSubtypes(Parse*, Table*);
+_Bool twTakeSubtype(Parse*, Table*, int, int);

@@ -1,7 +1,9 @@
 //! The marks by which a schema gives an older client the collations and unique keys that its version
-//! declared, and what `c/clients.c` is to make of them.
+//! declared, and the hooks that read them. Those for keys are in `client_keys.rs`.
 
-use std::ffi::{CStr, c_char, c_int, c_uint};
+use crate::retyped::goes_by_newest;
+use crate::sys::*;
+use std::ffi::CStr;
 
 /// Begins the names of what a client's version doesn't have.
 pub const HIDDEN: &str = "__hidden__";
@@ -45,96 +47,64 @@ pub fn only_on(kinds: &[OnConflict]) -> String {
     format!("{ONLY_ON}{}_", String::from_iter(kinds.iter().map(|it| char::from(*it as u8))))
 }
 
-/// # Safety
-///
-/// `name` must be a C string that outlives the result.
-unsafe fn after<'a>(prefix: &str, name: *const c_char) -> Option<&'a [u8]> {
-    // SAFETY: the caller has promised it.
-    unsafe { CStr::from_ptr(name) }.to_bytes().strip_prefix(prefix.as_bytes())
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn tidewater_is_hidden(name: *const c_char) -> c_int {
-    // SAFETY: SQLite's names are C strings.
-    unsafe { after(HIDDEN, name) }.is_some().into()
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn tidewater_is_former_key(name: *const c_char) -> c_int {
-    // SAFETY: SQLite's names are C strings.
-    unsafe { after(FORMER_KEY, name) }.is_some().into()
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn tidewater_is_newer_key(text: *const u8, length: c_uint) -> c_int {
-    // SAFETY: these are a part of the statement that SQLite is parsing.
-    let text = unsafe { std::slice::from_raw_parts(text, length as usize) };
-    text.strip_suffix(b"]").unwrap_or(text).ends_with(NEWER_KEY.as_bytes()).into()
+/// Whether a statement fires a trigger, as far as [`only_on`] has a say.
+#[unsafe(export_name = "twFires")]
+extern "C" fn fires(parse: Parse, trigger: Trigger, on_error: u8) -> bool {
+    let Some(kinds) = trigger.name().and_then(|it| it.strip_prefix(ONLY_ON)) else { return true };
+    let said = match parse.upsert() {
+        _ if goes_by_newest(parse) => return false,
+        Some(upsert) if upsert.target().is_empty() && !upsert.does_update() => OnConflict::Skip,
+        Some(_) => OnConflict::Overwrite,
+        None if on_error == OE_Replace => OnConflict::Overwrite,
+        None if on_error == OE_Ignore => OnConflict::Skip,
+        None if on_error == OE_Default => OnConflict::Unsaid,
+        None => return false,
+    };
+    kinds.bytes().iter().take_while(|it| **it != b'_').any(|it| *it == said as u8)
 }
 
 /// Whether `PRAGMA index_list` leaves an index out, as no version declared it.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn tidewater_is_unlisted(name: *const c_char) -> c_int {
-    // SAFETY: SQLite's names are C strings.
-    [FORMER_KEY, CHILDREN].iter().any(|prefix| unsafe { after(prefix, name) }.is_some()).into()
+#[unsafe(export_name = "twIsUnlisted")]
+extern "C" fn is_unlisted(index: Index) -> bool {
+    index.name().starts_with(FORMER_KEY) || index.name().starts_with(CHILDREN)
 }
 
-/// Its place in [`COLLATIONS`], counted from 1, or zero for a name that is no mark.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn tidewater_marked_collation(name: *const c_char) -> u8 {
-    // SAFETY: SQLite's names are C strings.
-    let marked = unsafe { after(HIDDEN, name) };
-    COLLATIONS.iter().position(|it| Some(it.to_bytes()) == marked).map_or(0, |at| at as u8 + 1)
+/// Whether pragmas leave a foreign key out, as the client's version lacks its column.
+#[unsafe(export_name = "twIsHiddenKey")]
+extern "C" fn is_hidden_key(key: ForeignKey) -> bool {
+    let column = key.child().columns().get(key.first_child_column());
+    column.is_some_and(|it| it.name().starts_with(HIDDEN))
 }
 
-/// Null where all versions must agree, and so go by the newest.
-#[unsafe(no_mangle)]
-extern "C" fn tidewater_client_collation(
-    marked: u8,
-    is_in_schema: c_int,
-    is_in_trigger: c_int,
-) -> *const c_char {
-    match (is_in_schema, is_in_trigger) {
-        (0, 0) => COLLATIONS[usize::from(marked) - 1].as_ptr(),
-        _ => std::ptr::null(),
+/// Says whether the name was a mark, and no collation of the stored column's. The column then has
+/// its place in [`COLLATIONS`], counted from 1.
+#[unsafe(export_name = "twTakeCollation")]
+extern "C" fn take_collation(column: Column, name: Text) -> bool {
+    let Some(marked) = name.strip_prefix(HIDDEN) else { return false };
+    let Some(place) = COLLATIONS.iter().position(|it| *it == marked.as_c_str()) else {
+        return false;
+    };
+    column.client_collation_mut().set(place as u8 + 1);
+    true
+}
+
+/// Where all versions must agree, they go by the newest.
+#[unsafe(export_name = "twCollationOf")]
+extern "C" fn collation_of(parse: Parse, expr: Expr, column: Column) -> Option<Text> {
+    let place = usize::from(column.client_collation()).checked_sub(1);
+    match place.and_then(|place| COLLATIONS.get(place)) {
+        // The columns in a table's or an index's own definition have no cursor.
+        Some(name) if expr.cursor() >= 0 && !goes_by_newest(parse) => Some(Text::of(name)),
+        _ => column.collation(),
     }
 }
 
-/// Whether a write looks for conflicts in a former key. An update doesn't, as its row may rightly
-/// have a twin by now. Nor does a trigger, which a newer version wrote.
-#[unsafe(no_mangle)]
-extern "C" fn tidewater_resolves_conflicts(
-    is_update: c_int,
-    is_in_trigger: c_int,
-    is_upsert: c_int,
-    skips_or_replaces: c_int,
-) -> c_int {
-    (is_update == 0 && is_in_trigger == 0 && (is_upsert != 0 || skips_or_replaces != 0)).into()
-}
-
-/// Whether a statement fires a trigger, as far as [`only_on`] has a say.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn tidewater_fires(
-    trigger: *const c_char,
-    is_in_trigger: c_int,
-    on_error: c_int,
-    is_upsert: c_int,
-    has_target: c_int,
-    does_update: c_int,
-) -> c_int {
-    const IGNORE: c_int = 4;
-    const REPLACE: c_int = 5;
-    const DEFAULT: c_int = 11;
-    // SAFETY: SQLite's names are C strings.
-    let kinds = (!trigger.is_null()).then(|| unsafe { after(ONLY_ON, trigger) });
-    let Some(kinds) = kinds.flatten() else { return 1 };
-    let said = match (is_upsert != 0, on_error) {
-        _ if is_in_trigger != 0 => return 0,
-        (true, _) if has_target == 0 && does_update == 0 => OnConflict::Skip,
-        (true, _) | (_, REPLACE) => OnConflict::Overwrite,
-        (_, IGNORE) => OnConflict::Skip,
-        (_, DEFAULT) => OnConflict::Unsaid,
-        _ => return 0,
+/// The planner would take a query's expression for the index's, which has another collation.
+#[unsafe(export_name = "twHideFromPlanner")]
+extern "C" fn hide_from_planner(index: Index) {
+    let is_marked = |node: Expr| {
+        node.op() == TK_COLUMN && node.column().is_some_and(|it| it.client_collation() != 0)
     };
-    kinds.iter().take_while(|it| **it != b'_').any(|it| *it == said as u8).into()
+    let mut all = index.condition().into_iter().chain(index.expressions().exprs());
+    index.set_hidden_from_planner(all.any(|expr| expr.any_node(is_marked)));
 }

@@ -2,6 +2,7 @@
 //!
 //! `c/guards.h` says where that is checked, and why most of a stack must stay spare.
 
+use crate::sys::{Db, Field};
 use std::cell::Cell;
 
 /// A thread with this much needs no second stack for [`with_full_depth`].
@@ -42,9 +43,20 @@ pub fn with_full_depth<T>(work: impl FnOnce() -> T) -> T {
     })
 }
 
-/// Anywhere else, SQLite gets a share of what was left when it first ran on that stack.
-#[unsafe(no_mangle)]
-extern "C" fn tidewater_stack_floor() -> usize {
+/// SQLite keeps the last floor that it was told, and asks only about an address below that.
+#[unsafe(export_name = "twIsBelowFloor")]
+extern "C" fn is_below_floor(db: Db, address: usize, known_floor: Field<usize>) -> bool {
+    known_floor.set(floor());
+    let is_below = address < known_floor.get();
+    if is_below {
+        crate::limits::report_too_deep();
+        db.run_out_of_memory();
+    }
+    is_below
+}
+
+/// Outside [`with_full_depth`], SQLite gets a share of what was left when it first ran on the stack.
+fn floor() -> usize {
     let (here, end) = (here(), end());
     let known = BOUND.get().filter(|bound| bound.end.abs_diff(end) < PAGE_BYTES);
     let bound = known.unwrap_or(Bound { floor: here - DEPTH_BYTES.min((here - end) / 4), end });

@@ -1,33 +1,38 @@
 //! Text as SQLite itself reads it.
 
-use std::ffi::{CStr, CString, c_char, c_int};
+use crate::sys::*;
+use std::ffi::CString;
 use std::ops::Range;
 
-unsafe extern "C" {
-    fn tidewater_token(text: *const u8, kind: *mut TokenKind) -> i64;
-    fn tidewater_is_on(text: *const c_char) -> c_int;
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[repr(u8)]
 pub enum TokenKind {
     /// White space, a byte-order mark or a comment.
-    Space = 0,
+    Space,
     /// A name that is no keyword, or is quoted.
-    Identifier = 1,
-    Literal = 2,
-    Unreadable = 3,
-    Other = 4,
+    Identifier,
+    Literal,
+    Unreadable,
+    Other,
 }
 
 /// Every token but the spaces. One that is unreadable, as a NUL is, takes the rest of the text.
 pub fn tokens(sql: &str) -> impl Iterator<Item = (TokenKind, Range<usize>)> + use<> {
-    let (text, end, mut at) = ([sql.as_bytes(), &[0]].concat(), sql.len(), 0);
+    let text = CString::new(sql).or_else(|it| CString::new(&sql[..it.nul_position()]));
+    let text = text.unwrap_or_default();
+    let (end, mut at) = (sql.len(), 0);
     let all = std::iter::from_fn(move || {
-        let (start, mut kind) = ((at < end).then_some(at)?, TokenKind::Other);
-        // SAFETY: SQLite reads no further than the NUL, and the kind that it writes is one of ours.
-        let length = unsafe { tidewater_token(text[start..].as_ptr(), &raw mut kind) };
-        at = if kind == TokenKind::Unreadable { end } else { start + length as usize };
+        let start = (at < end).then_some(at)?;
+        let (kind, length) = Text::lend(&text.as_c_str()[start..], Text::first_token);
+        let kind = match kind {
+            TK_SPACE | TK_COMMENT => TokenKind::Space,
+            TK_ID => TokenKind::Identifier,
+            TK_BLOB | TK_FLOAT | TK_INTEGER | TK_QNUMBER | TK_NULL | TK_STRING => {
+                TokenKind::Literal
+            }
+            TK_ILLEGAL => TokenKind::Unreadable,
+            _ => TokenKind::Other,
+        };
+        at = if kind == TokenKind::Unreadable { end } else { start + length };
         Some((kind, start..at))
     });
     all.filter(|(kind, _)| *kind != TokenKind::Space)
@@ -35,12 +40,11 @@ pub fn tokens(sql: &str) -> impl Iterator<Item = (TokenKind, Range<usize>)> + us
 
 /// Whether a pragma takes this value for true.
 pub fn is_on(value: &str) -> bool {
-    // SAFETY: it is a C string.
-    CString::new(value).is_ok_and(|value| unsafe { tidewater_is_on(value.as_ptr()) } != 0)
+    CString::new(value).is_ok_and(|value| Text::lend(&value, Text::is_true))
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn tidewater_is_utf8(text: *const c_char) -> c_int {
-    // SAFETY: `c/guards.c` passes a C string.
-    unsafe { CStr::from_ptr(text) }.to_str().is_ok().into()
+/// `rusqlite` panics if an authorizer is given anything else.
+#[unsafe(export_name = "twIsUtf8")]
+extern "C" fn is_utf8(text: Option<Text>) -> bool {
+    text.is_none_or(|text| text.as_c_str().to_str().is_ok())
 }

@@ -2,7 +2,7 @@
 
 # A3. The guard on an index's own tables goes by the names in a statement (engine/src/remnants.rs:97).
 # SQLite now takes "__hidden__order_11:search_data" for search_data on every connection
-# (sqlite/c/stars.c:22), and an app's clients are refused that name only if it isn't in single
+# (sqlite/src/stars.rs), and an app's clients are refused that name only if it isn't in single
 # quotes. In the control the table has its plain name.
 
 import sys

@@ -1,6 +1,6 @@
 """In a database with no app, a table whose name looks like the mark for `*` reads another table."""
 
-# T5, P2. SQLite takes the mark on every connection (sqlite/c/stars.c:22), and only clients of an app
+# T5, P2. SQLite takes the mark on every connection (sqlite/src/stars.rs), and only clients of an app
 # are refused names that begin with __hidden__. The home's own read of a new table is misled too, so
 # the lake gets the other table's rows. It stays within one database. In the control the name is no mark.
 

@@ -1,13 +1,13 @@
 //! Puts [`crate::functions`] in the place of SQLite's own, and converts arguments as those do.
 
 use super::handle::succeeded;
-use super::pacing::tidewater_plan_as_like;
 use super::{Halt, Handle, containing, with_host};
 use crate::functions::pattern::{self, CASE_SENSITIVE_LIKE, GLOB, LIKE, Syntax};
 use crate::functions::text::{self, Ends};
 use rusqlite::ffi::{self, sqlite3_context, sqlite3_value};
 use std::ffi::{CStr, c_int};
 use std::{ptr, slice};
+use tidewater_sqlite::limits::plan_as_like;
 
 pub(super) fn register(handle: &Handle) -> rusqlite::Result<()> {
     define(handle, c"instr", 2, &Instr)?;
@@ -117,9 +117,8 @@ fn define_pattern(
     syntax: &'static Syntax,
 ) -> rusqlite::Result<()> {
     define(handle, name, arguments, syntax)?;
-    let ignores_case = syntax.ignores_case.into();
     // SAFETY: the function has just been defined, with data that the planner can read.
-    unsafe { tidewater_plan_as_like(handle.raw(), name.as_ptr(), arguments, ignores_case) };
+    unsafe { plan_as_like(handle.raw(), name, arguments, syntax.ignores_case) };
     Ok(())
 }
 

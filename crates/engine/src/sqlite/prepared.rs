@@ -38,7 +38,7 @@ impl Prepared {
 
     pub fn uses_virtual_tables(&self) -> bool {
         // SAFETY: the statement is live.
-        unsafe { tidewater_sqlite::sharing::tidewater_uses_virtual_tables(self.0.as_ptr()) != 0 }
+        unsafe { tidewater_sqlite::sharing::uses_virtual_tables(self.0) }
     }
 
     pub fn bytes(&self) -> usize {

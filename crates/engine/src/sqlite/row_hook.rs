@@ -36,11 +36,8 @@ impl RowChange<'_> {
 
     /// Whether this inserts a row whose rowid was left to SQLite.
     pub fn has_picked_rowid(&self) -> bool {
-        unsafe extern "C" {
-            fn tidewater_picked_rowid(db: *mut sqlite3) -> i64;
-        }
         // SAFETY: a `RowChange` exists only during the hook.
-        let picked = || unsafe { tidewater_picked_rowid(self.db) };
+        let picked = || unsafe { tidewater_sqlite::picked_rowid(self.db) };
         self.op == Op::Insert && self.new_rowid != 0 && self.new_rowid == picked()
     }
 

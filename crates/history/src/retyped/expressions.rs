@@ -1,4 +1,5 @@
-//! Reads an expression by SQLite's grammar, and converts each operand that `sqlite/c/comparing.c` does.
+//! Reads an expression by SQLite's grammar, and converts each operand that
+//! `sqlite/src/retyped/comparing.rs` does.
 
 use super::sources::Scope;
 use super::values::{Collation, Kind, Value, collated, converted};

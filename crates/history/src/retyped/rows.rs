@@ -1,4 +1,4 @@
-//! Writes a query so that it gives the rows that `sqlite/c/results.c` and `merging.c` do.
+//! Writes a query so that it gives the rows that `sqlite/src/retyped/results.rs` and `merging.rs` do.
 //!
 //! A result that only repeats a retyped column stays as written. Where such rows are compared with
 //! each other, by `DISTINCT` or in a compound, they are numbered and grouped by their converted values,

@@ -44,7 +44,7 @@ impl Affinity {
     }
 
     /// What goes on either side of a value to have it as a column with this affinity would store it.
-    /// The hooks in `sqlite/c` carry these casts out.
+    /// The hooks in `sqlite/src/retyped` carry these casts out.
     pub fn casting(self) -> [&'static str; 2] {
         match self {
             Self::None => ["", ""],
