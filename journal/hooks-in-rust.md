@@ -18,7 +18,8 @@ and the test of the stack's depth, which each allocation makes.
 **How it was checked,** besides the comparisons with stock SQLite.
 
 - `EXPLAIN` gave the same 2,686 instructions before and after, for 15 statements that pass the hooks, with and without a load.
-- `sqlite/tests/out_of_memory.rs` fails each allocation of 12 such statements in turn. It passes with the C too.
+- `sqlite/tests/out_of_memory.rs` fails each allocation of 13 such statements in turn. It found a bug that the C had too: with no memory to read
+  a number of 48 bytes or more, a comparison of keys called them equal, and a range could end early. The statement now fails.
 - `sqlite/tests/headers.rs` compares each hook's declaration with its definition, which no compiler does.
 - The address sanitizer doesn't instrument Rust, so in that build a handle reports each field that it touches. The bytes of names and records
   aren't reported, and the sanitizer for undefined behaviour no longer sees the hooks.
@@ -31,7 +32,7 @@ and the test of the stack's depth, which each allocation makes.
 | Preparing 2,000 of those | 57.8 | 55.5 |
 | 150,000 calls of functions | 131.2 | 130.7 |
 | Preparing 600 statements on retyped and hidden columns | 44.2 | 43.4 |
-| 5,000 inserts into two indexes of retyped columns | 90.5 | 89.6 |
+| 5,000 inserts into two indexes of retyped columns | 90.5 | 89.9 |
 | Comparing and summing 100,000 retyped values | 72.9 | 73.7 |
 
 A plain translation cost 3% more for functions, 6% for the indexes and 10% for the sums, as GCC had inlined the hooks and what they call. So the

@@ -16,15 +16,18 @@ const SCHEMA: &str = "
     CREATE UNIQUE INDEX __hidden__former_d ON t(d);
     CREATE UNIQUE INDEX newer ON t(b) /*__hidden__newer*/;
     CREATE TABLE w(k __hidden__nt PRIMARY KEY, v UNIQUE, __hidden__c) WITHOUT ROWID;
+    CREATE TABLE n(a __hidden__nn UNIQUE);
     CREATE TABLE child(a __hidden__rn REFERENCES t(a) ON UPDATE CASCADE);
     CREATE TABLE g(x, j AS (json_array(x)) STORED, k AS (json_array(j)) STORED, v AS (x + 1));
     CREATE VIEW seen AS SELECT a, coalesce(b, 0) AS b FROM t;
     INSERT INTO t VALUES (1, '10', 1, 'x'), (2, 9, '2', 'y'), (3, printf('%060d', 8), 3.5, 'z');
+    INSERT INTO n SELECT a FROM t;
     INSERT INTO w VALUES (1, 1), ('2', 2);
     INSERT INTO child VALUES (9);";
 
 const STATEMENTS: &[&str] = &[
     "SELECT id FROM t WHERE a = '9' OR d = 'X' ORDER BY b",
+    "SELECT count(*) FROM n WHERE a < 10",
     "SELECT t.id FROM w LEFT JOIN t ON t.a = w.v + 8 WHERE t.a IN ('9', '10')",
     "SELECT a, b, 1, 2 FROM t UNION SELECT k, v, 1, 2 FROM w EXCEPT SELECT 9, 2, 1, 2 ORDER BY 1",
     "SELECT DISTINCT a, max(b) OVER (ORDER BY a), CASE a WHEN 9 THEN b END FROM seen",

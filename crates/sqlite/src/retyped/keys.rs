@@ -43,7 +43,7 @@ unsafe extern "C" fn compare_keys(length: i32, record: Record, probe: Probe) -> 
         }
         Ok(order) => order,
         Err(code) => {
-            probe.error_mut().set(code);
+            probe.fail(code);
             0
         }
     }

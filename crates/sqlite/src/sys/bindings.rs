@@ -508,6 +508,7 @@ structures! {
         fields {
             encoding: u8 = "enc" @ 4;
             count: u16 = "nAllField" @ 8;
+            db: Option<Db> = "db" @ 16;
             first_flags: Address = "aSortFlags" @ 24;
             collations, collations_mut: Inline = "aColl" @ 32;
         }
@@ -520,7 +521,7 @@ structures! {
             first_value: Address = "aMem" @ 8;
             count: u16 = "nField" @ 28;
             pub order_if_equal: i8 = "default_rc" @ 30;
-            pub error, error_mut: u8 = "errCode" @ 31;
+            error, error_mut: u8 = "errCode" @ 31;
             pub has_met_equal, has_met_equal_mut: bool = "eqSeen" @ 34;
         }
         calls { log_corruption() -> u8 = "SQLITE_CORRUPT_BKPT"; }

@@ -196,6 +196,16 @@ impl Fields {
 }
 
 impl Probe {
+    /// Not all that compare keys look at the probe's error, so a lack of memory is also the
+    /// connection's. A sorter's keys have no connection, but a sorter does look.
+    #[cold]
+    pub fn fail(self, code: u8) {
+        self.error_mut().set(code);
+        if let Some(db) = self.key().db().filter(|_| code == ffi::SQLITE_NOMEM as u8) {
+            db.run_out_of_memory();
+        }
+    }
+
     /// The order of a stored key and this one, once `convert` has seen each field of both with its
     /// sort flags. An error is one of SQLite's codes.
     ///
