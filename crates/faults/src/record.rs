@@ -295,6 +295,8 @@ pub enum Via {
     Postgres,
     /// The present is the catalog's snapshot, and a snapshot is a table that was loaded earlier.
     Iceberg,
+    /// A file that earlier pulls have built, after one more.
+    Sync,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

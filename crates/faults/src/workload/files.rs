@@ -82,7 +82,7 @@ fn export(client: &Client, db: &str, at: Moment, file: &Path) -> Result<Table, F
     look(file).map_err(|error| failure("UNREADABLE", format!("{error:#}")))
 }
 
-fn look(file: &Path) -> Result<Table> {
+pub(super) fn look(file: &Path) -> Result<Table> {
     let sqlite = Connection::open(file)?;
     let verdict: String = sqlite.query_row("PRAGMA integrity_check", [], |row| row.get(0))?;
     ensure!(verdict == "ok", "the file is damaged: {verdict}");

@@ -11,6 +11,7 @@ pub mod iceberg;
 mod listeners;
 mod names;
 mod operator;
+mod phones;
 mod postgres;
 mod readers;
 mod rollouts;
@@ -224,7 +225,8 @@ impl Workload {
             [Self::listen_to_a_database, Self::listen_to_a_database, Self::listen_to_the_app];
         std::thread::scope(|scope| {
             let tasks = tasks.into_iter().chain(with_tools).chain(listeners);
-            for (task, stream) in tasks.chain([Self::roll_out as _]).zip(1..) {
+            let phones = [Self::sync_a_phone as _; 2];
+            for (task, stream) in tasks.chain([Self::roll_out as _]).chain(phones).zip(1..) {
                 scope.spawn(move || {
                     let mut rng = self.rng(stream);
                     while self.goes_on() {

@@ -106,7 +106,10 @@ fn is_plain_ack(event: &Event) -> bool {
 }
 
 /// Each is applied to the last event that it can change.
-const LIES: [(Promise, Doctor); 23] = [
+const LIES: [(Promise, Doctor); 24] = [
+    (Promise::WholePrefixes, |event| {
+        rows_via(event, Via::Sync).map(|it| it.rows.extend_from_within(..1)).is_some()
+    }),
     // An upgrade lacks one of its updates, or has another value in one.
     (Promise::WholePrefixes, |event| {
         fed_updates(event).map(|(table, row)| table.rows.remove(row)).is_some()
