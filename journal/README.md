@@ -20,6 +20,7 @@ bug, named after its symptom.
 - [Data larger than memory](cold-pages.md)
 - [The buffer](buffer.md)
 - [Streams of changes](listeners.md)
+- [Sync with unmodified clients](sync.md)
 - [Moving databases](moves.md)
 - [Evacuating a region](evacuation.md)
 - [Balancing groups, leaders and databases](balancing.md)

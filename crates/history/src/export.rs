@@ -266,7 +266,7 @@ impl<'a> Export<'a> {
     }
 }
 
-pub fn is_reported_clash(error: &Error) -> bool {
+fn is_reported_clash(error: &Error) -> bool {
     error.message.contains("UNIQUE constraint failed")
 }
 

@@ -1,10 +1,10 @@
 //! Exports a database as the start of a copy that clients sync from.
 
-use crate::export::{self, is_reported_clash};
 use crate::load::Loader;
 use crate::retyped::Retyped;
 use crate::routes::at_least;
-use crate::{History, Shared, wait};
+use crate::{History, Shared, export, wait};
+use std::cell::Cell;
 use tidewater_lake::Database;
 use tidewater_model::{Code, Lsn, Result, TableId};
 use tidewater_sync::{Export, Shape, Subject};
@@ -16,6 +16,10 @@ impl History {
             return Err(
                 Code::NotYet.error("the database is being reseeded or recovered: try again")
             );
+        }
+        // The home answers reads from a preview of such an upgrade.
+        if subject.version > Some(database.version) {
+            return Err(Code::NotYet.error("the database's upgrade is put off: try again"));
         }
         self.on_tool_thread(move |shared| write(shared, &subject, &database)).await
     }
@@ -37,18 +41,19 @@ fn write(shared: &Shared, subject: &Subject, database: &Database) -> Result<Expo
     let schemas = || seen.iter().map(|it| &it.schema).chain([&*own_schema]);
     let tables = schemas().flat_map(|it| &it.tables).map(|it| it.id).chain([TableId::SEQUENCE]);
     wait(shared.fetch_ahead(database, None, &Vec::from_iter(tables)));
-    let attempt = |has_unique_constraints| {
-        let shape =
-            Shape { has_virtual_tables: subject.has_virtual_tables, has_unique_constraints };
+    let (mut shape, loading) = (Shape::new(subject.features), Cell::new(TableId::SEQUENCE));
+    let file = loop {
         let schemas = Vec::from_iter(schemas().map(|it| shape.of(it)));
-        let file = export::write_to_sync(shared, &schemas, retyped.clone(), &|out, table| {
+        let written = export::write_to_sync(shared, &schemas, retyped.clone(), &|out, table| {
             let _turn = shared.turn_to_scan(&[(database, table.id)])?;
+            loading.set(table.id);
             let rows = shared.lake.rows(database, table.id);
             Loader::new(table, rows, false).write(out, &mut { usize::MAX }).map(drop)
-        })?;
-        let (lsn, version) = (database.position().lsn, database.version);
-        Ok(Export { file, shape, lsn, version, own_schema: own_schema.clone() })
+        });
+        match written {
+            Ok(file) => break file,
+            Err(failure) => shape.loosen(loading.get(), failure)?,
+        }
     };
-    attempt(true)
-        .or_else(|error| if is_reported_clash(&error) { attempt(false) } else { Err(error) })
+    Ok(Export { file, shape, lsn: database.position().lsn, version: database.version, own_schema })
 }

@@ -1,5 +1,6 @@
 //! What the node that a client talks to asks of the lake node that keeps the copy.
 
+use crate::Features;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use serde::{Deserialize, Serialize};
@@ -23,8 +24,7 @@ pub struct Subject {
     pub history: Epoch,
     /// `None` if the database has no app.
     pub version: Option<Version>,
-    /// See [`Shape`](crate::Shape).
-    pub has_virtual_tables: bool,
+    pub features: Features,
 }
 
 /// One state of one copy's pages.

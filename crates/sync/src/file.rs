@@ -69,7 +69,7 @@ impl CopyFile {
             self.follow_schema(transaction)?;
             // SQLite moves the counters itself, and the home's have the names of another version.
             for change in transaction.changes().filter(|it| it.table.id != TableId::SEQUENCE) {
-                if self.contents.shape.has_virtual_tables || !change.table.shadow {
+                if self.contents.shape.features.virtual_tables || !change.table.shadow {
                     self.write(&change, &transaction.stored_schema)?;
                 }
             }
@@ -198,4 +198,29 @@ fn table_sql(table: &Table) -> Result<TableSql> {
     let [plain, computed] =
         [false, true].map(|it| Vec::from_iter(columns(it).map(|column| column.name.as_str())));
     TableSql::new(&table.name, &plain, &computed, table.without_rowid.then_some(key))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Older versions of SQLite leave cells behind when they balance rows of uneven size.
+    #[test]
+    fn no_page_keeps_a_piece_of_a_deleted_row() {
+        for size in [90, 500, 1500, 5000] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let script = format!(
+                "CREATE TABLE t(id INTEGER PRIMARY KEY, a); CREATE INDEX by_a ON t(id % 97, a);
+                 WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 10000)
+                 INSERT INTO t SELECT i * 7919 % 20011, iif(i % 3, 'kept', 'bygone')
+                     || hex(zeroblob(iif(i % 7, i % 11, i * 31 % {size}))) FROM n;
+                 UPDATE t SET a = a || substr(a, 1, id % 40) WHERE id % 5 = 0;
+                 DELETE FROM t WHERE a LIKE 'bygone%'"
+            );
+            connect(file.path()).unwrap().execute_batch(&script).unwrap();
+            let bytes = std::fs::read(&file).unwrap();
+            let has = |text: &[u8]| bytes.windows(text.len()).any(|it| it == text);
+            assert!(has(b"kept") && !has(b"bygone"), "{size}");
+        }
+    }
 }

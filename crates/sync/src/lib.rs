@@ -24,7 +24,7 @@ pub mod turso;
 pub use calls::{Download, Subject, Synced};
 pub use copies::{Export, Exporter, start};
 pub use push::Push;
-pub use shape::Shape;
+pub use shape::{Features, Shape};
 
 use tidewater_model::{Code, Error};
 

@@ -58,41 +58,19 @@ impl Pages {
     /// These pages, end to end, as they were after that many of the copy's page writes.
     pub fn read(&self, writes: u64, numbers: &[u32]) -> io::Result<Vec<u8>> {
         let mut pages = vec![0; numbers.len() * PAGE_BYTES];
-        for (&number, page) in numbers.iter().zip(pages.as_chunks_mut().0) {
+        for (&number, page) in numbers.iter().zip(pages.chunks_mut(PAGE_BYTES)) {
             let earlier = (number, 0)..(number, writes - self.first_write);
             let frame = self.frames.read().range(earlier).next_back().map(|it| it.1);
             let (file, at) = match frame {
                 Some(it) => (&self.log, LOG_HEADER_BYTES + it * FRAME_BYTES + FRAME_HEADER_BYTES),
                 None => (&self.file, u64::from(number) * PAGE_BYTES as u64),
             };
-            match file.read_exact_at(page.as_mut_slice(), at) {
+            match file.read_exact_at(page, at) {
                 // SQLite never writes the page that it keeps for locks.
                 Err(error) if frame.is_none() && error.kind() == io::ErrorKind::UnexpectedEof => {}
                 read => read?,
             }
-            clear_unused(page, number);
         }
         Ok(pages)
-    }
-}
-
-/// `secure_delete` clears free pages and deleted cells, but not the places that cells have left when a
-/// tree was balanced. Those would outlast their rows.
-fn clear_unused(page: &mut [u8; PAGE_BYTES], number: u32) {
-    let start = if number == 0 { 100 } else { 0 };
-    // Any other page begins with a page's number, whose first byte is below 2 in a file under 128 GiB.
-    let header_bytes = match page[start] {
-        2 | 5 => 12,
-        10 | 13 => 8,
-        _ => return,
-    };
-    let field = |page: &[u8], at: usize| usize::from(u16::from_be_bytes([page[at], page[at + 1]]));
-    let gap = start + header_bytes + 2 * field(page, start + 3)..field(page, start + 5);
-    page[gap].fill(0);
-    let mut free_block = field(page, start + 1);
-    while free_block != 0 {
-        let end = free_block + field(page, free_block + 2);
-        page[free_block + 4..end].fill(0);
-        free_block = field(page, free_block);
     }
 }

@@ -11,6 +11,11 @@ use tidewater_model::sql::{
 };
 use tidewater_schema::sql::{Tokens, quote};
 
+/// A client pushes all that follows the cursor which this gives. So it waits for the write lock, behind
+/// any earlier push that the client has given up on.
+const READ_CURSOR: &str =
+    "SELECT pull_gen, change_id FROM turso_sync_last_change_id WHERE client_id = ?";
+
 type StepResult = Option<Result<Rows, SqlError>>;
 
 /// Leads from the reply to the batch that ran back to the client's.
@@ -53,21 +58,42 @@ impl Chain {
         self.need(look);
         created
     }
+
+    fn finish(mut self) -> Vec<Step> {
+        let is_open = vec![Condition::Ok(0), Condition::Not(Condition::IsAutocommit.into())];
+        self.add(Some(Condition::And(is_open)), bare("ROLLBACK".into()));
+        self.steps
+    }
 }
 
 impl Push {
     /// Leaves any other request as it is.
     pub fn rewrite(request: &mut SqlRequest) -> Option<Self> {
         let [Command::Batch(steps)] = &mut request.commands[..] else { return None };
+        if let [Step { statement, .. }] = &steps[..]
+            && statement.sql == READ_CURSOR
+        {
+            let mut chain = Chain::default();
+            chain.need(bare("BEGIN IMMEDIATE".into()));
+            // A batch waits for the lock only at its first write. This one needs no table, and changes nothing.
+            chain.attempt(bare("PRAGMA incremental_vacuum".into()));
+            let verdicts = vec![chain.need(statement.clone())];
+            *steps = chain.finish();
+            return Some(Self { verdicts, repeat_check: None });
+        }
         let [begin, create, changes @ .., commit] = &steps[..] else { return None };
         let frame = [begin, create, commit].map(|step| step.statement.sql.as_str());
         if frame != ["BEGIN IMMEDIATE", CREATE_SYNC_CURSORS, "COMMIT"] {
             return None;
         }
+        let is_empty = changes.is_empty();
         let mut check = changes.last().and_then(|last| repeat_check(&last.statement));
         let (mut push, mut chain) = (Self::default(), Chain::default());
         for (place, Step { statement, .. }) in steps.drain(..).enumerate() {
-            if place == 1 {
+            if place == 1 && is_empty {
+                // So that a client with a read-only token may push nothing.
+                push.verdicts.push(0);
+            } else if place == 1 {
                 push.verdicts.push(chain.need_cursors(statement));
                 push.repeat_check = check.take().map(|check| chain.need(check));
             } else if let Some(look) = look_for_added_column(&statement.sql) {
@@ -77,9 +103,7 @@ impl Push {
                 push.verdicts.push(chain.need(statement));
             }
         }
-        let is_open = vec![Condition::Ok(0), Condition::Not(Condition::IsAutocommit.into())];
-        chain.add(Some(Condition::And(is_open)), bare("ROLLBACK".into()));
-        *steps = chain.steps;
+        *steps = chain.finish();
         Some(push)
     }
 

@@ -5,6 +5,7 @@ import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { dirname } from "node:path";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/sync";
 import { createDatabase, manage, now, regions } from "./cluster.js";
@@ -93,6 +94,47 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     });
   }
 
+  test("an older version syncs rows that break the constraints which a later one dropped", async (t) => {
+    const db = await workspace(`
+      CREATE TABLE t (a TEXT PRIMARY KEY, b TEXT UNIQUE, c TEXT NOT NULL, size AS (length(b)) STORED);
+      CREATE INDEX by_size ON t (size); CREATE VIEW sizes AS SELECT size FROM t`);
+    const rebuild = (/** @type {string} */ key) =>
+      db.publish(`
+        CREATE TABLE new (a TEXT, b TEXT, size AS (length(b)) STORED, PRIMARY KEY (${key}));
+        INSERT INTO new SELECT a, b FROM t;
+        DROP VIEW IF EXISTS sizes; DROP TABLE t; ALTER TABLE new RENAME TO t`);
+    const phones = await Promise.all(ALL.map((client) => phoneOf(t, client, db.at(1))));
+    await phones[0].sql("INSERT INTO t VALUES ('one', 'twin', 'c')");
+    await rebuild("a");
+    await db.sql("INSERT INTO t VALUES ('two', 'twin')");
+    for (const phone of phones) {
+      await phone.sync();
+      const rows = await phone.sql("SELECT a, b, c FROM t ORDER BY a");
+      assert.deepEqual(rows.flat(), ["one", "twin", "c", "two", "twin", null]);
+    }
+    assert.deepEqual(await phones[3].sql("SELECT * FROM sizes"), [[4], [4]]);
+    await rebuild("a, b");
+    await db.sql("INSERT INTO t VALUES ('two', 'other')");
+    for (const phone of phones) await assert.rejects(phone.sync(), /primary key, t.a: sync at/);
+  });
+
+  test("a staged version syncs only in its stage, and not once it is withdrawn", async (t) => {
+    const db = await workspace(FIELD);
+    const outside = await createDatabase(db.app);
+    await db.publish("ALTER TABLE jobs ADD COLUMN due TEXT", { stage: { databases: [db.name] } });
+    await db.sql("INSERT INTO jobs VALUES (1, 'pump', '5', 'today')");
+    const sync = (/** @type {import("./phones.js").Remote} */ it) => phoneOf(t, ALL[0], it);
+    const [staged, newest, other] = await Promise.all([db.at(2), db, outside].map(sync));
+    assert.deepEqual(await newest.sql("SELECT due FROM jobs"), [["today"]]);
+    await assert.rejects(other.sql("SELECT due FROM jobs"), /no such column/);
+    await assert.rejects(sync({ ...outside, url: `${outside.url}schema/2/` }), /NOT_YET/);
+
+    await manage("POST", `/v1/apps/${db.app}/rollout`, { withdraw: true });
+    await assert.rejects(staged.sync(), /VERSION_RETIRED/);
+    await newest.sync();
+    assert.deepEqual(await newest.sql("SELECT * FROM jobs"), [[1, "pump", "5"]]);
+  });
+
   test("a push that is sent again applies once, also after a restore", async () => {
     const db = await workspace(FIELD);
     const [{ client, last }, before] = [await recording(db), await now()];
@@ -115,6 +157,29 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     assert.deepEqual(await db.sql("SELECT * FROM jobs"), []);
     assert.deepEqual(await (await client.prepare("SELECT * FROM jobs")).all(), []);
     await assert.rejects(manage("POST", "/v1/lake/query", { app: db.app, sql: CURSORS }), /turso/);
+  });
+
+  test("a push that its client gave up on is not repeated by a longer one", async () => {
+    const db = await workspace("CREATE TABLE visits (what TEXT)");
+    const blocker = await createClient(db).transaction("write");
+    /** @type {Promise<Response> | undefined} */
+    let abandoned;
+    /** @type {typeof fetch} */
+    const giveUpOnce = async (url, init) => {
+      if (abandoned || !(await new Response(init?.body).text()).includes("COMMIT")) {
+        return fetch(url, init);
+      }
+      await blocker.execute("INSERT INTO visits VALUES ('rolled back')");
+      abandoned = fetch(url, init);
+      await sleep(500);
+      throw new Error("no signal");
+    };
+    const { client } = await recording(db, { fetch: giveUpOnce });
+    await client.exec("INSERT INTO visits VALUES ('first')");
+    await assert.rejects(client.push(), /no signal/);
+    await client.exec("INSERT INTO visits VALUES ('second')");
+    await Promise.all([abandoned, client.push(), sleep(500).then(() => blocker.close())]);
+    assert.deepEqual(await db.sql("SELECT what FROM visits"), [["first"], ["second"]]);
   });
 
   test("a long poll ends at a write, and a changed row costs a few pages", async () => {
@@ -172,6 +237,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     }
     const { token, id } = await manage("POST", "/v1/tokens", { db: db.name, read_only: true });
     const { client } = await recording({ url: db.url, authToken: token });
+    await client.push();
     await client.exec("INSERT INTO jobs VALUES (1, 'pump', '5')");
     await assert.rejects(client.push(), /read-only/);
     await client.pull();

@@ -23,7 +23,7 @@ use tidewater_model::sql::{SqlRequest, Statement};
 use tidewater_model::{Code, Lsn, Result};
 use tidewater_sync::libsql::{self, Frames};
 use tidewater_sync::turso::Pull;
-use tidewater_sync::{Download, Subject, Synced};
+use tidewater_sync::{Download, Features, Subject, Synced};
 use tokio::time::{Instant, sleep_until};
 
 struct Call<'a> {
@@ -85,18 +85,18 @@ impl Call<'_> {
         answer.reply.results.remove(0)?;
         let (name, db) = (Arc::from(&*target.name), answer.db.expect("it ran at a home"));
         let wanted = Wanted { name, db: Some(db), ..Wanted::default() };
-        let (_, standing) = databases.live.stand(&wanted).await?;
-        if target.version.is_some_and(|asked| asked > standing.version) {
-            return Err(Code::Unavailable.error("the database's upgrade is put off: try again"));
+        let (mut position, mut version) = (answer.reply.position, target.version);
+        if version.is_none() {
+            let (_, standing) = databases.live.stand(&wanted).await?;
+            (position, version) = (standing.position, Some(standing.version).filter(|it| it.0 > 0));
         }
-        let subject = Subject {
-            name: wanted.name,
-            db,
-            history: standing.position.epoch.last_outranking(),
-            version: target.version.or(Some(standing.version).filter(|it| it.0 > 0)),
-            has_virtual_tables: self.path != SyncPath::Pull && rights.earliest.is_none(),
+        let features = match self.path {
+            SyncPath::Pull => Features::OF_TURSO,
+            _ => Features::of_libsql(rights.earliest.is_none()),
         };
-        Ok(Synced { router: databases.router.clone(), subject, lsn: standing.position.lsn })
+        let history = position.epoch.last_outranking();
+        let subject = Subject { name: wanted.name, db, history, version, features };
+        Ok(Synced { router: databases.router.clone(), subject, lsn: position.lsn })
     }
 
     async fn pull(&self, mut body: RequestBody, seat: Arc<Seat>) -> Result<Response> {
