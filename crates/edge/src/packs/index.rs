@@ -1,4 +1,4 @@
-//! Where each block is. It takes 72 bytes of memory for a block of 64 KiB.
+//! Where each block is. It takes 96 bytes of memory for a block of 64 KiB.
 
 use super::image::Sizes;
 use crate::pages::FileId;
@@ -36,6 +36,18 @@ pub struct Head {
     /// Whether other blocks may have the same image.
     #[serde(default)]
     pub is_common: bool,
+    #[serde(default)]
+    pub split: Split,
+}
+
+/// Tells a chain's first link from the rest. Few pages are edited in both, so most need only one part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Split {
+    pub first_offset: u32,
+    /// Zero if the chain began before this was recorded.
+    pub first_bytes: u32,
+    pub edited_first: u64,
+    pub edited_later: u64,
 }
 
 impl Head {
@@ -46,6 +58,22 @@ impl Head {
     /// The numbers of its pages, if it is this block's.
     pub fn numbers(&self, block: u32) -> std::ops::Range<u32> {
         super::pages_of(block, self.pages)
+    }
+
+    /// The head with as little of its chain as the pages in `wanted` need, and the mask of those that need more.
+    pub(super) fn cut_to(&self, wanted: u64) -> (Self, u64) {
+        let Split { first_offset: offset, first_bytes, edited_first, edited_later } = self.split;
+        let is_split = first_bytes > 0;
+        if self.edited & wanted == 0 {
+            (Self { links: 0, ..*self }, self.edited)
+        } else if is_split && edited_later & wanted == 0 {
+            let last_link = Place { pack: self.first_link_pack, offset };
+            (Self { links: 1, last_link, last_link_bytes: first_bytes, ..*self }, edited_later)
+        } else if is_split && edited_first & wanted == 0 {
+            (Self { links: self.links - 1, ..*self }, edited_first)
+        } else {
+            (*self, 0)
+        }
     }
 
     pub fn image_bytes(&self) -> u64 {

@@ -46,8 +46,8 @@ pub struct Source<'a> {
     /// Whether it reads for requests, which may use files that the disk has kept open.
     is_scattered: bool,
     reads_ahead: bool,
-    /// The last that was read, by its last link.
-    chain: Option<(Place, Chain)>,
+    /// The last that was read, by its last link and its length.
+    chain: Option<((Place, u8), Chain)>,
     has_missed_a_file: bool,
     /// Where the blocks are, if only its file is read.
     pin: Option<Arc<Pin>>,
@@ -146,10 +146,11 @@ impl<'a> Source<'a> {
     ) -> io::Result<Slots> {
         let (block, first) = (numbers.start / BLOCK_PAGES, numbers.start % BLOCK_PAGES);
         let in_image = u32::from(head.image_pages).saturating_sub(first).min(numbers.len() as u32);
-        let mut slots = Slots::new(file.db, numbers.clone());
+        let (mut slots, (head, lacking)) =
+            (Slots::new(file.db, numbers.clone()), &head.cut_to(wanted));
         if in_image > 0 {
             let stored = self.stored(head, first..first + in_image);
-            if stored.is_err() && head.edited & wanted != 0 {
+            if stored.is_err() && head.links > 0 {
                 // A thread that may not wait has the kernel fetch both at once.
                 self.chain(file, block, head)?;
             }
@@ -158,24 +159,24 @@ impl<'a> Source<'a> {
         if head.is_common {
             retie(slots.bytes_mut(), numbers.start, ANY_DATABASE, file.db);
         }
-        if head.edited & wanted == 0 {
-            slots.spoil(head.edited);
-            return Ok(slots);
+        if head.links > 0 {
+            let chain = self.chain(file, block, head)?;
+            if chain.is_broken {
+                slots.spoil(head.edited);
+            }
+            slots.apply(&chain.edits);
         }
-        let chain = self.chain(file, block, head)?;
-        if chain.is_broken {
-            slots.spoil(head.edited);
-        }
-        slots.apply(&chain.edits);
+        slots.spoil(*lacking);
         Ok(slots)
     }
 
     pub(super) fn chain(&mut self, file: FileId, block: u32, head: &Head) -> io::Result<&Chain> {
-        let chain = match self.chain.take().filter(|(last, _)| *last == head.last_link) {
+        let name = (head.last_link, head.links);
+        let chain = match self.chain.take().filter(|(last, _)| *last == name) {
             Some((_, chain)) => chain,
             None => self.read_chain(file, block, head)?,
         };
-        Ok(&self.chain.insert((head.last_link, chain)).1)
+        Ok(&self.chain.insert((name, chain)).1)
     }
 
     pub(super) fn read_chain(

@@ -261,3 +261,24 @@ fn a_cache_and_its_snapshots_read_right_through_evictions_and_checkpoints() {
         }
     }
 }
+
+#[test]
+fn a_page_needs_only_the_part_of_its_chain_that_edits_it() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    let (mut stored, mut store) = (Stored::new(1), PageStore::new(Packs::empty("here".into(), 1)));
+    for _ in 0..5 {
+        store.commit(DB, &mut stored, model.change());
+        checkpoint(&disk, &mut store, 0, |_| {});
+    }
+    let head = store.packs.index.read().get(stored.file(DB), 0);
+    assert!(head.links > 1 && head.edited != head.split.edited_later);
+    let pack = disk.open(&super::path("here", head.last_link.pack)).unwrap();
+    pack.write_at(b"bad", head.last_link.offset.into()).unwrap();
+    let mut view = View::load(store.packs.clone(), &store.backlog(DB, &stored));
+    let mut reader = view.reader(&disk);
+    for (number, page) in head.numbers(0).zip(&model.pages.0) {
+        let is_spared = head.split.edited_later & super::bit(number) == 0;
+        let found = reader.fetch(number).ok().map(|slot| slot.page);
+        assert!(found == is_spared.then_some(*page), "page {number}");
+    }
+}

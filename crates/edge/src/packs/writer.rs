@@ -1,6 +1,7 @@
 //! Appends images and links to packs, and counts how much of each pack is still needed.
 
 use super::common::{ANY_DATABASE, CommonImages, Shape};
+use super::index::Split;
 use super::index::{Head, Index, NO_PACK, Place};
 use super::slots::{SLOT_BYTES, Slot, retie};
 use super::source::{self, Reach, Source};
@@ -226,8 +227,17 @@ impl Writer<'_> {
     pub(super) fn add_link(&mut self, file: FileId, block: u32, mut head: Head, edits: &[u8]) {
         let encode = |buffer: &mut _| source::encode_link(file, block, &head, edits, buffer);
         (head.last_link, head.last_link_bytes) = self.append(Kind::Links, encode);
-        if head.links == 0 {
-            (head.first_link_pack, head.chain_bytes) = (head.last_link.pack, 0);
+        let edited =
+            super::edits::decode(edits).fold(0, |mask, (_, it)| mask | super::bit(it.number()));
+        match head.links {
+            0 => {
+                (head.first_link_pack, head.chain_bytes) = (head.last_link.pack, 0);
+                let (first_offset, first_bytes) = (head.last_link.offset, head.last_link_bytes);
+                head.split =
+                    Split { first_offset, first_bytes, edited_first: edited, edited_later: 0 };
+            }
+            1 => head.split.edited_later = edited,
+            _ => head.split.edited_later |= edited,
         }
         (head.links, head.chain_bytes) = (head.links + 1, head.chain_bytes + head.last_link_bytes);
         self.heads.push((file, block, head));
