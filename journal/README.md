@@ -18,6 +18,7 @@ bug, named after its symptom.
 - [Pages, checkpoints and copies](page-store.md)
 - [Packs: checkpoints that cost what changed](packs.md)
 - [Data larger than memory](cold-pages.md)
+- [Waiting for a page without a thread](waiting-for-pages.md)
 - [The buffer](buffer.md)
 - [Streams of changes](listeners.md)
 - [Sync with unmodified clients](sync.md)
@@ -139,6 +140,7 @@ bug, named after its symptom.
 
 ## Testing and measuring
 
+- [One region on real machines](one-region.md)
 - [A quicker CI](ci.md)
 - [The simulation](simulation.md)
 - [The fault run](fault-run.md)
