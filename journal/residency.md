@@ -40,3 +40,5 @@ survey, and the region outside is the nearest. The driver's own rounds and the c
   a token only if the revoker made it: it can't tell its caller that it did nothing. The id holds the app and not the making
   token, because servers' tokens are replaced weekly, and phones' tokens outlive them.
 - Names are one namespace, so a create still shows that a guessed name is taken.
+- Listing by app walked every name. Among a million databases on a busy machine, listing an app of ten took 360 to 540 ms, and
+  takes 2 to 5 ms with an index on app and name. A page of the large app takes about 6 ms either way.

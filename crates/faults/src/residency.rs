@@ -39,14 +39,14 @@ impl<'a> Resident<'a> {
         Ok(Some(Self { cluster, regions, secret }))
     }
 
-    /// Sends it and its forks to any region for as long as a run goes on. Says how often disks were searched.
+    /// Sends it and its forks to each region for as long as a run goes on. Says how often disks were searched.
     pub fn under_faults(&self, workload: &Workload) -> Result<usize> {
         let (mut edges, mut searches) = (self.cluster.nodes(), 0);
         edges.retain(|node| node.role == Role::Edge);
         while workload.goes_on() {
-            let any = || edges.choose(&mut rand::rng()).expect("a cluster has edges");
-            let client = self.cluster.client().at(&any().url).with_timeout(Duration::from_secs(5));
-            self.send_to(&client, &any().region)?;
+            let door = edges.choose(&mut rand::rng()).expect("a cluster has edges");
+            let client = self.cluster.client().at(&door.url).with_timeout(Duration::from_secs(5));
+            self.send_to(&client, &edges[searches % edges.len()].region)?;
             let abroad = self.traces(false);
             ensure!(abroad.is_empty(), "a row from {:?} is in {abroad:?}", self.regions);
             searches += 1;

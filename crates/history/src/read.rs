@@ -12,7 +12,7 @@ use tidewater_engine::{Client, Context, Done, Outcome, Writes};
 use tidewater_lake::Database;
 use tidewater_model::schema::Table;
 use tidewater_model::sql::{Command, PastRequest, SqlReply, SqlRequest, Statement, TransactionId};
-use tidewater_model::{Code, Moment, Result, Timestamp};
+use tidewater_model::{Code, DbId, Moment, Result, Timestamp};
 use tokio::sync::Semaphore;
 
 /// The threads that one database's reads may have, so that they leave some for others.
@@ -36,7 +36,11 @@ impl History {
         let words = words(&request);
         let likely = move |table: &Table| is_named(table, &words);
         let _ahead = candidates.first().and_then(|db| self.0.lake.foresee(*db, moment, likely));
-        let database = self.find(&name, &candidates, Some(moment)).await?;
+        let found = self.find(&name, &candidates, Some(moment)).await;
+        if found.as_ref().is_err_and(|it| matches!(it.code, Code::NotFound | Code::Erased)) {
+            self.check_any_is_of_its_app(&request, &candidates).await?;
+        }
+        let database = found?;
         request.check_app(database.app)?;
         if let Some(earliest) = earliest {
             self.check_earliest(&database, moment, earliest).await?;
@@ -59,6 +63,19 @@ impl History {
         let _leaves = LeavesOnDrop(client.clone());
         let _turn = TURNS[database.db.0 as usize % TURNS.len()].acquire().await;
         self.on_thread(move |shared| read(shared, &client, database, now, request)).await
+    }
+
+    /// An app's token is not told when another app's database was made, deleted or erased.
+    async fn check_any_is_of_its_app(&self, request: &SqlRequest, named: &[DbId]) -> Result<()> {
+        let mut verdict = Ok(());
+        for db in named.iter().filter(|_| request.token_app.is_some()) {
+            let newest = self.0.lake.database(*db, None).await?;
+            verdict = newest.map_or(Ok(()), |it| request.check_app(it.app));
+            if verdict.is_ok() {
+                break;
+            }
+        }
+        verdict
     }
 }
 

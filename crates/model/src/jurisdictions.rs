@@ -56,7 +56,9 @@ impl Jurisdictions {
             for region in regions {
                 let fault = match seen.insert(region) {
                     false => "is in another too: list it once",
-                    true if !has_edges(region) => "has no edges: check its name",
+                    true if !has_edges(region) => {
+                        "has no edges: check its name. If it is lost, list its nodes until it is recovered"
+                    }
                     true => continue,
                 };
                 return Err(Code::BadRequest

@@ -335,6 +335,19 @@ fn every_promise_holds_in_a_cluster_with_a_jurisdiction() {
     assert!(report.figures["searches outside the jurisdiction"] > 0, "{report}");
 }
 
+#[test]
+#[cfg(debug_assertions)]
+fn a_run_finds_a_copy_outside_its_jurisdiction() {
+    let folder = TempDir::new().unwrap();
+    let record = folder.path().join("record");
+    let start = ["", "--program", PROGRAM, "--record", record.to_str().unwrap()];
+    let rest = "--seconds 5 --clients 1 --databases 1 --bulk-mib 1 --plain --faults kill-lake-node \
+                --no-evacuations --plant cross-the-border -- --regions 2 --set jurisdictions.eu=['eu-west']";
+    let options = RunOptions::parse_from(start.into_iter().chain(rest.split(' ')));
+    let report = tidewater_faults::run(&options).unwrap();
+    assert!(report.breaks(Promise::Residency), "{report}");
+}
+
 fn events_of(honest: &Path) -> Vec<Event> {
     let mut events: Vec<_> =
         record::read(honest).unwrap().1.map(|event| event.unwrap().1).collect();

@@ -112,6 +112,10 @@ fn another_apps_database_is_to_it_one_that_never_existed() {
             }
         }
     }
+    for path in [format!("deleted/at/{}", now()), format!("erased/at/{then}")] {
+        let refusal = server.patiently(|it| it.sql(&path, "SELECT 1")).unwrap_err();
+        assert_eq!(refusal.code, "FORBIDDEN", "{refusal}");
+    }
     assert_eq!(names(&admin, ""), ["acme", "bare", "staff"]);
     assert_eq!(names(&server, "?contains=a"), ["acme"]);
     let taken = server.create("staff", "us-east", Some("crm")).unwrap_err().message;

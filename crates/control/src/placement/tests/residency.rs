@@ -86,3 +86,17 @@ fn a_voter_outside_is_replaced_though_the_edge_that_was_to_replace_it_died() {
     let changes = Placement { layout, config, is_agreed: true, up, led, gone, distances }.changes();
     assert_eq!(changes, [Change::Members { group, from, to: ids(&[1, 3, 2]) }]);
 }
+
+#[test]
+fn balancing_moves_nothing_into_a_group_with_a_member_outside() {
+    let shifts = |world: &World| {
+        let mut survey = crate::survey::Survey::default();
+        for (group, databases) in world.layout.groups_in("r0").zip([1000, 0]) {
+            survey.groups.entry(group.route.group).or_default().status.databases = databases;
+        }
+        crate::balance::plan(&world.layout, &survey, "r0").len()
+    };
+    let world = World::new(&[2, 3], &[]);
+    assert_eq!(shifts(&world), 1);
+    assert_eq!(shifts(&world.bind(&["r0"])), 0);
+}
