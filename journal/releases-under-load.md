@@ -41,16 +41,16 @@ could succeed at a version that its database then fails to reach.
 
 ## The p99 of writes
 
-These are all the runs with a release every 8 s, and then every 4 s. In milliseconds, each has the worse of the two seconds around each release.
+These runs have a release every 8 s, and then every 4 s. Only one of a half-finished build is left out. In milliseconds, each has the worse of the two seconds around each release.
 
-| Build | A usual second | At the releases |
+| Build | The median second | At the releases |
 | --- | --- | --- |
-| Before | 86 | 490, 163 |
-| Without the warm-up | 38 | 125, 101 |
-| With it | 42 | 181, 49 |
-| With it, and every upgrade on a worker | 46 | 43, 43 |
-| Without it, every 4 s, twice | 28 and 23 | 99, 135, 106, 127, 207 and 158, 183, 186, 126, 129 |
-| With it, every 4 s, twice | 43 and 25 | 68, 28, 73, 206, 48 and 37, 45, 256, 356, 367 |
+| Before | 79 | 490, 163 |
+| Without the warm-up | 40 | 125, 101 |
+| With it | 43 | 181, 49 |
+| With it, and every upgrade on a worker | 47 | 43, 43 |
+| Without it, every 4 s, twice | 35 and 25 | 99, 135, 106, 127, 207 and 158, 183, 186, 126, 129 |
+| With it, every 4 s, twice | 47 and 137 | 68, 28, 73, 206, 48 and 37, 45, 256, 356, 367 |
 
 The 206 came while reads of the disk took 30 ms. The last three came as the machine's load rose to 260, and the seconds between them were as bad.
 
