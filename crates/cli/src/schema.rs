@@ -130,7 +130,7 @@ impl Publish {
     /// The folder's migrations under their versions' numbers, and the versions that the app has.
     pub fn migrations(&self, remote: &Remote) -> Result<(Vec<Migration>, Vec<Published>)> {
         let (files, published) = (read_folder(&self.folder)?, self.published(remote)?);
-        let (migrations, withdrawn) = renumber(files, &published);
+        let (migrations, withdrawn) = renumber(files, &published)?;
         let new = migrations.len().saturating_sub(published.len());
         for file in withdrawn.iter().filter(|_| new == 0) {
             let file = file.display();

@@ -4,6 +4,7 @@
 //! deleted. It needs no file for the version that withdrew it, but may have one with no statements.
 
 use crate::migrations::Migration;
+use anyhow::{Result, bail};
 use std::path::PathBuf;
 use tidewater_schema::same_text;
 use tidewater_schema::sql::Tokens;
@@ -15,8 +16,13 @@ pub struct Published {
 }
 
 /// One migration for each version, as far as the files go, and the files that were withdrawn.
-pub fn renumber(files: Vec<Migration>, published: &[Published]) -> (Vec<Migration>, Vec<PathBuf>) {
+pub fn renumber(
+    files: Vec<Migration>,
+    published: &[Published],
+) -> Result<(Vec<Migration>, Vec<PathBuf>)> {
     let (mut all, mut passed_over, mut spent) = (Vec::new(), Vec::new(), Vec::new());
+    // The withdrawn versions whose files are not in their places.
+    let mut displaced = Vec::new();
     for file in files {
         let next = published.get(all.len()).filter(|next| same_text(&next.sql, &file.sql));
         let stands_for = |place: &usize| match &published[*place] {
@@ -29,8 +35,17 @@ pub fn renumber(files: Vec<Migration>, published: &[Published]) -> (Vec<Migratio
             passed_over.extend((!published[spent.remove(at)].withdraws).then_some(file.file));
             continue;
         }
-        // After another migration, a withdrawn one's text is meant to be tried again.
-        spent.retain(stands_for);
+        // It may be meant to run again, or a merge may only have put another file before it.
+        let would_run = all.len() >= published.len() && !Tokens::new(&file.sql).all().is_empty();
+        if let Some(place) = displaced.iter().copied().find(stands_for).filter(|_| would_run) {
+            bail!(
+                "{} was withdrawn as version {}, and would run again now that another migration \
+                 comes before it: delete it, or edit it to try again. A new comment will do",
+                file.file.display(),
+                place + 1
+            );
+        }
+        displaced.extend(spent.extract_if(.., |place| !stands_for(place)));
         all.push(Migration { version: all.len() as u32 + 1, ..file });
         while published.iter().skip(all.len()).take(2).any(|it| it.withdraws) {
             let (version, sql) = (all.len() as u32 + 1, published[all.len()].sql.clone());
@@ -38,7 +53,7 @@ pub fn renumber(files: Vec<Migration>, published: &[Published]) -> (Vec<Migratio
             all.push(Migration { version, file: format!("version {version}").into(), sql });
         }
     }
-    (all, passed_over)
+    Ok((all, passed_over))
 }
 
 #[test]
@@ -48,7 +63,8 @@ fn a_withdrawn_file_may_be_kept_corrected_or_deleted() {
             |(version, sql): (u32, &str)| Migration { version, file: sql.into(), sql: sql.into() };
         let version = |sql: &str| Published { sql: sql.into(), withdraws: sql == "back" };
         let published = Vec::from_iter(published.split(' ').map(version));
-        let (all, _) = renumber((1..).zip(files.split(' ')).map(file).collect(), &published);
+        let files = (1..).zip(files.split(' ')).map(file).collect();
+        let Ok((all, _)) = renumber(files, &published) else { return "refused".into() };
         assert!((1..).zip(&all).all(|(version, it)| it.version == version));
         Vec::from_iter(all.into_iter().map(|it| it.sql)).join(" ")
     };
@@ -61,7 +77,11 @@ fn a_withdrawn_file_may_be_kept_corrected_or_deleted() {
     assert_eq!(numbered("a bad bad", "a bad back"), "a bad back bad");
     assert_eq!(numbered("a bad bad z", "a bad back bad"), "a bad back bad z");
     assert_eq!(numbered("a bad z", "a bad back bad"), "a bad back bad z");
-    assert_eq!(numbered("a first bad", "a bad back"), "a bad back first bad");
+    assert_eq!(numbered("a first bad", "a bad back"), "refused");
+    assert_eq!(numbered("a first bad", "a bad back first"), "refused");
+    assert_eq!(numbered("a good worse", "a bad back worse back"), "refused");
+    assert_eq!(numbered("a bad first bad", "a bad back"), "a bad back first bad");
+    assert_eq!(numbered("a first bad z", "a bad back first bad"), "a bad back first bad z");
     assert_eq!(numbered("a worse z", "a bad back worse back"), "a bad back worse back z");
     assert_eq!(numbered("a edited", "a b c"), "a edited");
 }

@@ -185,7 +185,11 @@ async fn upgrade_to(
         return Err(Code::NotFound.error(format!("{app} has no version {version}")));
     }
     let current = at_least(lake, home.id, home.lsn).await?;
-    Ok((Upgrade::find(lake, &current, version).await?, current))
+    let upgrade = Upgrade::find(lake, &current, version).await?;
+    // A record that goes past a withdrawn version has not run it.
+    let is_skipped = upgrade.as_ref().is_some_and(|it| it.after.version > version)
+        && control.versions(app).await?.is_withdrawn(version);
+    Ok((upgrade.filter(|_| !is_skipped), current))
 }
 
 struct Job<'a> {

@@ -40,6 +40,8 @@ cases! {
     promise_staged_release_is_hidden_from_analysts_until_it_ends,
     promise_staged_release_reaches_only_its_stage,
     promise_stale_own_view_strands_a_database_on_a_retired_version,
+    promise_undo_counts_only_databases_that_took_the_version,
+    promise_withdrawn_file_stays_withdrawn_behind_a_new_one,
     promise_withdrawn_release_runs_nowhere_else,
     promise_wrong_backfill_harms_only_its_stage_and_is_mended,
     stop_column_copy_that_triggers_keep_in_step_is_refused,
