@@ -13,7 +13,7 @@ use crate::protocol::Offer;
 use crate::read::plan::Target;
 use crate::read::scan::read;
 use crate::read::source::{Values, Want};
-use crate::{ALL_DATABASES, Focus, Lake, Rows, Scan};
+use crate::{ALL_DATABASES, Cut, Focus, Lake, Rows, Scan};
 use arrow::buffer::BooleanBuffer;
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
@@ -217,6 +217,16 @@ impl Lake {
         let bulletin =
             self.offer(self.objects.latest().committer, offer).await.ok_or_else(silent)?;
         self.objects.at_least(bulletin.snapshot).await.map(drop)
+    }
+
+    /// The snapshot up to which erasures came before a cut. They are committed without waiting for
+    /// any group, so the first snapshot in which a time is complete may have later ones.
+    pub async fn erased_before(&self, cut: Cut) -> Result<SnapshotId> {
+        let Some(time) = cut.time else { return Ok(cut.snapshot) };
+        let register = self.objects.register(&self.objects.latest()).await?;
+        let newest_first = register.between(SnapshotId(0), cut.snapshot).iter().rev();
+        let next = newest_first.take_while(|it| it.time > time).last();
+        Ok(next.map_or(cut.snapshot, |it| SnapshotId(it.snapshot.0 - 1)))
     }
 
     /// Fails with `ERASED` if a scan, in any of so many shards, leaves out a database that it would

@@ -55,7 +55,9 @@ impl Erased {
     pub async fn check(self, lake: &Lake, scan: &Scan, view: View) -> Result<(), Error> {
         match self.are_left_out {
             true => Ok(()),
-            false => lake.check_erased(scan, view.shards, view.cut.snapshot).await,
+            false => {
+                lake.check_erased(scan, view.shards, lake.erased_before(view.cut).await?).await
+            }
         }
     }
 }

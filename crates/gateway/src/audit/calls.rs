@@ -9,8 +9,8 @@ use serde_json::{Map, Value};
 use tidewater_auth::Grant;
 use tidewater_model::{Code, Error, Result};
 
-/// A secret, and text that may quote users' data.
-const NEVER_KEPT: [&str; 2] = ["token", "sql"];
+/// A secret, and what may quote users' data, which would outlast an erasure here.
+const NEVER_KEPT: [&str; 3] = ["token", "sql", "key"];
 /// The parts of a restore's reply that name the two states.
 const STATES: [&str; 2] = ["restored", "current"];
 const MOST_DETAILS: usize = 32;

@@ -2,6 +2,7 @@
 
 cases! {
     leak_audit_entries_are_forged,
+    leak_audit_trail_keeps_the_key_of_an_erased_row,
     leak_bucket_forgets_revocations_after_reseed,
     leak_damaged_line_revives_a_revoked_token,
     leak_error_text_drives_the_terminal,

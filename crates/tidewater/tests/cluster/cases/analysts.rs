@@ -101,6 +101,7 @@ cases! {
     wrong_order_by_an_items_name_takes_an_outer_querys_column,
     wrong_public_table_in_a_subquery_is_taken_for_the_outer_one,
     wrong_public_table_is_taken_for_an_inner_with_query_or_alias,
+    wrong_query_just_before_an_erasure_lacks_the_database,
     wrong_quoted_infinity_turns_exact_numerics_into_reals,
     wrong_quoted_infinity_turns_numbers_into_text,
     wrong_quoted_number_beside_max_is_compared_as_text,
