@@ -43,7 +43,8 @@ CPU, and with 10,000 listeners the events' p99 rose from 155 ms to 2.3 s. It was
 same from the home, from the lake and after any release.
 
 **Reseeds.** Every reseed and recovery gives an epoch that outranks. So the first record after a cursor shows whether there has been one
-since, without a search of the log.
+since, without a search of the log. That holds only if no lost LSN is given out again. A write-off used to go on from the lake's last,
+so a listener that had heard later records resumed among new ones. Now it skips LSNs, as a reseed does.
 
 **Own tables.** A record names them only if it changes them, and the home knows only the present. So a follower asks at its first
 such row, and looks through the buffer for changes since its cursor. It needs the lake only if that doesn't tell.

@@ -471,7 +471,7 @@ impl Reseeding {
         if self.is_preview || recoveries.is_empty() {
             return Ok(());
         }
-        skip_lost_records(&self.lake, &mut recoveries, |it| it.group).await?;
+        skip_lost_records(&self.lake, &mut recoveries, false, |it| it.group).await?;
         self.in_lake.extend(recoveries.iter().map(|it| (it.database.db, it.database.clone())));
         let mut homes: Vec<_> =
             recoveries.iter().map(|it| (it.database.db, it.target, it.epoch)).collect();

@@ -20,14 +20,19 @@ pub(super) fn lsn_past(lsn: Lsn, then: Timestamp, now: Timestamp) -> Lsn {
 }
 
 /// Brings each recovery's state up to the record that skips. Until it is adopted, the lake has
-/// the database in the group that `home` gives.
+/// the database in the group that `home` gives. A home that is `written_off` may have given its
+/// listeners records that it never shipped.
 pub(crate) async fn skip_lost_records(
     lake: &Lake,
     recoveries: &mut [Recovery],
+    written_off: bool,
     home: impl Fn(&Database) -> GroupId,
 ) -> Result<()> {
     let head = lake.head().await?;
-    let due = recoveries.iter().map(|it| &it.database).filter(|it| may_have_gone_on(&head, it));
+    let due = recoveries
+        .iter()
+        .map(|it| &it.database)
+        .filter(|it| may_have_gone_on(&head, it, written_off));
     let records: Vec<_> = due.map(|it| skip(&head, it, home(it), lake.now())).collect();
     let adding: Vec<_> = records.chunks(BATCH).map(|batch| lake.add_records(batch)).collect();
     stream::iter(adding).buffer_unordered(BATCHES_AT_ONCE).try_collect::<()>().await?;
@@ -47,7 +52,10 @@ pub(super) fn is_a_skip(database: &Database) -> bool {
 }
 
 /// Whether records after the lake's last may have been read, and lost since.
-fn may_have_gone_on(head: &Head, database: &Database) -> bool {
+fn may_have_gone_on(head: &Head, database: &Database, written_off: bool) -> bool {
+    if written_off && !is_a_skip(database) {
+        return true;
+    }
     let Some(lineage) = &head.lineage else { return false };
     let last = &database.last;
     if is_a_skip(database) {

@@ -267,7 +267,7 @@ impl WriteOff<'_> {
         // A repeat must find each in a lost group, even if the lake never saw it arrive there.
         let home =
             |it: &Database| *self.lost.iter().find(|id| **id == it.group).unwrap_or(&self.lost[0]);
-        skip_lost_records(&self.history.0.lake, &mut recoveries, home).await?;
+        skip_lost_records(&self.history.0.lake, &mut recoveries, true, home).await?;
         unrecovered.append(self.history.recover(recoveries).await?);
         homes.retain(|home| !unrecovered.has(home.0));
         control.forget_lost(self.lost, &[], &homes).await.map(|()| unrecovered)
