@@ -146,11 +146,13 @@ impl Engine {
         to: Version,
         allowance: &Allowance,
     ) -> Upgraded {
-        let (pages, writes) = (&mut *context.pages, context.writes.clone());
-        match self.upgrade_by_shortcut(Context { pages, writes, ..context }, to, allowance) {
-            Upgraded::OverBudget => self.upgrade_the_long_way(context, to, allowance),
-            upgraded => upgraded,
-        }
+        let (pages, writes, began) =
+            (&mut *context.pages, context.writes.clone(), processor_time());
+        self.try_shortcut(Context { pages, writes, ..context }, to, allowance).unwrap_or_else(
+            |ran_out| {
+                self.reach_furthest(context, to, allowance, began, ran_out.map(Attempt::Overdue))
+            },
+        )
     }
 
     /// As [`Engine::upgrade_within`] at a home, if the release only changes text, adds tables and indexes,
@@ -161,14 +163,26 @@ impl Engine {
         to: Version,
         allowance: &Allowance,
     ) -> Upgraded {
+        self.try_shortcut(context, to, allowance).unwrap_or(Upgraded::OverBudget)
+    }
+
+    /// The error has the time that ran out, if it did. That counts as the first try at the long way,
+    /// which would run the same statements and hold the database for as long again.
+    fn try_shortcut(
+        &self,
+        context: Context<'_>,
+        to: Version,
+        allowance: &Allowance,
+    ) -> Result<Upgraded, Option<Duration>> {
         if !allowance.is_home || allowance.scratch.is_some() || allowance.partings.is_some() {
-            return Upgraded::OverBudget;
+            return Err(None);
         }
         let inputs = allowance.inputs(&context);
         match self.attempt(context, Job::Shortcut(to), (allowance, &inputs), None) {
-            Ok(Attempt::Done(commit @ Some(_))) => Upgraded::Done { commit, failure: None },
-            Ok(Attempt::Exceeded(_)) => Upgraded::TooLarge,
-            _ => Upgraded::OverBudget,
+            Ok(Attempt::Done(commit @ Some(_))) => Ok(Upgraded::Done { commit, failure: None }),
+            Ok(Attempt::Exceeded(_)) => Ok(Upgraded::TooLarge),
+            Ok(Attempt::Overdue(time)) => Err(Some(time)),
+            _ => Err(None),
         }
     }
 
@@ -176,18 +190,31 @@ impl Engine {
     pub fn upgrade_the_long_way(
         &self,
         context: Context<'_>,
+        to: Version,
+        allowance: &Allowance,
+    ) -> Upgraded {
+        self.reach_furthest(context, to, allowance, processor_time(), None)
+    }
+
+    /// `tried` is the outcome of a try at `to` that was made since the processor time `began`.
+    fn reach_furthest(
+        &self,
+        context: Context<'_>,
         mut to: Version,
         allowance: &Allowance,
+        began: Duration,
+        mut tried: Option<Attempt>,
     ) -> Upgraded {
         let (mut reached, mut best, mut failure) = (Version(0), Attempt::Done(None), None);
         let mut scratch = allowance.scratch.clone().filter(|_| allowance.is_large);
-        let (inputs, began, mut stalls) = (allowance.inputs(&context), processor_time(), 0);
+        let (inputs, mut stalls) = (allowance.inputs(&context), 0);
         loop {
             let (pages, writes) = (&mut *context.pages, context.writes.clone());
             let (context, spills) = (Context { pages, writes, ..context }, scratch.is_some());
             // The search for the last version that the rows fit must not end on a withdrawn one.
             let job = Job::Reach(context.app.map_or(to, |app| app.last_standing(to)));
-            let failed = match self.attempt(context, job, (allowance, &inputs), scratch.take()) {
+            let attempt = || self.attempt(context, job, (allowance, &inputs), scratch.take());
+            let failed = match tried.take().map_or_else(attempt, Ok) {
                 Ok(Attempt::Overdue(time))
                     if stalls < TRIES_AFTER_STALLS && processor_time() - began < time / 2 =>
                 {
