@@ -46,11 +46,12 @@ async fn objects_in_use(node: &Node) -> BTreeSet<Path> {
 #[test]
 fn every_object_is_checked_within_a_week_however_often_the_node_restarts() {
     run(async {
-        let (mut node, world) = lake_with_history().await;
+        let (mut node, mut world) = lake_with_history().await;
         let (all, mut checked) = (objects_in_use(&node).await, BTreeSet::new());
         for _ in 0..7 {
             node.restart();
-            node.lake.status().await.unwrap();
+            // A node reads fresh files as it takes up its shards, which must not count as scrubbing.
+            world.settle(&node).await;
             world.clock.advance(DAY);
             assert!(node.lake.status().await.unwrap().scrub_lag_seconds > 23 * HOUR.as_secs());
             let read = objects_read(&node, async { node.lake.scrub().await.unwrap() }).await;
