@@ -11,7 +11,8 @@ use crate::nemesis::{disks, wait_for};
 use crate::workload::RECOVERY_TIME;
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
-use tidewater_dev::{Client, Cluster};
+use std::cell::Cell;
+use tidewater_dev::{Client, Cluster, Failure};
 use tidewater_model::config::Role;
 
 const ROWS: &str = "SELECT n FROM marks ORDER BY n";
@@ -202,12 +203,13 @@ impl DrillRun<'_> {
     }
 
     fn put_back_edges(&self, regions: &[&str]) -> Result<()> {
-        let create = |name: &str| {
-            let name = format!("{}-{name}", self.db);
-            anyhow::Ok(
-                self.client.persistently(|it| it.create(&name, &self.region, None))?["id"].as_u64(),
-            )
+        // A catalog that is not put back has marks that rightly stop some groups at once: the one
+        // that the mover left, and any for which the lake was late.
+        let keeps_marks = !regions.contains(&self.elsewhere.as_str());
+        let has_stopped = |failure: &Failure| {
+            keeps_marks && failure.message.contains("it lacks writes that it took")
         };
+        let create = |name| self.create_in_serving_group(name, has_stopped);
         self.create_mover(&self.region)?;
         self.cluster.back_up(regions)?;
         self.release_and_move(&self.elsewhere)?;
@@ -226,16 +228,49 @@ impl DrillRun<'_> {
         };
         wait_for(RECOVERY_TIME, serves).context("the groups can't be vouched for")?;
         ensure!(create("later")? > lost_id, "a database's id was given out twice");
-        self.mark(3)?;
+        let rows = self.write_to_old_copy(has_stopped)?;
         self.cluster.heal()?;
         self.await_problem("has stopped")?;
         wait_for(RECOVERY_TIME / 4, || self.client.sql(&self.db, ROWS).is_err())
             .context("a home that is behind serves on")?;
         self.reseed()?;
-        ensure!(self.agree()?["rows"] == json!([[1], [3]]), "the home's rows didn't win");
+        ensure!(rows.contains(&self.agree()?["rows"]), "the home's rows didn't win");
         let again = self.client.query(&self.db, &self.in_lake(), held["snapshot"].clone())?;
         ensure!(again["rows"] == held["rows"], "a snapshot changed its answer");
         self.check_mover()
+    }
+
+    /// Gives its id. A name goes to a group at random and stays there, so another try takes another name.
+    fn create_in_serving_group(
+        &self,
+        name: &str,
+        has_stopped: impl Fn(&Failure) -> bool,
+    ) -> Result<Option<u64>> {
+        let refusals = Cell::new(0);
+        let made = self.client.persistently(|client| {
+            let name = format!("{}-{name}-{}", self.db, refusals.get());
+            let note =
+                |failure: &Failure| refusals.set(refusals.get() + u32::from(has_stopped(failure)));
+            client.create(&name, &self.region, None).inspect_err(note)
+        })?;
+        Ok(made["id"].as_u64())
+    }
+
+    /// Gives the rows that the home may have afterwards.
+    fn write_to_old_copy(&self, has_stopped: impl Fn(&Failure) -> bool) -> Result<Vec<Value>> {
+        let (without, with, is_in_doubt) = (json!([[1]]), json!([[1], [3]]), Cell::new(false));
+        Ok(self.client.persistently(|client| {
+            let reply = client.sql(&self.db, "INSERT OR IGNORE INTO marks(n) VALUES (3)");
+            if reply.as_ref().is_err_and(|failure| !failure.is_transient()) {
+                is_in_doubt.set(true);
+            }
+            match reply {
+                Ok(_) => Ok(vec![with.clone()]),
+                Err(failure) if !has_stopped(&failure) => Err(failure),
+                Err(_) if is_in_doubt.get() => Ok(vec![without.clone(), with.clone()]),
+                Err(_) => Ok(vec![without.clone()]),
+            }
+        })?)
     }
 
     fn put_back_store(&self) -> Result<()> {

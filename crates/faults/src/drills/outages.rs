@@ -4,7 +4,7 @@ use super::{DrillRun, ROWS};
 use crate::nemesis::wait_for;
 use crate::workload::RECOVERY_TIME;
 use anyhow::{Context, Result, ensure};
-use serde_json::json;
+use serde_json::{Value, json};
 
 impl DrillRun<'_> {
     pub(super) fn cut_off_region(&self) -> Result<()> {
@@ -37,14 +37,29 @@ impl DrillRun<'_> {
     pub(super) fn lose_voters(&self) -> Result<()> {
         let status = self.client.get("/v1/status")?;
         let voters = status["groups"][0]["members"].as_array().context("the catalog has voters")?;
-        let lost = Vec::from_iter(voters.iter().take(2).filter_map(|name| name.as_str()));
-        let door = voters.last().and_then(|name| name.as_str()).context("a voter has a name")?;
+        let mut voters = Vec::from_iter(voters.iter().filter_map(Value::as_str));
+        voters.sort_by_key(|name| status["groups"][0]["leader"] != *name);
+        let (lost, door) = (&voters[..2], voters[voters.len() - 1]);
+        let region = region_that_outlasts(&status, lost).context("every region would stop")?;
         lost.iter().try_for_each(|name| self.cluster.kill(name))?;
         let (client, name) = (self.cluster.client_of(door)?, format!("{}-later", self.db));
         client
-            .persistently(|it| it.create(&name, &self.elsewhere, None))
+            .persistently(|it| it.create(&name, region, None))
             .with_context(|| format!("{lost:?} stop creates"))?;
         lost.iter().try_for_each(|name| self.cluster.start_node(name))?;
         self.await_health("after two of the catalog's voters came back")
     }
+}
+
+/// Two voters may be of one region, whose own groups then rightly stop without them.
+fn region_that_outlasts<'a>(status: &'a Value, lost: &[&str]) -> Option<&'a str> {
+    let groups = status["groups"].as_array()?;
+    let stops = |group: &Value| {
+        let members = group["members"].as_array().map_or(&[][..], Vec::as_slice);
+        let is_lost = |member: &&Value| lost.iter().any(|name| *member == name);
+        2 * members.iter().filter(is_lost).count() >= members.len().max(1)
+    };
+    let open = status["regions"].as_array()?.iter().filter(|it| it["state"] == "open");
+    open.filter_map(|it| it["name"].as_str())
+        .rfind(|region| !groups.iter().any(|group| group["region"] == *region && stops(group)))
 }
