@@ -313,6 +313,11 @@ fn files_tokens_and_analysts_tools_hold_under_faults_and_a_doctored_record_is_ca
 }
 
 #[test]
+fn every_promise_holds_while_disks_hang() {
+    run_with(&mut TempDir::new().unwrap(), "hang-disk", &["--plain"]);
+}
+
+#[test]
 fn every_promise_holds_while_disks_hang_and_links_and_copies_break() {
     // This seed's first two rounds have all three.
     let options = ["--plain", "--seed", "2"];
