@@ -10,9 +10,9 @@
 - **The lake alone is not enough** against a history that it has never heard of. That one may have been lost with the store, as here, or may have
   begun on an operator's word during an outage. So the named side must then also hold a majority, or a member that never stopped.
   A wrong choice now takes a lake that missed the later history and most members put back, together.
-- **If the lake has heard of neither,** a side wins if it alone has a member that never stopped, or a majority and a witness's word. A history that a
-  witness vouched for ships within about a second, so most members' images would have to be from that second, or from an outage of the store, for that to be wrong. One that
-  an operator vouched for may have served unheard for days, so its majority decides nothing. The simulation has no operator who settles disputes.
+- **If the lake has heard of neither,** a side wins if it alone has a member that never stopped, or a majority and the word of a lake node that had
+  just read `head`. Such a history ships within about a second, so to be wrong it must have ended or lost the store in that second. One that was vouched for in any other way
+  may have served unheard for days, so its majority decides nothing (`loss_two_images_from_an_outage_of_the_store_oust_the_newest`). The simulation has no operator who settles disputes.
 - **Not taken:** Snapshot ids as a logical clock, since they jump by the wall clock after a restore. The majority alone, as two old disks
   would erase the one that is right. The lake's marks, which are times, and which an idle group never moves. Always asking an
   operator, which would stop a group at every return of a stranger during a restart.
