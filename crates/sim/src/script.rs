@@ -7,7 +7,7 @@ use crate::faults::{self, Fault};
 use crate::operator::{self, FAR_GROUP, insist, start_task, tell};
 use crate::plan::Story;
 use crate::sim::Sim;
-use crate::waits::{lake_catches_up, until, within};
+use crate::waits::{lake_catches_up, lake_has_every_write, until, within};
 use crate::world::{LONGEST_DELAY, World};
 use futures::future::join_all;
 use std::time::Duration;
@@ -48,6 +48,9 @@ async fn weather_a_storm(sim: &Sim) {
     recovers(sim, "a member can't lead", read_from_other_members(sim)).await;
     within(sim, LAG, "P8: the lake did not catch up in 30 s", lake_catches_up(sim)).await;
     recovers(sim, "a group lacks a queue for some shard", queues_split(sim)).await;
+    // A client may have gone on repeating a write from the storm until just now.
+    let shipped = until(sim, |world| lake_has_every_write(world));
+    within(sim, LAG, "P8: the lake did not catch up in 30 s", shipped).await;
 }
 
 /// A cluster that has recovered must survive the loss of another disk, though it has no more spares.

@@ -20,12 +20,16 @@ pub async fn until(sim: &Sim, test: impl Fn(&mut World) -> bool) {
     }
 }
 
+pub fn lake_has_every_write(world: &World) -> bool {
+    world.history.reported.iter().all(|(&db, &lsn)| world.store.ledger.watermark(db) >= lsn)
+}
+
 /// Every write must be in a snapshot, and history must become readable up to now.
 pub async fn lake_catches_up(sim: &Sim) {
     let now = START.plus(sim.now());
     until(sim, |world| {
         let ledger = &world.store.ledger;
-        world.history.reported.iter().all(|(&db, &lsn)| ledger.watermark(db) >= lsn)
+        lake_has_every_write(world)
             && world.directory.groups.keys().all(|&group| ledger.has_passed(group, now))
     })
     .await;
