@@ -6,7 +6,11 @@ use std::collections::BTreeMap;
 
 /// Every event so far, with those that mark snapshots.
 fn events(client: &Client, after: &str) -> Vec<Value> {
-    let mut stream = listen(client, &format!("/v1/apps/field/changes?after={after}&until=now"));
+    events_until(client, after, "now")
+}
+
+fn events_until(client: &Client, after: &str, until: &str) -> Vec<Value> {
+    let mut stream = listen(client, &format!("/v1/apps/field/changes?after={after}&until={until}"));
     let mut all = vec![next(&mut stream)];
     while all[all.len() - 1]["last"] != true {
         all.push(next(&mut stream));
@@ -109,6 +113,15 @@ fn the_stream_reads_each_file_once_however_many_tables_there_are() {
         |sql: &str| String::from_iter((0..200).map(|n| sql.replace('#', &n.to_string())));
     let client = workspace(&cluster, &for_each("CREATE TABLE t# (n);"));
     write(&client, "acme", &format!("BEGIN; {} COMMIT", for_each("INSERT INTO t# VALUES (#);")));
-    assert_eq!(each(&transactions(&client, "0"), "row").as_array().unwrap().len(), 200);
-    assert!((1..=2).contains(&counted(&cluster, "tidewater_lake_gathered_files_total")));
+    let all = transactions(&client, "0");
+    assert_eq!(each(&all, "row").as_array().unwrap().len(), 200);
+
+    // The create may be in earlier snapshots. The write's has its file, and perhaps the catalog's.
+    let files = || counted(&cluster, "tidewater_lake_gathered_files_total");
+    let (before, snapshot) = (files(), all.last().unwrap()["snapshot"].as_u64().unwrap());
+    let mut again = events_until(&client, &(snapshot - 1).to_string(), &snapshot.to_string());
+    again.retain(|it| it["changes"].is_array());
+    assert_eq!(again.last(), all.last());
+    let read = files() - before;
+    assert!((1..=2).contains(&read), "{read} files");
 }
