@@ -82,3 +82,20 @@ The generator now gives each of the app's edges three threads. No answer was wro
 - The front door alone costs 15 to 19 µs, and SQL was 3% of the first profile. In a later one, on a busy machine, system calls were 40% and fetching pages 11%.
   So the suspects are the hand-off of cold requests to workers, waking threads, and small packets between peers. No profile was made on a quiet machine.
 - Plain traffic lost 19%, with the same medians. The suspects are the new planner of beats and threads, and pages that are cached without their zeros. Neither was isolated.
+
+## After the second
+
+`d4717607` [waits for pages without threads](waiting-for-pages.md), keeps all statements prepared, and has [cheaper releases](releases-under-load.md).
+It ran in turn with `a99f7dc2` and PostgreSQL 18.6 on one quiet machine, as plain release builds, with `--seed 7 --rate 2000 --seconds 90`.
+No answer was wrong, and no run of the app counts, PostgreSQL's included.
+
+| System | Writes a core-second | Write p99, ms | Read p99, ms | Write p99 in each release's second, ms |
+| --- | --- | --- | --- | --- |
+| `a99f7dc2` | 316, 332, 321 | 49, 36, 38 | 27, 25, 29 | 569 and 160; 622 and 159; 626 and 135 |
+| `d4717607` | 419, 431, 433 | 12.5, 11.5, 11.5 | 10.4, 9.5, 9.3 | 15 and 19; 22 and 12; 22 and 12 |
+| PostgreSQL | 383, 379, 393 | 13.8, 15.7, 12.0 | 2.9, 3.3, 2.5 | |
+| `a99f7dc2`, plain at 8,000 | 1,146, 1,134, 1,027 | 6.8, 6.7, 6.9 | 4.5, 4.5, 4.6 | |
+| `d4717607`, plain at 8,000 | 1,132, 1,102, 1,136 | 8.6, 6.2, 6.8 | 5.6, 4.2, 4.6 | |
+
+The gain has a price between releases. A usual second's write p99 rose from about 10 to 11 ms, and a read's median from 3.8 to 4.3 ms.
+The likely cause is that each miss now waits for the next look. Plain traffic has not got back what it lost.
