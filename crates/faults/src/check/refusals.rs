@@ -118,9 +118,12 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
             (Promise::HonestErrors, in_force.count() > 1)
         }
         ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
-            if ["closed by an evacuation", "must stay in jurisdiction"]
-                .iter()
-                .any(|why| failure.message.contains(why)) =>
+            if failure.message.contains("must stay in jurisdiction") =>
+        {
+            (Promise::HonestErrors, facts.has_jurisdiction)
+        }
+        ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
+            if failure.message.contains("closed by an evacuation") =>
         {
             return;
         }
