@@ -61,6 +61,8 @@ fn the_updates_that_end_a_rollout_lack_it() {
     let release = json!({"sql": "ALTER TABLE jobs ADD note", "stage": {"databases": all}});
     client.put("/v1/apps/field/versions/2", release).unwrap();
     all.iter().for_each(|db| write(&client, db, "INSERT INTO jobs VALUES (1, 'open', 'new')"));
+    // A row that lands in the same snapshot as the rollout's end has its note at once, and needs no update.
+    assert_eq!(query_now(&client, "field", "SELECT count(*) FROM jobs"), json!([[3]]));
     printed(&cluster, &["db", "erase", "acme", "--yes"]);
     printed(&cluster, &["schema", "rollout", "field", "--to", "100%"]);
     let updates = "SELECT _db, note FROM history.jobs WHERE _op = 'update' ORDER BY 1";
