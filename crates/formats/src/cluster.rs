@@ -23,6 +23,8 @@ pub const VERSIONS: &[(ClusterVersion, &str)] = &[
     (ClusterVersion(1), "0.4.0"),
     // Each group logs who leads it.
     (ClusterVersion(2), "0.4.0"),
+    // The facts that 0.4.1's fixes record.
+    (ClusterVersion(3), "0.4.1"),
 ];
 
 /// The version of Tidewater.
@@ -57,11 +59,8 @@ static OURS: LazyLock<Spoken> = LazyLock::new(|| {
 });
 
 impl Spoken {
-    /// Serving code knows the last two.
-    pub const BUILT: Self = Self {
-        oldest: VERSIONS[VERSIONS.len().saturating_sub(2)].0,
-        newest: VERSIONS[VERSIONS.len() - 1].0,
-    };
+    /// It goes back to the first, which is that of every cluster from 0.3.1 or earlier.
+    pub const BUILT: Self = Self { oldest: VERSIONS[0].0, newest: VERSIONS[VERSIONS.len() - 1].0 };
 
     /// With `TIDEWATER_SPEAKS=1-1`, a build with debug assertions stands in for another, so that tests
     /// need no second one. It then panics at anything newer. See journal/updates.md.
