@@ -13,9 +13,14 @@ fn succeed(command: &mut Command) {
     assert!(output.status.success(), "{out}\n{errors}");
 }
 
-/// Installs a language's pinned packages, and returns the command that runs its tests.
-pub fn tests(language: &str, command: &[&str]) -> Command {
+/// Installs a language's pinned packages.
+pub fn install(language: &str) {
     succeed(Command::new("bash").args(["install", language]));
+}
+
+/// Installs a language's packages, and returns the command that runs its tests.
+pub fn tests(language: &str, command: &[&str]) -> Command {
+    install(language);
     let mut tests = Command::new("env");
     tests.args(command);
     tests

@@ -25,20 +25,29 @@ mod connectors;
 mod console;
 mod crashes;
 mod engine;
+mod erasure;
+mod homes;
 mod limits;
 mod load;
+mod overload;
 mod past;
 mod recovery;
+mod replicas;
+mod reseeds;
+mod restores;
+mod rollouts;
 mod schemas;
+mod statements;
+mod store;
+mod streams;
+mod sync;
 
 /// Runs a case in the folder that `module` is named after. A case that is skipped doesn't hold.
 fn holds(module: &str, name: &str) {
     let folder = module.rsplit("::").next().unwrap();
-    let python = match folder {
-        "connectors" => crate::analysts::install().join(".venv/bin/python"),
-        _ => "python3".into(),
-    };
-    let mut run = Command::new(python);
+    crate::clients::install("js");
+    crate::clients::install("python");
+    let mut run = Command::new(crate::analysts::install().join(".venv/bin/python"));
     run.current_dir(repository().join("tests/cases")).env("TIDEWATER", PROGRAM);
     let output = run.args(["-B", "run.py", "--verbose", &format!("={folder}/{name}")]).output();
     let output = output.unwrap();
