@@ -13,6 +13,7 @@ mod commit;
 mod compare;
 mod filling;
 mod following;
+mod ground;
 mod loading;
 mod log;
 mod manage;

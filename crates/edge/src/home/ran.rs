@@ -1,6 +1,7 @@
 //! How a request ended, and what its client is told.
 
 use super::commit::{Place, Prepared};
+use super::ground::Ground;
 use crate::env::Reply;
 use crate::pages::{Fault, View};
 use tidewater_engine::{Done, Outcome, Rewrite, Transaction};
@@ -23,12 +24,18 @@ impl Ran {
         disk: &dyn Disk,
         outcome: Outcome,
         fault: Option<Fault>,
-        view: View,
+        ground: Ground,
         place: Place,
     ) -> Self {
         match (outcome, fault) {
             (_, Some(fault)) => Self::Faulted(fault),
             (Outcome::Done(mut done), None) => {
+                let Ground::Newest(view) = ground else {
+                    return match (&done.commit, &done.rewrite) {
+                        (None, None) => Self::Done(done, None),
+                        _ => Self::Faulted(Fault::Overtaken),
+                    };
+                };
                 if let Some(rewrite) = done.rewrite.take() {
                     return Self::Rewrote(done, rewrite, view);
                 }

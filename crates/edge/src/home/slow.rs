@@ -5,6 +5,7 @@
 
 use super::Home;
 use super::commit::Prepared;
+use super::ground::Ground;
 use super::ran::{Ran, rolled_back, sql_reply};
 use crate::env::JobKind;
 use crate::leader::{Began, Call, Latest, Ticket};
@@ -28,7 +29,7 @@ impl Home<'_> {
     pub(super) fn run_slowly(
         &mut self,
         mut call: Call,
-        mut view: View,
+        mut ground: Ground,
         writes: Writes,
         transaction: Option<(Transaction, Duration)>,
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
@@ -45,7 +46,7 @@ impl Home<'_> {
         let client = self.follow_client(&call, age);
         let work = move |disk: &dyn Disk| {
             let pins = call.pins_pages && writes == Writes::Locked;
-            let mut pages = if pins { view.pinned_reader(disk) } else { view.reader(disk) };
+            let mut pages = ground.reader(disk, pins);
             let request = call.sql().1;
             let context = setting.context(&mut pages, writes, Budget::Full);
             let context = Context { client: Some(&client), ..context };
@@ -56,7 +57,7 @@ impl Home<'_> {
             };
             let fault = pages.fault.take();
             drop(pages);
-            (call, view.fetched(), Ran::new(disk, outcome, fault, view, place))
+            (call, ground.fetched(), Ran::new(disk, outcome, fault, ground, place))
         };
         self.spawn_in(kind, Some(id), work, |home, (call, fetched, ran)| {
             home.leader.cache.adopt(fetched);
@@ -96,7 +97,8 @@ impl Home<'_> {
         metrics::counter!("tidewater_slow_requests_total").increment(1);
         self.lock(db).begin_slow_read(&call);
         let Latest { position, ticket: saw, .. } = *self.latest(db);
-        self.run_slowly(call, view.clone(), Writes::Locked, None, move |home, call, ran| {
+        let ground = Ground::Newest(view.clone());
+        self.run_slowly(call, ground, Writes::Locked, None, move |home, call, ran| {
             let is_large = matches!(&ran, Ran::Done(Done { results, .. }, _)
                 if matches!(&results[..], [Ok(Output::Execute(rows))] if rows.bytes() >= LARGE_BYTES));
             home.leader.locks.end_slow_read(&call, is_large);
@@ -132,6 +134,7 @@ impl Home<'_> {
                     return self.shed(call.id);
                 }
                 let began = call.began_slowly.unwrap_or(call.arrived);
+                let view = self.leader.cache.protect(view);
                 self.keep_snapshot(db, (open, began), view, position);
                 self.answer(&call, saw, sql_reply(done, position));
             }
@@ -166,7 +169,7 @@ impl Home<'_> {
             return self.enqueue(db, call);
         }
         let (writes, began) = (self.writes(db, weight), self.begin_work(db));
-        self.run_slowly(call, view, writes, None, move |home, call, ran| {
+        self.run_slowly(call, Ground::Newest(view), writes, None, move |home, call, ran| {
             home.finish_locked(call, ran, began);
         });
     }

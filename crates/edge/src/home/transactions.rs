@@ -7,10 +7,11 @@
 //! transaction is made again from its trail on another thread, and stays off the core from then on.
 
 use super::Home;
+use super::ground::Ground;
 use super::ran::{Ran, rolled_back};
 use crate::env::JobKind;
 use crate::leader::{Began, Call, Open, Snapshot, Ticket};
-use crate::pages::{Fault, View};
+use crate::pages::{Fault, Lasting, View};
 use std::cell::Cell;
 use std::time::Duration;
 use tidewater_engine::{Budget, Context, Done, Outcome, Trail, Transaction, Writes, only_reads};
@@ -21,10 +22,10 @@ use tidewater_replication::Disk;
 
 /// What a transaction's request runs on.
 struct Basis {
-    view: View,
+    /// The newest state if the request holds the lock.
+    ground: Ground,
+    position: Position,
     writes: Writes,
-    /// Where the view is, unless the request holds the lock.
-    snapshot: Option<Position>,
 }
 
 impl Home<'_> {
@@ -50,7 +51,7 @@ impl Home<'_> {
         if !is_read_only {
             self.lock(db).keep_writer(open);
         } else if let Ok(view) = self.view(db) {
-            let position = self.latest(db).position;
+            let (view, position) = (self.leader.cache.protect(view), self.latest(db).position);
             self.lock(db).keep_snapshot(Snapshot { open, view, position });
         }
     }
@@ -65,9 +66,12 @@ impl Home<'_> {
                 true if only_reads(request) => {
                     Writes::Refused(Code::ReadOnly.error("this transaction is read-only"))
                 }
-                true if !self.lock(db).is_held() => {
-                    return self.resume_locked(call, snapshot.open, snapshot.view);
-                }
+                true if !self.lock(db).is_held() => match self.view(db) {
+                    Ok(newest) if snapshot.view.is_at(&newest) => {
+                        return self.resume_locked(call, snapshot.open, newest);
+                    }
+                    _ => Writes::Locked,
+                },
                 _ => Writes::Locked,
             };
             return self.resume_snapshot(call, snapshot, writes);
@@ -93,9 +97,10 @@ impl Home<'_> {
         // The engine holds its earlier statements to whatever has been published since.
         let (writes, began) =
             (self.writes(db, 0), Began { at: open.began(), ..self.begin_work(db) });
+        let position = self.latest(db).position;
         self.carry_on(
             call,
-            Basis { view, writes, snapshot: None },
+            Basis { ground: Ground::Newest(view), position, writes },
             open,
             move |home, call, ran| {
                 let at = if ran.has_begun_anew() { home.env.now.steady } else { began.at };
@@ -113,7 +118,7 @@ impl Home<'_> {
                 let began = if ran.has_begun_anew() { home.env.now.steady } else { began };
                 // A file that an upgrade or a move has replaced has no pages, which looks like damage.
                 let has_file =
-                    home.replica.state.stored(db).is_some_and(|it| it.file(db) == view.file);
+                    home.replica.state.stored(db).is_some_and(|it| it.file(db) == view.file());
                 let reply = match ran {
                     Ran::Done(Done { results, session, transaction, repeats, .. }, None) => {
                         if let Some(open) = transaction {
@@ -130,7 +135,12 @@ impl Home<'_> {
                 home.answer(&call, Ticket::default(), reply);
             }
         };
-        self.carry_on(call, Basis { view, writes, snapshot: Some(position) }, open, finish);
+        self.carry_on(
+            call,
+            Basis { ground: Ground::Snapshot(view), position, writes },
+            open,
+            finish,
+        );
     }
 
     fn carry_on(
@@ -147,7 +157,7 @@ impl Home<'_> {
         };
         let (db, request) = call.sql();
         let (setting, place) = (self.setting(db), self.next_place(db, false));
-        let mut pages = basis.view.inline_reader(&*self.env.disk);
+        let mut pages = basis.ground.inline_reader(&*self.env.disk);
         let context = setting.context(&mut pages, basis.writes.clone(), Budget::Inline);
         let steps = Cell::new(0);
         let context = Context { steps: Some(&steps), ..context };
@@ -155,11 +165,11 @@ impl Home<'_> {
         self.leader.quota.spend(db, steps.get());
         let fault = pages.fault.take();
         drop(pages);
-        self.leader.cache.adopt(basis.view.fetched());
+        self.leader.cache.adopt(basis.ground.fetched());
         match attempt {
             Ok(done) => {
                 let outcome = done.map_or_else(Outcome::Refused, Outcome::Done);
-                let ran = Ran::new(&*self.env.disk, outcome, fault, basis.view, place);
+                let ran = Ran::new(&*self.env.disk, outcome, fault, basis.ground, place);
                 then(self, call, ran);
             }
             Err(trail) => self.retrace(call, basis, trail, began, then),
@@ -170,20 +180,20 @@ impl Home<'_> {
     fn carry_on_slowly(
         &mut self,
         call: Call,
-        Basis { view, writes, snapshot }: Basis,
+        Basis { ground, position, writes }: Basis,
         open: (Transaction, Duration),
         then: impl FnOnce(&mut Home<'_>, Call, Ran) + Send + 'static,
     ) {
         let db = call.db();
-        let Some(position) = snapshot else {
-            return self.run_slowly(call, view, writes, Some(open), then);
+        let Ground::Snapshot(view) = ground else {
+            return self.run_slowly(call, ground, writes, Some(open), then);
         };
         if !self.lock(db).has_room_for_slow_read(&call) {
             self.keep_snapshot(db, open, view, position);
             return self.enqueue_read(call);
         }
         self.lock(db).begin_slow_read(&call);
-        self.run_slowly(call, view, writes, Some(open), |home, call, ran| {
+        self.run_slowly(call, Ground::Snapshot(view), writes, Some(open), |home, call, ran| {
             home.leader.locks.end_slow_read(&call, false);
             then(home, call, ran);
         });
@@ -199,9 +209,12 @@ impl Home<'_> {
     ) {
         metrics::counter!("tidewater_slow_requests_total").increment(1);
         let engine = self.env.engine.clone();
-        let kind = if basis.snapshot.is_some() { JobKind::Slow } else { JobKind::Any };
+        let kind = match basis.ground {
+            Ground::Snapshot(_) => JobKind::Slow,
+            Ground::Newest(_) => JobKind::Any,
+        };
         let work = move |disk: &dyn Disk| {
-            let mut pages = basis.view.reader(disk);
+            let mut pages = basis.ground.reader(disk, false);
             let (made, fault) = (engine.retrace(trail, &mut pages), pages.fault.take());
             drop(pages);
             (made, fault, basis)
@@ -220,12 +233,11 @@ impl Home<'_> {
         &mut self,
         db: DbId,
         (mut transaction, began): (Transaction, Duration),
-        mut view: View,
+        view: Lasting,
         position: Position,
     ) {
         if self.find(db).is_ok_and(|database| database.position.epoch == position.epoch) {
             transaction.count_memory(self.replica.name_of(db));
-            self.leader.cache.with(db, |newest| newest.protect(&mut view));
             let open = Open::new(self.env, transaction, began);
             self.lock(db).keep_snapshot(Snapshot { open, view, position });
         }

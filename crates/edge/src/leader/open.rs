@@ -1,7 +1,7 @@
 //! A transaction between two of its client's requests.
 
 use crate::env::Env;
-use crate::pages::View;
+use crate::pages::Lasting;
 use std::time::Duration;
 use tidewater_engine::Transaction;
 use tidewater_model::Position;
@@ -51,6 +51,6 @@ impl Open {
 /// A read-only transaction, and the state that it reads.
 pub struct Snapshot {
     pub open: Open,
-    pub view: View,
+    pub view: Lasting,
     pub position: Position,
 }

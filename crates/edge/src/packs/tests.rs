@@ -238,23 +238,27 @@ fn a_cache_and_its_snapshots_read_right_through_evictions_and_checkpoints() {
                     store.commit(DB, &mut stored, change);
                 }
                 6..8 => {
-                    let (mut view, is_protected) = (cache.get(DB).unwrap().clone(), seed % 2 == 0);
-                    cache.with(DB, |newest| is_protected.then(|| newest.protect(&mut view)));
-                    snapshots.push((view, model.pages.clone(), is_protected));
+                    let view = cache.get(DB).unwrap().clone();
+                    let lasting = (seed % 2 == 0).then(|| cache.protect(view.clone()));
+                    snapshots.push((view, model.pages.clone(), lasting));
                 }
-                8..10 if !snapshots.is_empty() => cache.adopt(snapshots.remove(0).0.take_fetched()),
+                8..10 if !snapshots.is_empty() => {
+                    let (view, _, lasting) = snapshots.remove(0);
+                    cache.adopt(lasting.map_or(view.fetched(), |it| it.fetched()));
+                }
                 _ => {
                     _ = cache.evict_some(|_| Some((store.filed(&stored), stored.extent)), |_| false)
                 }
             }
-            for (view, pages, is_protected) in &mut snapshots {
+            for (view, pages, lasting) in &mut snapshots {
                 let (number, mut page) =
                     (model.random.random_range(0..pages.count()), [0; PAGE_BYTES]);
-                let mut reader = view.reader(&disk);
+                let is_protected = lasting.is_some();
+                let mut reader = lasting.as_mut().map_or(view.reader(&disk), |it| it.reader(&disk));
                 match reader.read(number, &mut page) {
                     Ok(()) => assert!(page == pages.0[number as usize], "seed {seed}"),
                     Err(_) => {
-                        assert!(!*is_protected && matches!(reader.fault, Some(Fault::Overtaken)))
+                        assert!(!is_protected && matches!(reader.fault, Some(Fault::Overtaken)))
                     }
                 }
             }

@@ -1,6 +1,6 @@
 //! A leader's views of the databases that it has used lately.
 
-use super::{Extent, Fetched, Hint, View};
+use super::{Extent, Fetched, Hint, Lasting, View};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use tidewater_model::DbId;
@@ -69,6 +69,12 @@ impl Cache {
         if !fetched.is_empty() {
             self.with(fetched.file.db, |view| view.adopt(fetched));
         }
+    }
+
+    /// Makes a snapshot outlast its database's later changes.
+    pub fn protect(&mut self, snapshot: View) -> Lasting {
+        let newest = self.views.get_mut(&snapshot.file.db);
+        Lasting::new(snapshot, newest.map(|cached| &mut cached.view))
     }
 
     pub fn take_hints(&mut self, mut random: impl FnMut() -> u32) -> Vec<Hint> {

@@ -2,6 +2,7 @@
 //! [pattern](super::pattern) asks for.
 
 use super::kept::Kept;
+use super::lasting::Replaced;
 use super::pattern::Pattern;
 use super::{FileId, View};
 use crate::packs::{Packs, Pin, Reach, Slot, Slots, Source};
@@ -58,6 +59,8 @@ impl Miss {
 /// Reads a [`View`], keeping its packs open meanwhile.
 pub struct Reader<'a> {
     view: &'a mut View,
+    /// For a snapshot that lasts.
+    replaced: Option<&'a Replaced>,
     reach: Reach<'a>,
     source: Option<Source<'a>>,
     /// The pages that were read last.
@@ -78,6 +81,7 @@ impl View {
     pub fn reader<'a>(&'a mut self, disk: &'a dyn Disk) -> Reader<'a> {
         Reader {
             view: self,
+            replaced: None,
             reach: Reach::Disk(disk),
             source: None,
             pin: None,
@@ -120,7 +124,11 @@ fn slot_of(kept: &Kept) -> Slot {
     slot
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    pub(super) fn with_replaced(self, replaced: &'a Replaced) -> Self {
+        Self { replaced: Some(replaced), ..self }
+    }
+
     /// A page as of the view or later: enough for a copy that will be sent what changed since.
     pub fn read_at_least(&mut self, number: u32) -> Result<Slot, Fault> {
         if let Some(kept) = self.view.whole(number) {
@@ -145,8 +153,7 @@ impl Reader<'_> {
     }
 
     pub fn fetch(&mut self, number: u32) -> Result<Slot, Fault> {
-        let replaced = self.view.replaced.as_ref();
-        let slot = match replaced.and_then(|it| it.pages.lock().get(&number).map(slot_of)) {
+        let slot = match self.replaced.and_then(|it| it.pages.lock().get(&number).map(slot_of)) {
             Some(slot) => slot,
             None => self.read_at_least(number)?,
         };

@@ -5,10 +5,10 @@
 //! snapshot needs, the read fails unless it is pinned: it never mixes two states.
 
 use super::kept::Kept;
+use super::lasting::Replaced;
 use super::table::{Passed, Table};
 use super::{Backlog, Extent, Fault, FileId};
 use crate::packs::{Packs, Pin, checksum};
-use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use std::hint::black_box;
 use std::sync::{Arc, Weak};
@@ -27,16 +27,8 @@ pub struct View {
     pub(super) table: Table,
     /// What readers have fetched. A snapshot shares its table, so adding them there would copy parts of it.
     pub(super) fetched: FxHashMap<u32, Kept>,
-    /// For a snapshot that lasts.
-    pub(super) replaced: Option<Arc<Replaced>>,
     /// Those of its own snapshots that last.
-    snapshots: Vec<Weak<Replaced>>,
-}
-
-/// A snapshot's pages that later changes have replaced, and that a checkpoint may take from the packs.
-pub struct Replaced {
-    revision: u64,
-    pub pages: Mutex<FxHashMap<u32, Kept>>,
+    pub(super) snapshots: Vec<Weak<Replaced>>,
 }
 
 /// The pages that a snapshot has read from the packs.
@@ -57,8 +49,8 @@ impl View {
     /// The database's committed state. It takes time for each change, and reads nothing.
     pub fn load(packs: Arc<Packs>, backlog: &Backlog) -> Self {
         let (file, head, table) = (backlog.file, backlog.extent(), super::replay::replay(backlog));
-        let (fetched, replaced, snapshots) = Default::default();
-        Self { packs, file, head, table, fetched, replaced, snapshots }
+        let (fetched, snapshots) = Default::default();
+        Self { packs, file, head, table, fetched, snapshots }
     }
 
     /// Touches the part of the table that leads to the first pages.
@@ -119,15 +111,6 @@ impl View {
             if self.table.get(number).is_none_or(|it| !it.is_whole() && it.revision <= revision) {
                 self.table.update(number, |_| page);
             }
-        }
-    }
-
-    /// From now on, gives a snapshot each of its pages that a change replaces.
-    pub fn protect(&mut self, snapshot: &mut Self) {
-        if snapshot.replaced.is_none() && snapshot.file == self.file {
-            let replaced = Replaced { revision: snapshot.head.revision, pages: Mutex::default() };
-            self.snapshots.retain(|it| it.strong_count() > 0);
-            self.snapshots.push(Arc::downgrade(snapshot.replaced.insert(Arc::new(replaced))));
         }
     }
 

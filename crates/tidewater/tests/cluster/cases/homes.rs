@@ -1,3 +1,5 @@
 //! The cases in `tests/cases/homes`.
 
-cases! {}
+cases! {
+    loss_write_after_a_read_only_transaction_brings_old_pages_back,
+}
