@@ -2,7 +2,7 @@
 //! can't starve ingest. Dropping an [`Answer`] cancels its query.
 
 use crate::errors::{crashed, for_user, from_lake};
-use crate::memory::QueryMemory;
+use crate::memory::{QueryMemory, text_too_large};
 use crate::optimizer::{interruptibly, let_loops_spill, loop_too_large};
 use crate::run_memory::RunMemory;
 use crate::spread::{Workers, survives_encoding};
@@ -221,6 +221,9 @@ impl Engine {
         let mut outcome = output.stream(planned, local, &session).await.map_err(for_user);
         let mut turn = None;
         for _ in 0..RERUNS {
+            if outcome.as_ref().is_err_and(|error| *error == text_too_large()) {
+                output.memory.note_refused_text();
+            }
             let options = session.config_mut().options_mut();
             let hashes = &mut options.optimizer.prefer_hash_join;
             let execution = &mut options.execution;

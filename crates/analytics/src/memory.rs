@@ -6,15 +6,17 @@
 //! What they take also counts against the node's budget, which reads of the past and replies share.
 //! Once that is short and queries are its heaviest user, they spill sooner.
 
-use datafusion::common::{Result, resources_datafusion_err};
+use crate::errors::too_large;
+use datafusion::common::{DataFusionError, Result, resources_datafusion_err};
 use datafusion::execution::memory_pool::*;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tidewater_model::memory::{Claim, MEMORY};
 
 /// No database can have this name.
 const USER: &str = "analysts' queries";
+const TEXT: &str = "the text that a function makes";
 
 #[derive(Debug)]
 pub struct QueryMemory {
@@ -37,7 +39,9 @@ impl QueryMemory {
     }
 
     pub fn is_nearly_unused(&self) -> bool {
-        self.spillers.load(Relaxed) == 0 && self.reserved() <= self.bytes / 8
+        self.spillers.load(Relaxed) == 0
+            && self.reserved() <= self.bytes / 8
+            && !GROWING.is_locked()
     }
 
     fn share_of(&self, consumer: &MemoryConsumer) -> Option<&FairSpillPool> {
@@ -108,25 +112,52 @@ pub fn claim_bytes(bytes: usize) -> tidewater_model::Result<Claim> {
     claim.resize(bytes).map(|()| claim)
 }
 
+/// Shared by the functions that hold a claim. One that found no room beside them has it alone.
+static GROWING: RwLock<()> = RwLock::new(());
+
+pub fn text_too_large() -> tidewater_model::Error {
+    too_large(TEXT)
+}
+
 /// A function's values for one batch of rows, while it makes them. No operator counts those.
 #[derive(Default)]
-pub struct Growing(Option<Claim>);
+pub struct Growing {
+    claim: Option<(Claim, Option<RwLockReadGuard<'static, ()>>)>,
+    is_alone: bool,
+    was_refused: bool,
+}
 
 impl Growing {
     /// Less than this claims nothing, and more is claimed this much at a time.
     const STEP: usize = 4 << 20;
+
+    /// Other functions let go at the end of their batch, even those of a run that has failed. So if
+    /// there is no room, `make` runs again once they have.
+    pub fn batch<T>(make: impl Fn(&mut Self) -> Result<T>) -> Result<T> {
+        {
+            let mut beside_others = Self::default();
+            let made = make(&mut beside_others);
+            if !beside_others.was_refused {
+                return made;
+            }
+        }
+        let _alone = GROWING.write();
+        make(&mut Self { is_alone: true, ..Self::default() })
+    }
 
     #[inline]
     pub fn cover(&mut self, bytes: usize) -> Result<()> {
         if bytes < Self::STEP {
             return Ok(());
         }
-        let claim = self.0.get_or_insert_with(|| MEMORY.claim(USER));
+        let start = || (MEMORY.claim(USER), (!self.is_alone).then(|| GROWING.read()));
+        let (claim, _) = self.claim.get_or_insert_with(start);
         if bytes <= claim.bytes() {
             return Ok(());
         }
         let claimed = claim.resize(bytes.next_multiple_of(Self::STEP));
-        claimed.map_err(|_| resources_datafusion_err!("the text that a function makes"))
+        self.was_refused = claimed.is_err();
+        claimed.map_err(|_| DataFusionError::ResourcesExhausted(TEXT.into()))
     }
 }
 

@@ -44,6 +44,12 @@ impl RunMemory {
         self.own.lock().was_crowded_out
     }
 
+    /// A function's text is claimed past this pool, so its refusal has to be told.
+    pub fn note_refused_text(&self) {
+        let mut own = self.own.lock();
+        own.was_crowded_out = self.node.reserved() > own.bytes;
+    }
+
     /// Waits until every operator of the last run is gone.
     pub async fn released(&self) {
         while self.own.lock().consumers > 0 {

@@ -43,7 +43,15 @@ impl Batch {
         &self,
         each: impl Fn(usize) -> Result<Option<T::Out>>,
     ) -> Result<ArrayRef> {
-        let (mut failure, mut bytes, mut memory) = (None, 0, Growing::default());
+        Growing::batch(|memory| self.collect_in::<T>(memory, &each))
+    }
+
+    fn collect_in<T: Held>(
+        &self,
+        memory: &mut Growing,
+        each: impl Fn(usize) -> Result<Option<T::Out>>,
+    ) -> Result<ArrayRef> {
+        let (mut failure, mut bytes) = (None, 0);
         let values = (0..self.rows).map(|row| match failure.is_none().then(|| each(row))? {
             Ok(value) if value.as_ref().map_or(0, T::bytes) == 0 => value,
             Ok(value) => {

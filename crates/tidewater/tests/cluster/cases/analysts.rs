@@ -15,6 +15,7 @@ cases! {
     list_of_a_sorted_subquery,
     numbered_rows_read_twice,
     numbers_of_a_sorted_subquery,
+    promise_functions_that_fit_alone_refuse_each_other,
     promise_guarded_cast_still_meets_excluded_rows,
     promise_retained_snapshots_in_a_list_are_refused,
     promise_sort_with_a_large_limit_does_not_spill,
