@@ -33,6 +33,7 @@ cases! {
     loss_reseed_with_yes_drops_a_backups_catalog_for_one_empty_database,
     loss_restart_forgets_that_a_group_rests_on_a_copy_and_an_empty_folder,
     loss_spare_ends_the_wait_of_a_group_on_copied_folders,
+    loss_staged_cluster_of_0_4_0_does_not_open_whole,
     loss_two_images_from_an_outage_of_the_store_oust_the_newest,
     loss_upgrade_during_a_reseed_never_reaches_the_lake,
     loss_upload_damaged_on_its_way_is_confirmed,
