@@ -7,6 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, LineWriter, Write as _};
 use std::path::Path;
@@ -338,6 +339,14 @@ pub enum Note {
     BulkFilled(i64),
     /// How many databases were erased without a trace, or how that promise broke.
     Erased(Result<usize, String>),
+    /// The regions of each.
+    Jurisdictions(Vec<BTreeSet<String>>),
+    /// A jurisdiction kept a fork from a region. Its source had this home just afterwards.
+    ForkRefused {
+        fork: String,
+        home: String,
+        to: String,
+    },
     /// How often the edges outside a jurisdiction were searched in vain, or how that promise broke.
     Resided(Result<usize, String>),
     /// The lake has had time to take every write, and has been read to its end.

@@ -117,10 +117,10 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         {
             (Promise::HonestErrors, in_force.count() > 1)
         }
-        ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
-            if failure.message.contains("must stay in jurisdiction") =>
+        ("CONFLICT", Call::Fork { step: ForkStep::Make, fork })
+            if failure.message.contains(crate::residency::REFUSAL) =>
         {
-            (Promise::HonestErrors, facts.has_jurisdiction)
+            (Promise::HonestErrors, facts.residency.would_leave(fork))
         }
         ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
             if failure.message.contains("closed by an evacuation") =>

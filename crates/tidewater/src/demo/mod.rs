@@ -20,9 +20,9 @@ const CUSTOMERS: [&str; 12] = [
     "kestrel", "larch",
 ];
 const A_WHILE: Duration = Duration::from_millis(1500);
-/// Each write gives its job a new price. The upgrade shows older jobs once more, with their priority.
-const WRITES_AND_REPEATS: &str = "SELECT count(*), sum(changes - records) FROM (
-    SELECT count(*) AS changes, count(DISTINCT _lsn) AS records FROM history.jobs
+/// Each write gives its job a new price.
+const WRITES_AND_REPEATS: &str = "SELECT count(*), sum(changes - 1) FROM (
+    SELECT count(*) AS changes FROM history.jobs WHERE _cause = 'write'
     GROUP BY _db, id, price) AS writes";
 const BY_STATUS: &str = "SELECT status, count(*) AS jobs, sum(price) AS total FROM jobs GROUP BY status ORDER BY status";
 
