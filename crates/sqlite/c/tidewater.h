@@ -65,6 +65,7 @@ void twAddNumericProbe(SrcList*, struct WhereClause*, int);
 
 /* src/retyped/results.rs */
 void twDescribeSubqueryColumn(Parse*, Table*, Select*, int);
+void twTypeCopy(Table*, int);
 _Bool twSortsCompoundOutside(Parse*);
 Expr *twFirstRepeat(Select*, int);
 _Bool twRepeatsAny(ExprList*);

@@ -82,6 +82,16 @@ extern "C" fn describe_column(parse: Parse, table: Table, select: Select, place:
     }
 }
 
+/// Gives the table of a `CREATE TABLE … AS` the client's type for each retyped column that it repeats. A
+/// temporary one is left alone, as a migration that makes one must replay as it ran.
+#[unsafe(export_name = "twTypeCopy")]
+extern "C" fn type_copy(table: Table, schema: i32) {
+    const TEMP: i32 = 1;
+    for column in table.columns().iter().filter(|it| schema != TEMP && is_retyped(*it)) {
+        column.affinity_mut().set(By::Client.type_of(column));
+    }
+}
+
 /// A compound can only be sorted by its result columns, so it must become a subquery.
 #[unsafe(export_name = "twSortsCompoundOutside")]
 extern "C" fn sorts_compound_outside(parse: Parse) -> bool {
