@@ -60,7 +60,7 @@ pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 
 pub use sqlite::{bound_statement_memory, is_containing_panics};
-pub use tidewater_schema::{App, not_rolled_out};
+pub use tidewater_schema::{App, not_rolled_out, was_withdrawn};
 pub use tidewater_sqlite::stack::with_full_depth;
 pub use tidewater_sqlite::start_loading;
 pub use trail::Trail;

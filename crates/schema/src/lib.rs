@@ -44,8 +44,9 @@ pub use lens::{Captured, CapturedColumn, Lens};
 pub use names::HIDDEN;
 pub use publish::{Compiled, Migration, Mistake, Sample, compile, publish, same_text, withdraw};
 pub use report::{Outlook, outlooks};
-pub use retyping::{generating_clauses, retyped_columns};
-pub use rollout::{not_rolled_out, was_withdrawn};
+pub use retyping::{generating_clauses, hidden_columns, retyped_columns};
+pub use rollout::{PAUSED_WITHDRAWALS, not_rolled_out, was_withdrawn};
+pub use tidewater_sqlite::giving_stored;
 pub use upgrade::{
     FOR_OLDER_VERSIONS, Failure, Inputs, Large, Part, Partings, Recorder, Repeatable, Route,
     Shortcut, has_heirs, index_doubts, is_sound_by_itself, may_have_lost_words, net_changes,

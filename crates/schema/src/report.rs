@@ -34,10 +34,30 @@ pub fn outlooks(app: &App, oldest: Version) -> Result<Vec<Outlook>> {
         outlook.retired = live.version < newest.oldest_live;
         if !outlook.retired {
             outlook.compare(&live, &Plan::storage_of(&live)?, newest, &storage);
+            outlook.risks.extend(stranding_copies(app, &live));
         }
         Ok(outlook)
     };
     app.between(oldest, app.newest()).map(outlook).collect()
+}
+
+/// For each of a version's tables that a later one copies and drops, in a way that is no rename.
+fn stranding_copies(app: &App, live: &AppVersion) -> Vec<String> {
+    let mut risks = Vec::new();
+    for [before, after] in app.steps(live.version, app.newest()) {
+        let dropped = before.schema.tables.iter().filter(|it| after.schema.table(it.id).is_none());
+        for (table, known) in dropped.filter_map(|it| Some((it, live.schema.table(it.id)?))) {
+            let mut holders = vec![(table.name.clone(), None)];
+            crate::copies::follow_file(&mut holders, &after.sql);
+            if let Some(copy) = holders.iter().find_map(|it| after.schema.table_named(&it.0)) {
+                risks.push(format!(
+                    "its writes to {} won't reach the copy in {}",
+                    known.name, copy.name
+                ));
+            }
+        }
+    }
+    risks
 }
 
 impl Outlook {

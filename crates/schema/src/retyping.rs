@@ -8,9 +8,10 @@ use crate::names::{HIDDEN, Names, column_mark};
 use crate::plan::Plan;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::ClauseKind;
+use crate::sql::quote;
 use crate::sql::type_tests::converting;
 use crate::storage::{Clause, Storage, StoredColumn, StoredTable};
-use tidewater_model::schema::{AppVersion, Table};
+use tidewater_model::schema::{AppVersion, Column, Table};
 use tidewater_model::{ColumnId, Result};
 
 const STAMP: &str = " /*__tw_";
@@ -54,18 +55,53 @@ pub fn retyped_columns(version: &AppVersion, table: &Table) -> Result<Vec<(Colum
     Ok(retyped.map(|column| (column.id, stored_type(stored, column, Some(table)))).collect())
 }
 
-/// The `AS (…)` of each of a table's generated columns as a home has it, where that converts the
-/// retyped columns that it reads.
-pub fn generating_clauses(version: &AppVersion, table: &Table) -> Result<Vec<(ColumnId, String)>> {
-    let (storage, names) = (Plan::of(version)?.storage, Names::of(&version.schema));
+/// The `AS (…)` of each of a `reader`'s table's generated columns as a home at `version` has it, where that
+/// is another formula, or converts the retyped columns that it reads.
+pub fn generating_clauses(
+    [version, reader]: [&AppVersion; 2],
+    table: &Table,
+) -> Result<Vec<(ColumnId, String)>> {
+    let (storage, names) = (Plan::storage_of(version)?, Names::of(&reader.schema));
+    let own = (reader.version != version.version).then(|| Plan::storage_of(reader)).transpose()?;
+    let own = own.as_ref().and_then(|it| it.table(table.id));
     let clauses = storage.table(table.id).into_iter().flat_map(StoredTable::clauses);
-    let stamped =
-        clauses.filter(|it| it.1.kind == ClauseKind::Generated && it.1.template.contains(STAMP));
+    let other = clauses.filter(|it| {
+        let is_new = || own.is_some_and(|own| own.clauses().all(|had| had != *it));
+        it.1.kind == ClauseKind::Generated && (it.1.template.contains(STAMP) || is_new())
+    });
     let shown = |(column, clause): (Option<ColumnId>, &Clause)| {
         let column = column.filter(|id| table.columns.iter().any(|it| it.id == *id))?;
         Some((column, names.render(unstamped(&clause.template))))
     };
-    Ok(stamped.filter_map(shown).collect())
+    Ok(other.filter_map(shown).collect())
+}
+
+/// The definitions of the columns that a home at `version` has in a `reader`'s table and hides from that,
+/// each with its name there. They have no constraints.
+pub fn hidden_columns<'a>(
+    [version, reader]: [&'a AppVersion; 2],
+    table: &Table,
+) -> Result<Vec<(&'a Column, String, String)>> {
+    let columns = version.schema.table(table.id).into_iter().flat_map(|it| &it.columns);
+    let added =
+        Vec::from_iter(columns.filter(|new| table.columns.iter().all(|it| it.id != new.id)));
+    if added.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (storage, names) = (Plan::storage_of(version)?, Names::of(&reader.schema));
+    let define = |added: &'a Column| {
+        let stored = storage.table(table.id)?;
+        let (column, name) = (stored.column(added.id)?, names.column(table.id, added.id));
+        let mut parts = vec![quote(&name), column.declared_type.clone()];
+        if column.retyped {
+            parts[1] = stored_type(stored, column, None);
+        }
+        let kinds = [ClauseKind::Collate, ClauseKind::Generated];
+        let clauses = column.clauses.iter().filter(|it| kinds.contains(&it.kind));
+        parts.extend(clauses.map(|it| names.render(unstamped(&it.template))));
+        Some((added, name, parts.join(" ")))
+    };
+    Ok(added.into_iter().filter_map(define).collect())
 }
 
 pub fn unstamped(template: &str) -> &str {

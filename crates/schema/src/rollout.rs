@@ -2,10 +2,16 @@
 //! been withdrawn.
 
 use crate::App;
+use crate::plan::Plan;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::rollout::{Halt, NOT_ROLLED_OUT, Rollout};
+use tidewater_model::updates::ClusterVersion;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Code, Error, Version};
+
+/// An edge of an earlier one would stop short of a paused withdrawal, and so run the withdrawn version.
+pub const PAUSED_WITHDRAWALS: ClusterVersion = ClusterVersion(3);
 
 impl App {
     /// That of the newest version. A later version ends any other's.
@@ -18,11 +24,15 @@ impl App {
         let newest = self.newest();
         let rollout = self.rollout().filter(|_| at < newest && !planted("ignore-the-stage"));
         let Some((rollout, last)) = rollout.zip(self.last()) else { return newest };
+        // The pause of a withdrawal is only for the versions before it.
+        let paused = if last.withdraws { newest.next() } else { newest };
         let first_closed = match rollout.halt {
-            Some(Halt::Paused) if !rollout.is_staged() && at > Version(0) => {
-                self.first_paused(at).unwrap_or(newest)
+            _ if rollout.holds_earlier_versions() && at > Version(0) => {
+                let withdrawn = Some(Version(newest.0 - 1)).filter(|it| last.withdraws && at < *it);
+                let retiring = withdrawn.filter(|it| self.retires(*it));
+                self.first_paused(at).or(retiring).unwrap_or(paused)
             }
-            Some(Halt::Paused) => newest,
+            Some(Halt::Paused) => paused,
             // Those that stopped it can still be mended.
             Some(Halt::Stopped { .. }) if !has_failed => newest,
             _ if rollout.covers(&last.app_name, database) => newest.next(),
@@ -35,6 +45,30 @@ impl App {
     /// may have published several versions, of which any may be the one that does harm.
     pub fn first_paused(&self, at: Version) -> Option<Version> {
         self.changing_rows(at).find(|it| !self.withdraws(*it))
+    }
+
+    /// The versions from `first` on, for a group that lacks them. It serves as soon as it has logged any,
+    /// so each is sent as paused if a later one withdraws or holds it. The next to arrive ends that pause.
+    pub fn for_group(&self, first: Version) -> Vec<Arc<StoredVersion>> {
+        let holds_all = self.rollout().is_some_and(|it| it.holds_earlier_versions());
+        let plan = || Plan::of(&*self.version(self.newest())?).ok();
+        let holds_withdrawals =
+            holds_all && plan().is_some_and(|it| it.cluster_version >= PAUSED_WITHDRAWALS);
+        let mut versions = Vec::from_iter(self.stored_from(first).cloned());
+        for version in versions.iter_mut().rev().skip(1) {
+            let is_held = if version.withdraws { holds_withdrawals } else { holds_all };
+            if is_held || self.is_withdrawn(version.version) {
+                let rollout = Arc::make_mut(version).rollout.get_or_insert_default();
+                Arc::make_mut(rollout).halt = Some(Halt::Paused);
+            }
+        }
+        versions
+    }
+
+    /// Whether this version retires any.
+    pub fn retires(&self, version: Version) -> bool {
+        let oldest_live = |number| self.stored(Version(number)).map(|it| it.oldest_live);
+        oldest_live(version.0 - 1) < oldest_live(version.0)
     }
 
     /// Whether this version takes back the one before it.

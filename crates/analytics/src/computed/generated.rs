@@ -1,12 +1,13 @@
 //! Adds virtual generated columns to a scan's batches.
 
 use super::scratch::{self, Copied, Failure};
+use super::staged::Staged;
 use super::{Batches, name_of};
 use crate::mixed::MixedBuilder;
 use crate::tables::stored;
 use datafusion::arrow::array::{AsArray, BooleanArray, RecordBatch};
 use datafusion::arrow::compute::filter_record_batch;
-use datafusion::arrow::datatypes::Int32Type;
+use datafusion::arrow::datatypes::{Int32Type, UInt64Type};
 use datafusion::common::{DataFusionError, Result};
 use futures::StreamExt;
 use rusqlite::Connection;
@@ -15,8 +16,8 @@ use std::sync::Arc;
 use tidewater_lake::layout::{Envelope, op_number};
 use tidewater_lake::{App, Scan};
 use tidewater_model::changes::Op;
-use tidewater_model::schema::{Column, Generated, Table};
-use tidewater_model::{ColumnId, Error, ValueRef};
+use tidewater_model::schema::{AppVersion, Column, Generated, Table};
+use tidewater_model::{ColumnId, DbId, Error, ValueRef};
 use tidewater_schema::from_sqlite;
 use tidewater_schema::sql::{commas, quote};
 
@@ -28,6 +29,8 @@ pub fn virtual_columns(table: &Table) -> impl Iterator<Item = &Column> {
 pub struct Generator {
     table: Copied,
     outputs: Vec<(ColumnId, String)>,
+    #[serde(default)]
+    pub staged: Option<Staged<Copied>>,
 }
 
 impl Generator {
@@ -36,8 +39,13 @@ impl Generator {
         let wanted = virtual_columns(table).filter(|column| columns.contains(&column.id));
         let outputs: Vec<_> = wanted.map(|column| (column.id, column.name.clone())).collect();
         let is_wanted = |name: &str| outputs.iter().any(|output| output.1 == name);
-        let table = (!outputs.is_empty()).then(|| Copied::new(app, table, false, is_wanted));
-        Ok(table.transpose()?.map(|table| Self { table, outputs }))
+        if outputs.is_empty() {
+            return Ok(None);
+        }
+        let copy_at = |version: &AppVersion| Copied::new((app, version), table, false, is_wanted);
+        let table = copy_at(&app.version)?;
+        let staged = Staged::of(app, &table, copy_at)?;
+        Ok(Some(Self { table, outputs, staged }))
     }
 
     /// Has the scan read the columns' inputs in their place.
@@ -46,12 +54,16 @@ impl Generator {
         scan.envelope.retain(|column| *column != Envelope::Op);
         scan.envelope.push(Envelope::Op);
         self.table.widen(scan);
+        if let Some(staged) = &self.staged {
+            scratch::add_missing(&mut scan.envelope, std::iter::once(Envelope::DbId));
+            staged.copy.widen(scan);
+        }
     }
 
     pub fn extend(self: Arc<Self>, batches: Batches) -> Batches {
-        let mut connection = None;
+        let mut connections = Vec::new();
         let extend = move |batch: Result<RecordBatch>| {
-            self.extend_one(&mut connection, batch?).map_err(|failure| {
+            self.extend_one(&mut connections, batch?).map_err(|failure| {
                 let names = commas(self.outputs.iter().map(|output| &output.1));
                 failure.of(&format!("the generated column {names} of {}", self.table.name))
             })
@@ -61,32 +73,42 @@ impl Generator {
 
     fn extend_one(
         &self,
-        connection: &mut Option<Connection>,
+        connections: &mut Vec<Connection>,
         batch: RecordBatch,
     ) -> Result<RecordBatch, Failure> {
-        let connection = match connection {
-            Some(open) => open,
-            None => {
-                let new = scratch::open(None)?;
-                new.execute(&self.table.create, [])?;
-                connection.insert(new)
+        let tables = std::iter::once(&self.table).chain(self.staged.as_ref().map(|it| &it.copy));
+        for table in tables.clone().skip(connections.len()) {
+            let new = scratch::open(None)?;
+            new.execute(&table.create, [])?;
+            connections.push(new);
+        }
+        // Which of the tables each row goes to. A delete has only its key, and so nothing to generate from.
+        let ops = stored(&batch, Envelope::Op.name())?.as_primitive::<Int32Type>().values();
+        let mut places =
+            Vec::from_iter(ops.iter().map(|op| (*op != op_number(Op::Delete)).then_some(0)));
+        if let Some(staged) = &self.staged {
+            let ids = stored(&batch, Envelope::DbId.name())?.as_primitive::<UInt64Type>();
+            for (place, id) in places.iter_mut().zip(ids.values()) {
+                *place = place.map(|_| usize::from(staged.databases.contains(&DbId(*id))));
             }
-        };
-        // A delete has only its key, and so nothing to generate from.
-        let ops = stored(&batch, Envelope::Op.name())?.as_primitive::<Int32Type>();
-        let is_whole = BooleanArray::from_unary(ops, |op| op != op_number(Op::Delete));
-        let whole = filter_record_batch(&batch, &is_whole).map_err(DataFusionError::from)?;
-        self.table.empty(connection)?;
-        self.table.insert(connection, &whole)?;
-
-        // With no index, rows come back as they went in.
+        }
         let names = commas(self.outputs.iter().map(|output| quote(&output.1)));
         let select = format!("SELECT {names} FROM {}", quote(&self.table.name));
-        let mut select = connection.prepare_cached(&select)?;
-        let mut rows = select.query([])?;
+        let mut selects = Vec::new();
+        for (place, (table, connection)) in tables.zip(connections.iter()).enumerate() {
+            let is_its =
+                BooleanArray::from(Vec::from_iter(places.iter().map(|it| *it == Some(place))));
+            let rows = filter_record_batch(&batch, &is_its).map_err(DataFusionError::from)?;
+            table.empty(connection)?;
+            table.insert(connection, &rows)?;
+            selects.push(connection.prepare_cached(&select)?);
+        }
+
+        // With no index, rows come back as they went in.
+        let mut rows = Vec::from_iter(selects.iter_mut().map(|it| it.raw_query()));
         let mut columns: Vec<_> = self.outputs.iter().map(|_| MixedBuilder::default()).collect();
-        for is_whole in is_whole.values() {
-            let row = if is_whole { rows.next()? } else { None };
+        for place in places {
+            let row = if let Some(place) = place { rows[place].next()? } else { None };
             for (place, column) in columns.iter_mut().enumerate() {
                 let value = row.map(|row| row.get_ref(place)).transpose()?;
                 column.push(value.map_or(ValueRef::Null, from_sqlite));

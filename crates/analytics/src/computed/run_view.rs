@@ -52,21 +52,29 @@ impl ViewQuery {
     ) -> Result<(), Failure> {
         let databases = Handle::current().block_on(reader.lake.databases_in(scan));
         let databases = databases.map_err(from_lake)?;
-        let file = reader.disk.create_tmp_file("a view")?;
-        let mut connection = scratch::open(file.path())?;
-        Repeatable::install(&connection)?.start(self.now, 0, Version(0));
-        let watched = sender.clone();
-        connection.progress_handler(STEPS_A_LOOK, Some(move || watched.is_closed()))?;
-        connection.set_prepared_statement_cache_capacity(1024);
-        for sql in self.tables.iter().map(|table| &table.create).chain(&self.objects) {
-            connection.execute(sql, [])?;
+        let copies = std::iter::once(&self.tables).chain(self.staged.as_ref().map(|it| &it.copy));
+        let mut scratches = Vec::new();
+        for tables in copies {
+            let file = reader.disk.create_tmp_file("a view")?;
+            let mut connection = scratch::open(file.path())?;
+            Repeatable::install(&connection)?.start(self.now, 0, Version(0));
+            let watched = sender.clone();
+            connection.progress_handler(STEPS_A_LOOK, Some(move || watched.is_closed()))?;
+            connection.set_prepared_statement_cache_capacity(1024);
+            for sql in tables.iter().map(|table| &table.create).chain(&self.objects) {
+                connection.execute(sql, [])?;
+            }
+            let feeds = Vec::from_iter(tables.iter().map(|it| Feed::new(reader, scan, it)));
+            scratches.push((connection, feeds, file));
         }
-        let mut select = connection.prepare(&format!("SELECT * FROM {}", quote(&self.name)))?;
-        let mut feeds: Vec<_> = self.tables.iter().map(|it| Feed::new(reader, scan, it)).collect();
+        let select = format!("SELECT * FROM {}", quote(&self.name));
         let mut output = ViewBatch::new(self);
         for (db, name) in databases {
             *subject = format!("the view {} of {name}", self.name);
-            feeds.iter_mut().try_for_each(|feed| feed.load(&connection, db))?;
+            let is_staged = self.staged.as_ref().is_some_and(|it| it.databases.contains(&db));
+            let (connection, feeds, _) = &mut scratches[usize::from(is_staged)];
+            let mut select = connection.prepare_cached(&select)?;
+            feeds.iter_mut().try_for_each(|feed| feed.load(connection, db))?;
             let name = namesakes.shown(db, &name);
             let mut rows = select.query([])?;
             while let Some(row) = rows.next()? {

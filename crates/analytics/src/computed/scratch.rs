@@ -3,20 +3,23 @@
 use crate::errors::from_lake;
 use crate::tables::{Written, stored};
 use datafusion::arrow::array::{AsArray, RecordBatch};
-use datafusion::arrow::datatypes::Int64Type;
+use datafusion::arrow::datatypes::{Int32Type, Int64Type};
 use datafusion::common::DataFusionError;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, params_from_iter};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_lake::{AddedDefault, App, Scan};
-use tidewater_model::schema::Table;
-use tidewater_model::{Code, ColumnId, TableId, ValueRef, limits};
+use tidewater_model::schema::{AppVersion, Column, Generated, Table};
+use tidewater_model::{Code, ColumnId, TableId, ValueRef, Version, limits};
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::{Tokens, cause, commas, mentions, quote, rowid_name};
-use tidewater_schema::{generating_clauses, retyped_columns, to_sqlite};
+use tidewater_schema::{
+    generating_clauses, giving_stored, hidden_columns, retyped_columns, to_sqlite,
+};
 
 /// Why SQLite couldn't give an answer.
 pub enum Failure {
@@ -62,7 +65,7 @@ pub fn open(file: Option<&Path>) -> rusqlite::Result<Connection> {
     Ok(connection)
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Copied {
     pub id: TableId,
     pub name: String,
@@ -71,9 +74,13 @@ pub struct Copied {
     rowid: Option<String>,
     inputs: Vec<Input>,
     defaults: Vec<AddedDefault>,
+    /// The stored generated columns, in order of the version that added each. A row from then on has the
+    /// value that its home computed, by whichever formula that had.
+    #[serde(default)]
+    stored: Vec<(Version, Input)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Input {
     name: String,
     shreds: Vec<Shred>,
@@ -84,12 +91,13 @@ struct Input {
 /// database.
 ///
 /// `retyped` has the types under which SQLite leaves such columns' values as they were written, and
-/// `generating` the clauses of the columns that are generated from them.
+/// `generating` the clauses of the columns that are generated from them. `hidden` defines more columns.
 pub fn definition(
     table: &Table,
     keys: bool,
     retyped: &[(ColumnId, String)],
     generating: &[(ColumnId, String)],
+    hidden: Vec<String>,
 ) -> String {
     let tokens = Tokens::new(&table.sql);
     let parsed = TableDefinition::new(&tokens);
@@ -111,7 +119,9 @@ pub fn definition(
         };
         format!("{typed} {}", clauses.join(" "))
     });
-    let items = commas(columns.chain(parsed.constraints.iter().filter_map(kept).map(Into::into)));
+    let items = commas(
+        columns.chain(hidden).chain(parsed.constraints.iter().filter_map(kept).map(Into::into)),
+    );
     let options = [(keys && table.without_rowid, "WITHOUT ROWID"), (parsed.strict, "STRICT")];
     let options = commas(options.iter().filter(|it| it.0).map(|it| it.1));
     format!("CREATE TABLE {} ({items}) {options}", quote(&table.name))
@@ -144,78 +154,119 @@ pub fn plain_index(sql: &str) -> String {
 }
 
 impl Copied {
-    /// With the columns that are `wanted`, and those from which they are generated.
+    /// As a home at `version` has it, with the columns that are `wanted`, and those from which they are
+    /// generated.
     pub fn new(
-        app: &App,
+        (app, version): (&App, &AppVersion),
         table: &Table,
         keys: bool,
         wanted: impl Fn(&str) -> bool,
     ) -> tidewater_model::Result<Self> {
+        let generating = generating_clauses([version, &app.version], table)?;
+        let mut hidden = hidden_columns([version, &app.version], table)?;
+        hidden.retain(|_| !generating.is_empty());
         let tokens = Tokens::new(&table.sql);
         let definitions = TableDefinition::new(&tokens).columns;
-        let mut needed: Vec<_> = table.columns.iter().map(|column| wanted(&column.name)).collect();
-        let mut unseen: Vec<_> = (0..needed.len()).filter(|place| needed[*place]).collect();
-        while let Some(place) = unseen.pop() {
-            let clause = definitions.get(place).and_then(|it| it.clause(ClauseKind::Generated));
-            let expression = clause.map_or("", |clause| tokens.text(clause));
-            for (place, column) in table.columns.iter().enumerate() {
-                if !needed[place] && mentions(expression, &column.name) {
-                    needed[place] = true;
-                    unseen.push(place);
-                }
+        let shown = table.columns.iter().zip(&definitions).map(|(column, definition)| {
+            let own = definition.clause(ClauseKind::Generated).map_or("", |it| tokens.text(it));
+            let formula = generating.iter().find(|it| it.0 == column.id).map_or(own, |it| &it.1);
+            (column, &column.name, formula)
+        });
+        let all = shown.chain(hidden.iter().map(|(column, name, sql)| (*column, name, &**sql)));
+        let (mut needed, mut rest): (Vec<_>, Vec<_>) = all.partition(|it| wanted(it.1));
+        let mut next = 0;
+        while let Some(&(.., formula)) = needed.get(next) {
+            needed.extend(rest.extract_if(.., |it| mentions(formula, it.1)));
+            next += 1;
+        }
+        let (mut inputs, mut defaults, mut stored) = (Vec::new(), Vec::new(), Vec::new());
+        for (column, name, _) in needed {
+            let held = app.shreds.get(&table.id).into_iter().flatten().copied();
+            let mut shreds = BTreeSet::from_iter(held.filter(|shred| shred.column == column.id));
+            let default = AddedDefault::of(column).filter(|_| column.generated.is_none());
+            shreds.extend(default.as_ref().map(|it| it.shred));
+            defaults.extend(default);
+            let input = Input { name: name.clone(), shreds: Vec::from_iter(shreds) };
+            match column.generated {
+                None if !input.shreds.is_empty() => inputs.push(input),
+                Some(Generated::Stored) => stored.push((column.added_in, input)),
+                _ => {}
             }
         }
-        let columns = table.columns.iter().zip(needed).filter(|it| it.1).map(|it| it.0);
-        let columns: Vec<_> = columns.filter(|column| column.generated.is_none()).collect();
-        let held = || app.shreds.get(&table.id).into_iter().flatten().copied();
-        let inputs = columns.iter().map(|column| Input {
-            name: column.name.clone(),
-            shreds: held().filter(|shred| shred.column == column.id).collect(),
+        stored.sort_by_key(|it| it.0);
+        let mut types = retyped_columns(version, table)?;
+        let newer = version.schema.table(table.id).into_iter().flat_map(|it| &it.columns);
+        let retyped = newer.filter(|new| {
+            let is_other = |it: &Column| it.id == new.id && it.declared_type != new.declared_type;
+            new.generated.is_some() && table.columns.iter().any(is_other)
         });
+        types.extend(retyped.map(|it| (it.id, it.declared_type.clone())));
+        let hidden = hidden.into_iter().map(|it| it.2).collect();
         let rowid = rowid_name(table.columns.iter().map(|column| &*column.name));
         Ok(Self {
             id: table.id,
             name: table.name.clone(),
-            create: definition(
-                table,
-                keys,
-                &retyped_columns(&app.version, table)?,
-                &generating_clauses(&app.version, table)?,
-            ),
+            create: definition(table, keys, &types, &generating, hidden),
             rowid: rowid.filter(|_| keys && !table.without_rowid).map(Into::into),
-            inputs: inputs.filter(|input| !input.shreds.is_empty()).collect(),
-            defaults: columns.iter().copied().filter_map(AddedDefault::of).collect(),
+            inputs,
+            defaults,
+            stored,
         })
+    }
+
+    fn all_inputs(&self) -> impl Iterator<Item = &Input> {
+        self.inputs.iter().chain(self.stored.iter().map(|it| &it.1))
     }
 
     /// Adds what [`Self::insert`] needs to a scan of the table.
     pub fn widen(&self, scan: &mut Scan) {
         let rowid = self.rowid.as_ref().map(|_| Envelope::Rowid);
-        add_missing(&mut scan.envelope, rowid.into_iter().chain([Envelope::Residual]));
-        add_missing(&mut scan.shreds, self.inputs.iter().flat_map(|it| it.shreds.clone()));
+        let version = self.stored.first().map(|_| Envelope::Version);
+        let envelope = rowid.into_iter().chain(version).chain([Envelope::Residual]);
+        add_missing(&mut scan.envelope, envelope);
+        add_missing(&mut scan.shreds, self.all_inputs().flat_map(|it| it.shreds.clone()));
         add_missing(&mut scan.defaults, self.defaults.iter().cloned());
     }
 
     /// Inserts some rows of a scan's batch, in order.
     pub fn insert(&self, connection: &Connection, batch: &RecordBatch) -> Result<(), Failure> {
-        let written = self.inputs.iter().map(|input| Written::of(batch, &input.shreds));
+        let written = self.all_inputs().map(|input| {
+            (!input.shreds.is_empty()).then(|| Written::of(batch, &input.shreds)).transpose()
+        });
         let written = written.collect::<Result<Vec<_>, _>>()?;
-        let mut columns: Vec<_> = written.iter().map(Written::values).collect();
-        let mut names: Vec<_> = self.inputs.iter().map(|input| quote(&input.name)).collect();
+        let (mut names, mut columns) = (Vec::new(), Vec::<Vec<_>>::new());
         if let Some(rowid) = &self.rowid {
             let rowids = stored(batch, Envelope::Rowid.name())?.as_primitive::<Int64Type>();
             columns.push(rowids.values().iter().copied().map(ValueRef::Integer).collect());
             names.push(rowid.clone());
         }
-        let values = match names.is_empty() {
-            true => "DEFAULT VALUES".into(),
-            false => format!("({}) VALUES ({})", commas(&names), commas(names.iter().map(|_| "?"))),
-        };
-        let insert = format!("INSERT OR FAIL INTO {} {values}", quote(&self.name));
-        let mut insert = connection.prepare_cached(&insert)?;
-        for row in 0..batch.num_rows() {
-            insert
-                .execute(params_from_iter(columns.iter().map(|values| to_sqlite(values[row]))))?;
+        let nulls = || vec![ValueRef::Null; batch.num_rows()];
+        columns.extend(written.iter().map(|it| it.as_ref().map_or_else(nulls, Written::values)));
+        names.extend(self.all_inputs().map(|input| quote(&input.name)));
+        let mut widths = vec![names.len(); batch.num_rows()];
+        for (added_in, _) in &self.stored {
+            let versions = stored(batch, Envelope::Version.name())?.as_primitive::<Int32Type>();
+            for (width, version) in widths.iter_mut().zip(versions.values()) {
+                *width -= usize::from((*version as u32) < added_in.0);
+            }
+        }
+        let mut rows = 0..batch.num_rows();
+        for alike in widths.chunk_by(|a, b| a == b) {
+            let (names, columns) = (&names[..alike[0]], &columns[..alike[0]]);
+            let values = match names.is_empty() {
+                true => "DEFAULT VALUES".into(),
+                false => {
+                    format!("({}) VALUES ({})", commas(names), commas(names.iter().map(|_| "?")))
+                }
+            };
+            let insert = format!("INSERT OR FAIL INTO {} {values}", quote(&self.name));
+            giving_stored(connection, || {
+                let mut insert = connection.prepare_cached(&insert)?;
+                rows.by_ref().take(alike.len()).try_for_each(|row| {
+                    let values = columns.iter().map(|values| to_sqlite(values[row]));
+                    insert.execute(params_from_iter(values)).map(drop)
+                })
+            })?;
         }
         Ok(())
     }
@@ -226,7 +277,7 @@ impl Copied {
     }
 }
 
-fn add_missing<T: PartialEq>(list: &mut Vec<T>, more: impl Iterator<Item = T>) {
+pub fn add_missing<T: PartialEq>(list: &mut Vec<T>, more: impl Iterator<Item = T>) {
     for item in more {
         if !list.contains(&item) {
             list.push(item);

@@ -1,10 +1,11 @@
 //! An app's views as tables: their columns, and the tables that each reads.
 
 use super::scratch::{self, Copied, Failure, definition, refusal};
+use super::staged::Staged;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tidewater_lake::App;
-use tidewater_model::schema::{Column, Object, ObjectKind, Schema, Table};
+use tidewater_model::schema::{AppVersion, Column, Object, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId, Timestamp, Value, Version};
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::{Tokens, commas, mentions, quote, target};
@@ -31,6 +32,8 @@ pub struct ViewQuery {
     pub(super) objects: Vec<String>,
     /// What the clock reads.
     pub(super) now: Timestamp,
+    #[serde(default)]
+    pub staged: Option<Staged<Vec<Copied>>>,
 }
 
 /// Views get the ids that follow the app's tables'.
@@ -80,7 +83,7 @@ fn describe(schema: &Schema, view: &Object, id: TableId) -> Result<Table, Failur
     connection.progress_handler(STEPS_TO_DESCRIBE, Some(|| true))?;
     let tables = tables_under(schema, &views);
     let objects = indexes_on(schema, &tables).into_iter().chain(views.iter().copied());
-    let definitions = tables.iter().map(|table| definition(table, true, &[], &[]));
+    let definitions = tables.iter().map(|table| definition(table, true, &[], &[], Vec::new()));
     for sql in definitions.chain(objects.map(|object| object.sql.clone())) {
         connection.execute(&sql, [])?;
     }
@@ -154,19 +157,24 @@ impl ViewQuery {
         let views = views_under(schema, &view.name);
         let tables = tables_under(schema, &views);
         let reads_all = views.iter().any(|view| names_no_columns(&view.sql));
-        let copy = |table: &&Table| {
+        let copy = |version: &AppVersion, table: &Table| {
             let indexes = indexes_on(schema, &[table]);
             let keys = key_columns(table);
-            Copied::new(app, table, true, |name| {
+            Copied::new((app, version), table, true, |name| {
                 reads_all || is_named(&views, name) || is_named(&indexes, name) || keys(name)
             })
         };
+        let copy_at = |version: &AppVersion| -> Result<Vec<_>> {
+            tables.iter().map(|table| copy(version, table)).collect()
+        };
+        let released = copy_at(&app.version)?;
         let named = indexes_on(schema, &tables).into_iter().map(|it| scratch::plain_index(&it.sql));
         let indexes = tables.iter().flat_map(|it| scratch::indexes_for_unique(it)).chain(named);
         Ok(Self {
             name: view.name.clone(),
             columns: view.columns.iter().map(|column| column.id).collect(),
-            tables: tables.iter().map(copy).collect::<Result<_>>()?,
+            staged: Staged::of(app, &released, copy_at)?,
+            tables: released,
             objects: indexes.chain(views.iter().map(|it| it.sql.clone())).collect(),
             now,
         })

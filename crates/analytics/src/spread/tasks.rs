@@ -18,7 +18,7 @@ use std::sync::Arc;
 use tidewater_formats::codec;
 
 /// Raised when [`Task`] changes. During an upgrade, a query then runs on one node.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Task {

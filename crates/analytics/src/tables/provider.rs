@@ -172,12 +172,13 @@ impl LakeTable {
 
     /// Any of a view's columns may repeat a retyped one. Converting the others changes nothing.
     fn retyped(&self) -> Result<Vec<ColumnId>, Error> {
-        let version = &self.app.version;
+        // What a staged retype writes is in the lake already.
+        let version = self.app.staged.as_ref().unwrap_or(&self.app.version);
         if self.kind != Kind::View {
             return Ok(retyped_columns(version, &self.table)?.into_iter().map(|it| it.0).collect());
         }
         let query = ViewQuery::new(&self.app, &self.table, self.view.time)?;
-        for table in query.tables().filter_map(|id| version.schema.table(id)) {
+        for table in query.tables().filter_map(|id| self.app.version.schema.table(id)) {
             if !retyped_columns(version, table)?.is_empty() {
                 return Ok(self.table.columns.iter().map(|column| column.id).collect());
             }
@@ -215,7 +216,7 @@ impl LakeTable {
         let mut scan = self.lake_scan(&[], &Bounds::default());
         self.erased.check(&self.reader.lake, &scan, self.view).await?;
         let finding = async {
-            let Some(computed) = self.computed(&columns, &mut scan)? else {
+            let Some(computed) = self.computed(&columns, &mut scan).await? else {
                 return Ok(ClassesHeld::default());
             };
             let slices = self.all_slices(&scan, Some(&computed)).await?;
@@ -225,13 +226,33 @@ impl LakeTable {
     }
 
     /// What SQLite must do for these columns. `scan` is changed to read what it needs.
-    fn computed(&self, columns: &[ColumnId], scan: &mut Scan) -> Result<Option<Computed>, Error> {
+    async fn computed(
+        &self,
+        columns: &[ColumnId],
+        scan: &mut Scan,
+    ) -> Result<Option<Computed>, Error> {
         if self.kind == Kind::View {
-            let query = ViewQuery::new(&self.app, &self.table, self.view.time)?;
+            let mut query = ViewQuery::new(&self.app, &self.table, self.view.time)?;
+            if let Some(staged) = &mut query.staged {
+                staged.databases = self.staged_databases(scan).await?;
+            }
             return Ok(Some(Computed::View(query.into())));
         }
-        let generator = Generator::new(&self.app, &self.table, columns)?;
+        let mut generator = Generator::new(&self.app, &self.table, columns)?;
+        if let Some(staged) = generator.as_mut().and_then(|it| it.staged.as_mut()) {
+            staged.databases = self.staged_databases(scan).await?;
+        }
         Ok(generator.inspect(|it| it.widen(scan)).map(|it| Computed::Columns(it.into())))
+    }
+
+    async fn staged_databases(&self, scan: &Scan) -> Result<BTreeSet<DbId>, Error> {
+        let scans = Vec::from_iter(
+            ShardId::all(self.view.shards).map(|shard| Scan { shard, ..scan.clone() }),
+        );
+        let version = self.app.version.version.next();
+        let searches =
+            Vec::from_iter(scans.iter().map(|it| self.reader.lake.databases_at(it, version)));
+        Ok(try_join_all(searches).await?.into_iter().flatten().collect())
     }
 
     /// A view is cut up as the largest of its tables is.
@@ -342,7 +363,7 @@ impl TableProvider for LakeTable {
         let mut scan = self.lake_scan(&columns, &bounds);
         let feed_key = self.check_feed(&mut scan).await.map_err(from_lake)?;
         let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
-        let computed = self.computed(&ids, &mut scan).map_err(from_lake)?;
+        let computed = self.computed(&ids, &mut scan).await.map_err(from_lake)?;
         let named = match &bounds.names {
             Some(names) => Some(self.databases_named(names).await.map_err(from_lake)?),
             None => None,

@@ -9,7 +9,7 @@ use super::plan::{Form, Source, Target};
 use super::source::{Batches, ORIGIN, Purpose, SourceReader, Values, Want};
 use super::{Cut, Picked, Rows, Scan};
 use crate::Lake;
-use crate::files::{Columns, OpenFile, conform};
+use crate::files::{Columns, OpenFile, conform, log};
 use crate::layout::Envelope;
 use crate::manifest::{File, Head, Kind, Lane};
 use crate::objects::{Fault, Missed, Objects, Outcome};
@@ -21,7 +21,7 @@ use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use tidewater_model::{Code, DbId, Result, ShardId};
+use tidewater_model::{Code, DbId, Result, ShardId, Version};
 
 impl Scan {
     pub(crate) fn want(&self) -> Want {
@@ -183,6 +183,21 @@ impl Lake {
                     found.push((db, batch.names().value(row).into()));
                 }
             }
+        }
+        Ok(found)
+    }
+
+    /// The databases in a scan's range that were at this version at its cut.
+    pub async fn databases_at(&self, scan: &Scan, version: Version) -> Result<Vec<DbId>> {
+        let Want { target, focus, .. } = scan.want();
+        let target = Target { lane: Lane::Log, rows: Rows::Live, ..target };
+        let want = Want::new(target, &[Envelope::Version], Values::NONE);
+        let rowids = Some([log::POSITION_ROW..=log::POSITION_ROW].into());
+        let want = Want { app: Some(scan.app), rowids, focus, ..want };
+        let (mut batches, mut found) = (read(self.objects.clone(), want), Vec::new());
+        while let Some(batch) = batches.try_next().await? {
+            let all = batch.databases().iter().zip(batch.ints(Envelope::Version).iter());
+            found.extend(all.filter(|(_, at)| **at as u32 == version.0).map(|(db, _)| DbId(*db)));
         }
         Ok(found)
     }

@@ -60,6 +60,8 @@ pub struct View {
 pub struct App {
     /// The last version that had been released to all databases at that moment.
     pub version: Arc<AppVersion>,
+    /// The version after it, if that was in its stage. Some databases then go by its rules.
+    pub staged: Option<Arc<AppVersion>>,
     /// The earlier versions that were withdrawn while they were staged, and so were never that.
     pub never_released: BTreeSet<Version>,
     /// The storage classes that each column had held by then, added defaults included.

@@ -147,6 +147,10 @@ impl Lake {
         let mut named = apps.0.iter().rev().filter(|(_, index)| index.name == name);
         let found = named.find_map(|(id, index)| Some((*id, index, index.version_at(cut)?)));
         let Some((id, index, version)) = found else { return Ok(None) };
+        let staged = match index.versions.get(version.0 as usize) {
+            Some(arrival) if arrival.holds_at(cut) => Some(self.version(id, version.next()).await?),
+            _ => None,
+        };
         let version = self.version(id, version).await?;
 
         let written = index.held.iter().filter(|(_, since)| since.holds_at(cut));
@@ -161,8 +165,13 @@ impl Lake {
         }
         let unended = index.staged.range(..version.version).filter(|(_, end)| end.is_none());
         let never_released = unended.map(|(version, _)| *version).collect();
-        let mut app =
-            App { version, never_released, shreds: <_>::default(), wide_columns: <_>::default() };
+        let mut app = App {
+            version,
+            staged,
+            never_released,
+            shreds: <_>::default(),
+            wide_columns: <_>::default(),
+        };
         for (table, held) in held {
             match held {
                 Held::Class(shred) => app.shreds.entry(table).or_default().insert(shred),

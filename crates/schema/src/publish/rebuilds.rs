@@ -12,8 +12,9 @@ use crate::sql::affinity::Affinity;
 use crate::sql::copy::{self, CopyStatement, Source};
 use crate::sql::definition::ClauseKind::{Check, Collate, Generated, NotNull, PrimaryKey, Unique};
 use crate::sql::{Tokens, mentions, quote, same_value, target};
-use crate::storage::Storage;
+use crate::storage::{Storage, key_of};
 use std::collections::HashMap;
+use std::mem::discriminant;
 use std::rc::Rc;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Version};
@@ -39,8 +40,7 @@ pub fn inherit_ids(
     for drop in 0..events.len() {
         let history = SchemaHistory { first, events };
         let Some(old) = history.dropped_at(drop).cloned() else { continue };
-        let names: Vec<_> = (0..=drop).filter_map(|at| history.before(at).table(old.id)).collect();
-        let Some((copy, new)) = history.copy_taking_name(old.id, drop, &names) else { continue };
+        let Some((copy, new)) = history.successor(old.id, drop) else { continue };
         let at_copy = |id| events[copy].after.table(id).expect("the copy names it");
         let read = CopyStatement::read(&events[copy].sql, at_copy(old.id), at_copy(new));
         let origins = passing::origins(&old);
@@ -278,7 +278,49 @@ impl SchemaHistory<'_> {
         })
     }
 
-    /// The first of those whose table takes a name in `like`, or else is copied into one that does.
+    /// The copy by which a dropped table lives on, and the table that it fills.
+    fn successor(&self, old: TableId, drop: usize) -> Option<(usize, TableId)> {
+        let names: Vec<_> = (0..=drop).filter_map(|at| self.before(at).table(old)).collect();
+        self.copy_taking_name(old, drop, &names).or_else(|| self.renaming_copy(old, drop))
+    }
+
+    /// Where a table is dropped, after the event at `after`.
+    fn drop_of(&self, id: TableId, after: usize) -> Option<usize> {
+        let is_drop = |at: &usize| self.dropped_at(*at).is_some_and(|table| table.id == id);
+        (after + 1..self.events.len()).find(is_drop)
+    }
+
+    /// The copy that amounts to a rename, as Django makes one of a table of links. It is the only one that
+    /// takes every row with its key into an empty table, and no other table takes the old one's name.
+    fn renaming_copy(&self, old: TableId, drop: usize) -> Option<(usize, TableId)> {
+        let name = &self.before(drop).table(old)?.name;
+        if self.events.last()?.after.table_named(name).is_some() {
+            return None;
+        }
+        let is_rename = |&(at, new): &(usize, TableId)| {
+            let ScriptEvent { sql, after, .. } = &self.events[at];
+            let [from, to] = [old, new].map(|id| after.table(id).expect("the copy names it"));
+            let read = CopyStatement::read(sql, from, to);
+            let is_copied = |id| read.sources.iter().any(|(_, it)| *it == Source::Plain(id));
+            let mut key = from.columns.iter().filter(|it| match from.primary_key.is_empty() {
+                true => it.generated.is_none(),
+                false => from.primary_key.contains(&it.id),
+            });
+            let uses = |events: &[ScriptEvent], id| {
+                let mut statements = events.iter().filter(|it| it.uses_rows());
+                statements.any(|it| it.after.table(id).is_some_and(|t| mentions(&it.sql, &t.name)))
+            };
+            read.is_bare
+                && key.all(|it| is_copied(it.id))
+                && discriminant(&key_of(from)) == discriminant(&key_of(to))
+                && !uses(&self.events[..at], new)
+                && self.drop_of(new, drop).is_none_or(|next| self.successor(new, next).is_some())
+        };
+        let mut renames = self.copies_of(old, drop).filter(is_rename);
+        renames.next().filter(|_| renames.next().is_none())
+    }
+
+    /// The first of the copies whose table takes a name in `like`, or else is copied into one that does.
     fn copy_taking_name(
         &self,
         old: TableId,
@@ -290,9 +332,8 @@ impl SchemaHistory<'_> {
             later.any(|table| like.iter().any(|old| old.name.eq_ignore_ascii_case(&table.name)))
         };
         let passes_on = |id| {
-            let is_drop = |at: &usize| self.dropped_at(*at).is_some_and(|table| table.id == id);
-            let next = (drop + 1..self.events.len()).find(is_drop);
-            next.is_some_and(|drop| self.copy_taking_name(id, drop, like).is_some())
+            self.drop_of(id, drop)
+                .is_some_and(|drop| self.copy_taking_name(id, drop, like).is_some())
         };
         let copies: Vec<_> = self.copies_of(old, drop).collect();
         let direct = copies.iter().find(|(_, new)| is_named(*new));

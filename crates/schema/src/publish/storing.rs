@@ -70,11 +70,38 @@ impl<'a> Storing<'a> {
         former_keys::keep_indexes([self.published, before], schema, &mut storage);
         former_keys::keep_actions(self.published, schema, &mut storage);
         let in_triggers = mentioned(storage.triggers.iter().map(|trigger| &trigger.template));
-        for table in storage.tables.iter_mut().filter(|table| table.says(&["AUTOINCREMENT"])) {
-            table.counters = self.names_written_under(table.id, schema, &in_triggers);
+        for table in &mut storage.tables {
+            if table.says(&["AUTOINCREMENT"]) || self.keep_counting(table) {
+                table.counters = self.names_written_under(table.id, schema, &in_triggers);
+            }
         }
         retyping::stamp(&mut storage);
         storage
+    }
+
+    /// Gives a table back the `AUTOINCREMENT` that a live version declares, and says whether its counter
+    /// stays. It does even while the rows pass through a backup table that has no key.
+    fn keep_counting(&self, table: &mut StoredTable) -> bool {
+        let mut declared = self.live.iter().filter_map(|schema| schema.table(table.id));
+        let counts = |it: &Table| {
+            let tokens = Tokens::new(&it.sql);
+            tokens.all().any(|at| tokens.is(at, "AUTOINCREMENT"))
+        };
+        let stays = self.published.table(table.id).is_some_and(|it| !it.counters.is_empty())
+            && !table.without_rowid()
+            && declared.any(counts);
+        if stays && matches!(table.key, TreeKey::RowidAlias(_)) {
+            let beside = table.columns.iter_mut().flat_map(|column| &mut column.clauses);
+            let clauses = beside.chain(&mut table.constraints);
+            for key in clauses.filter(|it| it.kind == ClauseKind::PrimaryKey) {
+                let tokens = Tokens::new(&key.template);
+                let end = tokens.all().rfind(|at| tokens.is(*at, ")")).unwrap_or(tokens.all().end);
+                let byte = tokens.bytes(0..end).end;
+                key.template.insert_str(byte, " AUTOINCREMENT");
+            }
+            table.as_declared = false;
+        }
+        stays
     }
 
     /// A dropped table loses its foreign keys as rules, and the columns that this same migration added: no

@@ -36,6 +36,7 @@ pub fn first_breakage(
     app.between(newest.oldest_live, newest.version).rev().find_map(|live| {
         let live = &live;
         let found = unfit_table(live, newest, storage)
+            .or_else(|| lost_rowids(&live.schema, previous, storage))
             .or_else(|| unfit_virtual_table(&live.schema, previous, &newest.schema))
             .or_else(|| unfit_view(storage, &newest.schema, &live.schema));
         let found = found.or_else(|| {
@@ -84,6 +85,15 @@ fn changed_key(old: &Table, new: &Table, stored: &StoredTable) -> Option<(String
             new.name.clone(),
             format!("which column of {} is its INTEGER PRIMARY KEY changes", old.name),
         )
+    })
+}
+
+/// Only what changes after `previous` counts, so that an app is never refused for its past.
+fn lost_rowids(live: &Schema, previous: &Schema, storage: &Storage) -> Option<(String, String)> {
+    live.tables.iter().filter(|old| !old.without_rowid).find_map(|old| {
+        let last = previous.table(old.id).filter(|it| !it.without_rowid)?;
+        let cause = format!("it may use the rowids of {}; leave out WITHOUT ROWID", old.name);
+        storage.table(old.id)?.without_rowid().then(|| (last.name.clone(), cause))
     })
 }
 

@@ -7,12 +7,14 @@
 use super::{Migration, Mistake, compile};
 use crate::App;
 use crate::effects::Effects;
+use crate::keys::ForeignKey;
 use crate::names::Names;
 use crate::plan::{Action, Plan, PlanStep, Stage, StatementSettings};
 use crate::retyping;
 use crate::sql::quote;
 use crate::storage::{Storage, TreeKey};
 use crate::virtual_table::VirtualTable;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema};
 use tidewater_model::{Timestamp, Version};
@@ -28,7 +30,8 @@ pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> 
         app: last.app,
         app_name: last.app_name.clone(),
         sql: format!("-- Withdraws version {}.\n", last.version),
-        locked: Some(last.locked),
+        // A lock that a pause has kept from some databases goes with its version.
+        locked: earlier.rollout().is_none_or(|it| !it.holds_back()).then_some(last.locked),
         retire_before: Some(last.oldest_live),
         published_at,
         // It runs no statement that could draw from this.
@@ -45,6 +48,12 @@ pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> 
     plan.ids.add(&taken.ids);
     plan.ids.trim(&instead.schema);
     plan.stages.extend(dropping_virtual_tables(&last.schema, &taken.storage, &instead.schema));
+    plan.stages.extend(testing_children(
+        &last.schema,
+        &taken.storage,
+        &instead.schema,
+        &plan.storage,
+    ));
     plan.effects =
         Some(Effects::work_out([&taken.storage, &plan.storage], &instead.schema, &plan.stages));
 
@@ -109,17 +118,40 @@ fn keep_as_written(storage: &mut Storage, taken: &Storage) {
 fn dropping_virtual_tables(taken: &Schema, storage: &Storage, wanted: &Schema) -> Option<Stage> {
     let added =
         VirtualTable::all(taken).filter(|it| VirtualTable::named(wanted, it.name).is_none());
-    let steps = Vec::from_iter(added.map(|table| {
-        let sql = format!("DROP TABLE {}", quote(table.name));
-        PlanStep { line: 1, action: Action::Run { sql, settings: StatementSettings::default() } }
-    }));
-    (!steps.is_empty()).then(|| Stage {
+    let drops = added.map(|table| Action::Run {
+        sql: format!("DROP TABLE {}", quote(table.name)),
+        settings: StatementSettings::default(),
+    });
+    stage(taken, storage, drops.collect())
+}
+
+/// A foreign key that names no columns refers to its parent's primary key. Where that changes back, the
+/// children are counted on either side, as in a release that rebuilds the parent.
+fn testing_children(taken: &Schema, had: &Storage, wanted: &Schema, has: &Storage) -> Vec<Stage> {
+    let is_rekeyed = |key: &ForeignKey| {
+        ForeignKey::all(had).any(|old| {
+            (old.child, &old.columns, old.parent) == (key.child, &key.columns, key.parent)
+                && old.parent_columns != key.parent_columns
+        })
+    };
+    let parents = BTreeSet::from_iter(ForeignKey::all(has).filter(is_rekeyed).map(|it| it.parent));
+    let (mut counts, mut comparisons) = (Vec::new(), Vec::new());
+    for (id, parent) in (0..).zip(parents) {
+        let [was, is] = [taken, wanted].map(|schema| Names::of(schema).table(parent));
+        counts.push(Action::CountOrphans { id, parent: Some(was) });
+        comparisons.push(Action::CompareOrphans { id, parent: is });
+    }
+    stage(taken, had, counts).into_iter().chain(stage(wanted, has, comparisons)).collect()
+}
+
+fn stage(schema: &Schema, storage: &Storage, actions: Vec<Action>) -> Option<Stage> {
+    (!actions.is_empty()).then(|| Stage {
         line: 1,
-        schema: taken.clone(),
+        schema: schema.clone(),
         storage: storage.clone(),
-        checks_keys: false,
+        checks_keys: true,
         merge: None,
         awaited: Vec::new(),
-        steps,
+        steps: actions.into_iter().map(|action| PlanStep { line: 1, action }).collect(),
     })
 }

@@ -6,6 +6,7 @@
 
 use super::Failure;
 use super::lookups::{Link, Rows};
+use super::rebuild::changed_columns;
 use crate::App;
 use crate::describe::from_sqlite;
 use crate::names::Names;
@@ -139,7 +140,19 @@ fn parting(parent: &str) -> String {
     )
 }
 
-pub fn alters_with_keys_on(sql: &str) -> bool {
+/// Whether a version's retypes are judged. A withdrawal has no text, so it goes by the two storages.
+pub fn may_part(app: &App, version: Version) -> bool {
+    if !app.withdraws(version) {
+        return app.stored(version).is_some_and(|it| alters_with_keys_on(&it.sql()));
+    }
+    let storage = |number| Plan::storage_of(&*app.version(Version(number))?).ok();
+    storage(version.0 - 1).zip(storage(version.0)).is_none_or(|(before, after)| {
+        let mut tables = after.tables.iter().filter_map(|new| Some((before.table(new.id)?, new)));
+        tables.any(|(old, new)| old.strict != new.strict || !changed_columns(old, new).is_empty())
+    })
+}
+
+fn alters_with_keys_on(sql: &str) -> bool {
     let tokens = Tokens::new(sql);
     let alters = |mut at| {
         tokens.eat(&mut at, &["ALTER", "TABLE"]) && {

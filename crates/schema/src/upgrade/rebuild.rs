@@ -90,7 +90,8 @@ impl Rebuild<'_> {
         tidewater_sqlite::giving_stored(self.connection, run)?;
         // Even a value that is given passes through its column's affinity, which `STRICT` decides.
         let has_stored = minds_stored && self.new.columns.iter().any(is_stored);
-        if self.merge.is_some() || has_stored || computes_values(self.old, self.new) {
+        let may_differ = computes_values(self.old, self.new) || converts_values(self.old, self.new);
+        if self.merge.is_some() || has_stored || may_differ {
             self.compare(target, touched)?;
         }
         Ok(())
@@ -378,8 +379,16 @@ fn renumbers(old: &StoredTable, new: &StoredTable) -> bool {
     old.key != new.key && new.key != TreeKey::Rowid
 }
 
+/// Whether a column stores by another affinity, as when a withdrawal takes back an `INTEGER PRIMARY KEY`.
+fn converts_values(old: &StoredTable, new: &StoredTable) -> bool {
+    new.columns.iter().filter(|it| !it.retyped).any(|column| {
+        (old.column(column.id))
+            .is_some_and(|was| was.retyped || old.affinity(was, None) != new.affinity(column, None))
+    })
+}
+
 /// The columns that are redefined, and those that are generated from one of these.
-fn changed_columns(old: &StoredTable, new: &StoredTable) -> Vec<ColumnId> {
+pub fn changed_columns(old: &StoredTable, new: &StoredTable) -> Vec<ColumnId> {
     let meaning = |it: &'_ StoredColumn| {
         let kinds = [ClauseKind::Generated, ClauseKind::Collate];
         let clauses = it.clauses.iter().filter(|clause| kinds.contains(&clause.kind));

@@ -15,3 +15,4 @@ mod search;
 mod stock;
 mod tools;
 mod views;
+mod withdrawals;

@@ -1,4 +1,4 @@
-//! Folders that drizzle-kit 0.31 and Prisma 7's schema engine wrote, published as they are.
+//! Folders that Django 5.2, drizzle-kit 0.31 and Prisma 7's schema engine wrote, published as they are.
 
 use crate::fleet::Fleet;
 use rand_chacha::ChaCha8Rng;
@@ -58,6 +58,40 @@ fn a_prisma_folder_publishes_as_it_is() {
             "1|1|0|'a'|'007'|'2027-01-15 08:00:01'"
         );
     });
+}
+
+#[test]
+fn django_renames_models_and_their_tables_of_links() {
+    let files = migrations("django");
+    for later in [files[1..].to_vec(), vec![files[1..].concat()]] {
+        let mut fleet = Fleet::new(&files[0]);
+        fleet.sql(1, "INSERT INTO field_tag VALUES (1), (2)");
+        fleet.sql(1, "INSERT INTO field_job VALUES (5), (6)");
+        fleet.sql(1, "INSERT INTO field_job_tags VALUES (1, 5, 1), (2, 6, 1)");
+        later.iter().for_each(|sql| fleet.publish(sql));
+        let newest = fleet.app.newest().0;
+        fleet.sql(1, "DELETE FROM field_job_tags WHERE job_id = 6");
+        fleet.sql(1, "INSERT INTO field_job_tags(job_id, tag_id) VALUES (6, 2)");
+        fleet.sql(1, "INSERT OR IGNORE INTO field_job_tags(job_id, tag_id) VALUES (6, 2)");
+        fleet.sql(1, "INSERT INTO field_job_after VALUES (1, 5, 6)");
+        assert_eq!(fleet.sql(newest, "SELECT id, visit_id, tag_id FROM lab"), "1|5|1 3|6|2");
+        assert_eq!(fleet.sql(newest, "SELECT to_visit_id FROM field_visit_after"), "6");
+        fleet.sql(newest, "DELETE FROM lab WHERE id = 1");
+        assert_eq!(fleet.sql(1, "SELECT job_id FROM field_job_tags"), "6");
+    }
+}
+
+#[test]
+fn a_copy_that_is_no_rename_is_a_risk_to_older_clients() {
+    let mut fleet = Fleet::new("CREATE TABLE jobs(id INTEGER PRIMARY KEY, done)");
+    fleet.sql(1, "INSERT INTO jobs VALUES (1, 0), (2, 1)");
+    fleet.publish(
+        "CREATE TABLE archive(id INTEGER PRIMARY KEY, done);
+         INSERT INTO archive SELECT * FROM jobs WHERE done; DROP TABLE jobs",
+    );
+    assert_eq!(fleet.sql(1, "SELECT id FROM jobs"), "1 2");
+    let outlooks = tidewater_schema::outlooks(&fleet.app, Version(1)).unwrap();
+    assert_eq!(outlooks[0].risks, ["its writes to jobs won't reach the copy in archive"]);
 }
 
 #[test]

@@ -307,6 +307,7 @@ impl Author {
             && self.one_in(4)
         {
             self.key = self.pick(&KEYS[3..]);
+            self.licence.may_be_refused |= !self.key.1.is_empty();
         }
         copied
     }

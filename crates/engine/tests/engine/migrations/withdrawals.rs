@@ -2,10 +2,11 @@
 //! its older clients saw.
 
 use super::files::Author;
-use super::{Pair, Story, shown};
+use super::{Pair, Story, blur, shown};
 use crate::schema_model::seeds;
 use crate::support::Home;
-use tidewater_engine::App;
+use rand::prelude::*;
+use tidewater_engine::{Allowance, App, Budget, Upgraded};
 use tidewater_model::{Timestamp, Version};
 
 impl Pair {
@@ -17,6 +18,13 @@ impl Pair {
         let app = self.home.engine.withdraw(&self.app, Timestamp::default()).unwrap();
         crate::images::assert_same_as_a_replay(&app);
         self.follow(&app);
+    }
+
+    fn upgrades_at_home(&mut self) -> bool {
+        let (engine, to) = (self.home.engine.clone(), self.app.newest());
+        let allowance = Allowance { is_home: true, ..Allowance::default() };
+        let tried = engine.upgrade_within(self.home.context(Budget::Full), to, &allowance);
+        matches!(tried, Upgraded::Done { failure: None, .. }) && self.upgrade().is_ok()
     }
 
     /// All that a version with the first one's tables reads.
@@ -171,8 +179,86 @@ fn history_follows_a_table_back_to_any_key_or_kind_of_column() {
         let insert = |rows| format!("INSERT INTO t(a, b) VALUES {rows}");
         // A formula reads its inputs by the newest type, so these are spelled alike in each.
         let (rows, later) = (insert("(9, '7.5'), (3, 'x')"), insert("(5, 1.50)"));
-        let pairs = withdrawn(&format!("CREATE TABLE t{old}"), &rows, &file, &later);
+        let schema = format!("CREATE TABLE t{old}");
+        if new.ends_with("ROWID") && !old.ends_with("ROWID") {
+            let mut pair = Pair::new(&schema, &rows);
+            pair.publish(&file, true).unwrap();
+            pair.read(Version(2), &later);
+            // A generated column is gone with the version that had it.
+            if !old.contains(" AS ") {
+                let read = "SELECT a, b, c FROM t ORDER BY a";
+                let expected = pair.read(Version(2), read);
+                pair.withdraw();
+                assert_eq!(pair.read(Version(3), read), expected);
+                pair.assert_history_agrees();
+                returns += 1;
+            }
+            continue;
+        }
+        let pairs = withdrawn(&schema, &rows, &file, &later);
         returns += usize::from(pairs.is_some_and(|(_, taker)| taker.is_some()));
     }
     assert!(returns >= 40, "only {returns} came back");
+}
+
+#[test]
+fn a_withdrawal_is_checked_and_logged_as_the_same_step_back_in_a_release() {
+    let shapes = [
+        "(a TEXT PRIMARY KEY, b)",
+        "(a TEXT COLLATE NOCASE PRIMARY KEY, b TEXT)",
+        "(a INT PRIMARY KEY, b REAL)",
+        "(a INTEGER PRIMARY KEY, b NOT NULL)",
+        "(a INTEGER PRIMARY KEY AUTOINCREMENT, b UNIQUE)",
+        "(a REAL PRIMARY KEY, b CHECK (b <> 7))",
+        "(a TEXT PRIMARY KEY, b INT) WITHOUT ROWID",
+        "(a INT PRIMARY KEY, b TEXT COLLATE NOCASE UNIQUE) WITHOUT ROWID",
+        "(a TEXT, b PRIMARY KEY)",
+        "(a ANY PRIMARY KEY, b ANY) STRICT",
+    ];
+    let values = ["7", "'7'", "'007'", "3", "12", "'x'", "'X'", "1.5", "NULL"];
+    let release = |pair: &mut Pair, shape: &str| {
+        let file = format!(
+            "CREATE TABLE n{shape}; INSERT INTO n SELECT * FROM t; DROP TABLE t;
+             ALTER TABLE n RENAME TO t"
+        );
+        pair.publish(&file, false).or_else(|_| pair.publish(&file, true)).is_ok()
+    };
+    let mut verdicts = [0, 0];
+    for seed in seeds(200) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let [old, new] = [(); 2].map(|()| *shapes.choose(rng).unwrap());
+        let writes = [(); 4].map(|()| {
+            let [a, b, child] = [(); 3].map(|()| values.choose(rng).unwrap());
+            [format!("INSERT INTO t VALUES ({a}, {b})"), format!("INSERT INTO c VALUES ({child})")]
+        });
+        let _story = Story(format!("{old}\n{new}\n{writes:?}"), seed);
+        let schema = format!("CREATE TABLE t{old}; CREATE TABLE c(t REFERENCES t)");
+        let [mut withdrawn, mut released] = [(); 2].map(|()| {
+            let mut pair = Pair::new(&schema, "INSERT INTO t VALUES ('2', 2)");
+            assert!(release(&mut pair, new) && pair.upgrade().is_ok());
+            writes.as_flattened().iter().for_each(|sql| drop(pair.home.sql(sql)));
+            pair
+        });
+        withdrawn.withdraw();
+        let is_back = withdrawn.upgrades_at_home();
+        if is_back {
+            withdrawn.assert_history_agrees();
+            assert!(withdrawn.read(Version(3), "PRAGMA foreign_key_check").is_empty());
+            assert_eq!(withdrawn.read(Version(3), "PRAGMA integrity_check"), [["ok".into()]]);
+        }
+        if release(&mut released, old) {
+            assert_eq!(is_back, released.upgrades_at_home());
+            verdicts[usize::from(is_back)] += 1;
+            if is_back {
+                // Only a withdrawal gives keys that were rowids their first type again.
+                let rows = [&mut withdrawn, &mut released].map(|pair| {
+                    let mut parents = pair.read(Version(3), "SELECT * FROM t ORDER BY a");
+                    parents.iter_mut().for_each(|row| blur(&mut row[0]));
+                    [parents, pair.read(Version(3), "SELECT * FROM c")]
+                });
+                assert_eq!(rows[0], rows[1]);
+            }
+        }
+    }
+    assert!(verdicts.iter().all(|it| *it >= seeds(200).count() / 10), "{verdicts:?}");
 }

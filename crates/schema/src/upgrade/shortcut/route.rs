@@ -45,7 +45,7 @@ impl Route {
         require(Version(0) < from && writing.len() < MOST_LEGS, "it is too long")?;
         let guards_heirs = app.flaws().heirs.iter().any(|it| from < it.0 || !writing.is_empty());
         require(!guards_heirs && !app.misses_defaults(from, to), "a version is flawed")?;
-        let alters = |it| app.stored(it).is_some_and(|it| partings::alters_with_keys_on(&it.sql()));
+        let alters = |it| partings::may_part(app, it);
         require(!later.clone().any(alters), "it alters a column")?;
 
         let published = |version| app.version(version).ok_or_else(|| no_version(version));

@@ -1,0 +1,111 @@
+//! A withdrawal leaves sound rows, and a group that hears of it late runs nothing that it took back.
+
+use crate::fleet::Fleet;
+use std::sync::Arc;
+use tidewater_model::rollout::{Halt, Rollout};
+use tidewater_model::{Timestamp, Version};
+use tidewater_schema::{App, withdraw};
+
+impl Fleet {
+    fn withdraw(&mut self) {
+        self.app = withdraw(&self.app, Timestamp::default()).unwrap();
+    }
+
+    fn pause(&mut self) {
+        let pause = Rollout { halt: Some(Halt::Paused), ..Rollout::default() };
+        self.app.set_rollout(Some(Arc::new(pause)));
+    }
+}
+
+fn rebuild(definition: &str) -> String {
+    format!(
+        "CREATE TABLE n{definition}; INSERT INTO n SELECT * FROM t; DROP TABLE t;
+         ALTER TABLE n RENAME TO t;"
+    )
+}
+
+#[test]
+fn a_group_that_has_only_some_of_the_versions_opens_none_that_is_held() {
+    let backfills_on_the_way = |app: &App| {
+        let sent = app.for_group(Version(1));
+        (1..=sent.len()).any(|count| {
+            let part = App::from_iter(sent[..count].iter().cloned());
+            let open = part.open_to("acme", Version(1), false);
+            part.path(Version(1), open).any(|it| it == Version(2))
+        })
+    };
+    let [mut withdrawn, mut paused] = [(); 2].map(|()| {
+        let mut fleet = Fleet::new("CREATE TABLE t(a)");
+        fleet.publish("UPDATE t SET a = 0");
+        assert!(backfills_on_the_way(&fleet.app));
+        fleet
+    });
+    withdrawn.withdraw();
+    paused.publish("ALTER TABLE t ADD b");
+    paused.publish("ALTER TABLE t ADD c");
+    paused.pause();
+    assert!(!backfills_on_the_way(&withdrawn.app) && !backfills_on_the_way(&paused.app));
+
+    paused.withdraw();
+    paused.pause();
+    let open = [0, 1, 2, 3, 4].map(|at| paused.app.open_to("acme", Version(at), false).0);
+    assert_eq!(open, [5, 1, 5, 5, 5]);
+}
+
+#[test]
+fn a_paused_withdrawal_holds_the_retirement_of_its_version() {
+    let mut fleet = Fleet::new("CREATE TABLE t(a)");
+    fleet.try_publish("ALTER TABLE t ADD b", Some(2)).unwrap();
+    fleet.withdraw();
+    fleet.pause();
+    assert_eq!([0, 1, 2].map(|at| fleet.app.open_to("acme", Version(at), false).0), [3, 1, 3]);
+}
+
+#[test]
+fn a_withdrawal_that_would_orphan_a_row_fails_until_that_is_mended() {
+    for (old, new, parent, child) in [
+        ("(a TEXT PRIMARY KEY, b)", "(a TEXT COLLATE NOCASE PRIMARY KEY, b)", "'x', 1", "'X'"),
+        ("(a TEXT PRIMARY KEY, b)", "(a INT PRIMARY KEY, b)", "'007', 1", "7"),
+        ("(a PRIMARY KEY, b)", "(a, b PRIMARY KEY)", "1, 2", "2"),
+    ] {
+        let mut fleet = Fleet::new(&format!("CREATE TABLE t{old}; CREATE TABLE c(a REFERENCES t)"));
+        fleet.sql(1, &format!("INSERT INTO t VALUES ({parent})"));
+        fleet.publish(&rebuild(new));
+        fleet.sql(2, &format!("INSERT INTO c VALUES ({child})"));
+        fleet.withdraw();
+        assert!(fleet.upgrade().expect_err(new).cause.contains("FOREIGN KEY"), "{new}");
+        fleet.connection.execute_batch("PRAGMA writable_schema = RESET; DELETE FROM c").unwrap();
+        assert_eq!(fleet.sql(3, "SELECT count(*) FROM t"), "1");
+    }
+}
+
+#[test]
+fn a_counter_lasts_while_a_live_version_declares_it() {
+    for file in [
+        rebuild("(id INTEGER PRIMARY KEY, a)"),
+        rebuild("(id INTEGER CONSTRAINT k PRIMARY KEY ASC ON CONFLICT FAIL, a)"),
+        rebuild("(id INTEGER, a, PRIMARY KEY (id) ON CONFLICT FAIL)"),
+        rebuild("(id, a)") + &rebuild("(id INTEGER PRIMARY KEY, a)"),
+        rebuild("(id INTEGER PRIMARY KEY, a)") + "ALTER TABLE t RENAME TO u",
+    ] {
+        let mut fleet = Fleet::new("CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, a)");
+        let next_id = |fleet: &mut Fleet| {
+            fleet.sql(1, "INSERT INTO t(a) VALUES (0)");
+            fleet.sql(1, "DELETE FROM t RETURNING id")
+        };
+        assert_eq!(next_id(&mut fleet), "1");
+        fleet.publish(&file);
+        assert_eq!(next_id(&mut fleet), "2", "{file}");
+        fleet.withdraw();
+        assert_eq!(next_id(&mut fleet), "3", "{file}");
+    }
+}
+
+#[test]
+fn a_table_keeps_its_rowids_while_a_live_version_has_them() {
+    let mut fleet = Fleet::new("CREATE TABLE t(a TEXT PRIMARY KEY)");
+    let file = rebuild("(a TEXT PRIMARY KEY) WITHOUT ROWID");
+    assert!(fleet.refusal(&file).contains("the rowids of t"));
+    fleet.try_publish(&file, Some(2)).unwrap();
+    fleet.publish("ALTER TABLE t ADD b");
+}
