@@ -14,6 +14,14 @@ pub struct Migration {
 }
 
 /// In order, and never empty.
+impl Migration {
+    /// That of its file, or of the folder that Prisma or drizzle-kit made for it.
+    pub fn name(&self) -> String {
+        let name = self.file.iter().rfind(|it| *it != "migration.sql");
+        name.unwrap_or_default().to_string_lossy().into()
+    }
+}
+
 pub fn read_folder(folder: &Path) -> Result<Vec<Migration>> {
     let unreadable = || format!("can't read the folder {}", folder.display());
     let mut files = Vec::new();

@@ -74,7 +74,11 @@ pub fn course(app: &str, rollout: &Value) -> String {
         ),
         _ => "is released to all databases.".into(),
     };
-    format!("Version {version} of {app} {state}")
+    let pause = match rollout["reason"].as_str().filter(|_| rollout["state"] == "withdrawn") {
+        Some(reason) => format!("\nBut {reason}: end it with `{command} --to 100%`."),
+        None => String::new(),
+    };
+    format!("Version {version} of {app} {state}{pause}")
 }
 
 /// How far a release has got.

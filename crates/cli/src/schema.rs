@@ -94,7 +94,12 @@ impl Publish {
                 continue;
             }
             let body = self.body(migration, had, is_last);
-            let reply = remote.put(&format!("/v1/apps/{app}/versions/{version}"), body);
+            let mut path = format!("/v1/apps/{app}/versions/{version}");
+            if version > had {
+                path += "?file=";
+                path.extend(form_urlencoded::byte_serialize(migration.name().as_bytes()));
+            }
+            let reply = remote.put(&path, body);
             // The last file asks for the retirement again, and so waits for the groups that lack it.
             let is_unknown =
                 reply.as_ref().is_err_and(|error| has_code(error, Code::OutcomeUnknown));
@@ -132,7 +137,8 @@ impl Publish {
         let (files, published) = (read_folder(&self.folder)?, self.published(remote)?);
         let (migrations, withdrawn) = renumber(files, &published)?;
         let new = migrations.len().saturating_sub(published.len());
-        for file in withdrawn.iter().filter(|_| new == 0) {
+        let is_recent = published.last().is_some_and(|it| it.withdraws);
+        for file in withdrawn.iter().filter(|_| new == 0 || is_recent) {
             let file = file.display();
             remote.remark(&format!(
                 "{file} was withdrawn: edit it, or copy it to a new file, to try again."
@@ -151,6 +157,7 @@ impl Publish {
         let text = |version: &Value| Published {
             sql: version["sql"].as_str().unwrap_or_default().into(),
             withdraws: !version["withdraws"].is_null(),
+            name: version["file"].as_str().map(Into::into),
         };
         match remote.get(&format!("/v1/apps/{}/versions", self.app)) {
             Err(error) if has_code(&error, Code::NotFound) => Ok(Vec::new()),

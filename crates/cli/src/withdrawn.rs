@@ -13,6 +13,8 @@ use tidewater_schema::sql::Tokens;
 pub struct Published {
     pub sql: String,
     pub withdraws: bool,
+    /// The [name](Migration::name) that it was published under, if the cluster knows that.
+    pub name: Option<String>,
 }
 
 /// One migration for each version, as far as the files go, and the files that were withdrawn.
@@ -32,7 +34,18 @@ pub fn renumber(
             it => same_text(&it.sql, &file.sql),
         };
         if let Some(at) = spent.iter().position(stands_for).filter(|_| next.is_none()) {
-            passed_over.extend((!published[spent.remove(at)].withdraws).then_some(file.file));
+            let place = spent.remove(at);
+            let Published { withdraws, name, .. } = &published[place];
+            // It may have been generated again, or only been renamed.
+            if let Some(name) = name.as_ref().filter(|it| !withdraws && **it != file.name()) {
+                bail!(
+                    "{} has the SQL of {name}, which was withdrawn as version {}: edit it to try \
+                     again, or delete it. A new comment will do",
+                    file.file.display(),
+                    place + 1
+                );
+            }
+            passed_over.extend((!withdraws).then_some(file.file));
             continue;
         }
         // It may be meant to run again, or a merge may only have put another file before it.
@@ -61,7 +74,8 @@ fn a_withdrawn_file_may_be_kept_corrected_or_deleted() {
     let numbered = |files: &str, published: &str| {
         let file =
             |(version, sql): (u32, &str)| Migration { version, file: sql.into(), sql: sql.into() };
-        let version = |sql: &str| Published { sql: sql.into(), withdraws: sql == "back" };
+        let version =
+            |sql: &str| Published { sql: sql.into(), withdraws: sql == "back", name: None };
         let published = Vec::from_iter(published.split(' ').map(version));
         let files = (1..).zip(files.split(' ')).map(file).collect();
         let Ok((all, _)) = renumber(files, &published) else { return "refused".into() };

@@ -286,11 +286,12 @@ impl Control {
         &self,
         group: GroupId,
         versions: &Versions,
-        mut first: Version,
+        first: Version,
     ) -> Result<()> {
-        while first <= versions.newest() {
-            let page = first_page(versions.stored_from(first));
-            first.0 += page.len() as u32;
+        let (lacking, mut given) = (versions.for_group(first), 0);
+        while given < lacking.len() {
+            let page = first_page(&lacking[given..]);
+            given += page.len();
             self.router().call_group(group, GroupCall::Publish(page), Timeouts::COMMIT).await?;
         }
         Ok(())
@@ -380,7 +381,7 @@ pub(crate) fn check_same(version: &StoredVersion, again: &Publication) -> Result
     {
         "without a stage"
     } else {
-        return Ok(());
+        return again.stage.as_ref().map_or(Ok(()), |stage| stage.check_is_granted(version));
     };
     Err(Code::Conflict.error(format!(
         "version {} of {} was already published {difference}, and a version never changes: \

@@ -158,12 +158,24 @@ async fn dry_run(
     reply(control.dry_run(&app, proposal).await)
 }
 
+/// It is not in the body, where a node of 0.4.0 would refuse it.
+#[derive(Deserialize)]
+struct Origin {
+    file: Option<String>,
+}
+
 async fn publish(
     State(control): State<Control>,
     Segments((app, number)): Segments<(String, Version)>,
+    origin: Result<Query<Origin>, QueryRejection>,
     Body(publication): Body<Publication>,
 ) -> Reply {
-    control.publish(&app, number, publication).await.map(released)
+    let Query(origin) = origin.map_err(|error| Code::BadRequest.error(error.body_text()))?;
+    let release = control.publish(&app, number, publication).await?;
+    if let Some(file) = origin.file {
+        control.note_file(&release.version, &file).await?;
+    }
+    Ok(released(release))
 }
 
 async fn steer(
@@ -183,7 +195,14 @@ fn released(release: Release) -> Json<Value> {
 
 async fn versions(State(control): State<Control>, Segments(app): Name) -> Reply {
     let versions = control.versions(&app).await?;
-    let versions: Vec<_> = versions.stored_from(Version(1)).map(|it| published(it)).collect();
+    let files = control.files_of(crate::apps::newest(&versions).app).await?;
+    let versions = Vec::from_iter(versions.stored_from(Version(1)).map(|it| {
+        let mut body = published(it);
+        if let Some(file) = files.get(&it.version) {
+            body["file"] = json!(file);
+        }
+        body
+    }));
     reply(Ok(json!({"versions": versions})))
 }
 

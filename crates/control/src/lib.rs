@@ -36,6 +36,7 @@ mod placement;
 mod purges;
 mod reach;
 mod ready;
+mod release_notes;
 mod repair;
 mod reseed;
 mod residency;

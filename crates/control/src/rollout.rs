@@ -37,7 +37,7 @@ pub struct Overview {
 pub(crate) struct Course {
     version: Version,
     state: &'static str,
-    /// Why it has stopped by itself.
+    /// Why it has stopped by itself, or why its withdrawal doesn't reach every database.
     reason: Option<String>,
     stage: Option<serde_json::Value>,
 }
@@ -46,7 +46,10 @@ impl Course {
     pub fn of(newest: &StoredVersion) -> Option<Self> {
         if newest.withdraws {
             let version = Version(newest.version.0 - 1);
-            return Some(Self { version, state: "withdrawn", reason: None, stage: None });
+            let pause = newest.rollout.as_ref().and_then(|it| it.halt);
+            let reason = pause
+                .map(|_| "the pause still holds an earlier change of rows, or a retirement".into());
+            return Some(Self { version, state: "withdrawn", reason, stage: None });
         }
         let rollout = newest.rollout.as_ref()?;
         let (state, reason) = match rollout.halt {
@@ -148,6 +151,11 @@ impl Control {
                 used.entry(*version).and_modify(|last| *last = *time.max(last)).or_insert(*time);
             }
         }
+        let course = Course::of(newest);
+        let rows_changed = match &course {
+            Some(course) => self.rows_changed(&reports, newest.app, course.version).await?,
+            None => 0,
+        };
         let versions = versions.stored_from(Version(1)).map(|version| VersionUse {
             version: version.version,
             published_at: version.published_at.to_string(),
@@ -158,11 +166,11 @@ impl Control {
             last_used: used.get(&version.version).map(Timestamp::to_string),
         });
         Ok(Overview {
-            rollout: Course::of(newest).map(|course| Reach {
+            rollout: course.map(|course| Reach {
                 databases: databases.values().sum(),
                 upgraded: databases.get(&course.version).copied().unwrap_or_default(),
-                failed: progress(statuses(&reports), newest.version).failed,
-                rows_changed: rows_changed(&reports, course.version),
+                failed: progress(statuses(&reports), newest.revision()).failed,
+                rows_changed,
                 course,
             }),
             name: name.into(),
@@ -213,10 +221,6 @@ impl Control {
 
 pub(crate) fn statuses(reports: &Reports) -> impl Iterator<Item = &AppStatus> {
     reports.iter().filter_map(|(_, status)| status.as_ref())
-}
-
-fn rows_changed(reports: &Reports, version: Version) -> u64 {
-    statuses(reports).filter_map(|status| status.rows_changed.get(&version)).sum()
 }
 
 fn failed_upgrades(reports: &Reports) -> impl Iterator<Item = FailedUpgrade> {

@@ -17,9 +17,9 @@ use tidewater_engine::Engine;
 use tidewater_formats::stored::VERSION;
 use tidewater_model::home::{AppStatus, DatabaseInfo, GroupRoute};
 use tidewater_model::rollout::{Halt, Progress, Rollout, Stage};
-use tidewater_model::versions::StoredVersion;
+use tidewater_model::versions::{Revision, StoredVersion};
 use tidewater_model::{AppId, Code, Result, Timestamp, Version};
-use tidewater_schema::{App as Versions, not_rolled_out, withdraw};
+use tidewater_schema::{App as Versions, PAUSED_WITHDRAWALS, not_rolled_out, withdraw};
 use tidewater_threads::workers::{self, Priority};
 
 /// Every group's status repeats the names.
@@ -30,6 +30,36 @@ const MOST_NAMED: usize = 1000;
 pub(crate) struct WantedStage {
     databases: Option<BTreeSet<String>>,
     percent: Option<f64>,
+}
+
+impl WantedStage {
+    fn read(&self) -> Result<Stage> {
+        let databases = self.databases.clone().unwrap_or_default();
+        if databases.is_empty() && self.percent.is_none() {
+            return Err(Code::BadRequest.error("a stage needs some databases, or a percent"));
+        }
+        let share = Stage::of_percent(self.percent.unwrap_or_default());
+        let share = share.ok_or_else(|| Code::BadRequest.error("a percent is from 0 to 100"))?;
+        check_named(&databases).map(|()| Stage { databases, ..share })
+    }
+
+    /// Publishing again changes no stage. It may be repeated after the stage has been widened.
+    pub(crate) fn check_is_granted(&self, version: &StoredVersion) -> Result<()> {
+        let (wanted, rollout) = (self.read()?, rollout_of(version)?);
+        let stage = rollout.stage.unwrap_or_default();
+        let is_within =
+            wanted.millionths <= stage.millionths && wanted.databases.is_subset(&stage.databases);
+        let has_changed = rollout.changed_at != version.published_at;
+        if wanted == stage || has_changed && (is_within || stage.is_whole()) {
+            return Ok(());
+        }
+        Err(Code::Conflict.error(format!(
+            "version {} of {name} already has another stage, which publishing doesn't change: use \
+             `tidewater schema rollout {name} --to`",
+            version.version,
+            name = version.app_name
+        )))
+    }
 }
 
 #[derive(Debug, Deserialize)]
@@ -78,27 +108,21 @@ impl Control {
         // Whoever resumes it has been shown the failures so far, so only further ones stop it again.
         if rollout.halt.take().is_some() {
             let reports = self.reports(app.id).await?;
-            rollout.accepted_failures = progress(statuses(&reports), last.version).failed;
+            rollout.accepted_failures = progress(statuses(&reports), last.revision()).failed;
         }
         self.change_rollout(app, rollout).await
     }
 
     /// A name that is mistyped would stage nothing, and the release would seem harmless.
     async fn stage(&self, name: &str, app: &App, wanted: &WantedStage) -> Result<Stage> {
-        let databases = wanted.databases.clone().unwrap_or_default();
-        if databases.is_empty() && wanted.percent.is_none() {
-            return Err(Code::BadRequest.error("a stage needs some databases, or a percent"));
-        }
-        let share = Stage::of_percent(wanted.percent.unwrap_or_default());
-        let share = share.ok_or_else(|| Code::BadRequest.error("a percent is from 0 to 100"))?;
-        check_named(&databases)?;
+        let stage = wanted.read()?;
         let strangers = Sql::new(
             "SELECT value FROM json_each(?) WHERE NOT EXISTS (
                 SELECT 1 FROM databases WHERE name = value AND app = ? AND state != 'deleted')",
         );
-        let strangers = strangers.bind(serde_json::json!(databases).to_string()).bind(app.id);
+        let strangers = strangers.bind(serde_json::json!(stage.databases).to_string()).bind(app.id);
         match self.catalog().read(strangers, |row| row.get::<String>()).await?.first() {
-            None => Ok(Stage { databases, ..share }),
+            None => Ok(stage),
             Some(stranger) => Err(Code::NotFound.error(format!(
                 "{name} has no database called {stranger}: `tidewater db list --app {name}` lists them"
             ))),
@@ -178,32 +202,40 @@ impl Control {
             let groups_behind = self.finish_publishing(&last.app_name).await?;
             return Ok(Some(Release { version: last, groups_behind }));
         }
-        let rollout = rollout_of(&last)?;
-        if rollout.halt == Some(Halt::Paused) && !rollout.is_staged() {
-            self.check_pause_holds_no_other(app).await?;
+        let is_paused = rollout_of(&last)?.holds_earlier_versions();
+        let held = if is_paused { self.other_paused_version(app).await? } else { None };
+        let stays_paused = (held.is_some() || is_paused && app.versions.retires(last.version))
+            && self.cluster_version().await? >= PAUSED_WITHDRAWALS;
+        if let Some(other) = held.filter(|_| !stays_paused) {
+            return Err(Code::Conflict.error(format!(
+                "the pause may also keep version {other} from some databases, and can't outlast the \
+                 withdrawal of version {} until the update of Tidewater is finalized",
+                last.version
+            )));
         }
         self.check_unpublished(&last.app_name, last.version.next()).await?;
         let (earlier, time) = (app.versions.clone(), self.time_to_publish(app).await?);
-        let made = workers::run(Priority::Client, move || Engine::new().withdraw(&earlier, time));
-        self.release(app, made.await?).await
+        let withdraw = move || Engine::new().withdraw(&earlier, time);
+        let mut made = workers::run(Priority::Client, withdraw).await?;
+        let pause = Rollout { changed_at: time, halt: Some(Halt::Paused), ..Rollout::default() };
+        made.set_rollout(stays_paused.then(|| pause.into()));
+        self.release(app, made).await
     }
 
-    /// A withdrawal ends the pause, and takes back only the newest version.
-    async fn check_pause_holds_no_other(&self, app: &App) -> Result<()> {
-        let (reports, last) = (self.reports(app.id).await?, newest(&app.versions));
-        let held = statuses(&reports).flat_map(|status| {
-            let stuck_on = |at| status.failed_upgrades.iter().filter(|it| it.version == at).count();
-            let counts = status.databases_by_version.iter();
-            let waiting = counts.filter(move |(at, count)| *count > stuck_on(*at) as u64);
-            waiting.filter_map(|(at, _)| app.versions.first_paused(*at))
-        });
-        let Some(other) = held.min().filter(|it| *it < last.version) else { return Ok(()) };
-        Err(Code::Conflict.error(format!(
-            "the pause also keeps version {other} from some databases, and withdrawing version {} \
-             would let that change their rows. Only the newest version can be withdrawn: resume with \
-             --to 100%, and mend what version {other} does with `tidewater db restore --undo-upgrade`",
-            last.version
-        )))
+    /// A version before the newest that a pause may be keeping from a database. One whose upgrade has failed
+    /// may have been mended since, and a group that is silent may have one at any version.
+    async fn other_paused_version(&self, app: &App) -> Result<Option<Version>> {
+        let mut in_use = BTreeSet::new();
+        for (_, status) in self.reports(app.id).await? {
+            let Some(status) = status else {
+                in_use.insert(Version(1));
+                continue;
+            };
+            in_use.extend(status.databases_by_version.iter().map(|(at, _)| *at));
+            in_use.extend(status.moves.iter().map(|it| it.version));
+        }
+        let held = in_use.into_iter().filter_map(|at| app.versions.first_paused(at));
+        Ok(held.min().filter(|it| *it < app.versions.newest()))
     }
 
     /// A database that can't leave a withdrawn version is mended in the one before, which has the
@@ -262,7 +294,7 @@ pub(crate) fn stops_due(survey: &Survey) -> impl Iterator<Item = Stop> {
     by_app.into_iter().filter_map(|(app, statuses)| {
         let latest = statuses.iter().max_by_key(|it| it.revision())?;
         let rollout = latest.rollout.as_ref()?;
-        let halt = rollout.stop_for(progress(statuses.iter().copied(), latest.newest))?;
+        let halt = rollout.stop_for(progress(statuses.iter().copied(), latest.revision()))?;
         let Halt::Stopped { failed, tried } = halt else { return None };
         Some(Stop { app, changed_at: rollout.changed_at, failed, tried })
     })
@@ -270,7 +302,7 @@ pub(crate) fn stops_due(survey: &Survey) -> impl Iterator<Item = Stop> {
 
 pub(crate) fn progress<'a>(
     statuses: impl Iterator<Item = &'a AppStatus>,
-    version: Version,
+    revision @ (version, _): Revision,
 ) -> Progress {
     let mut progress = Progress::default();
     for status in statuses {
@@ -279,6 +311,9 @@ pub(crate) fn progress<'a>(
             progress.upgraded += if at == version { count } else { 0 };
         }
         progress.failed += status.failures_by_version.get(&version).unwrap_or(&0);
+        if status.revision() == revision {
+            progress.newly_failed += status.newly_failed.map_or(0, |it| *it);
+        }
     }
     progress
 }
@@ -289,6 +324,13 @@ pub(crate) fn check_may_follow(earlier: &Versions, publication: &Publication) ->
     if let Some((rollout, last)) =
         earlier.rollout().filter(|it| it.holds_back()).zip(earlier.last())
     {
+        if last.withdraws {
+            return Err(Code::Conflict.error(format!(
+                "earlier versions of {0} are still paused, so no other can follow them: first run \
+                 `tidewater schema rollout {0} --to 100%`",
+                last.app_name
+            )));
+        }
         let (name, state) = (&last.app_name, if rollout.is_staged() { "staged" } else { "paused" });
         return Err(Code::Conflict.error(format!(
             "version {} of {name} is still {state}, so no other can follow it: first run `tidewater \
@@ -320,7 +362,7 @@ fn check_named(databases: &BTreeSet<String>) -> Result<()> {
 
 /// The rollout of a version that can have one.
 fn rollout_of(version: &StoredVersion) -> Result<Rollout> {
-    let why = if version.withdraws {
+    let why = if version.withdraws && version.rollout.is_none() {
         "withdraws the one before it"
     } else if version.version == Version(1) {
         "is its first"

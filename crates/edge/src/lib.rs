@@ -38,6 +38,7 @@ mod ledger;
 mod lineage;
 mod mended;
 mod moves;
+mod new_failures;
 mod packs;
 mod pages;
 mod peer;

@@ -223,10 +223,14 @@ impl Replica {
                 identity.tokens_revoked_before = identity.tokens_revoked_before.max(before);
             }),
             Item::UpgradeFailure { db, failure } => {
+                let had_failed = self.stage_failed_by(db).is_some();
                 self.amend(db, |identity| identity.failed_upgrade = failure.map(Box::new));
+                if let Some(app) = self.stage_failed_by(db).filter(|_| !had_failed) {
+                    self.census.newly_failed.entry(app).or_default().insert(db);
+                }
             }
             Item::Publish(version) => self.state.versions.add_whole(&version, self.state.time),
-            Item::AddVersion(version) => self.state.versions.add(&version, self.state.time),
+            Item::AddVersion(version) => self.add_version(&version),
             Item::Region(region) => self.state.region = Some(region),
             Item::Registered { shards } => {
                 if !std::mem::replace(&mut self.state.registered, true) {

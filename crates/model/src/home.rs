@@ -311,6 +311,9 @@ pub struct AppStatus {
     /// How many rows its upgrades to each of the last few versions have changed.
     #[serde(default)]
     pub rows_changed: BTreeMap<Version, u64>,
+    /// How many of the failures of a version with a stage came after its rollout was last resumed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newly_failed: Option<Since<3, u64>>,
 }
 
 impl AppStatus {

@@ -49,6 +49,8 @@ pub struct Progress {
     pub databases: u64,
     pub upgraded: u64,
     pub failed: u64,
+    /// Those of them that are known to have failed since the rollout was last resumed.
+    pub newly_failed: u64,
 }
 
 impl Stage {
@@ -98,6 +100,11 @@ impl Rollout {
         self.is_staged() || self.halt.is_some()
     }
 
+    /// Whether it also keeps back the versions before its own, if they change rows.
+    pub fn holds_earlier_versions(&self) -> bool {
+        self.halt == Some(Halt::Paused) && !self.is_staged()
+    }
+
     /// Whether the database is in its stage, be it halted or not.
     pub fn covers(&self, app: &str, database: &str) -> bool {
         self.stage.as_ref().is_none_or(|stage| stage.has(app, database))
@@ -106,10 +113,11 @@ impl Rollout {
     /// The stop that this progress calls for. A version that had no stage never gets one: its
     /// clients may be out already, and a stop would turn them away from every idle database.
     pub fn stop_for(&self, progress: Progress) -> Option<Halt> {
-        let Progress { databases, upgraded, failed } = progress;
+        let Progress { databases, upgraded, failed, newly_failed } = progress;
         let (stage, tried) = (self.stage.as_ref()?, upgraded + failed);
         let counted = tried.max(stage.size_among(databases).min(FIRST_TRIES));
-        let is_due = failed.saturating_sub(self.accepted_failures) * TRIES_FOR_A_FAILURE > counted;
+        let further = failed.saturating_sub(self.accepted_failures).max(newly_failed);
+        let is_due = further * TRIES_FOR_A_FAILURE > counted;
         let spares_any = self.is_staged() || tried < databases;
         (self.halt.is_none() && is_due && spares_any).then_some(Halt::Stopped { failed, tried })
     }
@@ -138,14 +146,14 @@ mod tests {
         let stops = |percent, accepted_failures, [databases, upgraded, failed]: [u64; 3]| {
             let stage = Stage::of_percent(percent);
             let rollout = Rollout { stage, accepted_failures, ..Rollout::default() };
-            rollout.stop_for(Progress { databases, upgraded, failed }).is_some()
+            rollout.stop_for(Progress { databases, upgraded, failed, newly_failed: 0 }).is_some()
         };
         assert!(stops(5.0, 0, [100, 4, 1]));
         assert!(!stops(5.0, 0, [1_000_000, 3, 2]) && stops(5.0, 0, [1_000_000, 3, 3]));
         assert!(!stops(5.0, 0, [1_000_000, 980, 20]) && stops(5.0, 0, [1_000_000, 979, 21]));
         assert!(!stops(5.0, 21, [1_000_000, 979, 21]) && stops(5.0, 21, [1_000_000, 979, 50]));
         assert!(stops(100.0, 0, [100, 40, 40]) && !stops(100.0, 0, [100, 50, 50]));
-        let progress = Progress { databases: 100, upgraded: 0, failed: 50 };
+        let progress = Progress { databases: 100, upgraded: 0, failed: 50, newly_failed: 50 };
         assert_eq!(Rollout::default().stop_for(progress), None);
     }
 }

@@ -45,6 +45,7 @@ impl Control {
         if !self.catalog().read(pending.bind(source.group), |_| ()).await?.is_empty() {
             return Err(Code::Unavailable.error("an earlier move to or from it is under way"));
         }
+        self.note_rows_changed(source.group).await?;
         self.router().call_group(source.group, GroupCall::Retire, RETIRING).await.map_err(
             |error| error.code.error(format!("it is empty, but the lake must hear so: {error}")),
         )?;

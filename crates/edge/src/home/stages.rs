@@ -7,7 +7,7 @@
 use super::Home;
 use crate::leader::is_put_off;
 use std::borrow::Cow;
-use tidewater_engine::{App, not_rolled_out};
+use tidewater_engine::{App, not_rolled_out, was_withdrawn};
 use tidewater_model::home::NewDatabase;
 use tidewater_model::planted::planted;
 use tidewater_model::{AppId, Code, DbId, Error, Result, Version};
@@ -54,6 +54,9 @@ impl Home<'_> {
         if let Some(rollout) = &last.rollout {
             open = self.begin_work(db).newest;
             if let Some(asked) = asked.filter(|it| open < *it && *it <= last.version) {
+                if self.leader.apps.get(app).is_some_and(|it| it.is_withdrawn(asked)) {
+                    return Err(was_withdrawn(&last.app_name, asked));
+                }
                 return Err(not_rolled_out(
                     rollout,
                     &last.app_name,

@@ -5,6 +5,7 @@ use crate::state::Fate;
 use tidewater_model::home::{
     AppStatus, DatabaseInfo, GroupReply, GroupStatus, MoveSeen, MoveStep, Turn,
 };
+use tidewater_model::updates::Since;
 use tidewater_model::{AppId, DbId, Epoch, Version};
 
 /// How many failed upgrades of one app a status lists.
@@ -72,6 +73,10 @@ impl Home<'_> {
             newest,
             databases_by_version: counts.map(|((_, version), count)| (*version, *count)).collect(),
             failures_by_version: failures.map(|((_, version), count)| (*version, *count)).collect(),
+            newly_failed: Since::new(
+                self.replica.state.cluster_version,
+                self.replica.count_newly_failed(app),
+            ),
             rows_changed: self.replica.state.upgraded_rows.of(app),
             rollout: self.replica.state.versions.apps[&app].rollout().cloned(),
             last_used: self.leader.apps.last_used(app, newest).collect(),

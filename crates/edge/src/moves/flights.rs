@@ -182,9 +182,8 @@ impl Home<'_> {
 
     fn add_versions(&mut self, target: GroupId, number: u64, have: &[(AppId, Version)]) {
         let apps = &self.replica.state.versions.apps;
-        let lacking =
-            have.iter().filter_map(|(id, had)| Some(apps.get(id)?.stored_from(had.next())));
-        let lacking = lacking.flatten().cloned().collect();
+        let lacking = have.iter().filter_map(|(id, had)| Some(apps.get(id)?.for_group(had.next())));
+        let lacking = lacking.flatten().collect();
         self.link(target).flights.get_mut(&number).expect("it is there").offer.versions = lacking;
         self.send_offer(target, number);
     }
