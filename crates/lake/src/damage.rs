@@ -12,6 +12,7 @@ use tidewater_model::{Code, Error};
 
 /// Past this many, an object's damage is still an error for its reader, but is not listed.
 const MOST_LISTED: usize = 32;
+pub(crate) const ADVICE: &str = "an operator must copy it back from a backup of the bucket";
 
 /// Some of a Parquet file's bytes, which are fetched and checked as one.
 #[derive(Clone, Debug)]
@@ -57,10 +58,8 @@ impl Damage {
     }
 
     fn list(&self, path: &Path, extent: Extent, state: &str) -> Error {
-        let error = Code::Unavailable.error(format!(
-            "the lake's object {path} is {state}: \
-             an operator must copy it back from a backup of the bucket"
-        ));
+        let error =
+            Code::Unavailable.error(format!("the lake's object {path} is {state}: {ADVICE}"));
         let mut damaged = self.0.lock();
         if damaged.len() < MOST_LISTED && damaged.insert(path.clone(), extent).is_none() {
             tracing::error!("{error}");
@@ -79,6 +78,10 @@ impl Damage {
     pub fn forget_missing(&self) {
         let missing = self.all().into_iter().filter(|(_, it)| matches!(it, Extent::Missing));
         missing.for_each(|(path, _)| self.forget(&path));
+    }
+
+    pub fn has(&self, path: &Path) -> bool {
+        self.0.lock().contains_key(path)
     }
 
     pub fn all(&self) -> BTreeMap<Path, Extent> {

@@ -1,7 +1,7 @@
 //! The objects of a shard that a `head` leads to.
 
 use crate::manifest::{File, Head, LaneFiles, ObjectId, ShardManifest};
-use crate::objects::{Objects, Outcome};
+use crate::objects::{Fault, Objects, Outcome};
 use crate::read::plan::fresh_files;
 use std::sync::Arc;
 use tidewater_model::ShardId;
@@ -23,16 +23,42 @@ pub(crate) async fn needed_in_shard(
     head: &Head,
     shard: ShardId,
 ) -> Outcome<Needed> {
+    list(objects, head, shard, |_| false).await
+}
+
+/// Leaves out what only a damaged or lost manifest names, so nothing may be deleted by it.
+pub(crate) async fn known_in_shard(
+    objects: &Objects,
+    head: &Head,
+    shard: ShardId,
+) -> Outcome<Needed> {
+    // One that is merely gone may have been replaced, until a second look has listed it as lost.
+    let is_lost = |fault: &Fault| matches!(fault, Fault::Gone(path) if objects.damage.has(path));
+    list(objects, head, shard, |fault| fault.is_damage() || is_lost(fault)).await
+}
+
+fn or_empty<T: Default>(read: Outcome<T>, passes_over: impl Fn(&Fault) -> bool) -> Outcome<T> {
+    read.or_else(|fault| passes_over(&fault).then(T::default).ok_or(fault))
+}
+
+async fn list(
+    objects: &Objects,
+    head: &Head,
+    shard: ShardId,
+    passes_over: impl Fn(&Fault) -> bool + Copy,
+) -> Outcome<Needed> {
     let state = head.shard(shard)?;
-    let manifest: Arc<ShardManifest> = objects.manifest(Some(shard), state.manifest).await?;
-    let fresh = fresh_files(objects, head, shard, |_| true).await?;
+    let manifest: Arc<ShardManifest> =
+        or_empty(objects.manifest(Some(shard), state.manifest).await, passes_over)?;
+    let fresh = or_empty(fresh_files(objects, head, shard, |_| true).await, passes_over)?;
     let mut files: Vec<_> =
         manifest.shared_files().chain(&fresh).map(|it| it.file.clone()).collect();
     let mut manifests: Vec<_> =
         state.pages.iter().map(|page| page.id).chain(state.manifest).collect();
     for recent in manifest.lanes.values() {
         let id = recent.archive.as_ref().map(|archive| archive.id);
-        let archive: Arc<LaneFiles> = objects.manifest(Some(shard), id).await?;
+        let archive: Arc<LaneFiles> =
+            or_empty(objects.manifest(Some(shard), id).await, passes_over)?;
         files.extend(archive.files().chain(recent.files()).cloned());
         manifests.extend(id);
     }

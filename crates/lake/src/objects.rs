@@ -36,6 +36,7 @@ const PUT_ERROR_TIME: Duration = Duration::from_secs(60);
 /// How often, and for how long, a reader looks for the first commit since this node started. That
 /// may have to take over from a committer that is gone.
 const FIRST_COMMIT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(8));
+const FAILED_TO: &str = "the object store failed to";
 /// S3's code for a range that an object is too short for.
 const PAST_THE_END: &str = "InvalidRange";
 /// How many requests one task makes at a time.
@@ -62,6 +63,15 @@ impl From<Fault> for Error {
 }
 
 impl Fault {
+    pub fn is_of_put(&self) -> bool {
+        matches!(self, Self::Failed(error) if error.message.starts_with(&format!("{FAILED_TO} put")))
+    }
+
+    /// Whether an object is surely damaged or lost, so that asking again won't help.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Failed(error) if error.message.ends_with(crate::damage::ADVICE))
+    }
+
     pub fn unreadable(path: &Path, cause: impl std::fmt::Display) -> Self {
         Code::Unavailable.error(format!("the lake's object {path} can't be read: {cause}")).into()
     }
@@ -495,7 +505,7 @@ async fn request<T>(
     request.await.map_err(|cause| match cause {
         object_store::Error::NotFound { .. } => Fault::Gone(path.clone()),
         cause => {
-            let message = format!("the object store failed to {verb} {path} ({cause}): try again");
+            let message = format!("{FAILED_TO} {verb} {path} ({cause}): try again");
             Code::Unavailable.error(message).into()
         }
     })

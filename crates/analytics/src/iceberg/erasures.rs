@@ -4,18 +4,13 @@
 //! before loses its manifests, so that no new scan of it begins. Data files are served whole until the
 //! lake has rewritten them.
 
-use super::Catalog;
 use super::publish::{Index, live_rows};
+use super::{Catalog, POLL_TIME, SHREDDING_TIME};
 use crate::sql::AppAt;
-use std::time::Duration;
 use tidewater_lake::{Focus, Scan, View};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result, SnapshotId};
 use tokio::time::Instant;
-
-/// An erasure has the lake shred at once, which takes a second or two.
-const SHREDDING_TIME: Duration = Duration::from_secs(10);
-const POLL_TIME: Duration = Duration::from_millis(100);
 
 impl Catalog {
     /// The newest shredded snapshot, once that has reached an erasure's or has had its time to.

@@ -27,6 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tidewater_lake::View;
 use tidewater_model::{AppId, Error, SnapshotId, TableId};
+use tokio::time::Instant;
 
 /// How long a publication is handed out. The lake keeps replaced files for well over this, so a
 /// reader has time to finish.
@@ -36,6 +37,9 @@ const OFFERED_TIME: Duration = Duration::from_secs(120);
 const LEAST_AGE: Duration = Duration::from_secs(1);
 /// More than the lake commits in that time.
 const MOST_STEPS_BACK: usize = 16;
+/// After an erasure or an outage the lake shreds at once, which takes a second or two.
+const SHREDDING_TIME: Duration = Duration::from_secs(10);
+const POLL_TIME: Duration = Duration::from_millis(100);
 const CACHED_PUBLICATIONS: u64 = 256;
 
 #[derive(Clone)]
@@ -52,6 +56,18 @@ struct Catalog {
 impl Catalog {
     fn store(&self) -> &Arc<dyn ObjectStore> {
         self.engine.reader().lake.store()
+    }
+
+    /// Fails if [`Self::view`] would be too old to pass for the present.
+    async fn await_the_present(&self) -> Result<(), Error> {
+        let give_up = Instant::now() + SHREDDING_TIME;
+        loop {
+            match self.engine.reader().lake.shredding_delay().await? {
+                None => return Ok(()),
+                Some(error) if Instant::now() >= give_up => return Err(error),
+                Some(_) => tokio::time::sleep(POLL_TIME).await,
+            }
+        }
     }
 
     /// The newest snapshot that is fully shredded, and [`LEAST_AGE`] older than the newest of all.

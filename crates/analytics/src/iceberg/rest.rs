@@ -80,6 +80,7 @@ pub async fn namespaces(
         return catalog.app(&grant, &parent).await.map(|_| Json(json!({"namespaces": []})));
     }
     let lake = &catalog.engine.reader().lake;
+    catalog.await_the_present().await?;
     let apps = lake.apps(catalog.view().await?.0.cut).await?.into_iter();
     let apps = apps.filter(|app| grant.check_lake(app).is_ok());
     Ok(Json(json!({"namespaces": apps.map(|app| [app]).collect::<Vec<_>>()})))
@@ -187,6 +188,9 @@ impl Catalog {
         let (name, at) =
             namespace.split_once(AT).map_or((namespace, None), |it| (it.0, Some(it.1)));
         grant.check_lake(name)?;
+        if at.is_none() {
+            self.await_the_present().await?;
+        }
         let (reader, (newest, erasure)) = (self.engine.reader(), self.view().await?);
         let view = match at.map(|it| it.parse().map(SnapshotId)) {
             None => newest,

@@ -13,7 +13,7 @@ use crate::manifest::{
 use crate::objects::Outcome;
 use crate::protocol::{Offer, Rewrite};
 use crate::{Horizon, Lake};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use object_store::path::Path;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -214,7 +214,7 @@ impl Lake {
     pub(super) async fn commit_edit(&self, shard: ShardId, edit: Edit) -> Outcome<bool> {
         let jobs = self.compactor.jobs_of(shard);
         let _turn = jobs.edit.lock().await;
-        for _ in 0..ATTEMPTS {
+        for attempt in 0..ATTEMPTS {
             let head = self.objects.newest().await?;
             let (id, built_on) = (self.new_id(), head.shard(shard)?.manifest);
             let born = edit.new_files().iter().map(|new| new.born).fold(id.born, Timestamp::min);
@@ -232,10 +232,18 @@ impl Lake {
             };
             let manifests = Vec::from_iter(new_archives.iter().map(|(id, _)| *id).chain([id]));
             let put = |(id, archive)| self.objects.put_manifest(shard, id, archive);
-            let archives = try_join_all(new_archives.into_iter().map(put));
-            futures::try_join!(archives, self.objects.put_manifest(shard, id, manifest))?;
+            let archives = join_all(new_archives.into_iter().map(put));
+            let (archives, put) =
+                futures::join!(archives, self.objects.put_manifest(shard, id, manifest));
             let files = edit.new_files().into_iter().map(|id| id.path(Some(shard), Kind::Parquet));
             let new = files.chain(manifests.iter().map(|id| id.path(Some(shard), Kind::Manifest)));
+            if let Some(fault) = archives.into_iter().chain([put]).find_map(Result::err) {
+                // In any later attempt, the files have been offered.
+                if attempt == 0 {
+                    self.objects.delete(new.collect()).await?;
+                }
+                return Err(fault);
+            }
             if let Some(committed) = self.offer_rewrite(rewrite, new.collect()).await? {
                 return Ok(committed);
             }

@@ -1,7 +1,7 @@
 //! Writes one file again, with the same columns.
 
 use crate::files::{FileWriter, OpenFile, Style};
-use crate::manifest::{File, Kind, ObjectId};
+use crate::manifest::{File, ObjectId};
 use crate::objects::{Fault, Outcome};
 use crate::{ALL_DATABASES, Lake};
 use arrow::array::RecordBatch;
@@ -35,7 +35,7 @@ impl Lake {
             return Ok(None);
         }
         metrics::counter!("tidewater_lake_rewritten_rows_total").increment(new.rows);
-        self.objects.put(&id.path(Some(shard), Kind::Parquet), bytes).await?;
+        self.put_file(shard, id, bytes).await?;
         Ok(Some(new))
     }
 }

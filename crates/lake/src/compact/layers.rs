@@ -7,7 +7,7 @@
 use super::run_writer::span_of;
 use crate::Lake;
 use crate::files::{Columns, FileWriter, raw_bytes};
-use crate::manifest::{Kind, Lane, Mixed, Span};
+use crate::manifest::{Kind, Lane, Mixed, ShardManifest, Span};
 use crate::objects::Outcome;
 use arrow::array::{BooleanArray, RecordBatch};
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +39,14 @@ pub(super) fn worth_keeping(layers: &[Vec<Mixed>], fresh: &[Mixed], small_bytes:
 impl Lake {
     pub(super) fn longest_wait(&self) -> Duration {
         self.at_most(LEAST_WAIT).max(self.options.retention() / WAIT_DIVISOR)
+    }
+
+    /// How many of the oldest layers must stay as they are, since the last of them has a damaged file.
+    pub(super) fn layers_to_set_aside(&self, shard: ShardId, manifest: &ShardManifest) -> usize {
+        let is_damaged =
+            |it: &Mixed| self.objects.damage.has(&it.file.id.path(Some(shard), Kind::Parquet));
+        let last = manifest.layers.iter().rposition(|layer| layer.iter().any(is_damaged));
+        last.map_or(0, |last| last + 1)
     }
 
     /// The lanes of each file of the new layer.
@@ -89,7 +97,7 @@ impl Lake {
         let span = spans.into_iter().reduce(Span::join).expect("a quiet lane has rows");
         let raw_bytes = writer.raw_bytes();
         let (file, bytes) = writer.finish();
-        self.objects.put(&file.id.path(Some(shard), Kind::Parquet), bytes).await?;
+        self.put_file(shard, file.id, bytes).await?;
         // However many they are, as they say which lanes must stay.
         Ok(Mixed { lanes: Vec::from_iter(lanes), ..Mixed::new(file, span, [].into(), raw_bytes) })
     }

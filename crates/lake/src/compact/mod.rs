@@ -26,6 +26,7 @@ mod scrub;
 mod shred;
 mod steps;
 mod sweep;
+mod unoffered;
 
 pub(crate) use long::Errand;
 
@@ -50,6 +51,8 @@ use tokio::time::Instant;
 const NICENESS: i32 = 5;
 /// How often a node looks for work.
 const LOOK_TIME: Duration = Duration::from_secs(1);
+/// A chore's rest after a failure. It doubles while the store refuses its puts, so that ingest gets the room.
+const RETRY_TIME: Range<Duration> = Duration::from_secs(5)..Duration::from_secs(40);
 /// The policy looks at every file, so it rests for longer the more there are.
 const POLICY_TIME_A_FILE: Duration = Duration::from_millis(1);
 /// A sweep lists every file, so it rests for longer the more there are, within these bounds.
@@ -170,10 +173,12 @@ pub(crate) async fn run(lake: Lake) {
     let mut running = tokio::task::JoinSet::new();
     // No time while the chore runs.
     let mut due = BTreeMap::<Chore, Option<Instant>>::new();
+    let mut retry_times = BTreeMap::<Chore, Duration>::new();
     loop {
         tokio::time::sleep(LOOK_TIME).await;
-        while let Some(Ok((chore, rest))) = running.try_join_next() {
+        while let Some(Ok((chore, rest, retry_time))) = running.try_join_next() {
             due.insert(chore, Some(rest));
+            retry_times.insert(chore, retry_time);
         }
         lake.objects.cache.expire(lake.options.now());
         if lake.objects.trouble().is_some() {
@@ -190,6 +195,7 @@ pub(crate) async fn run(lake: Lake) {
             let due = due.entry(chore).or_insert(Some(Instant::now()));
             if due.take_if(|due| *due <= Instant::now()).is_some() {
                 let (lake, shards) = (lake.clone(), head.shard_count());
+                let retry_time = retry_times.get(&chore).copied().unwrap_or(RETRY_TIME.start);
                 running.spawn(async move {
                     let outcome =
                         lake.objects.planned(SnapshotId(0), |_| lake.perform(chore)).await;
@@ -199,8 +205,11 @@ pub(crate) async fn run(lake: Lake) {
                         tracing::warn!(?chore, %fault, "compaction will try again");
                     }
                     let rest = chore.rest(&lake.objects.latest(), lake.options.config.erase_time());
-                    let rest = outcome.map_or(5 * LOOK_TIME, |()| rest);
-                    (chore, Instant::now() + rest)
+                    let next_retry_time = match outcome.as_ref().is_err_and(Fault::is_of_put) {
+                        true => RETRY_TIME.end.min(2 * retry_time),
+                        false => RETRY_TIME.start,
+                    };
+                    (chore, Instant::now() + outcome.map_or(retry_time, |()| rest), next_retry_time)
                 });
             }
         }
@@ -214,7 +223,7 @@ impl Lake {
         job: impl Future<Output = Outcome<T>> + Send + 'static,
     ) -> Outcome<T> {
         let _permit = pool.admit(memory_bytes).await;
-        self.on_thread_of_niceness(NICENESS, job).await
+        self.on_thread_of_niceness(NICENESS, self.clone().leaving_nothing_on_failure(job)).await
     }
 
     fn looks_after(&self, shard: ShardId) -> bool {

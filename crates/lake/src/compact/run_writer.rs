@@ -3,7 +3,7 @@
 use crate::files::shred::{fill_defaults, shred};
 use crate::files::{Columns, Effort, FileWriter, Style, conform, slices};
 use crate::layout::{self, Envelope, Shred, op_number};
-use crate::manifest::{Defaults, File, Kind, ObjectId, Run, Span};
+use crate::manifest::{Defaults, File, ObjectId, Run, Span};
 use crate::objects::Outcome;
 use crate::{AddedDefault, Lake};
 use arrow::array::RecordBatch;
@@ -118,7 +118,7 @@ impl<'a> RunWriter<'a> {
 
     async fn close_file(&mut self) -> Outcome<()> {
         let Some((file, bytes)) = self.open.take().map(FileWriter::finish) else { return Ok(()) };
-        self.lake.objects.put(&file.id.path(Some(self.shard), Kind::Parquet), bytes).await?;
+        self.lake.put_file(self.shard, file.id, bytes).await?;
         self.files.push(file);
         Ok(())
     }

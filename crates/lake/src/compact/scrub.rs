@@ -7,7 +7,7 @@ use crate::Lake;
 use crate::backup::stamp_pages;
 use crate::files::OpenFile;
 use crate::manifest::{Head, Kind, Object, Scrub};
-use crate::needed::needed_in_shard;
+use crate::needed::known_in_shard;
 use crate::objects::{Fault, Outcome};
 use crate::protocol::Offer;
 use futures::{StreamExt, stream};
@@ -91,7 +91,7 @@ impl Lake {
 
     async fn due_in(&self, pass: &Pass, head: &Head) -> Outcome<Vec<Object>> {
         let shard = pass.shard;
-        let needed = needed_in_shard(&self.objects, head, shard).await?;
+        let needed = known_in_shard(&self.objects, head, shard).await?;
         let other = |path: object_store::path::Path| Object::Other(path.into());
         let manifests = needed.manifests.iter().map(|id| id.path(Some(shard), Kind::Manifest));
         let own = needed.files.into_iter().map(|file| Object::Parquet(shard, file));
@@ -107,6 +107,7 @@ impl Lake {
     }
 
     /// Those to check again. It fails if the store has left more in doubt than can be listed.
+    /// Damage past that is only logged, and is found again in the next period.
     async fn unsound(&self, objects: Vec<Object>) -> Outcome<Vec<Object>> {
         let check = async |object| (self.check(&object).await, object);
         let checks = Vec::from_iter(objects.into_iter().map(check));
@@ -114,8 +115,9 @@ impl Lake {
         while let Some((checked, object)) = checks.next().await {
             match checked {
                 Ok(()) => {}
-                Err(fault) if suspects.len() == MOST_SUSPECTS => return Err(fault),
-                Err(_) => suspects.push(object),
+                Err(_) if suspects.len() < MOST_SUSPECTS => suspects.push(object),
+                Err(fault) if fault.is_damage() => tracing::error!("{fault}"),
+                Err(fault) => return Err(fault),
             }
         }
         Ok(suspects)

@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{ShardId, SnapshotId};
+use tidewater_model::{Code, ShardId, SnapshotId};
 
 /// Shredding starts at this many fresh files, this much in them, or when the oldest is this old.
 const DUE_FILES: usize = 24;
@@ -46,8 +46,9 @@ impl Lake {
         let now = self.options.now();
         let forced =
             manifest.shared_files().chain(&fresh).any(|mixed| mixed.span.first <= forced_to);
-        let is_overdue =
-            manifest.shared_files().any(|it| now.since(it.span.earliest) >= self.longest_wait());
+        let set_aside = if forced { 0 } else { self.layers_to_set_aside(shard, &manifest) };
+        let is_overdue = set_aside == 0
+            && manifest.shared_files().any(|it| now.since(it.span.earliest) >= self.longest_wait());
         // Iceberg shows only what is shredded, and a purge deletes every bundle that is older than itself.
         let awaits_erasure = |mixed: &Mixed| {
             mixed.span.first <= head.erasures.last()
@@ -72,6 +73,7 @@ impl Lake {
             true => 0,
             false => worth_keeping(&manifest.layers, &fresh, self.options.small_layer_bytes),
         };
+        let kept = kept.max(set_aside);
         let raw_bytes = all().map(|mixed| mixed.raw_bytes).sum::<u64>();
         let room = (&self.compactor.shredders, raw_bytes.min(JOB_BYTES));
         let job = self.clone().shred_files(head, shard, (manifest, kept), fresh, forced);
@@ -128,6 +130,13 @@ impl Lake {
         let mut streamed = BTreeSet::from_iter(parts);
         let rows = merge(self.objects.clone(), want, sources.collect(), None);
         let batches = hold(rows, &mut streamed, self.options.held_rows).await?;
+
+        // Its run would come before its older rows, in a layer that was set aside.
+        if left.iter().flat_map(|mixed| &mixed.lanes).any(|lane| streamed.contains(lane)) {
+            let message =
+                "a table with very many new rows waits for a damaged file of its older ones";
+            return Err(Code::Unavailable.error(message).into());
+        }
 
         let mut lanes = by_lane(&batches);
         let mut large = Vec::new();

@@ -16,6 +16,8 @@ use tokio::time::Instant;
 const POLL_TIME: Duration = Duration::from_millis(100);
 /// A moment this far inside retention can't have expired, so any `head` that has it will do.
 const RETENTION_MARGIN: Duration = Duration::from_secs(60);
+/// Twice as long as a fresh file waits to be shredded.
+const SHREDDING_TIME: Duration = Duration::from_secs(60);
 
 impl Lake {
     /// Resolves a moment for a read across databases. `None` is the newest snapshot.
@@ -134,6 +136,26 @@ impl Lake {
         self.once_complete(None, resolve).await
     }
 
+    /// The error for its readers, if the newest shredded snapshot lacks rows that have long been in the lake.
+    pub async fn shredding_delay(&self) -> Result<Option<Error>> {
+        let head = self.objects.newest().await?;
+        let Some(first) = head.first_unshredded() else { return Ok(None) };
+        let since = match first < head.horizon.snapshot {
+            true => head.horizon.time,
+            false => stamp_of(&self.objects, &head, first).await?.time,
+        };
+        if self.now().since(since) <= SHREDDING_TIME {
+            return Ok(None);
+        }
+        let damaged = self.objects.damage.all().into_keys().next();
+        let cause = (damaged.map(|path| format!("the lake's object {path} is damaged or missing")))
+            .or_else(|| self.objects.put_error())
+            .unwrap_or_else(|| "see `tidewater status`, and try again".into());
+        Ok(Some(Code::Unavailable.error(format!(
+            "compaction has not taken in the rows since {since}, so only Tidewater's SQL has them: {cause}"
+        ))))
+    }
+
     /// The names of the apps that have a version at the cut.
     pub async fn apps(&self, cut: Cut) -> Result<Vec<String>> {
         let apps = self.app_index(cut.snapshot).await?;
@@ -222,11 +244,15 @@ impl Lake {
 impl Head {
     /// It never falls from one `head` to the next.
     pub(crate) fn shredded_snapshot(&self) -> SnapshotId {
+        self.at_or_before(self.first_unshredded().map_or(self.snapshot, |it| SnapshotId(it.0 - 1)))
+    }
+
+    fn first_unshredded(&self) -> Option<SnapshotId> {
         let firsts = self.shards.iter().flat_map(|shard| {
             let paged = shard.pages.first().map(|page| page.span.first.max(shard.taken_to.next()));
             paged.into_iter().chain(shard.fresh.first().map(|mixed| mixed.span.first))
         });
-        self.at_or_before(SnapshotId(firsts.fold(self.snapshot.next(), Ord::min).0 - 1))
+        firsts.min()
     }
 }
 

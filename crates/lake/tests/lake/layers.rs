@@ -2,12 +2,14 @@
 
 use crate::histories::start;
 use crate::long_jobs::manifest;
-use crate::support::store::Verb;
+use crate::support::store::{Fate, Verb};
 use crate::support::{DAY, HOUR};
 use crate::{check, run};
+use object_store::ObjectStoreExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use tidewater_model::Moment;
+use tidewater_lake::manifest::Kind;
+use tidewater_model::{Moment, ShardId};
 
 #[test]
 fn quiet_tables_share_a_few_files_for_days_and_every_moment_keeps_its_answer() {
@@ -63,5 +65,75 @@ fn the_merges_of_many_tables_share_a_commit() {
         let lanes = manifest(&node).await.lanes;
         assert!(lanes.values().filter(|lane| lane.runs.len() == 1).count() >= 5);
         assert_eq!(manifests.load(Relaxed), 8 + 1);
+    });
+}
+
+#[test]
+fn shredding_goes_on_beside_a_damaged_shared_file_and_loses_nothing() {
+    run(async {
+        let (node, mut world) = start(1, |it| {
+            (it.config.shards, it.quiet_rows, it.config.cache) = (1, 300, Default::default())
+        })
+        .await;
+        world.act(10);
+        world.settle(&node).await;
+        world.clock.advance(HOUR);
+        node.lake.maintain().await.unwrap();
+        let file = manifest(&node).await.layers[0][0].file.id;
+        let path = file.path(ShardId::all(1).next(), Kind::Parquet);
+        let sound = node.store.objects.get(&path).await.unwrap().bytes().await.unwrap();
+        let damaged = Vec::from_iter(sound.iter().map(|it| it ^ 1));
+        node.store.objects.put(&path, damaged.into()).await.unwrap();
+
+        let mut moments = Vec::new();
+        for round in 0..4 {
+            world.act(40);
+            moments.push(Moment::Snapshot(world.settle(&node).await.snapshot));
+            world.clock.advance(10 * DAY);
+            // The first job is what finds the damage.
+            assert_eq!(node.lake.maintain().await.is_err(), round == 0, "{round}");
+            let delay = node.lake.shredding_delay().await.unwrap();
+            assert_eq!(delay.is_some_and(|it| it.message.contains(path.as_ref())), round == 0);
+        }
+        assert!(check::moment(&node.lake, &world, moments[3]).await.is_err());
+
+        node.store.objects.put(&path, sound.into()).await.unwrap();
+        for _ in 0..2 {
+            for moment in &moments {
+                check::moment(&node.lake, &world, *moment).await.unwrap();
+            }
+            node.lake.maintain().await.unwrap();
+        }
+        assert!(manifest(&node).await.layers.is_empty());
+    });
+}
+
+#[test]
+fn a_job_that_the_store_has_no_room_for_leaves_no_file() {
+    run(async {
+        let (node, mut world) = start(1, |it| (it.config.shards, it.quiet_rows) = (1, 0)).await;
+        world.act(100);
+        let moment = Moment::Snapshot(world.settle(&node).await.snapshot);
+        world.clock.advance(HOUR);
+        let files = async || {
+            let all = node.store.list_all().await.into_iter().map(|it| it.location);
+            Vec::from_iter(all.filter(|it| it.as_ref().starts_with("shards/")))
+        };
+        let before = files().await;
+        for room in 0.. {
+            let mut puts = 0;
+            node.store.set(move |verb, path| {
+                let counts = verb == Verb::Put && path.as_ref().starts_with("shards/");
+                puts += usize::from(counts);
+                if counts && puts > room { Fate::Refused } else { Fate::Done }
+            });
+            let failed = node.lake.maintain().await.is_err();
+            if node.lake.shredding_delay().await.unwrap().is_none() {
+                assert!(room > 2, "the job has only {room} objects");
+                break;
+            }
+            assert!(failed && files().await == before, "with room for {room}");
+        }
+        check::moment(&node.lake, &world, moment).await.unwrap();
     });
 }

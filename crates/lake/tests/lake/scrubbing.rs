@@ -98,3 +98,26 @@ fn damage_that_scrubbing_finds_is_listed_across_restarts_until_it_is_mended() {
         assert_eq!(node.store.peek().await.unwrap().scrub.suspects, []);
     });
 }
+
+#[test]
+fn scrubbing_goes_on_past_a_damaged_manifest_and_past_more_damage_than_it_lists() {
+    for (extension, least) in [("manifest", 1), ("parquet", 33)] {
+        run(async {
+            let (mut node, mut world) = lake_with_history().await;
+            let is_hurt =
+                |it: &Path| it.as_ref().starts_with("shards/") && it.extension() == Some(extension);
+            let hurt = Vec::from_iter(objects_in_use(&node).await.into_iter().filter(is_hurt));
+            assert!(hurt.len() >= least, "{}", hurt.len());
+            node.restart();
+            world.settle(&node).await;
+            for path in &hurt {
+                node.store.objects.put(path, "damaged".into()).await.unwrap();
+            }
+            world.clock.advance(7 * DAY);
+            node.lake.scrub().await.unwrap();
+            let status = node.lake.status().await.unwrap();
+            assert_eq!(status.scrub_lag_seconds, 0);
+            assert!(status.damaged.len() >= least.min(32));
+        });
+    }
+}
