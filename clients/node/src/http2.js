@@ -102,6 +102,7 @@ export class Http2 {
     /** @type {Buffer[]} */
     const pieces = [];
     let status = 0;
+    let isWhole = false;
     stream.on("response", (head) => {
       [status, this.#silence] = [Number(head[":status"]), 0];
       for (const name in head) if (name !== ":status") headers[name] = String(head[name]);
@@ -110,12 +111,18 @@ export class Http2 {
       pieces.push(piece);
       this.#silence = 0;
     });
+    // After a GOAWAY, Node takes a reset of the connection for a plain end, and ends its streams so.
+    stream.on("end", () => {
+      const length = headers["content-length"];
+      const received = pieces.reduce((bytes, piece) => bytes + piece.length, 0);
+      isWhole = length === undefined ? !this.#session.destroyed : received === Number(length);
+    });
     // A session that has run out of stream ids gives a new stream none.
     stream.on("error", () => stream.id === undefined && this.close());
     stream.on("close", () => {
       if (stream.id === undefined || stream.rstCode === constants.NGHTTP2_REFUSED_STREAM) {
         end(notApplied(`${this.#url} takes no more requests`));
-      } else if (status && stream.readableEnded && !stream.rstCode) {
+      } else if (status && (isWhole || stream.endAfterHeaders) && !stream.rstCode) {
         end({ status, headers, body: Buffer.concat(pieces) });
       } else {
         end(outcomeUnknown(`the reply of ${this.#url} broke off`));

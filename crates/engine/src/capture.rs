@@ -187,6 +187,10 @@ impl Capture {
         Changes(std::mem::take(&mut self.uncommitted).into())
     }
 
+    pub fn has_committed(&self) -> bool {
+        !self.committed.is_empty()
+    }
+
     pub fn take_committed(&mut self) -> Changes {
         Changes(std::mem::take(&mut self.committed).into())
     }

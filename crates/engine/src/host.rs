@@ -80,6 +80,11 @@ impl<'a> Host<'a> {
         blake3::Hasher::new_derive_key(purpose).update(&self.seed.to_le_bytes()).finalize_xof()
     }
 
+    /// Whether the call will make a record. A row that is saved unchanged makes one, but writes no page.
+    pub fn has_committed(&self) -> bool {
+        self.draft.borrow().is_written() || self.capture.borrow().has_committed()
+    }
+
     pub fn check_size(&self) -> Result<(), Halt> {
         let bytes = self.draft.borrow().bytes() + self.capture.borrow().bytes();
         self.meter.footprint.change_bytes.set(bytes + self.capture.borrow().fates.bytes());

@@ -328,7 +328,7 @@ fn serve(
     shared.side.mark_commit(host, request, first_wrote != Some(false))?;
     // A `COMMIT` runs even while writes are refused, and may find room by the time that it is logged.
     let may_keep = keeps_reply(request) && !matches!(rules.writes, Writes::Refused(_));
-    if may_keep || host.draft.borrow().is_written() {
+    if may_keep || host.has_committed() {
         shared.side.remember(host, request, &results, &session)?;
     }
     let commit = collect(shared, host, &shape_before, request.access.cause())?;
@@ -389,10 +389,10 @@ pub fn collect(
     before: &Arc<Shape>,
     cause: Cause,
 ) -> Result<Option<Commit>, Stop> {
-    let mut changes = host.capture.borrow_mut().take_committed();
-    if changes.0.is_empty() && !host.draft.borrow().is_written() {
+    if !host.has_committed() {
         return Ok(None);
     }
+    let mut changes = host.capture.borrow_mut().take_committed();
     let shape = host.capture.borrow().committed_shape().clone();
     let mut own_schema = None;
     if !Arc::ptr_eq(&shape, before) && shape.own != before.own {

@@ -129,7 +129,7 @@ impl Side {
         // A transaction that is open began after the recovery.
         if request.session.transaction.is_none()
             && !key.starts_with(OWN_KEYS)
-            && host.draft.borrow().is_written()
+            && host.has_committed()
             && has_side_keys(host)
             && let Some((_, until)) = self.get(host, LOST_KEYS_KEY)?
         {
@@ -193,7 +193,7 @@ impl Side {
         its_own: bool,
     ) -> Result<(), Stop> {
         let id = request.session.transaction.filter(|_| request.access == Access::ReadWrite);
-        let Some(id) = id.filter(|_| host.draft.borrow().is_written()) else { return Ok(()) };
+        let Some(id) = id.filter(|_| host.has_committed()) else { return Ok(()) };
         let mark = if its_own { &[] } else { LATER_WRITES };
         self.keep(host, &commit_name(id), host.now().plus(self.key_life), mark)
     }

@@ -20,6 +20,7 @@ mod lines;
 mod listener;
 mod origin;
 mod parsing;
+mod parting;
 mod proxy;
 mod respond;
 mod revocations;

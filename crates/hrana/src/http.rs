@@ -16,8 +16,11 @@ use crate::write::{self, Encode};
 use serde::Deserialize;
 use std::io::{self, Write};
 use std::mem::take;
-use tidewater_model::sql::{Command, Output, Session, SqlError, SqlRequest};
+use tidewater_model::sql::{Command, Output, Session, SqlError, SqlRequest, TransactionId};
 use tidewater_model::{Code, DbId, Error, Result, Timestamp};
+
+/// An id begins with its epoch, and no database reaches this one.
+const NEVER_OPEN: TransactionId = TransactionId(u128::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -246,6 +249,24 @@ impl Exchange {
             && self.answered.iter().all(Option::is_some)
     }
 
+    /// If the client's commands were withheld, a request for the reply that they have had under this
+    /// key. It names a transaction that was never open, so it can't run, and otherwise gets `CONFLICT`.
+    pub fn recall(&mut self, key: &str) -> Option<SqlRequest> {
+        let commands = Some(take(&mut self.sent.withheld)).filter(|it| !it.is_empty())?;
+        let session = Session { transaction: Some(NEVER_OPEN), ..Session::default() };
+        Some(SqlRequest {
+            commands,
+            session,
+            idempotency_key: Some(key.into()),
+            ..Default::default()
+        })
+    }
+
+    /// The next answer is that of [`Exchange::recall`], and so is for the client's own commands.
+    pub fn note_recalled(&mut self) {
+        self.sent.is_withheld = false;
+    }
+
     /// Takes in what the database answered, and gives the client's results.
     pub fn answered(
         &mut self,
@@ -267,6 +288,7 @@ impl Exchange {
         if self.mark.as_ref().is_some_and(|mark| mark.forgotten_at.is_some())
             && self.sent.is_withheld
             && !self.sent.is_ending
+            && (!has_key || error.code == Code::Conflict)
         {
             let error = Code::Conflict.error(
                 "this was not run, as an earlier error cut off this connection's transaction: send \

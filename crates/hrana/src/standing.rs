@@ -44,6 +44,8 @@ pub(crate) struct Sent {
     pub outlines: Vec<Outline>,
     /// The home was only asked to roll the transaction back.
     pub is_withheld: bool,
+    /// The client's own commands, if so.
+    pub withheld: Vec<Command>,
     /// It starts with `COMMIT` or `ROLLBACK`.
     pub is_ending: bool,
 }
@@ -70,18 +72,22 @@ impl Standing {
     }
 
     /// The request for the home. Of a lost transaction, only `ROLLBACK` is passed on.
-    pub fn request(&mut self, commands: Vec<Command>, close: bool) -> (SqlRequest, Sent) {
+    pub fn request(&mut self, mut commands: Vec<Command>, close: bool) -> (SqlRequest, Sent) {
         let first = commands.iter().find(|it| !matches!(it, Command::GetAutocommit));
         if self.is_left() && first.is_some_and(|first| Ending::of(first).is_none()) {
             (self.lost, self.session.transaction) = (None, None);
         }
         let ending = commands.first().and_then(Ending::of);
-        let sent = Sent {
+        let mut sent = Sent {
             outlines: commands.iter().map(|command| self.outline(command)).collect(),
             is_withheld: self.lost.is_some() && ending != Some(Ending::Rollback),
+            withheld: Vec::new(),
             is_ending: ending.is_some(),
         };
-        let (commands, close) = if sent.is_withheld { (vec![], true) } else { (commands, close) };
+        if sent.is_withheld {
+            sent.withheld = std::mem::take(&mut commands);
+        }
+        let close = close || sent.is_withheld;
         (SqlRequest { commands, session: self.session.clone(), close, ..Default::default() }, sent)
     }
 

@@ -165,10 +165,11 @@ impl Home<'_> {
             Ok(view) => view,
             Err(fault) => return self.wait_for_repair(db, call, &fault),
         };
-        if !self.lock(db).try_take() {
+        if self.lock(db).is_held() {
             return self.enqueue(db, call);
         }
         let (writes, began) = (self.writes(db, weight), self.begin_work(db));
+        self.lock(db).take_for(&call, began.at);
         self.run_slowly(call, Ground::Newest(view), writes, None, move |home, call, ran| {
             home.finish_locked(call, ran, began);
         });

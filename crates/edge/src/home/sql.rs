@@ -255,7 +255,7 @@ impl Home<'_> {
         }
         match self.view(db).and_then(|view| place.prepare(&*self.env.disk, view, &commit)) {
             Ok(prepared) => {
-                self.lock(db).take();
+                self.lock(db).take_for(&call, began.at);
                 self.finish_locked(call, Ran::Done(done, Some(prepared)), began);
             }
             Err(fault) => self.wait_for_repair(db, call, &fault),

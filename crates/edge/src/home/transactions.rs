@@ -77,7 +77,7 @@ impl Home<'_> {
             return self.resume_snapshot(call, snapshot, writes);
         }
         // This may repeat a commit that is still under way, and must not be told that it failed.
-        if self.lock(db).is_held_for_work() {
+        if self.lock(db).is_held_by(id) {
             return self.enqueue(db, call);
         }
         let view = match self.view(db) {
@@ -93,7 +93,7 @@ impl Home<'_> {
 
     fn resume_locked(&mut self, call: Call, open: Open, view: View) {
         let db = call.db();
-        self.lock(db).take();
+        self.lock(db).take_for(&call, open.began());
         // The engine holds its earlier statements to whatever has been published since.
         let (writes, began) =
             (self.writes(db, 0), Began { at: open.began(), ..self.begin_work(db) });

@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 use tidewater_engine::{Outcome, Writes};
 use tidewater_model::home::GroupCall;
-use tidewater_model::sql::{Command, SqlRequest};
+use tidewater_model::sql::{Command, SqlRequest, TransactionId};
 use tidewater_model::{Code, DbId, Error, Position};
 
 /// How long a call may wait for a burst, a lock, a move or a repair before it is refused.
@@ -71,6 +71,12 @@ impl Call {
             GroupCall::Sql { db, request, .. } => (*db, request),
             _ => unreachable!("only SQL calls come here"),
         }
+    }
+
+    /// The transaction that it continues.
+    pub fn transaction(&self) -> Option<TransactionId> {
+        let GroupCall::Sql { request, .. } = &self.what else { return None };
+        request.session.transaction
     }
 
     /// A hash of its text, for a call that is one statement.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tidewater_engine::{Client, Transaction};
 use tidewater_model::home::{GroupCall, Refusal};
 use tidewater_model::sql::TransactionId;
-use tidewater_model::{Code, DbId, Lsn, Position, Version};
+use tidewater_model::{Code, DbId, Error, Lsn, Position, Version};
 
 const QUEUED_CALLS: usize = 4096;
 /// Each pins a connection. The first bound counts a group's databases that have any.
@@ -56,6 +56,8 @@ pub struct UpgradeTry {
 enum Holder {
     /// Work on another thread, or on its way into the log.
     Work,
+    /// The same for a client, with when that or its transaction began, and the id that it named.
+    Request(Duration, Option<TransactionId>),
     Transaction(Box<Open>),
 }
 
@@ -111,6 +113,14 @@ impl Active {
         self.holder.is_some() || !self.snapshots.is_empty() || self.queued() > 0
     }
 
+    /// The transaction whose request holds the lock.
+    fn resumed(&self) -> Option<TransactionId> {
+        match self.holder {
+            Some(Holder::Request(_, id)) => id,
+            _ => None,
+        }
+    }
+
     fn queued(&self) -> usize {
         self.queue.len() + self.reads.len()
     }
@@ -119,7 +129,7 @@ impl Active {
     fn take_writer(&mut self, is_it: impl FnOnce(&Open) -> bool) -> Option<Box<Open>> {
         match self.holder.take_if(|it| matches!(it, Holder::Transaction(open) if is_it(open)))? {
             Holder::Transaction(open) => Some(open),
-            Holder::Work => None,
+            Holder::Work | Holder::Request(..) => None,
         }
     }
 
@@ -133,8 +143,13 @@ impl Active {
     }
 }
 
-/// Refuses the calls that have waited too long, for this reason, or whose callers have gone.
-fn trim(queue: &mut VecDeque<Call>, env: &mut Env, longest: Duration, reason: &str) {
+/// Refuses the calls that have waited too long, or whose callers have gone.
+fn trim(
+    queue: &mut VecDeque<Call>,
+    env: &mut Env,
+    longest: Duration,
+    error: impl Fn(&Call) -> Error,
+) {
     if env.callers.have_any_left() {
         queue.retain(|call| {
             let is_sql = matches!(call.what, GroupCall::Sql { .. });
@@ -146,9 +161,12 @@ fn trim(queue: &mut VecDeque<Call>, env: &mut Env, longest: Duration, reason: &s
         });
     }
     while let Some(call) = queue.pop_front_if(|it| env.since(it.arrived) > longest) {
-        let error = Code::Unavailable.error(format!("{reason}: try again"));
-        env.reply(call.id, Err(Refusal::Failed(error)));
+        env.reply(call.id, Err(Refusal::Failed(error(&call))));
     }
+}
+
+fn try_again(reason: &str) -> Error {
+    Code::Unavailable.error(format!("{reason}: try again"))
 }
 
 pub struct Locks {
@@ -259,13 +277,17 @@ impl Locks {
                         upgrade or a move";
             let is_slowed = active.awaited_turn.is_some_and(|at| env.since(at) < LONGEST_WAIT);
             let longest = if is_slowed { LONGEST_WAIT_BEHIND_A_TURN } else { LONGEST_WAIT };
-            trim(&mut active.queue, env, longest, held);
-            trim(
-                &mut active.reads,
-                env,
-                LONGEST_WAIT,
-                "the database's other slow reads took too long",
-            );
+            let resumed = active.resumed();
+            trim(&mut active.queue, env, longest, |call| match resumed {
+                Some(id) if call.transaction() == Some(id) => Code::OutcomeUnknown.error(
+                    "an earlier request of this transaction is still under way, and may commit it: \
+                     send this again",
+                ),
+                _ => try_again(held),
+            });
+            trim(&mut active.reads, env, LONGEST_WAIT, |_| {
+                try_again("the database's other slow reads took too long")
+            });
             active.needs_watching()
         });
     }
@@ -322,9 +344,15 @@ impl<'a> Lock<'a> {
         self.active.holder.is_some()
     }
 
-    /// Whether its holder is at work, unlike a transaction that waits for its client.
-    pub fn is_held_for_work(&self) -> bool {
-        matches!(self.active.holder, Some(Holder::Work))
+    /// Whether a request that named this transaction is at work.
+    pub fn is_held_by(&self, id: TransactionId) -> bool {
+        self.active.resumed() == Some(id)
+    }
+
+    /// Takes a free lock for a client's request, which or whose transaction began then.
+    pub fn take_for(&mut self, call: &Call, began: Duration) {
+        self.take();
+        self.active.holder = Some(Holder::Request(began, call.transaction()));
     }
 
     /// Takes the lock if it is free.

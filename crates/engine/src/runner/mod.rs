@@ -152,7 +152,7 @@ impl Runner<'_, '_> {
         let result = self.keeping_transaction_whole(call);
         self.rules.mends = mends;
         if self.is_autocommit() {
-            self.first_wrote.get_or_insert_with(|| self.host.draft.borrow().is_written());
+            self.first_wrote.get_or_insert_with(|| self.host.has_committed());
             self.rules.upgrade = self.rules.upgrade.or(self.rules.later_upgrade);
         }
         result

@@ -116,7 +116,7 @@ impl Call<'_> {
             Vec::new()
         } else {
             let push = Push::rewrite(&mut request);
-            match databases.run(&admitted, self.target, &self.rights, self.forward, request).await {
+            match self.run(databases, &admitted, &mut exchange, request).await {
                 Ok(Answer { mut reply, db, ran_on }) => {
                     if let Some(push) = push {
                         push.restore(&mut reply.results);
@@ -130,6 +130,31 @@ impl Call<'_> {
         let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.was_sent_here();
         exchange.steer(|| self.root(databases, headers).filter(is_sure).map(Root::into_url));
         Ok(Reply { position, leader, ..self.reply(databases, exchange, results) })
+    }
+
+    /// A key goes only with the client's own commands. If those are withheld, their transaction is
+    /// ended first, which waits for a commit that is under way.
+    async fn run(
+        &self,
+        databases: &Databases,
+        admitted: &Admitted<'_>,
+        exchange: &mut Exchange,
+        mut request: SqlRequest,
+    ) -> Result<Answer> {
+        let run =
+            |request| databases.run(admitted, self.target, &self.rights, self.forward, request);
+        let recall = request.idempotency_key.as_ref().and_then(|key| exchange.recall(key));
+        request.idempotency_key.take_if(|_| recall.is_some());
+        let answer = run(request).await;
+        let Some(recall) = recall else { return answer };
+        match Box::pin(run(recall)).await {
+            Ok(first) => {
+                exchange.note_recalled();
+                Ok(first)
+            }
+            Err(error) if error.code == Code::Conflict => answer,
+            Err(error) => Err(error),
+        }
     }
 
     fn was_sent_here(&self) -> bool {

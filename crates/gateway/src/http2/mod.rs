@@ -10,7 +10,8 @@ mod request;
 pub use request::StreamBody;
 
 use crate::door::Door;
-use crate::listener::{BUFFER_BYTES, HANDSHAKE_TIME, IDLE_TIME};
+use crate::listener::{BUFFER_BYTES, HANDSHAKE_TIME, IDLE_TIME, WRITE_STALL_TIME};
+use crate::parting::hear_out;
 use crate::seats::Seat;
 use places::Places;
 use std::future::{pending, poll_fn};
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tidewater_net::gathering::Gathering;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
 const STREAMS: u32 = 1024;
@@ -69,6 +70,8 @@ struct Connection<S> {
     frames: h2::server::Connection<Gathering<S>, reply::Piece>,
     socket: Gathering<S>,
     places: Arc<Places>,
+    /// When it last had a request. That one's reply may be in the kernel for long after.
+    last_busy: Option<Instant>,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
@@ -89,7 +92,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             frames
         });
         let frames = timeout(HANDSHAKE_TIME, sending).await??;
-        Ok(Self { frames, socket, places })
+        Ok(Self { frames, socket, places, last_busy: None })
     }
 
     /// Tells the client which requests will still be answered, so that it sends the rest elsewhere.
@@ -99,7 +102,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         if ended.is_none() && (self.frames.has_streams() || self.socket.has_unsent()) {
             ended = self.run_until_idle_for(crate::body::STALL_TIME).await;
         }
-        ended.unwrap_or(Ok(()))
+        ended.transpose()?;
+        if self.last_busy.is_some_and(|at| at.elapsed() < WRITE_STALL_TIME) {
+            timeout(PARTING_TIME, self.socket.shutdown()).await??;
+            hear_out(&mut self.socket, crate::body::STALL_TIME).await;
+        }
+        Ok(())
     }
 
     /// Returns how the connection ended, or `None` once it has had no request for `time`.
@@ -111,6 +119,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
                 return Poll::Ready(Some(ended));
             }
             let is_idle = self.places.are_free();
+            if !is_idle {
+                self.last_busy = Some(Instant::now());
+            }
             idle_since = is_idle.then(|| idle_since.unwrap_or_else(Instant::now));
             loop {
                 ready!(alarm.as_mut().poll(cx));

@@ -221,11 +221,11 @@ impl Wire {
         let goodbye = async {
             let _ = self.frames.close(reason).await;
             let _ = self.frames.flush().await;
-            self.frames.get_mut().shutdown().await?;
-            // Closing with input unread would reset the connection, and lose the reason.
-            tokio::io::copy(&mut self.meter().reader, &mut tokio::io::sink()).await
+            self.frames.get_mut().shutdown().await
         };
-        let _ = timeout(CLOSE_TIME, goodbye).await;
+        if let Ok(Ok(())) = timeout(CLOSE_TIME, goodbye).await {
+            crate::parting::hear_out(&mut self.meter().reader, CLOSE_TIME).await;
+        }
     }
 
     fn meter(&mut self) -> &mut Metered {
