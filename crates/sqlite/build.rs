@@ -8,14 +8,19 @@ use std::{env, fs};
 include!("options.rs");
 
 const PATCHES: &str = "hooks limits guards loading versions journals damage earlier rowids stars records children stored upgrading clients picked conflicts replanning";
+/// Patches for SQLite's own faults. Each names the commit that makes it needless.
+const FAULTS: &str = "c/faults";
 
 fn main() {
     let folder = env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys names its source");
     let out = PathBuf::from(env::var("OUT_DIR").expect("Cargo names a folder"));
     let mut patched =
         fs::read_to_string(format!("{folder}/sqlite3.c")).expect("SQLite's source is there");
-    for name in PATCHES.split(' ') {
-        let name = format!("c/{name}.patch");
+    let faults = fs::read_dir(FAULTS).expect("the folder is there");
+    let mut faults =
+        Vec::from_iter(faults.map(|it| it.expect("it can be read").path().display().to_string()));
+    faults.sort();
+    for name in faults.into_iter().chain(PATCHES.split(' ').map(|name| format!("c/{name}.patch"))) {
         let text = fs::read_to_string(&name).expect("the patch is there");
         let patch = diffy::Patch::from_str(&text).expect("it is a patch");
         patched = diffy::apply(&patched, &patch)

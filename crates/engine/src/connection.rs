@@ -58,6 +58,8 @@ pub struct Connection {
     /// An earlier version of Tidewater changed its database's schema unnoticed. The next write
     /// catches up.
     pub missed_ddl: bool,
+    /// How often its statements have been dropped for a change of schema.
+    pub reloads: u64,
     pub last_thread: Option<std::thread::ThreadId>,
     /// As [`Connection::fit`] left it.
     fitted: LoadedSchema,
@@ -129,6 +131,7 @@ impl Connection {
             tainted: false,
             has_old_cookie: false,
             missed_ddl: false,
+            reloads: 0,
             last_thread: None,
             fitted: LoadedSchema::default(),
             fixed_bytes,
@@ -142,6 +145,7 @@ impl Connection {
     /// Loads the schema again if it has changed, and makes it that of the client's version.
     pub fn reload(&mut self, host: &Host<'_>) -> rusqlite::Result<()> {
         self.statements = Statements::default();
+        self.reloads += 1;
         self.handle.prepare_cached("SELECT 1 FROM main.sqlite_schema LIMIT 0")?.execute([])?;
         self.fit(host, self.key.settings)
     }

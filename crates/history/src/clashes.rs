@@ -1,4 +1,6 @@
-//! Keeps rows that a home stored side by side under `case_sensitive_like`, and that clash in a copy.
+//! Keeps rows that a home stored side by side, and that clash in a copy.
+//!
+//! Earlier versions let them in under `case_sensitive_like`, and by a fault in `UPDATE OR REPLACE`.
 
 use crate::failed;
 use rusqlite::{Connection, ffi};
@@ -29,12 +31,34 @@ pub fn doubtful_tables(connection: &Connection) -> Result<Vec<String>> {
     Ok(tables)
 }
 
+/// Whether it is `WITHOUT ROWID` with a key of several columns. Up to 0.4.0, any of its other unique
+/// values could be stored twice.
+fn has_compound_key(connection: &Connection, table: &str) -> rusqlite::Result<bool> {
+    // Only such a table answers to its own name as an index.
+    connection.prepare("SELECT 1 FROM temp.pragma_index_info(?) WHERE seqno = 1")?.exists([table])
+}
+
+fn doubtful_columns(connection: &Connection, table: &str) -> rusqlite::Result<Vec<String>> {
+    if !has_compound_key(connection, table)? {
+        return computed_by_like(connection, table);
+    }
+    let mut select = connection.prepare("SELECT name FROM temp.pragma_table_xinfo(?)")?;
+    select.query_map([table], |row| row.get(0))?.collect()
+}
+
+/// Whether [`allow_clashes`] has taken constraints out of a table.
+pub fn is_loosened(connection: &Connection, table: &str) -> Result<bool> {
+    let select =
+        "SELECT 1 FROM temp.pragma_index_list(?1) WHERE instr(name, ?1 || '_was_unique_') = 1";
+    connection.prepare(select).and_then(|mut it| it.exists([table])).map_err(failed)
+}
+
 /// The `UNIQUE` constraints in which they may, each as the number of its index and that one's columns.
 fn doubtful_constraints(
     connection: &Connection,
     table: &str,
 ) -> rusqlite::Result<Vec<(u32, String)>> {
-    let (computed, mut doubtful) = (computed_by_like(connection, table)?, Vec::new());
+    let (computed, mut doubtful) = (doubtful_columns(connection, table)?, Vec::new());
     for (number, index) in constraint_indexes(connection, table)? {
         let select = "SELECT name, coll, desc FROM temp.pragma_index_xinfo(?) WHERE key";
         let columns: Vec<(String, String, bool)> = connection
@@ -68,7 +92,7 @@ fn loosen(
     table: &str,
     doubtful: &[(u32, String)],
 ) -> rusqlite::Result<()> {
-    let computed = computed_by_like(connection, table)?;
+    let computed = doubtful_columns(connection, table)?;
     let select = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?";
     let sql: String = connection.query_row(select, [table], |row| row.get(0))?;
     let tokens = Tokens::new(&sql);
@@ -114,7 +138,7 @@ fn doubtful_indexes(connection: &Connection) -> Result<Vec<[String; 3]>> {
     let mut doubtful = Vec::new();
     for index in select.query_map([], |row| row.try_into()).map_err(failed)? {
         let (table, name, sql): (String, String, String) = index.map_err(failed)?;
-        if may_clash(connection, &sql)? {
+        if may_clash(connection, &sql)? || has_compound_key(connection, &table).map_err(failed)? {
             doubtful.push([table, name, sql]);
         }
     }

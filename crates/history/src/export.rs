@@ -5,7 +5,7 @@
 //! rows that refer to them, nor where converting it would nest a definition too deeply. Such a column
 //! keeps its type, and what that converts is listed as it was written, in one more table.
 
-use crate::clashes::{is_clash, not_unique};
+use crate::clashes::{is_clash, is_loosened, not_unique};
 use crate::retyped::Retyped;
 use crate::{Shared, failed, tables};
 use rusqlite::{Connection, params};
@@ -106,6 +106,9 @@ impl<'a> Export<'a> {
         for table in &tables {
             match (self.fill)(&out, table) {
                 Err(error) if is_reported_clash(&error) && self.keep_keys(&out, table)? => {
+                    return Ok(None);
+                }
+                Ok(()) if is_loosened(&out, &table.name)? && self.keep_keys(&out, table)? => {
                     return Ok(None);
                 }
                 filled => filled?,

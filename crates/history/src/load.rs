@@ -44,6 +44,10 @@ impl Loader {
         if !std::mem::replace(&mut self.has_begun, true) && !self.are_changes {
             connection.execute(&sql.delete_all(), []).map_err(failed)?;
         }
+        // SQLite takes a table whose formulas loop, and refuses only to prepare a write to it.
+        if self.rows.peek().is_none() {
+            return Ok(true);
+        }
         let on_conflict = if self.are_changes { "REPLACE" } else { "ABORT" };
         let mut insert = connection.prepare(&sql.insert(1, on_conflict)).map_err(failed)?;
         let mut delete = connection.prepare(&sql.delete()).map_err(failed)?;

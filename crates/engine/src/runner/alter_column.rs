@@ -178,7 +178,27 @@ impl Runner<'_, '_> {
         // A REAL column stores a whole number as an integer, and only its type turns that back.
         let real = format!("iif(typeof({column}) = 'integer', {column} + 0.0, {column})");
         let convert = format!("UPDATE OR ABORT {} SET {column} = {real}", quote(table));
-        self.as_client(if was_real { &convert } else { &write_again })
+        self.as_client(if was_real { &convert } else { &write_again })?;
+        self.check_rows(alter, table)
+    }
+
+    /// An `UPDATE` leaves out each `CHECK` that reads none of the columns that it sets.
+    fn check_rows(&mut self, alter: &AlterColumn<'_>, table: &str) -> Result<(), Failure> {
+        let tokens = Tokens::new(alter.definition);
+        for at in tokens.level(tokens.all()).filter(|at| tokens.is(*at, "CHECK")) {
+            let rule = tokens.text(tokens.inside(at + 1));
+            let breach = format!("SELECT 1 FROM {} WHERE NOT ({rule}) LIMIT 1", quote(table));
+            if self
+                .execute_within_limits(&Statement::new(breach, Vec::new()))?
+                .values()
+                .next()
+                .is_some()
+            {
+                let message = format!("CHECK constraint failed: {rule}");
+                return Err(syntax::error("SQLITE_CONSTRAINT", message).into());
+            }
+        }
+        Ok(())
     }
 
     fn as_client(&mut self, sql: &str) -> Result<(), Failure> {

@@ -9,6 +9,7 @@ mod doubts;
 mod failed;
 mod limited;
 mod prepare;
+mod references;
 mod writes;
 
 use crate::connection::{Connection, Statement, Statements};
@@ -21,6 +22,7 @@ use crate::unreported::Sequences;
 use crate::{App, PutOff, Writes, arguments, codes, large, remnants};
 use alter_column::AlterColumn;
 pub use doubts::IndexUse;
+use rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_FKEY;
 use rusqlite::ffi;
 use std::sync::Arc;
 use tidewater_model::schema::creates_sync_cursors;
@@ -184,9 +186,36 @@ impl Runner<'_, '_> {
                 Err(failure) => return Err(failure),
             },
         };
+        if statement.kind == Kind::Ddl {
+            return self.run_ddl(&mut statement, call);
+        }
+        let reloads = self.connection.reloads;
         let result = self.run(&mut statement, call);
-        if let Some(key) = key {
+        // One that has rolled back a change of schema still has that schema's columns.
+        if let Some(key) = key.filter(|_| reloads == self.connection.reloads) {
             self.connection.statements.put(key, statement);
+        }
+        result
+    }
+
+    fn run_ddl(
+        &mut self,
+        statement: &mut Statement,
+        call: &sql::Statement,
+    ) -> Result<Rows, Failure> {
+        let spares_children = self.connection.key.settings.get(pragmas::FOREIGN_KEYS)
+            && self.drops_to_rebuild(&call.sql);
+        if spares_children {
+            self.connection.tainted = true;
+            self.connection.handle.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;
+        }
+        let result = self.run(statement, call);
+        if spares_children {
+            self.connection.handle.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, true)?;
+        }
+        let lens = self.host.capture.borrow().lens.clone();
+        if let (Err(Failure::Statement(error)), Some(lens)) = (&result, lens) {
+            lens.explain_failed_rename(&call.sql, &error.message)?;
         }
         result
     }
@@ -197,6 +226,9 @@ impl Runner<'_, '_> {
         handling: Handling,
         call: &sql::Statement,
     ) -> Result<Rows, Failure> {
+        if handling == Handling::Set(pragmas::QUERY_ONLY, true) {
+            self.flush_indexes()?;
+        }
         let Connection { handle, key, tainted, .. } = &mut *self.connection;
         match handling {
             Handling::Echo(name) => {

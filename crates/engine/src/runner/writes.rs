@@ -26,22 +26,19 @@ impl Runner<'_, '_> {
         let in_transaction = !self.is_autocommit();
         if statement.writes {
             self.admit_write(statement.kind)?;
-            self.start_writing(in_transaction)?;
+            self.keeping_deferral(|it| it.start_writing(in_transaction))?;
             if self.connection.missed_ddl && !self.host.capture.borrow().now.reshaped {
                 self.follow_schema("")?;
                 self.host.meter.start_statement();
             }
         }
         if !in_transaction && matches!(statement.kind, Kind::Begin { .. } | Kind::Savepoint) {
-            self.settle_cookie()?;
+            self.keeping_deferral(Self::settle_cookie)?;
         }
         // FTS holds rows back, and writes them out just as a savepoint opens: to us inside it, but
         // to SQLite outside. An empty savepoint gets that over with first.
-        if self.progress.watching_savepoints
-            && (statement.writes || statement.kind == Kind::Savepoint)
-            && self.shape().has_virtual_tables
-        {
-            self.own_sql(&["SAVEPOINT tidewater", "RELEASE tidewater"])?;
+        if statement.writes || statement.kind == Kind::Savepoint {
+            self.flush_indexes()?;
         }
         let wrapped = statement.writes && in_transaction && self.rules.locked;
         if wrapped {
@@ -56,6 +53,28 @@ impl Runner<'_, '_> {
         };
         self.connection.altered |= statement.kind == Kind::Ddl && statement.writes;
         Ok(Wrapped(wrapped))
+    }
+
+    /// Has FTS write out the rows that it holds back.
+    pub(super) fn flush_indexes(&self) -> rusqlite::Result<()> {
+        match self.progress.watching_savepoints && self.shape().has_virtual_tables {
+            true => self.own_sql(&["SAVEPOINT tidewater", "RELEASE tidewater"]),
+            false => Ok(()),
+        }
+    }
+
+    /// Outside a transaction, SQLite turns `defer_foreign_keys` off after any read, even one of ours.
+    fn keeping_deferral(
+        &mut self,
+        read: impl FnOnce(&mut Self) -> rusqlite::Result<()>,
+    ) -> rusqlite::Result<()> {
+        const PRAGMA: &str = "defer_foreign_keys";
+        // Setting it taints the connection.
+        let is_on = self.connection.tainted
+            && self.is_autocommit()
+            && self.connection.handle.pragma_query_value(None, PRAGMA, |row| row.get(0))?;
+        read(self)?;
+        if is_on { self.connection.handle.pragma_update(None, PRAGMA, true) } else { Ok(()) }
     }
 
     /// A transaction may outlast this request, and would then find the new cookie in the pages.
@@ -233,6 +252,7 @@ impl Runner<'_, '_> {
         let mut own = before.own.clone();
         own.followed = own.followed.past_ids(self.host.next.epoch.last_outranking().0);
         let shape = Shape::read(handle, own.follow(handle, sql, lens.as_deref())?)?;
+        self.refuse_shadow_parents(&before, &shape)?;
         for table in &shape.own.followed.schema.tables {
             let is_reserved = |name: &str| name.to_ascii_lowercase().starts_with(HIDDEN);
             if table.columns.iter().any(|column| is_reserved(&column.name)) {

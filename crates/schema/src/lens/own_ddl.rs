@@ -13,11 +13,9 @@ impl Lens {
         let tokens = Tokens::new(sql);
         let Some(ddl) = Ddl::read(&tokens) else { return Ok(false) };
         self.refuse_apps_name(&tokens, &ddl)?;
-        let is_older =
-            !self.is_newest && self.stored.as_ref().is_some_and(|stored| *stored != self.entries);
         // For these, SQLite makes a string of each double-quoted name in `sqlite_schema` that it
         // can't resolve. That has the newest names, and this connection has others.
-        if ddl.edits_column && is_older && !self.owns(&ddl.subject) {
+        if ddl.edits_column && self.is_older() && !self.owns(&ddl.subject) {
             return Err(Code::BadRequest.error(format!(
                 "the app has changed since schema version {}: rename or drop a column of {} as a \
                  client of the newest version",
@@ -28,6 +26,25 @@ impl Lens {
             return Ok(false);
         }
         self.refuse_changed_names(&tokens).map(|()| true)
+    }
+
+    fn is_older(&self) -> bool {
+        !self.is_newest && self.stored.as_ref().is_some_and(|stored| *stored != self.entries)
+    }
+
+    /// Gives the true cause, if SQLite has checked a newer version's object against this one's tables.
+    pub fn explain_failed_rename(&self, sql: &str, message: &str) -> Result<()> {
+        let object =
+            message.strip_prefix("error in ").and_then(|it| it.split_once(' ')?.1.split_once(':'));
+        let is_apps =
+            object.is_some_and(|(name, _)| self.owns(name.trim_end_matches(" after rename")));
+        match (is_apps && self.is_older()).then(|| Ddl::read(&Tokens::new(sql))).flatten() {
+            Some(ddl) => Err(Code::BadRequest.error(format!(
+                "the app has changed since schema version {}: rename {} as a client of the newest version",
+                self.writer, ddl.subject
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Refuses to add a column to an own table whose foreign keys have other names in this version.

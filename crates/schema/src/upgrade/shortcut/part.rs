@@ -34,14 +34,16 @@ impl Part {
         Ok(Self::new(rows.iter().filter(is_kept), false))
     }
 
-    /// Whether a view, a trigger, a virtual table or a foreign key has one of these names, in lower case.
+    /// Whether a view, a trigger, a virtual table or a foreign key has one of these names, in lower case,
+    /// or could find it in the loaded schema.
     pub fn may_name(&self, tables: &[String]) -> bool {
         let tables = HashSet::<_>::from_iter(tables);
         let named = |row: &Row| match (&row.sql, row.root_page) {
             (Some(sql), 0) => names(sql),
             _ => parents(row),
         };
-        self.rows.iter().flat_map(named).any(|name| tables.contains(&name))
+        let shows_schema = |name: &str| Self::SHOW_THE_SCHEMA.iter().any(|it| name.starts_with(it));
+        self.rows.iter().flat_map(named).any(|name| tables.contains(&name) || shows_schema(&name))
     }
 
     pub fn has_virtual_tables(&self) -> bool {
