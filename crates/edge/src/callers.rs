@@ -6,7 +6,7 @@ use crate::core::Core;
 use crate::env::{CallId, Reply};
 use crate::staged;
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 use tidewater_engine::Client;
 use tidewater_model::home::GroupReply;
@@ -67,6 +67,11 @@ impl Callers {
 }
 
 impl Core {
+    /// One for each call that has run on another thread, which dies once that has had its reply.
+    pub fn slow_calls(&self) -> Vec<Weak<Client>> {
+        self.env.callers.slow.values().map(Arc::downgrade).collect()
+    }
+
     /// Must come before the call itself.
     pub fn start_lease(&mut self, call: CallId, ends: Duration) {
         self.env.callers.leases.insert(call, ends);

@@ -32,13 +32,16 @@ pub struct Footprint {
 pub struct Kept {
     heap_bytes: i64,
     change_bytes: usize,
+    /// Those of its snapshot.
+    pub page_bytes: usize,
     claim: Option<Claim>,
 }
 
 impl Kept {
     /// Claims what a transaction holds, if it was too quick or too small to do that as it ran.
     pub fn count(&mut self, database: &str, trail_bytes: usize) {
-        let bytes = self.heap_bytes.max(0) as usize + self.change_bytes + trail_bytes;
+        let bytes =
+            self.heap_bytes.max(0) as usize + self.change_bytes + self.page_bytes + trail_bytes;
         if bytes > self.claim.as_ref().map_or(SMALL_TRANSACTION_BYTES, Claim::bytes) {
             self.claim.get_or_insert_with(|| MEMORY.revocable_claim(database)).insist(bytes);
         }
@@ -122,7 +125,7 @@ impl Footprint {
 
     pub fn suspend(&self) -> Kept {
         let (heap_bytes, change_bytes) = (self.heap_bytes(), self.change_bytes.get());
-        Kept { heap_bytes, change_bytes, claim: self.claim.take() }
+        Kept { heap_bytes, change_bytes, page_bytes: 0, claim: self.claim.take() }
     }
 
     pub fn resume(&self, kept: Kept) {

@@ -55,7 +55,7 @@ pub use creation::Created;
 pub use engine::{Commit, Done, Engine, Outcome, Transaction};
 pub use pages::{Delta, MemoryPages, PAGE_BYTES, Page, PageFault, Pages, Patch};
 pub use placement::Placement;
-pub use reading::only_reads;
+pub use reading::{means_to_write, only_reads};
 pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 

@@ -14,12 +14,22 @@ const PLAIN: [&str; 4] = ["SELECT", "INSERT", "UPDATE", "DELETE"];
 
 /// Whether the request writes nothing, and leaves no new transaction open that could.
 pub fn only_reads(request: &SqlRequest) -> bool {
+    reads_so_far(request, false)
+}
+
+/// Whether a client's request has a statement that would write, or leave a transaction open that could.
+pub fn means_to_write(request: &SqlRequest) -> bool {
+    request.access == Access::ReadWrite && !reads_so_far(request, true)
+}
+
+/// `rest_reads` is the answer for what is too long to look at.
+fn reads_so_far(request: &SqlRequest, rest_reads: bool) -> bool {
     // A request with a key is refused if it leaves a transaction open.
     let may_begin = request.close || request.idempotency_key.is_some();
     let mut bytes = 0;
     let mut reads = |sql: &str| {
         bytes += sql.len() + size_of::<Command>();
-        bytes <= MOST_BYTES && script_reads(sql, may_begin)
+        if bytes <= MOST_BYTES { script_reads(sql, may_begin) } else { rest_reads }
     };
     match request.access {
         Access::ReadOnly => true,

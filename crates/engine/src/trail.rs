@@ -72,6 +72,12 @@ impl Transaction {
         self.0.memory.count(database, self.0.trail.as_ref().map_or(0, |trail| trail.bytes));
     }
 
+    /// The same, with the pages that its caller keeps for it until its next request.
+    pub fn count_pages(&mut self, database: &str, bytes: usize) {
+        self.0.memory.page_bytes = bytes;
+        self.count_memory(database);
+    }
+
     /// What [`Engine::resume_inline`] needs, if the transaction has been short and quick so far.
     pub fn take_trail(&mut self) -> Option<Trail> {
         self.0.trail.take()

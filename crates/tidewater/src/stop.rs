@@ -14,6 +14,9 @@ use tokio::time::{sleep, timeout};
 /// An edge that waits for a spare takes requests for this long, which leaves the last time to end.
 const SERVING_WHILE_NEEDED: Duration = Duration::from_secs(25);
 
+/// An edge keeps its groups for this long while a slow request runs, which leaves the handover time to end.
+const LEADING_FOR_SLOW_REQUESTS: Duration = Duration::from_secs(22);
+
 /// The parts of an edge or a lake node that owe anyone an answer.
 pub struct Running {
     pub net: Net,
@@ -43,7 +46,7 @@ impl Running {
         };
         let groups = async {
             if let Some(edge) = &self.edge {
-                edge.hand_over().await;
+                edge.hand_over(LEADING_FOR_SLOW_REQUESTS).await;
             }
         };
         let all = async { tokio::join!(duties, clients, groups) };

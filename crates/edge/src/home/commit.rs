@@ -203,6 +203,9 @@ impl Home<'_> {
                 app.oldest_live()
             )));
         }
+        if app.is_withdrawn(writer) {
+            app.admit(writer)?;
+        }
         if app.locked() && !began.locked {
             // It may well fit the lock. Only running it under the lock can tell.
             return Err(Code::Unavailable.error(

@@ -289,6 +289,7 @@ impl Home<'_> {
             Some(_) => self.leader.previews.forget_all(self.env),
             None => self.leader.previews.forget_unused(self.env),
         }
+        self.shrink_snapshots();
         self.leader.locks.check_timeouts(self.env);
         if self.leader.locks.is_window_over(self.env.now.steady) {
             if self.is_trusted() {

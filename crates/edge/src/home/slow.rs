@@ -1,7 +1,7 @@
 //! Runs requests on other threads, so that they hold up no other database.
 //!
-//! A request is tried first as a read over a snapshot, which holds up nobody. It takes its
-//! database's lock only once it turns out to write.
+//! A request that means to write takes its database's lock at once, so that it runs only once. Any
+//! other is tried as a read over a snapshot, which holds up nobody.
 
 use super::Home;
 use super::commit::Prepared;

@@ -11,7 +11,9 @@ use crate::pages::{Fault, View};
 use rand::Rng;
 use std::borrow::Cow;
 use std::cell::Cell;
-use tidewater_engine::{App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes};
+use tidewater_engine::{
+    App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes, means_to_write,
+};
 use tidewater_model::home::Refusal;
 use tidewater_model::planted::planted;
 use tidewater_model::{DbId, Error, Position, Timestamp};
@@ -190,6 +192,7 @@ impl Home<'_> {
                 self.shed(call.id)
             }
             (Outcome::Done(done), _) => self.finish_inline(call, done, weight),
+            (Outcome::OverBudget, _) if means_to_write(call.sql().1) => self.write_slowly(call, 0),
             (Outcome::OverBudget, _) => self.read_slowly(call),
             (Outcome::MustWait, _) if !locked => self.shed(call.id),
             (other, _) => self.follow_up(call, other),

@@ -11,7 +11,8 @@ use super::ground::Ground;
 use super::ran::{Ran, rolled_back};
 use crate::env::JobKind;
 use crate::leader::{Began, Call, Open, Snapshot, Ticket};
-use crate::pages::{Fault, Lasting, View};
+use crate::pages::{Cache, Fault, Lasting, View};
+use crate::replica::Replica;
 use std::cell::Cell;
 use std::time::Duration;
 use tidewater_engine::{Budget, Context, Done, Outcome, Trail, Transaction, Writes, only_reads};
@@ -128,6 +129,14 @@ impl Home<'_> {
                         Ok(GroupReply::Sql(SqlReply { results, session, position }))
                     }
                     Ran::NotDone(Outcome::Refused(error)) => Err(Refusal::Failed(error)),
+                    // So does a page that the database has given up since.
+                    Ran::Faulted(Fault::Damaged(_))
+                        if has_file
+                            && home.find(db).is_ok()
+                            && home.latest(db).position != position =>
+                    {
+                        Err(Refusal::Failed(rolled_back(&Fault::Overtaken)))
+                    }
                     Ran::Faulted(fault) if has_file => Err(Refusal::Failed(rolled_back(&fault))),
                     _ => Err(Refusal::Failed(rolled_back(&Fault::Overtaken))),
                 };
@@ -228,18 +237,31 @@ impl Home<'_> {
         });
     }
 
+    /// Keeps read-only transactions from holding what the cache has let go of, and counts the rest.
+    pub(super) fn shrink_snapshots(&mut self) {
+        let (replica, cache) = (&*self.replica, &self.leader.cache);
+        self.leader.locks.for_each_snapshot(|db, snapshot| shrink(replica, cache, db, snapshot));
+    }
+
     /// Drops the transaction instead if its database has left or changed epoch.
     pub(super) fn keep_snapshot(
         &mut self,
         db: DbId,
-        (mut transaction, began): (Transaction, Duration),
+        (transaction, began): (Transaction, Duration),
         view: Lasting,
         position: Position,
     ) {
         if self.find(db).is_ok_and(|database| database.position.epoch == position.epoch) {
-            transaction.count_memory(self.replica.name_of(db));
             let open = Open::new(self.env, transaction, began);
-            self.lock(db).keep_snapshot(Snapshot { open, view, position });
+            let mut snapshot = Snapshot { open, view, position };
+            shrink(self.replica, &self.leader.cache, db, &mut snapshot);
+            self.lock(db).keep_snapshot(snapshot);
         }
     }
+}
+
+fn shrink(replica: &Replica, cache: &Cache, db: DbId, snapshot: &mut Snapshot) {
+    let filed = replica.state.stored(db).map_or(0, |it| replica.pages.filed(it).revision);
+    let bytes = snapshot.view.shrink(cache.get(db), filed);
+    snapshot.open.count_pages(replica.name_of(db), bytes);
 }

@@ -258,6 +258,13 @@ impl Locks {
         !self.watched.is_empty()
     }
 
+    pub fn for_each_snapshot(&mut self, mut visit: impl FnMut(DbId, &mut Snapshot)) {
+        for db in &self.watched {
+            let snapshots = self.active.get_mut(db).into_iter().flat_map(|it| &mut it.snapshots);
+            snapshots.for_each(|snapshot| visit(*db, snapshot));
+        }
+    }
+
     /// Ends an open transaction, if it is one of this group's.
     pub fn roll_back(&mut self, id: TransactionId) {
         for db in &self.watched {

@@ -43,6 +43,10 @@ impl Open {
         expired || self.transaction.has_lost_its_memory()
     }
 
+    pub fn count_pages(&mut self, database: &str, bytes: usize) {
+        self.transaction.count_pages(database, bytes);
+    }
+
     pub fn id(&self) -> TransactionId {
         self.transaction.id()
     }

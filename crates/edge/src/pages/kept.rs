@@ -74,6 +74,11 @@ impl Kept {
         (asked.next_multiple_of((asked.next_power_of_two() / 8).max(16)) + size_of::<Self>()) as u64
     }
 
+    /// Its part of the memory that it shares with its clones.
+    pub fn share_of_bytes(&self) -> usize {
+        (self.bytes() as usize / Arc::strong_count(&self.runs)).max(size_of::<Self>())
+    }
+
     pub fn runs(&self) -> &[u8] {
         &self.runs
     }

@@ -10,10 +10,17 @@ use rustc_hash::FxHashMap;
 use std::sync::Arc;
 use tidewater_replication::Disk;
 
+/// A snapshot looks at its pages again once the cache has let go of this much, or of this fraction of them.
+const LOOK_AFTER_BYTES: u64 = 128 << 10;
+const LOOK_AFTER_A: u64 = 16;
+
 #[derive(Clone)]
 pub struct Lasting {
     view: View,
     replaced: Arc<Replaced>,
+    /// What the newest view had let go of at the last look.
+    dropped_bytes: u64,
+    own_bytes: usize,
 }
 
 /// A snapshot's pages that later changes have replaced, and that a checkpoint may take from the packs.
@@ -30,7 +37,33 @@ impl Lasting {
             newest.snapshots.retain(|it| it.strong_count() > 0);
             newest.snapshots.push(Arc::downgrade(&replaced));
         }
-        Self { view, replaced }
+        Self { dropped_bytes: view.table.dropped_bytes, own_bytes: 0, view, replaced }
+    }
+
+    /// Lets go of the pages that the packs have, once the cache has begun to. Returns the memory that it
+    /// holds beside the cache. The packs have the file as of `filed`.
+    pub fn shrink(&mut self, newest: Option<&View>, filed: u64) -> usize {
+        let newest = newest.filter(|it| it.file == self.view.file);
+        let dropped_bytes = newest.map_or(u64::MAX, |it| it.table.dropped_bytes);
+        let held = self.view.table.bytes() + self.own_bytes as u64;
+        if dropped_bytes.abs_diff(self.dropped_bytes) < LOOK_AFTER_BYTES.max(held / LOOK_AFTER_A) {
+            return self.own_bytes;
+        }
+        self.dropped_bytes = dropped_bytes;
+        let replaced = self.replaced.pages.lock();
+        let cached = |number| newest.and_then(|it| it.table.get(number)).map(|it| it.revision);
+        if let Some(newest) = newest {
+            self.view.table = self.view.table.only(|number, page| {
+                let is_filed = page.revision <= filed
+                    && number < newest.head.pages
+                    && cached(number).is_none_or(|it| it == page.revision);
+                !is_filed && !replaced.contains_key(&number)
+            });
+        }
+        let own = self.view.table.pages_from(0).filter(|(at, it)| cached(*at) != Some(it.revision));
+        self.own_bytes =
+            own.map(|it| it.1).chain(replaced.values()).map(Kept::share_of_bytes).sum();
+        self.own_bytes
     }
 
     pub fn file(&self) -> FileId {

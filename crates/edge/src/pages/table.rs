@@ -29,6 +29,8 @@ pub struct Table {
     hand: usize,
     /// Every page that has changed after this revision is here.
     pub complete_after: u64,
+    /// All that it has ever let go of. A clone may still hold that.
+    pub dropped_bytes: u64,
 }
 
 /// What one step of the clock's hand has passed.
@@ -112,7 +114,11 @@ impl Table {
         self.bytes += page.bytes();
         leaf.present |= 1 << (number % LEAF_PAGES);
         match place {
-            Ok(place) => self.bytes -= std::mem::replace(&mut leaf.pages[place], page).bytes(),
+            Ok(place) => {
+                let old = std::mem::replace(&mut leaf.pages[place], page).bytes();
+                self.bytes -= old;
+                self.dropped_bytes += old;
+            }
             Err(place) => leaf.pages.insert(place, page),
         }
     }
@@ -122,6 +128,23 @@ impl Table {
         for index in (count / LEAF_PAGES) as usize..self.leaves {
             self.retain_in_leaf(index, |number, _| number < count);
         }
+    }
+
+    /// The pages from `first` on.
+    pub fn pages_from(&self, first: u32) -> impl Iterator<Item = (u32, &Kept)> {
+        let indices =
+            (first / LEAF_PAGES..self.leaves as u32).filter(|it| self.leaf(*it as usize).is_some());
+        let numbers = indices.flat_map(move |it| first.max(it * LEAF_PAGES)..(it + 1) * LEAF_PAGES);
+        numbers.filter_map(|number| Some((number, self.get(number)?)))
+    }
+
+    /// A table of the wanted pages.
+    pub fn only(&self, is_wanted: impl Fn(u32, &Kept) -> bool) -> Self {
+        let mut kept = Self::default();
+        for (number, page) in self.pages_from(0).filter(|(number, page)| is_wanted(*number, page)) {
+            kept.update(number, |_| page.clone());
+        }
+        kept
     }
 
     /// Moves the clock's hand a step. The packs have the file as of `filed`.
@@ -158,7 +181,7 @@ impl Table {
         }
         let place = leaf_place(&mut self.branches, index);
         let Leaf { present, pages } = Arc::make_mut(place.as_mut().expect("it was just found"));
-        let mut unvisited = *present;
+        let (mut unvisited, before) = (*present, self.bytes);
         pages.retain_mut(|page| {
             let offset = unvisited.trailing_zeros();
             unvisited &= unvisited - 1;
@@ -170,6 +193,7 @@ impl Table {
             }
             stays
         });
+        self.dropped_bytes += before.saturating_sub(self.bytes);
         if pages.is_empty() {
             (*place, self.bytes) = (None, self.bytes - LEAF_BYTES);
         } else if pages.capacity() > 3 * pages.len() {

@@ -136,6 +136,9 @@ impl View {
         self.keep_fetched();
         self.snapshots.retain(|it| it.strong_count() > 0);
         if delta.page_count() < self.head.pages {
+            for (number, page) in self.table.pages_from(delta.page_count()) {
+                hand_down(&self.snapshots, number, page);
+            }
             self.table.truncate(delta.page_count());
         }
         self.head = Extent { revision: self.head.revision + 1, pages: delta.page_count() };
@@ -148,17 +151,22 @@ impl View {
     fn patch(&mut self, patch: Patch<'_>) -> u32 {
         let (mut page, revision) = ([0; PAGE_BYTES], self.head.revision);
         self.table.update(patch.number, |old| {
+            old.inspect(|old| hand_down(&self.snapshots, patch.number, old));
             if patch.fresh {
                 patch.apply(&mut page);
                 return Kept::added(revision, &page);
             }
             let old = old.expect("it has been brought");
-            let snapshots = self.snapshots.iter().filter_map(Weak::upgrade);
-            for snapshot in snapshots.filter(|it| it.revision >= old.revision) {
-                snapshot.pages.lock().insert(patch.number, old.clone());
-            }
             old.patched(revision, patch, &mut page)
         });
         checksum(&page)
+    }
+}
+
+/// Gives a page that is about to go to the snapshots that it belongs to.
+fn hand_down(snapshots: &[Weak<Replaced>], number: u32, page: &Kept) {
+    let snapshots = snapshots.iter().filter_map(Weak::upgrade);
+    for snapshot in snapshots.filter(|it| it.revision >= page.revision && page.is_whole()) {
+        snapshot.pages.lock().insert(number, page.clone());
     }
 }

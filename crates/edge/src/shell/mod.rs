@@ -59,7 +59,17 @@ pub struct Edge {
 impl Edge {
     /// Hands the groups that this node leads to other members, so that stopping it costs no election.
     /// Returns once it leads none, and has answered every call.
-    pub async fn hand_over(&self) {
+    ///
+    /// The next leader would start a slow request anew with only the rest of its time. So those that
+    /// are running first get up to `patience` to end, while the groups serve as usual.
+    pub async fn hand_over(&self, patience: std::time::Duration) {
+        let running = self.node.state.lock().core.slow_calls();
+        let ended = async {
+            while running.iter().any(|call| call.strong_count() > 0) {
+                tokio::time::sleep(patience / 1000).await;
+            }
+        };
+        let _ = tokio::time::timeout(patience, ended).await;
         let (done, handed_over) = oneshot::channel();
         let _ = self.node.inboxes[0].send(Input::HandOver(done));
         let _ = handed_over.await;
