@@ -57,6 +57,7 @@ impl Replica {
         };
         let NewDatabase { name, app, .. } = database;
         let identity = Identity {
+            previewed: None,
             name: name.into(),
             app,
             version,

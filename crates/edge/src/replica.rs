@@ -240,6 +240,10 @@ impl Replica {
             Item::Finalize(version) => {
                 self.state.cluster_version = self.state.cluster_version.max(version);
             }
+            Item::Previewed { db, version } => self.amend(db, |identity| {
+                identity.previewed =
+                    identity.previewed.filter(|it| **it > *version).or(Some(version));
+            }),
             Item::Leads(leader) => self.state.note_leader(leader),
             Item::SplitQueues { shards } => self.buffer.split(shards),
             Item::Confirmed { versions, queues } => {
@@ -366,6 +370,7 @@ impl Replica {
             failed_upgrade: None,
             written_at: Timestamp(0),
             changed_at: Timestamp(0),
+            previewed: None,
         };
         let position = Position { epoch: Epoch(1), lsn: Lsn(0) };
         let stored = self.state.new_file();

@@ -78,6 +78,9 @@ pub struct Identity {
     pub written_at: Timestamp,
     /// That of the last one that [counts as a write](tidewater_engine::is_write).
     pub changed_at: Timestamp,
+    /// The newest version that a client has read from a preview. Nothing may keep that from it now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previewed: Option<Since<3, Version>>,
 }
 
 impl Identity {

@@ -14,6 +14,7 @@ const PAGES: u32 = 300;
 
 fn database(db: DbId) -> Database {
     let identity = Identity {
+        previewed: None,
         name: db.to_string().into(),
         app: None,
         version: Version(0),

@@ -84,6 +84,8 @@ pub struct Leader {
     pub watches: Watches,
     /// The latest by which members were asked for.
     members_turn: Turn,
+    /// When it last logged a version or a change of rollout.
+    published_at: Duration,
 }
 
 impl Leader {
@@ -113,6 +115,7 @@ impl Leader {
             comparisons: Comparisons::default(),
             watches: Watches::default(),
             members_turn: Turn(term, Duration::ZERO),
+            published_at: Duration::ZERO,
         }
     }
 

@@ -3,13 +3,14 @@
 //! The leader runs the upgrade on a snapshot, logs nothing, and reads from the result: a preview. The
 //! upgrade will give the same rows when it runs for good, since every write until then commutes with
 //! it. Older clients go on reading the rows from before it, so a read is refused if it would see a
-//! value that they see otherwise.
+//! value that they see otherwise. The log says which version was shown, so no pause takes that back.
 
 use super::Home;
 use super::ran::sql_reply;
 use super::slow::SLOW_REQUESTS;
+use crate::entry::Item;
 use crate::env::JobKind;
-use crate::leader::{Call, Found, Preview, PreviewKey, WantedPreview};
+use crate::leader::{Call, Found, Preview, PreviewKey, Ticket, WantedPreview};
 use crate::pages::{Fault, Overlay};
 use crate::scratch::ScratchFolder;
 use std::sync::Arc;
@@ -17,7 +18,8 @@ use tidewater_engine::{
     Allowance, Budget, Context, Delta, Done, Outcome, Pages, PutOff, Upgraded, Writes, only_reads,
 };
 use tidewater_model::home::{GroupCall, Refusal};
-use tidewater_model::{Error, Result, Version};
+use tidewater_model::updates::Since;
+use tidewater_model::{Code, Error, Result, Version};
 use tidewater_replication::Disk;
 
 /// A preview that changes more than this goes to scratch files.
@@ -28,13 +30,63 @@ const DISK_FACTOR: u64 = 8;
 
 impl Home<'_> {
     /// Takes a call that needs an upgrade, which can't commit for the reason in `refusal`.
-    pub(super) fn preview_or_refuse(&mut self, mut call: Call, refusal: Error) {
+    pub(super) fn preview_or_refuse(&mut self, call: Call, refusal: Error) {
         let Some(version) = self.version_to_preview(&call) else {
             return self.refuse_preview(&call, refusal);
         };
+        // A writer that is older than the release has not been held to it, and may yet commit.
+        let db = call.db();
+        if self.lock(db).client_since().is_some_and(|it| it <= self.leader.published_at)
+            && !self.upgrade_needs_no_rows(db)
+        {
+            return self.enqueue(db, call);
+        }
+        self.want_preview(call, version, refusal, false);
+    }
+
+    /// Takes a call that needs an upgrade, which can't have the lock. A client may keep that for long,
+    /// so a read goes on from a preview, if nothing that the client writes can bear on it.
+    pub(super) fn preview_or_enqueue(&mut self, call: Call) {
+        let db = call.db();
+        let is_held_by_client = self.lock(db).client_since().is_some();
+        match self.version_to_preview(&call).filter(|_| is_held_by_client) {
+            Some(version) if self.upgrade_needs_no_rows(db) => {
+                let refusal = Code::Unavailable.error("the upgrade waits for a transaction");
+                self.want_preview(call, version, refusal, true);
+            }
+            _ => self.enqueue(db, call),
+        }
+    }
+
+    fn upgrade_needs_no_rows(&mut self, db: DbId) -> bool {
+        let from = self.latest(db).version;
+        self.app_of(db).is_some_and(|app| app.pending(from).is_ok_and(|it| it.tables.is_empty()))
+    }
+
+    fn want_preview(&mut self, mut call: Call, version: Version, refusal: Error, may_wait: bool) {
         let lsn = self.latest(call.db()).position.lsn;
-        call.preview = Some(Box::new(WantedPreview { version, lsn, refusal }));
+        call.preview = Some(Box::new(WantedPreview { version, lsn, refusal, may_wait }));
         self.await_preview(call);
+    }
+
+    fn do_without_preview(&mut self, mut call: Call, wanted: WantedPreview) {
+        let db = call.db();
+        call.preview = None;
+        match self.find(db).is_ok_and(|it| it.sealed_for.is_none()) {
+            true if !wanted.may_wait => self.fail(&call, wanted.refusal),
+            true if self.lock(db).is_held() => self.enqueue(db, call),
+            _ => self.dispatch(call),
+        }
+    }
+
+    /// Records that a version is shown, and gives the proposal that the reply must wait for.
+    fn note_shown(&mut self, db: DbId, version: Version) -> Ticket {
+        if self.latest(db).previewed.0 < version {
+            let logged = Since::new(self.replica.state.cluster_version, version)
+                .map(|version| self.log(&Item::Previewed { db, version }));
+            self.latest(db).previewed = (version, logged.unwrap_or_default());
+        }
+        self.latest(db).previewed.1
     }
 
     /// For a call that has waited for a preview. It needs none if the upgrade has committed since.
@@ -70,7 +122,7 @@ impl Home<'_> {
         let key = (call.db(), wanted.version);
         match self.leader.previews.find(key, wanted.lsn, self.env.now.steady) {
             Found::Ready(preview) => return self.read_preview(call, wanted, preview),
-            Found::Impossible => return self.fail(&call, wanted.refusal),
+            Found::Impossible => return self.do_without_preview(call, wanted),
             Found::Later => {}
             Found::Missing => {
                 if let Err(fault) = self.make_preview(key) {
@@ -142,7 +194,7 @@ impl Home<'_> {
             return self.shed(id);
         }
         let Ok(unsettled) = self.unsettled(&call, &wanted) else {
-            return self.fail(&call, wanted.refusal);
+            return self.do_without_preview(call, wanted);
         };
         self.lock(db).begin_slow_read(&call);
         let (setting, saw, position) = (self.setting(db), self.latest(db).ticket, preview.position);
@@ -165,12 +217,20 @@ impl Home<'_> {
         };
         self.spawn_in(JobKind::Slow, Some(id), work, move |home, (call, outcome)| {
             home.leader.locks.end_slow_read(&call, false);
-            let reply = match outcome {
-                Ok(Outcome::Done(done @ Done { transaction: None, .. })) => {
-                    sql_reply(done, position)
+            let (reply, saw) = match outcome {
+                Ok(_)
+                    if !home.find(db).is_ok_and(|it| it.sealed_for.is_none())
+                        || home.is_called_off(db, wanted.version) =>
+                {
+                    return home.dispatch(Call { preview: None, ..call });
                 }
-                Ok(Outcome::Refused(error)) => Err(Refusal::Failed(error)),
-                Ok(_) => Err(Refusal::Failed(wanted.refusal)),
+                Ok(Outcome::Done(done @ Done { transaction: None, .. })) => {
+                    (sql_reply(done, position), saw.max(home.note_shown(db, wanted.version)))
+                }
+                Ok(Outcome::Refused(error)) if error != wanted.refusal => {
+                    (Err(Refusal::Failed(error)), saw)
+                }
+                Ok(_) => return home.do_without_preview(call, wanted),
                 Err(fault) => {
                     home.leader.previews.forget(home.env, (db, wanted.version));
                     // A file that has been written or replaced since may only look damaged.

@@ -17,7 +17,7 @@ impl Home<'_> {
         self.leader.apps.get(self.replica.state.databases.get(&db)?.identity.app?)
     }
 
-    /// A database's app, up to the version that it may take.
+    /// A database's app, up to the version that it may take. One that a preview has shown counts as taken.
     pub(super) fn app_of(&self, db: DbId) -> Option<Cow<'_, App>> {
         let app = self.whole_app_of(db)?;
         if app.rollout().is_none_or(|it| !it.holds_back()) {
@@ -25,8 +25,11 @@ impl Home<'_> {
         }
         let identity = &self.replica.state.databases[&db].identity;
         let (version, has_failed) = match self.leader.locks.latest(db) {
-            Some(latest) => (latest.version, latest.failed_upgrade),
-            None => (identity.version, identity.failed_upgrade.is_some()),
+            Some(latest) => (latest.version.max(latest.previewed.0), latest.failed_upgrade),
+            None => (
+                identity.previewed.map_or(identity.version, |it| identity.version.max(*it)),
+                identity.failed_upgrade.is_some(),
+            ),
         };
         Some(Cow::Owned(app.up_to(app.open_to(&identity.name, version, has_failed))))
     }

@@ -59,6 +59,7 @@ impl Home<'_> {
             if self.leader.apps.publish(self.env, &mut self.leader.log, version)? {
                 self.leader.sweep.restart();
                 self.leader.warm_ups.end(version);
+                self.leader.published_at = self.env.now.steady;
             }
         }
         Ok(())
@@ -103,7 +104,7 @@ impl Home<'_> {
         let to = to.unwrap_or_else(|| self.begin_work(db).newest);
         let (locked, reached) = (self.lock(db).is_held(), self.latest(db).version >= to);
         match call {
-            Some(call) if locked => self.enqueue(db, call),
+            Some(call) if locked => self.preview_or_enqueue(call),
             Some(call) if self.is_called_off(db, to) => self.dispatch(call),
             Some(call) if reached && !self.latest(db).failed_upgrade => {
                 self.park(call, "the database's pages are at an older version than its log");

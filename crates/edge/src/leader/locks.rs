@@ -37,6 +37,8 @@ pub struct Latest {
     pub failed_upgrade: bool,
     /// The upgrade is listed as failed only because it has to wait.
     pub is_put_off: bool,
+    /// The newest version that was shown in a preview, and the proposal that says so.
+    pub previewed: (Version, Ticket),
     /// This leader's last try at upgrading it.
     pub upgrade_tried: Option<UpgradeTry>,
     /// The proposal that has its last write.
@@ -90,6 +92,10 @@ impl Active {
             version: database.identity.version,
             failed_upgrade: database.identity.failed_upgrade.is_some(),
             is_put_off: is_put_off(database.identity.failed_upgrade.as_deref()),
+            previewed: (
+                database.identity.previewed.map_or(Version(0), |it| *it),
+                Ticket::default(),
+            ),
             upgrade_tried: None,
             written: Ticket::default(),
             ticket: Ticket::default(),
@@ -328,7 +334,8 @@ impl Locks {
         self.active.retain(|_, active| {
             let had_requests = active.requests.start_window();
             let busy = active.slow_reads != [0; 2] || active.needs_watching();
-            busy || had_requests || !log.is_committed(active.latest.ticket)
+            let proposed = [active.latest.ticket, active.latest.previewed.1];
+            busy || had_requests || !proposed.into_iter().all(|it| log.is_committed(it))
         });
         self.active.shrink_to(2 * self.active.len());
     }
@@ -354,6 +361,15 @@ impl<'a> Lock<'a> {
     /// Whether a request that named this transaction is at work.
     pub fn is_held_by(&self, id: TransactionId) -> bool {
         self.active.resumed() == Some(id)
+    }
+
+    /// When the client that holds it began.
+    pub fn client_since(&self) -> Option<Duration> {
+        match self.active.holder.as_ref()? {
+            Holder::Work => None,
+            Holder::Request(began, _) => Some(*began),
+            Holder::Transaction(open) => Some(open.began()),
+        }
     }
 
     /// Takes a free lock for a client's request, which or whose transaction began then.

@@ -35,6 +35,8 @@ pub struct WantedPreview {
     pub lsn: Lsn,
     /// What it is told if no preview can answer it.
     pub refusal: Error,
+    /// It then waits for the upgrade instead, which only lacks the lock.
+    pub may_wait: bool,
 }
 
 pub enum Found {
