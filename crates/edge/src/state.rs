@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_model::home::{GroupRoute, Leaders};
 use tidewater_model::mend::Stub;
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{AppId, Code, DbId, Epoch, Error, Position, Term, Timestamp, Version};
 
 #[derive(Default, Serialize, Deserialize)]

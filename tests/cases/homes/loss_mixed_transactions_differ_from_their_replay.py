@@ -7,6 +7,7 @@ Promises: P1, P2, P3 and T3. The first argument is a seed. With --control, a req
 the end of a transaction that an earlier one began.
 """
 
+import os
 import random
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +28,7 @@ SCHEMA = [
     "CREATE TABLE counter (n INTEGER)",
     "CREATE TABLE accounts (id INTEGER PRIMARY KEY, cents INTEGER, address TEXT)",
     "INSERT INTO counter VALUES (0)",
+    f"CREATE TABLE notes AS SELECT hex(randomblob(400)) AS body FROM {numbers(2 * ACCOUNTS)}",
     f"INSERT INTO accounts SELECT i - 1, 0, hex(randomblob(400)) FROM {numbers(ACCOUNTS)}",
     f"""CREATE TRIGGER pay AFTER UPDATE ON counter BEGIN
             UPDATE accounts SET cents = cents + new.n, address = hex(randomblob(400))
@@ -99,11 +101,17 @@ class Client:
                 return
 
 
+os.environ["TIDEWATER_HASTY_CHECKPOINTS"] = "1"
 with cluster("--page-cache", "1MiB", "--lakes", 1) as c, ThreadPoolExecutor(CLIENTS) as pool:
     c.create("acme")
     Stream(c, "acme").must(*SCHEMA)
     clients, dice = [Client(c, number) for number in range(CLIENTS)], random.Random(SEED)
-    for _ in range(SCRIPTS):
+    for turn in range(SCRIPTS):
+        if turn % 5 == 4:
+            # This hurries a checkpoint, and pushes the accounts out of the cache.
+            c.rows("acme", "UPDATE notes SET body = hex(randomblob(400))")
+            for _ in range(20):
+                c.rows("acme", "SELECT max(body) FROM notes")
         # A snapshot's request may go on to write only if nobody else has, so some run alone.
         for crowd in (1, 1, CLIENTS):
             list(pool.map(Client.run_script, dice.sample(clients, crowd)))

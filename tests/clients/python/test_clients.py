@@ -224,7 +224,6 @@ def test_a_script_that_fails_raises(db: Database) -> None:
         db.connect().executescript("INSERT INTO missing VALUES (1);")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with keys on, SQLite cascades too")
 def test_a_table_that_is_rebuilt_as_alembic_does_it_keeps_its_children(db: Database) -> None:
     db.connect().executescript("""
         CREATE TABLE jobs (id INTEGER PRIMARY KEY);

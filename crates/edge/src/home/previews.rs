@@ -19,7 +19,7 @@ use tidewater_engine::{
 };
 use tidewater_model::home::{GroupCall, Refusal};
 use tidewater_model::updates::Since;
-use tidewater_model::{Code, Error, Result, Version};
+use tidewater_model::{Code, DbId, Error, Result, Version};
 use tidewater_replication::Disk;
 
 /// A preview that changes more than this goes to scratch files.

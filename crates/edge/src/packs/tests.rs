@@ -254,6 +254,9 @@ fn a_cache_and_its_snapshots_read_right_through_evictions_and_checkpoints() {
                 let (number, mut page) =
                     (model.random.random_range(0..pages.count()), [0; PAGE_BYTES]);
                 let is_protected = lasting.is_some();
+                lasting
+                    .iter_mut()
+                    .for_each(|it| _ = it.shrink(cache.get(DB), store.filed(&stored).revision));
                 let mut reader = lasting.as_mut().map_or(view.reader(&disk), |it| it.reader(&disk));
                 match reader.read(number, &mut page) {
                     Ok(()) => assert!(page == pages.0[number as usize], "seed {seed}"),

@@ -90,3 +90,30 @@ impl Lasting {
         self.view.fetched()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::packs::Packs;
+    use crate::pages::{Backlog, Extent};
+    use tidewater_engine::PAGE_BYTES;
+
+    #[test]
+    fn a_snapshot_holds_no_page_that_the_cache_has_let_go_of_without_counting_it() {
+        let filed = Extent { revision: 1, pages: 1000 };
+        let mut newest =
+            View::load(Packs::empty("here".into(), 1), &Backlog::new(FileId::default(), filed));
+        (0..filed.pages)
+            .for_each(|at| newest.table.update(at, |_| Kept::added(1, &[7; PAGE_BYTES])));
+        let [mut snapshot, mut of_replaced_file] =
+            [(); 2].map(|()| Lasting::new(newest.clone(), Some(&mut newest)));
+        assert_eq!(snapshot.shrink(Some(&newest), 1), 0);
+        assert!(snapshot.view.has(0));
+        while !newest.is_empty() {
+            newest.evict(filed);
+        }
+        assert_eq!(snapshot.shrink(Some(&newest), 1), 0);
+        assert!(snapshot.view.is_empty());
+        assert!(of_replaced_file.shrink(None, 0) >= 1000 * PAGE_BYTES);
+    }
+}

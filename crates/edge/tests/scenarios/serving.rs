@@ -178,6 +178,39 @@ fn a_repeated_commit_waits_for_the_first_and_gets_its_reply() {
 }
 
 #[test]
+fn a_repeated_commit_is_told_its_outcome_beside_anothers_slow_write() {
+    let mut fleet = Fleet::new();
+    let commit = within(begin(&mut fleet, DB, &insert(1)), "COMMIT");
+    rows(&sql_reply(fleet.run(A, DB, commit.clone()))).unwrap();
+    fleet.stall_jobs = true;
+    fleet.send_sql(A, DB, request(&insert(2000)));
+    assert_eq!(code(&fleet.run(A, DB, commit)), Some(Code::OutcomeUnknown));
+}
+
+#[test]
+fn a_repeat_that_outwaits_its_own_commit_is_not_told_that_nothing_was_applied() {
+    let mut fleet = Fleet::new();
+    let last = script(begin(&mut fleet, DB, &insert(1)), &[SLOW, "COMMIT"]);
+    (fleet.stall_jobs, fleet.stall_transactions) = (true, true);
+    let [_, repeat] = [last.clone(), last].map(|it| fleet.send_sql(A, DB, it));
+    fleet.wait(11.0);
+    assert_eq!(code(&fleet.reply(repeat)), Some(Code::OutcomeUnknown));
+}
+
+#[test]
+fn a_slow_request_that_reads_before_it_writes_has_the_lock_for_its_first_run() {
+    let mut fleet = Fleet::new();
+    fleet.stall_jobs = true;
+    let slow = fleet.send_sql(A, DB, script(Session::default(), &[SLOW, &insert(1)]));
+    fleet.wait(0.5);
+    let later = fleet.send_sql(A, DB, request(&insert(1)));
+    fleet.wait(1.0);
+    assert!(!fleet.is_answered(later));
+    fleet.stall_jobs = false;
+    [slow, later].into_iter().for_each(|call| drop(rows(&sql_reply(fleet.reply(call))).unwrap()));
+}
+
+#[test]
 fn a_transaction_leaves_the_cores_thread_only_for_a_slow_statement_and_loses_nothing() {
     let mut fleet = Fleet::new();
     fleet.create(A, OTHER);

@@ -1,5 +1,14 @@
 //! The cases in `tests/cases/homes`.
 
 cases! {
+    loss_mixed_transactions_differ_from_their_replay,
     loss_write_after_a_read_only_transaction_brings_old_pages_back,
+    promise_clean_stop_cuts_an_http2_reply_short,
+    promise_reads_wait_for_an_open_transaction_after_a_release,
+    promise_repeated_commit_is_told_that_its_logged_update_was_not_applied,
+    wrong_keyed_commit_that_was_applied_gets_conflict_when_repeated,
+    wrong_open_transaction_changes_a_backfill_that_a_preview_has_shown,
+    wrong_package_takes_half_a_reply_for_the_whole,
+    wrong_pause_lets_older_writes_change_a_backfill_that_a_preview_has_shown,
+    wrong_read_only_transaction_loses_pages_that_the_cache_let_go,
 }

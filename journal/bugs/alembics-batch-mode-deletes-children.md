@@ -1,0 +1,12 @@
+# Alembic's batch mode deleted a rebuilt table's children
+
+**Found by** the tester of clients, a model, and was a known issue.
+
+**Cause.** Alembic counts on foreign keys being off, as they are in Python's `sqlite3`. Here they are on, and its client can't
+keep a pragma.
+
+**Fix.** While `_alembic_tmp_t` exists, `DROP TABLE t` runs with them off. A refusal would have left Alembic's users with no way
+to migrate. **Tests:** `statements/wrong_reads_of_our_own_change_a_statements_outcome`, and
+`test_a_table_that_is_rebuilt_as_alembic_does_it_keeps_its_children`.
+
+**Cost.** If a failed migration has left its copy behind, a real drop of that table leaves its children.
