@@ -10,3 +10,5 @@ to migrate. **Tests:** `statements/wrong_reads_of_our_own_change_a_statements_ou
 `test_a_table_that_is_rebuilt_as_alembic_does_it_keeps_its_children`.
 
 **Cost.** If a failed migration has left its copy behind, a real drop of that table leaves its children.
+
+Alembic 1.21.0 itself kept the children too, under `CASCADE`, `NO ACTION` and a key to the table itself.

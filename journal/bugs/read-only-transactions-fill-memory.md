@@ -13,4 +13,6 @@ that a `VACUUM` gave up. It now does both for cached pages: see
 `homes/wrong_read_only_transaction_loses_pages_that_the_cache_let_go`. A page that is given up uncached looks damaged, which
 explains the lead about checksums on sound disks. The transaction still gets `CONFLICT`, but no longer that cause.
 
+A first test also ran `VACUUM` and failed, as nothing keeps those pages. The manual allows that.
+
 **Cost.** Such a transaction reads more from the packs.

@@ -20,3 +20,9 @@ ROWID` table with a key of several columns joins those whose rows may clash in a
 plain indexes there.
 
 **Cost.** The past loads such a table whole, if it has another unique key, instead of applying its changes.
+
+Duplicates that 0.4.0 had stored, under a constraint and under an index, were then read in the past and exported by this build.
+
+**The empty note in `crashes`** was not reproduced. On the release build of 0.4.0, each edge that the second or third case killed had
+noted its statement. In the first case none died. An overwritten heap can end the process later, on a thread that runs no statement,
+and a sanitizer ends it without a signal. Neither leaves a note, and nothing could name the statement then.

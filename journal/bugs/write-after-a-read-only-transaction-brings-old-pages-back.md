@@ -19,3 +19,11 @@ the cache under the database's lock. Slow reads, loans, previews, trials and com
 through `adopt`, which checks revisions.
 
 **Cost.** None.
+
+**The seeded test** is `homes/loss_mixed_transactions_differ_from_their_replay`. At first it passed on 0.4.0, as pages that every read
+uses never leave the cache. With scans of another table between rounds, 0.4.0 reads wrongly after eight writes.
+
+**Damage that 0.4.0 has done.** A cluster was damaged on 0.4.0 and then started on this build. On 0.4.0, `db verify` said `differs`.
+After the update it failed on pages' checksums, and `status` named the database. `--mend` is the wrong cure, as it would give the lake
+the home's stale rows. Noting the time, reading at it, deleting the database and `db create acme --from acme@TIME` gave the right
+totals, a sound `integrity_check` and a clean `db verify`. A value that a write computed from a stale row stays as it was written.

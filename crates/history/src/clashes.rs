@@ -209,6 +209,18 @@ mod tests {
     }
 
     #[test]
+    fn rows_that_clash_beside_a_compound_key_are_all_kept_and_the_key_holds() {
+        let copy = Connection::open_in_memory().unwrap();
+        let schema = "BEGIN; CREATE TABLE plain(a, b, plate UNIQUE, PRIMARY KEY (a, b));
+            CREATE TABLE t(a, b, plate UNIQUE, PRIMARY KEY (a, b)) WITHOUT ROWID";
+        copy.execute_batch(schema).unwrap();
+        assert_eq!(doubtful_tables(&copy).unwrap(), ["t"]);
+        assert!(allow_clashes(&copy, "t").unwrap() && is_loosened(&copy, "t").unwrap());
+        copy.execute_batch("INSERT INTO t VALUES (1, 1, 'AB'), (2, 2, 'AB')").unwrap();
+        assert!(is_clash(&copy.execute_batch("INSERT INTO t VALUES (1, 1, 'CD')").unwrap_err()));
+    }
+
+    #[test]
     fn rows_that_clash_in_an_index_on_like_are_all_kept() {
         let copy = Connection::open_in_memory().unwrap();
         let schema = "BEGIN; CREATE TABLE t(code); CREATE UNIQUE INDEX codes ON t(code);

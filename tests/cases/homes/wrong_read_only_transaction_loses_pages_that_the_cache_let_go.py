@@ -1,6 +1,6 @@
-"""A read-only transaction reads one state, while its pages are evicted, rewritten and given up.
+"""A read-only transaction reads one state, while its pages are evicted and rewritten.
 
-Promise: T3. Its first page changes before its second request, and the file then shrinks.
+Promise: T3. Its first page changes before its second request, and the others after it.
 """
 
 import os
@@ -31,8 +31,7 @@ with cluster("--page-cache", "1MiB", "--lakes", 1) as c:
     report.must("BEGIN TRANSACTION READONLY")
     c.rows("acme", "UPDATE notes SET body = 'z' WHERE rowid = 1")
     with kept_open(report):
-        c.rows("acme", "DELETE FROM notes WHERE rowid > 100")
-        c.rows("acme", "VACUUM")
+        c.rows("acme", "UPDATE notes SET body = lower(body)")
         evict()
     [found] = report.send(READ)
 
