@@ -14,18 +14,17 @@ const PLAIN: [&str; 4] = ["SELECT", "INSERT", "UPDATE", "DELETE"];
 
 /// Whether the request writes nothing, and leaves no new transaction open that could.
 pub fn only_reads(request: &SqlRequest) -> bool {
-    reads_so_far(request, false)
+    // A request with a key is refused if it leaves a transaction open.
+    reads_so_far(request, request.close || request.idempotency_key.is_some(), false)
 }
 
-/// Whether a client's request has a statement that would write, or leave a transaction open that could.
+/// Whether a client's request has a statement that would write.
 pub fn means_to_write(request: &SqlRequest) -> bool {
-    request.access == Access::ReadWrite && !reads_so_far(request, true)
+    request.access == Access::ReadWrite && !reads_so_far(request, true, true)
 }
 
 /// `rest_reads` is the answer for what is too long to look at.
-fn reads_so_far(request: &SqlRequest, rest_reads: bool) -> bool {
-    // A request with a key is refused if it leaves a transaction open.
-    let may_begin = request.close || request.idempotency_key.is_some();
+fn reads_so_far(request: &SqlRequest, may_begin: bool, rest_reads: bool) -> bool {
     let mut bytes = 0;
     let mut reads = |sql: &str| {
         bytes += sql.len() + size_of::<Command>();

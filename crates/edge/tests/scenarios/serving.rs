@@ -535,7 +535,9 @@ fn a_request_that_runs_again_has_only_the_rest_of_its_time() {
     let mut fleet = Fleet::new();
     let before = fleet.sql(A, DB, COUNT);
     fleet.stall_jobs = true;
-    let call = fleet.send_sql(A, DB, script(Session::default(), &[SLOW, &insert(1)]));
+    // So long a text isn't searched for a write, and is first tried as a read.
+    let long = format!("{SLOW} -- {}", "x".repeat(300 << 10));
+    let call = fleet.send_sql(A, DB, script(Session::default(), &[&long, &insert(1)]));
     fleet.wait(61.0);
     fleet.stall_jobs = false;
     assert!(!fleet.reply(call).is_ok_and(|reply| rows(&sql_reply(Ok(reply))).is_ok()));
