@@ -225,7 +225,8 @@ pub fn not_committed(code: Code, cause: &Error) -> Error {
 
 /// Whether the home lost the transaction or put off its commit, so that another may succeed.
 pub fn is_lost(error: &Error) -> bool {
-    error.code == Code::OutcomeUnknown
+    // A restore names no version, so its next transaction gets one that is live.
+    matches!(error.code, Code::OutcomeUnknown | Code::VersionRetired)
         || *error == interrupted()
         || error.message.starts_with(NOT_COMMITTED)
 }
