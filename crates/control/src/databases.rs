@@ -39,7 +39,7 @@ pub struct Described {
 /// Why a database is not on its app's newest version.
 #[derive(Clone, Debug, Serialize)]
 pub struct UpgradeFailure {
-    to_version: Version,
+    pub to_version: Version,
     cause: String,
     /// The LSN that the last try saw, or `None` while another is under way or waits for its turn.
     tried_at_lsn: Option<Lsn>,

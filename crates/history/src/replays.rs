@@ -4,8 +4,10 @@
 //! before it. On other rows it gives the same values out again, to others.
 //!
 //! A row that the home had lost by then has nothing to be compared with. If the release's record says
-//! that rows may bear on each other, it is run once more, on the home's rows and the lost ones together.
+//! that rows may bear on each other, it is run once more, on the home's rows and the lost ones together,
+//! and then on the lost ones alone.
 
+use crate::counterparts::rowid_of;
 use crate::namesakes::name_in;
 use crate::rehearsals::{Rehearsal, Rows, add_lacking};
 use crate::releases::{Carried, ReleaseReport, Stop};
@@ -14,9 +16,9 @@ use rusqlite::{OptionalExtension, Statement, params_from_iter};
 use tidewater_engine::App;
 use tidewater_lake::{Database, LoggedRecord};
 use tidewater_model::schema::{Column, Table};
-use tidewater_model::{Code, Lsn, Moment, Result, Value, Version};
+use tidewater_model::{Code, Lsn, Moment, Result, TableId, Value, Version};
 use tidewater_schema::sql::{commas, quote, rowid_name};
-use tidewater_schema::{from_sqlite, to_sqlite};
+use tidewater_schema::{HIDDEN, from_sqlite, to_sqlite};
 use tidewater_transfer::Scope;
 
 /// The upgrades that a database has made since a moment.
@@ -113,7 +115,15 @@ impl<'a> Upgrades<'a> {
         }
         let versions = [real[0].version, release.version];
         let rehearsal = Rehearsal { shared: self.shared, state: &before, app, versions };
-        differs_together(&rehearsal, replayed, real, &related)
+        if differs_together(&rehearsal, replayed, real, &related)? {
+            return Ok(true);
+        }
+        for table in related.iter().filter(|it| !it.shadow) {
+            if differs_alone(&rehearsal, replayed, self.stop(&before, from)?, table)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn state(&self, lsn: Lsn) -> Result<Database> {
@@ -142,13 +152,8 @@ fn differs_together(
     [mut together, real]: [Stop; 2],
     related: &[&Table],
 ) -> Result<bool> {
-    let mut has_lost = false;
-    for table in moment.tables.iter().filter(|it| it.id.belongs_to_app() && !it.shadow) {
-        let Some(now) = together.tables.iter().find(|it| it.id == table.id) else { continue };
-        let sides = [(&moment.file.connection, table), (&together.file.connection, now)];
-        has_lost |= add_lacking(sides)? && related.iter().any(|it| it.id == table.id);
-    }
-    if !has_lost {
+    let with_losses = add_lost(moment, &together)?;
+    if !related.iter().any(|it| with_losses.contains(&it.id)) {
         return Ok(false);
     }
     if real.version != replayed.version || rehearsal.run(&mut together.file, &[])?.is_none() {
@@ -163,6 +168,38 @@ fn differs_together(
         }
     }
     Ok(false)
+}
+
+/// Whether a lost row of the table owes a value to the living ones. One of those may have the same by
+/// the same rule, as when two rows have followed one stop.
+fn differs_alone(
+    rehearsal: &Rehearsal<'_>,
+    [moment, replayed]: [&Stop; 2],
+    mut alone: Stop,
+    table: &Table,
+) -> Result<bool> {
+    let Some((_, old)) = with_table(&alone, table) else { return Ok(false) };
+    let key = rowid_of(old).map_or_else(|| commas(key_of(old)), String::from);
+    let (name, living) = (quote(&old.name), format!("temp.{HIDDEN}living"));
+    let run = |sql: String| alone.file.connection.execute_batch(&sql).map_err(failed);
+    run(format!("CREATE TABLE {living} AS SELECT {key} FROM {name}"))?;
+    if !add_lost(moment, &alone)?.contains(&table.id) {
+        return Ok(false);
+    }
+    run(format!("DELETE FROM {name} WHERE ({key}) IN {living}; DROP TABLE {living}"))?;
+    Ok(rehearsal.run(&mut alone.file, &[])?.is_none()
+        || Rows::beyond([&alone.file.connection, &replayed.file.connection], table)?.has_surplus())
+}
+
+/// Adds the moment's rows that the home had lost, and gives the tables that got any.
+fn add_lost(moment: &Stop, home: &Stop) -> Result<Vec<TableId>> {
+    let mut with_losses = Vec::new();
+    for table in moment.tables.iter().filter(|it| it.id.belongs_to_app() && !it.shadow) {
+        let Some((_, now)) = with_table(home, table) else { continue };
+        let sides = [(&moment.file.connection, table), (&home.file.connection, now)];
+        with_losses.extend(add_lacking(sides)?.then_some(table.id));
+    }
+    Ok(with_losses)
 }
 
 fn with_table<'a>(stop: &'a Stop, table: &Table) -> Option<(&'a Stop, &'a Table)> {

@@ -88,7 +88,7 @@ fn only_cells_that_nobody_has_written_since_go_back() {
     let all = "SELECT * FROM jobs";
     let (damaged, moment) = (it.read(all), now());
     let preview = it.restore(json!({"undo_upgrade": 2, "preview": true})).unwrap();
-    assert_eq!((&preview["tables"][0]["updated"], it.read(all)), (&json!(3), damaged));
+    assert_eq!((&preview["tables"][0]["updated"], it.read(all)), (&json!(3), damaged.clone()));
     let listed = json!({
         "key": [2], "reason": "it has been written since", "columns": ["price"],
         "before": [250], "upgraded": [2], "now": [9],
@@ -107,12 +107,34 @@ fn only_cells_that_nobody_has_written_since_go_back() {
     ]);
     assert_eq!(it.read(all), mended);
 
-    // It can be undone and done again, but never takes a value that a client has chosen.
-    it.restore(json!({"at": moment})).unwrap();
-    assert_eq!((it.undo(2), it.read(all)), (stay, mended));
+    // It never takes a value that a client has chosen, or that a restore has.
+    let undone = now();
     it.write("UPDATE jobs SET price = 6 WHERE id = 6");
     it.undo(2);
     assert_eq!(it.read("SELECT price FROM jobs WHERE id = 6"), json!([[6]]));
+    it.restore(json!({"at": moment})).unwrap();
+    let restored = Value::from_iter([1, 2, 3, 4, 5, 7].map(|id| json!(["jobs", id])));
+    assert_eq!((it.undo(2), it.read(all)), (restored, damaged));
+    it.restore(json!({"at": undone})).unwrap();
+    assert_eq!((it.undo(2), it.read(all)), (stay, mended));
+}
+
+#[test]
+fn a_deleted_row_takes_the_computed_default_of_a_later_column_and_comes_back_once() {
+    let cluster = cluster(1);
+    for (name, key, rule) in [("keyed", "PRIMARY KEY", ""), ("keyless", "", "NOT NULL")] {
+        let schema = format!("CREATE TABLE jobs(id INTEGER {key}, price)");
+        let it = Workspace::new(&cluster, name, &schema, &jobs(3));
+        it.release("DELETE FROM jobs WHERE id = 1");
+        it.release(&format!(
+            "CREATE TABLE new(id INTEGER {key}, price, mark {rule} DEFAULT (hex(randomblob(4))), note);
+             INSERT INTO new(id, price) SELECT id, price FROM jobs;
+             DROP TABLE jobs; ALTER TABLE new RENAME TO jobs"
+        ));
+        assert_eq!(it.undo(2), json!([]));
+        let rows = it.read("SELECT price, length(mark), note FROM jobs ORDER BY id");
+        assert_eq!(rows, json!([[150, 8, null], [250, 8, null], [350, 8, null]]), "{name}");
+    }
 }
 
 #[test]

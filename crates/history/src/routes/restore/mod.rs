@@ -41,6 +41,7 @@ mod reply;
 mod reuse;
 mod since;
 mod transaction;
+mod unblocking;
 mod undo;
 
 use super::{At, at_least, bare, json, may_pass};
@@ -212,7 +213,9 @@ impl Job<'_> {
     fn run(&self, lsn: Lsn) -> Result<Value> {
         let past = self.source.past;
         let mut files = Files::open_at_least(self.source, lsn)?;
-        check_between(&self.options.with_releases, past.version, files.state.version)?;
+        let mut with_releases = self.options.with_releases.clone();
+        unblocking::check(self.source, &files.state, &mut with_releases)?;
+        check_between(&with_releases, past.version, files.state.version)?;
         let (Attempt { mut summary, current }, lsn) = match self.options.preview {
             true => {
                 let summary = self.plan(&files, None, &mut |_| Ok(()))?;

@@ -1,10 +1,10 @@
 //! The cases in `tests/cases/restores`.
 
 cases! {
-    loss_restore_into_a_withdrawn_stage_cannot_be_undone fails with "the undo got CONFLICT",
-    promise_repeated_undo_reverses_a_later_restore fails with "acme has [[12]]",
+    loss_restore_into_a_withdrawn_stage_cannot_be_undone,
+    promise_repeated_undo_reverses_a_later_restore,
     stop_restore_is_refused_across_every_release_of_alembic fails with "would not come back",
     stop_restore_takes_a_rebuild_and_a_later_drop_for_a_failed_move fails with "would not come back",
-    stop_undo_leaves_out_deleted_rows_beside_a_computed_default fails with "1 row left",
-    wrong_only_deleted_repeats_a_number_from_a_self_join fails with "['Deal', 3]",
+    stop_undo_leaves_out_deleted_rows_beside_a_computed_default,
+    wrong_only_deleted_repeats_a_number_from_a_self_join,
 }

@@ -35,7 +35,7 @@ impl Fate {
         match self {
             Self::Intact if is_old && is_restore => Self::Undone,
             Self::Intact if !is_new => Self::Written,
-            Self::Undone if is_new && is_restore => Self::Intact,
+            Self::Undone if is_new && is_restore => Self::Written,
             Self::Undone if !is_old => Self::Settled,
             Self::Written if is_old && is_restore => Self::Settled,
             same => same,
@@ -86,7 +86,9 @@ impl Later {
             let row = rows.row_of(&stored);
             let change = rows.change_of(rows.id_of(&row))?;
             let (id, parts) = (change.id.digest(), later.parts(rows, &change));
+            let row = if change.new.is_none() { rows.without_defaulted(row) } else { row };
             if change.id.is_rowid() && stored.op == Op::Insert {
+                let row = rows.without_defaulted(row.clone());
                 let is_restore = stored.cause == Some(Cause::Restore);
                 // One that a restore puts in its old place has a fate.
                 let is_counted =

@@ -116,7 +116,7 @@ impl<'a> Work<'a> {
             else {
                 continue;
             };
-            let rows = UpgradedTable::new([old, new], table)?;
+            let rows = UpgradedTable::new([old, new], table, schema)?;
             let later =
                 Later::read((shared, [&upgrade.after, state]), (app, upgrade.version), &rows)?;
             if !(later.is_rekeyed && rows.has_same_rows()?) {

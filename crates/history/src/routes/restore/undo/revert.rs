@@ -84,7 +84,7 @@ impl<'a> Reverting<'a> {
                 (_, None) => self.delete(wanted, &change.id)?,
                 (Some(now), Some(target)) => self.update(wanted, &change.id, [now, target])?,
                 (None, Some(row)) if self.rows.has_rowid(wanted, &row[0])? => Some(String::new()),
-                (None, Some(row)) => self.insert(wanted, row)?,
+                (None, Some(row)) => self.insert(wanted, row, &self.rows.defaulted)?,
             };
             match (failure, target) {
                 (Some(_), Some(row)) => tried.waiting.push((change.id, now.is_some(), row)),
@@ -103,12 +103,13 @@ impl<'a> Reverting<'a> {
             tried.refused.extend(self.delete(wanted, id)?.map(|why| (id.clone(), why)));
         }
         tried.waiting.sort_by_key(|(_, is_there, _)| !is_there);
-        for (id, _, mut row) in tried.waiting.drain(..) {
+        for (id, is_there, mut row) in tried.waiting.drain(..) {
             let moves = !self.rows.has_id && self.rows.has_rowid(wanted, &row[0])?;
             if moves {
                 row[0] = Value::Null;
             }
-            if let Some(why) = self.insert(wanted, &row)? {
+            let defaulted = if is_there { &[][..] } else { &self.rows.defaulted };
+            if let Some(why) = self.insert(wanted, &row, defaulted)? {
                 tried.refused.push((id, why));
             } else if moves && id.is_rowid() {
                 tried
@@ -240,13 +241,17 @@ impl<'a> Reverting<'a> {
         run(file, &sql, &values)
     }
 
-    fn insert(&self, file: &Connection, row: &Row) -> Result<Option<String>> {
+    fn insert(&self, file: &Connection, row: &Row, defaulted: &[usize]) -> Result<Option<String>> {
         let first = usize::from(self.rows.table.without_rowid || self.rows.has_id);
-        let names = self.rows.columns.iter().map(|it| quote(&it.name));
-        let names = commas([self.rows.now.rowid.to_owned()].into_iter().chain(names).skip(first));
-        let (table, places) = (quote(&self.rows.table.name), commas(vec!["?"; row.len() - first]));
-        let sql = format!("INSERT {} INTO {table}({names}) VALUES ({places})", self.on_conflict);
-        run(file, &sql, &row[first..])
+        let named = |place| match place {
+            0 => (self.rows.now.rowid.to_owned(), row[0].clone()),
+            _ => (quote(&self.rows.column(place).name), row[place].clone()),
+        };
+        let (names, values): (Vec<_>, Vec<_>) =
+            (first..row.len()).filter(|at| !defaulted.contains(at)).map(named).unzip();
+        let (table, places) = (quote(&self.rows.table.name), commas(vec!["?"; values.len()]));
+        let (on_conflict, names) = (self.on_conflict, commas(names));
+        run(file, &format!("INSERT {on_conflict} INTO {table}({names}) VALUES ({places})"), &values)
     }
 }
 

@@ -13,6 +13,7 @@ use tidewater_lake::StoredRow;
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Result, Value};
 use tidewater_schema::Effects;
+use tidewater_schema::sql::definition::is_constant;
 use tidewater_schema::sql::{quote, rowid_name, same_value};
 use tidewater_transfer::{each_row, first_row, is_same, select_values};
 
@@ -149,10 +150,26 @@ pub struct UpgradedTable<'a> {
     old: (&'a Connection, Reader),
     new: (&'a Connection, Reader),
     earlier: [&'a Table; 2],
+    /// The places of added columns in which a deleted row takes the default, as an older client's would.
+    pub defaulted: Vec<usize>,
+}
+
+/// Whether a new row gets a value in the column that no older row shows by itself.
+fn has_computed_default(schema: &Connection, table: &Table, column: &Column) -> Result<bool> {
+    let sql = r#"SELECT dflt_value, "notnull" FROM pragma_table_info(?1) WHERE name = ?2"#;
+    let read = |row: &rusqlite::Row<'_>| Ok((row.get(0)?, row.get(1)?));
+    let (default, is_required): (Option<String>, bool) =
+        schema.query_row(sql, [&table.name, &column.name], read).map_err(failed)?;
+    Ok(column.added_default == Value::Null
+        && default.is_some_and(|it| is_required || !is_constant(&it)))
 }
 
 impl<'a> UpgradedTable<'a> {
-    pub fn new([old, new]: [(&'a Connection, &'a Table); 2], table: &'a Table) -> Result<Self> {
+    pub fn new(
+        [old, new]: [(&'a Connection, &'a Table); 2],
+        table: &'a Table,
+        schema: &Connection,
+    ) -> Result<Self> {
         let mut columns = table.columns.clone();
         columns.retain(|it| it.generated.is_none());
         let all = [old.1, new.1, table];
@@ -167,7 +184,14 @@ impl<'a> UpgradedTable<'a> {
         let reader = |table| Reader::new(table, &columns, &key);
         let (now, earlier) = (reader(table), [old.1, new.1]);
         let [old, new] = [old, new].map(|(file, table)| (file, reader(table)));
+        let mut defaulted = Vec::new();
+        for (place, _) in &old.1.lacking {
+            defaulted.extend(
+                has_computed_default(schema, table, &columns[place - 1])?.then_some(*place),
+            );
+        }
         Ok(Self {
+            defaulted,
             has_id: json::is_keyed_by_rowid(table),
             table,
             columns,
@@ -193,6 +217,12 @@ impl<'a> UpgradedTable<'a> {
             .into_iter()
             .chain(values)
             .collect()
+    }
+
+    /// As it compares with a deleted row, which had no value in those.
+    pub fn without_defaulted(&self, mut row: Row) -> Row {
+        self.defaulted.iter().for_each(|place| row[*place] = Value::Null);
+        row
     }
 
     /// Whether the column is the upgrade's or a later one's, and so had no earlier value.

@@ -1,0 +1,15 @@
+# A restore let a failed upgrade run, and could then not be undone
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** A row that only a stage allowed kept a database from taking the withdrawal. A restore removed it with other later rows, the
+withdrawal ran, and the undo that the restore had offered was refused.
+
+**Cause.** Rows that fail an upgrade have no place after it. That holds for any failed upgrade, and not only for a withdrawal.
+
+**Fix.** No undo can put a NULL in a required column, so the restore is refused before it changes anything, and so is its preview. It names the release
+and the row's fault, and `--with-release` goes ahead. A whole restore whose own rows fail the upgrade too is not refused.
+
+**Cost.** A restore of one table is refused whichever table is at fault.
+
+**Test.** `loss_restore_into_a_withdrawn_stage_cannot_be_undone`.
