@@ -16,3 +16,13 @@ CREATE TABLE version_files (
     file TEXT NOT NULL,
     PRIMARY KEY (app, version)
 ) STRICT, WITHOUT ROWID;
+
+-- The database that each file of Turso's sync clients has pushed to, even once that is erased.
+CREATE TABLE sync_files (
+    id INTEGER PRIMARY KEY,
+    -- A digest of the client's random id.
+    file INTEGER NOT NULL UNIQUE,
+    db INTEGER NOT NULL
+) STRICT;
+
+CREATE INDEX sync_files_by_db ON sync_files (db);

@@ -18,6 +18,7 @@ use tidewater_schema::sql::affinity::{Affinity, allowed_classes};
 use tidewater_schema::sql::definition::TableDefinition;
 use tidewater_schema::sql::{Tokens, commas, quote, rowid_name, same_value, target};
 use tidewater_schema::{from_sqlite, sequence_table, to_sqlite};
+use tidewater_sync::NEW_COLUMNS;
 
 const AS_WRITTEN: &str = "tidewater_as_written";
 
@@ -49,7 +50,7 @@ pub fn write(
     Export::new(shared, schemas.iter().collect(), retyped, fill).write()
 }
 
-/// The file has these schemas and nothing else, and blank free pages.
+/// The file has [`NEW_COLUMNS`], then these schemas and nothing else, and blank free pages.
 pub fn write_to_sync(
     shared: &Shared,
     schemas: &[Schema],
@@ -90,7 +91,8 @@ impl<'a> Export<'a> {
     fn attempt(&mut self) -> Result<Option<NamedTempFile>> {
         let (file, out) = open(self.shared)?;
         if self.is_to_sync {
-            out.execute_batch("PRAGMA secure_delete = ON").map_err(failed)?;
+            let begin = format!("PRAGMA secure_delete = ON; CREATE TABLE {NEW_COLUMNS}(digests)");
+            out.execute_batch(&begin).map_err(failed)?;
         }
         for (place, schema) in self.schemas.iter().enumerate() {
             let mut schema = (*schema).clone();

@@ -3,11 +3,12 @@
 use crate::load::Loader;
 use crate::retyped::Retyped;
 use crate::routes::at_least;
-use crate::{History, Shared, export, wait};
+use crate::{History, Shared, export, failed, wait};
 use std::cell::Cell;
 use tidewater_lake::Database;
 use tidewater_model::{Code, Lsn, Result, TableId};
-use tidewater_sync::{Export, Shape, Subject};
+use tidewater_schema::own_views_for;
+use tidewater_sync::{Export, Shape, Subject, as_shown};
 
 impl History {
     pub(crate) async fn export_to_sync(self, subject: Subject, lsn: Lsn) -> Result<Export> {
@@ -32,16 +33,21 @@ fn write(shared: &Shared, subject: &Subject, database: &Database) -> Result<Expo
         let found = release.app.as_ref().and_then(|app| app.version(number));
         found.ok_or_else(|| Code::VersionRetired.error(format!("version {number} is retired")))
     };
-    let seen = subject.version.map(version).transpose()?;
-    let retyped = match &seen {
-        Some(seen) => Retyped::in_schema(&*version(database.version)?, &seen.schema)?,
-        None => Retyped::default(),
-    };
     let own_schema = database.own_schema.clone().unwrap_or_default();
-    let schemas = || seen.iter().map(|it| &it.schema).chain([&*own_schema]);
+    let (app_schema, shown_own, retyped) = match subject.version.map(version).transpose()? {
+        Some(seen) => {
+            let (seen, newest) = (&seen.schema, version(database.version)?);
+            let own = own_views_for(seen, &newest.schema, &own_schema).map_err(failed)?;
+            let app = as_shown(seen, &newest.schema, subject.features)?;
+            (Some(app), own, Retyped::in_schema(&newest, seen)?)
+        }
+        None => (None, (*own_schema).clone(), Retyped::default()),
+    };
+    let schemas = || app_schema.iter().chain([&shown_own]);
     let tables = schemas().flat_map(|it| &it.tables).map(|it| it.id).chain([TableId::SEQUENCE]);
     wait(shared.fetch_ahead(database, None, &Vec::from_iter(tables)));
-    let (mut shape, loading) = (Shape::new(subject.features), Cell::new(TableId::SEQUENCE));
+    let mut shape = Shape::new(subject.features, app_schema.as_ref(), &own_schema);
+    let loading = Cell::new(TableId::SEQUENCE);
     let file = loop {
         let schemas = Vec::from_iter(schemas().map(|it| shape.of(it)));
         let written = export::write_to_sync(shared, &schemas, retyped.clone(), &|out, table| {
@@ -55,5 +61,6 @@ fn write(shared: &Shared, subject: &Subject, database: &Database) -> Result<Expo
             Err(failure) => shape.loosen(loading.get(), failure)?,
         }
     };
-    Ok(Export { file, shape, lsn: database.position().lsn, version: database.version, own_schema })
+    let (lsn, app_schema) = (database.position().lsn, app_schema.unwrap_or_default());
+    Ok(Export { file, shape, app_schema, lsn, version: database.version, own_schema })
 }

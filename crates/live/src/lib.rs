@@ -24,10 +24,10 @@ pub use transaction::{RowChange, Transaction};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
 use tidewater_catalog::{Home, Router, Timeouts};
-use tidewater_model::follow::{Follow, Followed};
+use tidewater_model::follow::{Follow, Followed, Standing};
 use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::schema::Schema;
-use tidewater_model::{AppId, Result, Version};
+use tidewater_model::{AppId, Code, DbId, Result, Version};
 use tokio::runtime::{Builder, Handle};
 
 const CACHED_SCHEMAS: usize = 128;
@@ -59,6 +59,15 @@ impl Live {
     async fn ask(&self, home: &Home, call: Follow) -> Result<Followed> {
         let (mut home, call) = (home.clone(), GroupCall::Follow(call));
         Ok(followed(self.0.router.call_home(&mut home, call, Timeouts::SQL).await?.0))
+    }
+
+    /// One version of the database's app, even a retired one.
+    pub async fn app_schema(&self, name: &str, db: DbId, version: Version) -> Result<Arc<Schema>> {
+        let wanted = Wanted { name: name.into(), db: Some(db), ..Wanted::default() };
+        let (home, Standing { app, newest, .. }) = self.stand(&wanted).await?;
+        let unknown = || Code::NotFound.error(format!("{name} has no schema version {version}"));
+        let app = app.filter(|_| version <= newest.0).ok_or_else(unknown)?;
+        self.schema(&home, (app, version, newest.1)).await
     }
 
     async fn schema(&self, home: &Home, key: (AppId, Version, u64)) -> Result<Arc<Schema>> {

@@ -1,16 +1,21 @@
 //! What the node that a client talks to asks of the lake node that keeps the copy.
 
-use crate::Features;
+use crate::{Features, PAGE_BYTES, failed};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use serde::{Deserialize, Serialize};
+use std::future::poll_fn;
 use std::sync::Arc;
 use tidewater_catalog::Router;
+use tidewater_model::memory::MEMORY;
 use tidewater_model::{DbId, Epoch, Lsn, Result, Version};
 use tidewater_net::Service;
+use tokio::sync::mpsc;
 
 /// A download holds this many pages at a time, however large it is.
 pub(crate) const PAGES_AT_ONCE: usize = 128;
+/// What a connection is given at a time, and so can't be taken back.
+const PIECE_BYTES: usize = 16 << 10;
 
 /// The body of a reply. An error must break the reply off, or the client would take it for whole.
 pub type Download = BoxStream<'static, Result<Bytes>>;
@@ -28,7 +33,7 @@ pub struct Subject {
 }
 
 /// One state of one copy's pages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Revision {
     pub copy: u64,
     /// How many times a page had been written since the copy was made.
@@ -80,29 +85,44 @@ impl Synced {
         self.router.call_lake(&self.subject.name, Service::Sync, &(&self.subject, call)).await
     }
 
-    /// `write` gets each page with its place in the delta.
+    /// `write` gets each page with its place in the delta. The pages at hand count against the node's
+    /// memory, and the download breaks off if that is wanted back.
     pub(crate) fn download(
         self,
         delta: Delta,
-        write: fn(&Delta, usize, Bytes, &mut Vec<u8>),
-    ) -> Download {
-        let pieces =
-            stream::try_unfold((self, delta, 0), move |(synced, delta, first)| async move {
-                let Some(numbers) = delta.pages[first..].chunks(PAGES_AT_ONCE).next() else {
-                    return Ok(None);
-                };
-                let Reply::Pages(mut pages) =
-                    synced.ask(Call::Read(delta.revision, numbers.to_vec())).await?
-                else {
-                    unreachable!("pages were asked for")
-                };
-                let (end, mut piece) =
-                    (first + numbers.len(), Vec::with_capacity(pages.len() / 64 * 65));
-                for place in first..end {
-                    write(&delta, place, pages.split_to(crate::PAGE_BYTES), &mut piece);
+        write: impl Fn(&Delta, usize, Bytes, &mut Vec<u8>) + Send + 'static,
+    ) -> Result<Download> {
+        let mut claim = MEMORY.revocable_claim(&self.subject.name);
+        claim.resize(delta.pages.len().min(PAGES_AT_ONCE) * PAGE_BYTES)?;
+        let (sender, mut pieces) = mpsc::channel(1);
+        let send = async move {
+            let (mut pages, mut piece) = (Bytes::new(), Vec::new());
+            for place in 0..delta.pages.len() {
+                if place % PAGES_AT_ONCE == 0 {
+                    drop(pages);
+                    let numbers =
+                        delta.pages[place..].iter().take(PAGES_AT_ONCE).copied().collect();
+                    pages = match self.ask(Call::Read(delta.revision, numbers)).await? {
+                        Reply::Pages(pages) => pages,
+                        _ => unreachable!("pages were asked for"),
+                    };
                 }
-                Ok(Some((piece.into(), (synced, delta, end))))
-            });
-        pieces.boxed()
+                write(&delta, place, pages.split_to(PAGE_BYTES), &mut piece);
+                let is_ready = piece.len() >= PIECE_BYTES || pages.is_empty();
+                if is_ready && sender.send(Ok(std::mem::take(&mut piece).into())).await.is_err() {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        let sent = tokio::spawn(async move {
+            tokio::select! {
+                sent = send => sent,
+                error = poll_fn(|context| claim.poll_revoked(context.waker())) => Err(error),
+            }
+        });
+        let failure = stream::once(sent).map(|it| it.map_err(failed).flatten().err().map(Err));
+        let pieces = stream::poll_fn(move |context| pieces.poll_recv(context));
+        Ok(pieces.chain(failure.flat_map(stream::iter)).boxed())
     }
 }

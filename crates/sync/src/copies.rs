@@ -1,8 +1,10 @@
 //! A lake node's copies: it answers calls about them, and drops those that it must or has no room for.
 
-use crate::calls::{Call, Reply, Revision};
+use crate::calls::{Call, PAGES_AT_ONCE, Reply, Revision};
+use crate::connections::Connections;
 use crate::generations::{self, Generations, Next};
 use crate::keeper::{Current, Demand, Keeper, State};
+use crate::pages::{OPEN_FILES, Pages};
 use crate::{Shape, Subject, blocking, failed};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -16,15 +18,20 @@ use tidewater_live::Live;
 use tidewater_model::home::absent;
 use tidewater_model::schema::Schema;
 use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
-use tidewater_net::Service;
-use tokio::sync::{OnceCell, watch};
+use tidewater_net::{Service, client_files};
+use tokio::sync::{Notify, OnceCell, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-/// Beyond either, the copies that have gone unused for longest are dropped.
+/// Beyond either, the copies that have gone unused for longest are dropped. So they are beyond half of
+/// the files that clients may open, or half of the room that the disk has for them.
 const MOST_COPIES: usize = 1024;
 const MOST_BYTES: u64 = 16 << 30;
 const KEPT_TIME: Duration = Duration::from_secs(24 * 3600);
+/// A download that asks for no pages in this time may lose them.
+const HELD_TIME: Duration = Duration::from_secs(600);
+/// Downloads hold at most this many revisions of one copy, in this many files.
+const MOST_HELD: (usize, usize) = (1024, 16);
 const TIDY_TIME: Duration = Duration::from_secs(5);
 const CALLS_IN_FLIGHT: usize = 4096;
 /// A copy that takes longer to make or to catch up goes on for the client's next try.
@@ -36,6 +43,8 @@ pub type Exporter = Box<dyn Fn(Subject, Lsn) -> BoxFuture<'static, Result<Export
 pub struct Export {
     pub file: NamedTempFile,
     pub shape: Shape,
+    /// [As it is shown](crate::as_shown). It is empty if there is no app.
+    pub app_schema: Schema,
     /// These three are the database's, at the state that was exported.
     pub lsn: Lsn,
     pub version: Version,
@@ -47,6 +56,7 @@ pub struct Sources {
     pub exporter: Exporter,
     /// Nothing in it outlives the process.
     pub folder: PathBuf,
+    pub connections: Connections,
     router: Router,
     live: OnceCell<Live>,
 }
@@ -61,6 +71,7 @@ impl Sources {
 struct Copies {
     sources: Arc<Sources>,
     all: Mutex<HashMap<Subject, Arc<Kept>>>,
+    has_grown: Notify,
 }
 
 /// A copy, and its successors if it is made anew.
@@ -68,6 +79,8 @@ struct Kept {
     state: watch::Receiver<State>,
     demand: watch::Sender<Demand>,
     generations: tokio::sync::Mutex<Generations>,
+    /// The files that downloads are reading, and when each revision was last read.
+    held: Mutex<HashMap<Revision, (Arc<Pages>, Instant)>>,
     keeper: AbortHandle,
 }
 
@@ -85,8 +98,9 @@ pub fn start(router: Router, exporter: Exporter) -> std::io::Result<()> {
         std::fs::remove_dir_all(&folder)?;
     }
     std::fs::create_dir_all(&folder)?;
-    let sources = Arc::new(Sources { exporter, folder, router, live: OnceCell::new() });
-    let copies = Arc::new(Copies { sources, all: Mutex::default() });
+    let (connections, live) = Default::default();
+    let sources = Arc::new(Sources { exporter, folder, connections, router, live });
+    let copies = Arc::new(Copies { sources, all: Mutex::default(), has_grown: Notify::new() });
     tokio::spawn(copies.clone().keep_tidy());
     net.answer_while_awaited(Service::Sync, CALLS_IN_FLIGHT, move |_, (subject, call)| {
         copies.clone().answer(subject, call)
@@ -108,7 +122,8 @@ impl Copies {
                 let kept = self.want(&subject, lsn);
                 let mut generations = kept.generations.lock().await;
                 if generations.last().is_none() {
-                    generations.add(generations::claim(&self.sources.router, subject.db).await?);
+                    generations
+                        .add(generations::claim(&self.sources.router, subject.db, true).await?);
                 }
                 Reply::Generation(generations.last().expect("there is one by now"))
             }
@@ -132,7 +147,14 @@ impl Copies {
         let (sources, subject) = (self.sources.clone(), subject.clone());
         let keeper = Keeper { sources, subject: subject.clone(), state: state.0, demand: demand.1 };
         let (keeper, generations) = (tokio::spawn(keeper.run()).abort_handle(), Default::default());
-        let kept = Arc::new(Kept { state: state.1, demand: demand.0, generations, keeper });
+        let kept = Arc::new(Kept {
+            state: state.1,
+            demand: demand.0,
+            generations,
+            held: Mutex::default(),
+            keeper,
+        });
+        self.has_grown.notify_one();
         all.insert(subject, kept.clone());
         kept
     }
@@ -146,6 +168,7 @@ impl Copies {
         let late = |_| Code::NotYet.error("the copy to sync from is not ready yet: try again");
         let mut state = kept.state.clone();
         timeout(PATIENCE, state.wait_for(is_settled)).await.map_err(late)?.map_err(failed)?;
+        kept.demand.send_modify(|demand| demand.0 = Instant::now());
         Ok(kept)
     }
 
@@ -157,7 +180,8 @@ impl Copies {
             Next::Send(delta) => return Ok(Reply::Delta(delta)),
             Next::GoTo(generation) => generation,
             Next::NeedsGeneration => {
-                let claimed = generations::claim(&self.sources.router, db).await?;
+                let is_new = generations.last().is_none();
+                let claimed = generations::claim(&self.sources.router, db, is_new).await?;
                 generations.add(generations::check_reachable(place.0.saturating_add(1), claimed)?);
                 claimed
             }
@@ -168,9 +192,13 @@ impl Copies {
     async fn read(&self, subject: &Subject, at: Revision, numbers: Vec<u32>) -> Result<Reply> {
         let kept = self.all.lock().get(subject).cloned().ok_or_else(lost)?;
         kept.demand.send_modify(|demand| demand.0 = Instant::now());
-        let pages = kept.with(|copy| copy.pages_at(at))?.ok_or_else(lost)?;
-        let pages = blocking(move || pages.read(at.writes, &numbers).map_err(failed)).await?;
-        Ok(Reply::Pages(pages.into()))
+        let pages = kept.pages_at(at, numbers.len() < PAGES_AT_ONCE)?;
+        let pages = blocking(move || pages.read(at.writes, &numbers).map_err(failed)).await;
+        if let Err(cause) = &pages {
+            tracing::warn!(db = %subject.db, %cause, "a sync copy can't be read");
+            self.all.lock().retain(|_, it| !Arc::ptr_eq(it, &kept));
+        }
+        Ok(Reply::Pages(pages?.into()))
     }
 
     async fn keep_tidy(self: Arc<Self>) {
@@ -178,6 +206,7 @@ impl Copies {
         loop {
             tokio::select! {
                 Ok(()) = erasures.changed() => {}
+                () = self.has_grown.notified() => {}
                 () = sleep(TIDY_TIME) => {}
             }
             let dropped = self.take_unwanted();
@@ -189,15 +218,22 @@ impl Copies {
     }
 
     fn take_unwanted(&self) -> Vec<Arc<Kept>> {
+        let disk = rustix::fs::statvfs(&self.sources.folder);
+        let free = disk.map_or(2 * MOST_BYTES, |it| it.f_bavail * it.f_frsize);
+        let most_copies = MOST_COPIES.min(client_files::limit() / 2 / OPEN_FILES as usize);
         let mut all = self.all.lock();
+        let taken: u64 = all.values().map(|it| it.shrink_to(MOST_BYTES)).sum();
+        let most_bytes = MOST_BYTES.min(free.midpoint(taken));
         let mut by_use = Vec::from_iter(all.drain());
         by_use.sort_by_cached_key(|(_, kept)| kept.idle_time());
         let (mut bytes, mut unwanted) = (0, Vec::new());
         for (subject, kept) in by_use {
-            let size = kept.with(Current::bytes).unwrap_or_default();
-            let fits = all.is_empty() || (all.len() < MOST_COPIES && bytes + size <= MOST_BYTES);
+            let size = kept.shrink_to(most_bytes.saturating_sub(bytes));
+            let is_awaited = Arc::strong_count(&kept) > 1;
+            let has_place = all.len() < most_copies || kept.is_being_read();
+            let fits = all.is_empty() || (has_place && bytes + size <= most_bytes);
             let has_ended = kept.keeper.is_finished() || self.is_erased(subject.db);
-            if fits && !has_ended && kept.idle_time() < KEPT_TIME {
+            if (fits || is_awaited) && !has_ended && kept.idle_time() < KEPT_TIME {
                 bytes += size;
                 all.insert(subject, kept);
             } else {
@@ -212,6 +248,41 @@ impl Copies {
 impl Kept {
     fn with<T>(&self, read: impl FnOnce(&Current) -> T) -> Result<T> {
         self.state.borrow().as_ref().ok_or_else(lost)?.as_ref().map(read).map_err(Error::clone)
+    }
+
+    /// A download that may ask for more holds its files, however often the copy moves on from them.
+    fn pages_at(&self, at: Revision, is_last: bool) -> Result<Arc<Pages>> {
+        let mut held = self.held.lock();
+        let pages = match held.get(&at) {
+            Some((pages, _)) => pages.clone(),
+            None => self.with(|copy| copy.pages_at(at))?.ok_or_else(lost)?,
+        };
+        if !is_last {
+            held.insert(at, (pages.clone(), Instant::now()));
+        }
+        Ok(pages)
+    }
+
+    /// Lets go of the stalest downloads' files until it fits in `room`, and says how much disk it takes.
+    fn shrink_to(&self, room: u64) -> u64 {
+        let mut held = self.held.lock();
+        held.retain(|_, (_, read)| read.elapsed() < HELD_TIME);
+        loop {
+            let mut files = self.with(|it| Vec::from_iter(it.files().cloned())).unwrap_or_default();
+            files.extend(held.values().map(|it| it.0.clone()));
+            files.sort_by_key(Arc::as_ptr);
+            files.dedup_by_key(|it| Arc::as_ptr(it));
+            let bytes = files.iter().map(|it| it.bytes()).sum();
+            let fits = bytes <= room && held.len() <= MOST_HELD.0 && files.len() <= MOST_HELD.1;
+            match held.iter().min_by_key(|(_, (_, read))| *read).map(|it| *it.0) {
+                Some(stalest) if !fits => held.remove(&stalest),
+                _ => return bytes,
+            };
+        }
+    }
+
+    fn is_being_read(&self) -> bool {
+        self.held.lock().values().any(|(_, read)| read.elapsed() < PATIENCE)
     }
 
     fn idle_time(&self) -> Duration {

@@ -1,8 +1,9 @@
 //! A copy's SQLite file, which takes a database's records. All of this blocks.
 
 use crate::calls::PAGES_AT_ONCE;
+use crate::cursor::{TRAIL_PREFIX, is_trail};
 use crate::pages::{Pages, file_in};
-use crate::{Export, Shape, failed};
+use crate::{Export, Shape, as_shown, failed, notes};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, params_from_iter};
 use std::collections::HashMap;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tidewater_live::{RowChange, Transaction};
 use tidewater_model::changes::{Key, Op};
-use tidewater_model::schema::{Schema, Table};
+use tidewater_model::schema::{SYNC_CURSORS, Schema, Table};
 use tidewater_model::{Result, TableId, Value, ValueRef, Version};
 use tidewater_schema::sql::quote;
 use tidewater_schema::to_sqlite;
@@ -23,7 +24,8 @@ use tidewater_transfer::{TableSql, first_row};
 const SPARE_FRAMES: u64 = 1024;
 
 pub struct CopyFile {
-    connection: Connection,
+    /// It is open only while the keeper has room for it.
+    connection: Option<Connection>,
     pub pages: Arc<Pages>,
     pub page_count: u32,
     contents: Contents,
@@ -33,25 +35,39 @@ struct Contents {
     shape: Shape,
     /// The database's, which may be later than the copy's.
     version: Version,
+    /// A digest of the app's schema [as it is shown](as_shown).
+    shown: u64,
+    app_columns: usize,
     own_schema: Schema,
     tables: HashMap<TableId, TableSql>,
 }
 
 impl CopyFile {
     pub fn new(export: Export, within: &Path) -> Result<Self> {
-        let Export { file, shape, version, own_schema, .. } = export;
+        let Export { file, shape, app_schema, version, own_schema, .. } = export;
         let folder = TempDir::new_in(within).map_err(failed)?;
         file.persist(file_in(&folder)).map_err(failed)?;
-        finish(&Connection::open(file_in(&folder)).map_err(failed)?).map_err(failed)?;
+        finish(&Connection::open(file_in(&folder)).map_err(failed)?, &shape).map_err(failed)?;
         let own_schema = shape.of(&own_schema);
-        Self::open(folder, 0, Contents { shape, version, own_schema, tables: HashMap::new() })
+        let (shown, app_columns, tables) =
+            (digest(&app_schema), columns(&app_schema), HashMap::new());
+        Self::open(folder, 0, Contents { shape, version, shown, app_columns, own_schema, tables })
     }
 
     fn open(folder: TempDir, writes: u64, contents: Contents) -> Result<Self> {
         let connection = connect(&file_in(&folder)).map_err(failed)?;
         let page_count = page_count(&connection)?;
         let pages = Arc::new(Pages::open(folder, writes).map_err(failed)?);
-        Ok(Self { connection, pages, page_count, contents })
+        Ok(Self { connection: None, pages, page_count, contents })
+    }
+
+    pub fn columns(&self) -> usize {
+        self.contents.app_columns + columns(&self.contents.own_schema)
+    }
+
+    /// Frees its memory, until the next record.
+    pub fn disconnect(&mut self) {
+        (self.connection, self.contents.tables) = (None, HashMap::new());
     }
 
     /// How many times a page has been written since the copy was made.
@@ -64,18 +80,14 @@ impl CopyFile {
         if self.pages.logged() > u64::from(self.page_count) + SPARE_FRAMES {
             self = self.folded(within)?;
         }
-        self.connection.execute_batch("BEGIN").map_err(failed)?;
-        for transaction in records {
-            self.follow_schema(transaction)?;
-            // SQLite moves the counters itself, and the home's have the names of another version.
-            for change in transaction.changes().filter(|it| it.table.id != TableId::SEQUENCE) {
-                if self.contents.shape.features.virtual_tables || !change.table.shadow {
-                    self.write(&change, &transaction.stored_schema)?;
-                }
-            }
-        }
-        self.connection.execute_batch("COMMIT").map_err(failed)?;
-        self.page_count = page_count(&self.connection)?;
+        let connection = match self.connection.take() {
+            Some(open) => open,
+            None => connect(&self.pages.checked_file().map_err(failed)?).map_err(failed)?,
+        };
+        connection.execute_batch("BEGIN").map_err(failed)?;
+        records.iter().try_for_each(|it| self.contents.take(&connection, it))?;
+        connection.execute_batch("COMMIT").map_err(failed)?;
+        self.page_count = page_count(self.connection.insert(connection))?;
         let written = self.pages.take_in_commit().map_err(failed)?;
         Ok((self, written))
     }
@@ -90,31 +102,68 @@ impl CopyFile {
         drop(file);
         Self::open(folder, writes, self.contents)
     }
+}
 
-    /// Only new tables are followed, such as the one that a first push makes.
-    fn follow_schema(&mut self, transaction: &Transaction) -> Result<()> {
-        let (record, contents) = (transaction.record(), &mut self.contents);
-        let is_upgrade = std::mem::replace(&mut contents.version, record.version) != record.version;
+impl Contents {
+    fn take(&mut self, connection: &Connection, transaction: &Transaction) -> Result<()> {
+        self.follow_schema(connection, transaction)?;
+        let (record, stored) = (transaction.record(), &*transaction.stored_schema);
+        // A virtual table that a later version has made again keeps its rows in new tables.
+        let of_remade = record.changes.iter().filter_map(|change| {
+            let table = stored.table(change.table).filter(|it| it.shadow)?;
+            let is_remade =
+                transaction.schema.table(table.id).is_none() && self.shape.is_of_app(&table.name);
+            is_remade.then(|| RowChange::new(table, change, record.version))
+        });
+        let mut counters = Vec::new();
+        for change in transaction.changes().chain(Vec::from_iter(of_remade)) {
+            if change.table.id == TableId::SEQUENCE {
+                counters.push(change);
+            } else if self.shape.has(change.table) {
+                self.write(connection, &change, stored)?;
+            }
+        }
+        counters.iter().try_for_each(|it| set_counter(connection, it))
+    }
+
+    /// Only new tables are followed. A copy that takes notes has that of cursors from the start.
+    fn follow_schema(&mut self, connection: &Connection, transaction: &Transaction) -> Result<()> {
+        let record = transaction.record();
+        let is_upgrade = std::mem::replace(&mut self.version, record.version) != record.version;
         if is_upgrade && transaction.changes().next().is_some() {
             return Err(failed("an upgrade has changed rows, and perhaps their keys"));
         }
-        let Some(new) = record.own_schema.as_ref().map(|it| contents.shape.of(it)) else {
+        let shown =
+            || as_shown(&transaction.schema, &transaction.stored_schema, self.shape.features);
+        if is_upgrade && digest(&shown()?) != self.shown {
+            return Err(failed("an upgrade has changed what all versions share"));
+        }
+        let Some(new) = record.own_schema.as_ref().map(|it| self.shape.of(it)) else {
             return Ok(());
         };
-        let old = &contents.own_schema;
+        let old = &self.own_schema;
         if old.objects != new.objects || old.tables.iter().any(|it| new.table(it.id) != Some(it)) {
             return Err(failed("the database's own schema has changed"));
         }
         for table in new.tables.iter().filter(|it| old.table(it.id).is_none()) {
-            self.connection.execute_batch(&table.sql).map_err(failed)?;
+            if table.name == SYNC_CURSORS && self.shape.features.pushes() {
+                continue;
+            }
+            connection.execute_batch(&table.sql).map_err(failed)?;
+            notes::add_to_table(connection, &self.shape, &table.name).map_err(failed)?;
         }
-        contents.own_schema = new;
+        self.own_schema = new;
         Ok(())
     }
 
-    fn write(&mut self, change: &RowChange<'_>, stored: &Schema) -> Result<()> {
-        let (table, connection) = (change.table, &self.connection);
-        let sql = match self.contents.tables.entry(table.id) {
+    fn write(
+        &mut self,
+        connection: &Connection,
+        change: &RowChange<'_>,
+        stored: &Schema,
+    ) -> Result<()> {
+        let table = change.table;
+        let sql = match self.tables.entry(table.id) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => place.insert(table_sql(table)?),
         };
@@ -132,7 +181,7 @@ impl CopyFile {
             connection.prepare_cached(&sql).and_then(|mut it| it.execute(values)).map_err(failed)
         };
         let key = sql.key_of(&row);
-        if change.op == Op::Delete {
+        if change.op == Op::Delete || is_trail(&table.name, row.get(1).copied()) {
             return run(sql.delete(), &key).map(drop);
         }
         let owned_key = Vec::from_iter(key.iter().map(|it| it.to_value()));
@@ -154,8 +203,9 @@ impl CopyFile {
     }
 }
 
-/// Takes out of an export the counters and views of tables that it lacks.
-fn finish(file: &Connection) -> rusqlite::Result<()> {
+/// Takes out of an export the trails of pushes, and the counters and views of tables that it lacks.
+/// It then has it take notes.
+fn finish(file: &Connection, shape: &Shape) -> rusqlite::Result<()> {
     // A client notices another copy's schema by this number.
     let cookie = rand::random_range(1..1 << 30);
     file.execute_batch(&format!(
@@ -165,6 +215,11 @@ fn finish(file: &Connection) -> rusqlite::Result<()> {
         let of_others = "name NOT IN (SELECT name FROM sqlite_schema)";
         file.execute_batch(&format!("DELETE FROM sqlite_sequence WHERE {of_others}"))?;
     }
+    if file.table_exists(None, SYNC_CURSORS)? {
+        file.execute_batch(&format!(
+            "DELETE FROM {SYNC_CURSORS} WHERE client_id GLOB '{TRAIL_PREFIX}*'"
+        ))?;
+    }
     let mut views = file.prepare("SELECT name FROM sqlite_schema WHERE type = 'view'")?;
     let views: Vec<String> = views.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
     for view in views.iter().map(|name| quote(name)) {
@@ -172,6 +227,7 @@ fn finish(file: &Connection) -> rusqlite::Result<()> {
             file.execute_batch(&format!("DROP VIEW {view}"))?;
         }
     }
+    notes::add_to_copy(file, shape)?;
     file.execute_batch("PRAGMA journal_mode = WAL")
 }
 
@@ -184,6 +240,37 @@ fn connect(path: &Path) -> rusqlite::Result<Connection> {
     )?;
     connection.set_prepared_statement_cache_capacity(48);
     tidewater_sqlite::start_loading(&connection).map(|()| connection)
+}
+
+fn columns(schema: &Schema) -> usize {
+    schema.tables.iter().map(|it| it.columns.len()).sum()
+}
+
+fn digest(schema: &Schema) -> u64 {
+    crate::digest(&postcard::to_stdvec(schema).expect("a vector grows"))
+}
+
+/// A home counts under each name that a live version has for a table. SQLite would move a copy's counter
+/// only as far as the rows that it sees.
+fn set_counter(connection: &Connection, change: &RowChange<'_>) -> Result<()> {
+    if change.op == Op::Delete {
+        return Err(failed("a counter has gone, and the record doesn't say whose"));
+    }
+    let row = Vec::from_iter(change.values().map(|it| it.1));
+    let run = |sql| {
+        connection
+            .prepare_cached(sql)?
+            .execute(params_from_iter(row.iter().copied().map(to_sqlite)))
+    };
+    let set = || {
+        if connection.table_exists(None, "sqlite_sequence")? {
+            run("UPDATE sqlite_sequence SET seq = ?2 WHERE name = ?1 AND seq IS NOT ?2")?;
+            run("INSERT INTO sqlite_sequence SELECT name, ?2 FROM sqlite_schema
+                 WHERE ?1 NOT IN (SELECT name FROM sqlite_sequence) AND type = 'table' AND name = ?1")?;
+        }
+        rusqlite::Result::Ok(())
+    };
+    set().map_err(|cause: rusqlite::Error| failed(cause))
 }
 
 fn page_count(connection: &Connection) -> Result<u32> {

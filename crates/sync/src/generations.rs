@@ -84,13 +84,25 @@ impl Generations {
 
 /// A generation that no copy of the database has had. The first is random, so that a file of another
 /// database is not taken for one of this.
-pub async fn claim(router: &Router, db: DbId) -> Result<u32> {
+///
+/// A catalog that was put back has forgotten some. A reseed skips far past those, and in case none has
+/// run, a copy that `is_new` skips a few at random.
+pub async fn claim(router: &Router, db: DbId, is_new: bool) -> Result<u32> {
     let sql = "INSERT INTO sync_generations VALUES (?, ?)
-               ON CONFLICT DO UPDATE SET last = last + 1 RETURNING last";
-    let sql = Sql::new(sql).bind(db).bind(rand::random_range(1..1u32 << 31));
+               ON CONFLICT DO UPDATE SET last = last + ? RETURNING last";
+    // A file that has never synced asks for the first generation, and must be out of reach.
+    let first = rand::random_range(2 * MOST_SKIPPED..1 << 31);
+    let step = if is_new { rand::random_range(1..=32) } else { 1 };
+    let sql = Sql::new(sql).bind(db).bind(first).bind(step);
     let written = router.catalog().write([sql]).await;
     let [mut rows] = written.map_err(|error| Code::Unavailable.error(error.message))?;
     Ok(rows[0].get())
+}
+
+/// For a catalog that has been put back, and would give out its last generations again.
+pub async fn skip_lost_generations(router: &Router) -> Result<()> {
+    let sql = Sql::new("UPDATE sync_generations SET last = last + ?");
+    router.catalog().write([sql.bind(rand::random_range(1000..2000))]).await.map(drop)
 }
 
 pub fn check_reachable(from: u32, to: u32) -> Result<u32> {

@@ -4,7 +4,7 @@ use crate::calls::{Delta, Revision};
 use crate::copies::Sources;
 use crate::file::CopyFile;
 use crate::pages::Pages;
-use crate::{PAGE_BYTES, Subject, blocking};
+use crate::{Subject, blocking};
 use futures::FutureExt;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -12,10 +12,11 @@ use std::time::Duration;
 use tidewater_live::{Follower, Transaction, Wanted};
 use tidewater_model::{Code, Lsn, Result};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// A copy that nobody has asked for in this time takes no records until somebody does.
 const AWAKE_TIME: Duration = Duration::from_secs(90);
+const RETRY_TIME: Duration = Duration::from_millis(200);
 /// Records that are at hand share a commit, up to this many, or this many bytes.
 const BATCH: (usize, usize) = (1024, 4 << 20);
 /// A new export is quicker than more records than this, and ten for each page.
@@ -28,7 +29,7 @@ pub struct Current {
     /// For each page, the first revision that has it as it is.
     written_at: Vec<u64>,
     pages: Arc<Pages>,
-    /// The files before these, and the last revision in them, for downloads that are under way.
+    /// The files before these, and the last revision in them, for downloads that are about to begin.
     former: Option<(Revision, Arc<Pages>)>,
 }
 
@@ -56,10 +57,8 @@ impl Current {
         found.map(|it| it.1)
     }
 
-    /// About how much disk it takes. A former file's log was as large as the file.
-    pub fn bytes(&self) -> u64 {
-        let files = if self.former.is_some() { 3 } else { 1 };
-        (files * self.written_at.len() as u64 + self.pages.logged()) * PAGE_BYTES as u64
+    pub fn files(&self) -> impl Iterator<Item = &Arc<Pages>> {
+        self.former.iter().map(|it| &it.1).chain([&self.pages])
     }
 
     fn advance(&mut self, file: &CopyFile, written: &[u32], lsn: Lsn) {
@@ -89,19 +88,16 @@ impl Keeper {
     async fn keep(&mut self) -> Result<Infallible> {
         loop {
             let wanted = self.demand.borrow().1;
-            let (file, follower) = self.make(wanted).await?;
-            let reached = self.feed(file, follower).await?;
+            let (file, lsn) = self.make(wanted).await?;
+            let reached = self.feed(file, lsn).await?;
             _ = self.demand.wait_for(|(_, wanted)| *wanted > reached).await;
         }
     }
 
-    async fn make(&self, at_least: Lsn) -> Result<(CopyFile, Follower)> {
+    async fn make(&self, at_least: Lsn) -> Result<(CopyFile, Lsn)> {
         let export = (self.sources.exporter)(self.subject.clone(), at_least).await?;
         let (lsn, sources) = (export.lsn, self.sources.clone());
         let file = blocking(move || CopyFile::new(export, &sources.folder)).await?;
-        let Subject { name, db, version, .. } = self.subject.clone();
-        let wanted = Wanted { name, after: Some(lsn), version, db: Some(db), ..Wanted::default() };
-        let follower = self.sources.live().await?.follow(wanted).await?;
         metrics::counter!("tidewater_sync_copies_made_total").increment(1);
         self.state.send_modify(|state| {
             *state = Some(Ok(Current {
@@ -112,24 +108,58 @@ impl Keeper {
                 former: state.take().and_then(Result::ok).map(|it| (it.revision, it.pages)),
             }));
         });
-        Ok((file, follower))
+        Ok((file, lsn))
+    }
+
+    async fn follow(&self, lsn: Lsn) -> Result<Follower> {
+        let Subject { name, db, version, .. } = self.subject.clone();
+        let wanted = Wanted { name, after: Some(lsn), version, db: Some(db), ..Wanted::default() };
+        self.sources.live().await?.follow(wanted).await
     }
 
     /// Returns the last record that the file has taken, once it can take no more.
-    async fn feed(&mut self, mut file: CopyFile, mut follower: Follower) -> Result<Lsn> {
+    async fn feed(&mut self, mut file: CopyFile, mut reached: Lsn) -> Result<Lsn> {
+        let shared = self.sources.clone();
+        let (mut follower, mut room) = (None, None);
         loop {
-            let reached = follower.cursor();
             let is_wanted = |(at, lsn): &Demand| *lsn > reached || at.elapsed() < AWAKE_TIME;
+            if !is_wanted(&self.demand.borrow()) {
+                // A follower gathers records even while nothing reads them.
+                file.disconnect();
+                (follower, room) = (None, None);
+            }
             let wanted = self.demand.wait_for(is_wanted).await.map_err(crate::failed)?.1;
             if wanted.0 > reached.0 + MOST_BEHIND + 10 * u64::from(file.page_count) {
                 return Ok(reached);
             }
-            let records = match next_records(&mut follower).await {
+            let next = async {
+                match &mut follower {
+                    Some(follower) => next_records(follower).await,
+                    none => next_records(none.insert(self.follow(reached).await?)).await,
+                }
+            };
+            let next = tokio::select! {
+                biased;
+                () = shared.connections.wanted(), if room.is_some() => {
+                    file.disconnect();
+                    room = None;
+                    continue;
+                }
+                next = next => next,
+            };
+            let records = match next {
                 Err(error) if error.code == Code::PastRetention => return Ok(reached),
-                // The follower has waited. To give up would cost every client a download.
-                Err(error) if error.code.is_transient() => continue,
+                // To give up would cost every client a download.
+                Err(error) if error.code.is_transient() => {
+                    sleep(RETRY_TIME).await;
+                    continue;
+                }
                 records => records?,
             };
+            if room.is_none() {
+                room = Some(shared.connections.room_for(file.columns()).await);
+            }
+            let last = records.last().map_or(reached, |it| it.record().lsn);
             let (sources, written) = (self.sources.clone(), &mut Vec::new());
             (file, *written) = match blocking(move || file.apply(&records, &sources.folder)).await {
                 Ok(applied) => applied,
@@ -138,9 +168,10 @@ impl Keeper {
                     return Ok(reached);
                 }
             };
+            reached = last;
             self.state.send_modify(|state| {
                 if let Some(Ok(current)) = state {
-                    current.advance(&file, written, follower.cursor());
+                    current.advance(&file, written, reached);
                 }
             });
         }

@@ -35,7 +35,7 @@ pub async fn frames(synced: Synced, generation: u32, frame: u32) -> Result<Frame
         // The client makes its own salts and checksums.
         out.extend([0; 16]);
         out.extend_from_slice(&page);
-    })))
+    })?))
 }
 
 /// The export of every generation: a SQLite file in WAL mode, with no tables. A client that has come

@@ -1,20 +1,17 @@
-//! Makes a push by one of Turso's clients apply wholly and once.
+//! Makes a push by one of Turso's clients apply wholly.
 //!
 //! The client sends `BEGIN`, its changes, its cursor and `COMMIT` as one batch, whose steps run whether or
 //! not earlier ones failed. So a change that broke a constraint would be lost while the others, and the
-//! cursor, committed. Here each step comes to depend on the one before, and a first step fails if the
-//! cursor shows that the push has been applied.
+//! cursor, committed. Here each step comes to depend on the one before.
 
+use crate::pushed::{self, Ddl, Form, Verb};
+use crate::{Unnoted, hazards, notes};
 use tidewater_model::schema::{CREATE_SYNC_CURSORS, SYNC_CURSORS};
 use tidewater_model::sql::{
     Command, Condition, Output, Rows, SqlError, SqlRequest, Statement, Step,
 };
-use tidewater_schema::sql::{Tokens, quote};
-
-/// A client pushes all that follows the cursor which this gives. So it waits for the write lock, behind
-/// any earlier push that the client has given up on.
-const READ_CURSOR: &str =
-    "SELECT pull_gen, change_id FROM turso_sync_last_change_id WHERE client_id = ?";
+use tidewater_model::{Code, Result, Value};
+use tidewater_schema::sql::{commas, quote};
 
 type StepResult = Option<Result<Rows, SqlError>>;
 
@@ -23,8 +20,6 @@ type StepResult = Option<Result<Rows, SqlError>>;
 pub struct Push {
     /// For each of the client's steps, the one that says whether it worked.
     verdicts: Vec<u32>,
-    /// The step that breaks a constraint if the push has been applied.
-    repeat_check: Option<u32>,
 }
 
 /// A batch in which nothing runs after a failure.
@@ -68,35 +63,29 @@ impl Chain {
 
 impl Push {
     /// Leaves any other request as it is.
-    pub fn rewrite(request: &mut SqlRequest) -> Option<Self> {
-        let [Command::Batch(steps)] = &mut request.commands[..] else { return None };
-        if let [Step { statement, .. }] = &steps[..]
-            && statement.sql == READ_CURSOR
-        {
-            let mut chain = Chain::default();
-            chain.need(bare("BEGIN IMMEDIATE".into()));
-            // A batch waits for the lock only at its first write. This one needs no table, and changes nothing.
-            chain.attempt(bare("PRAGMA incremental_vacuum".into()));
-            let verdicts = vec![chain.need(statement.clone())];
-            *steps = chain.finish();
-            return Some(Self { verdicts, repeat_check: None });
-        }
-        let [begin, create, changes @ .., commit] = &steps[..] else { return None };
-        let frame = [begin, create, commit].map(|step| step.statement.sql.as_str());
-        if frame != ["BEGIN IMMEDIATE", CREATE_SYNC_CURSORS, "COMMIT"] {
-            return None;
-        }
-        let is_empty = changes.is_empty();
-        let mut check = changes.last().and_then(|last| repeat_check(&last.statement));
+    pub fn rewrite(request: &mut SqlRequest, unnoted: &Unnoted) -> Result<Option<Self>> {
+        let steps = match &mut request.commands[..] {
+            [Command::Batch(steps)] if is_push(steps) => steps,
+            _ => return Ok(None),
+        };
         let (mut push, mut chain) = (Self::default(), Chain::default());
+        let changes = 2..steps.len() - 1;
+        hazards::check_columns(&steps[changes.clone()])?;
+        notes::mend(&mut steps[changes.clone()]);
+        let mut guards = hazards::guards(&steps[changes.clone()], unnoted);
         for (place, Step { statement, .. }) in steps.drain(..).enumerate() {
-            if place == 1 && is_empty {
+            let guards = place.checked_sub(changes.start).and_then(|it| guards.remove(&it));
+            guards.into_iter().flatten().for_each(|guard| _ = chain.need(guard));
+            if place == 1 && changes.is_empty() {
                 // So that a client with a read-only token may push nothing.
                 push.verdicts.push(0);
             } else if place == 1 {
                 push.verdicts.push(chain.need_cursors(statement));
-                push.repeat_check = check.take().map(|check| chain.need(check));
-            } else if let Some(look) = look_for_added_column(&statement.sql) {
+                // One statement of the client's comes as one for each of its rows.
+                chain.need(bare("PRAGMA defer_foreign_keys = ON".into()));
+            } else if statement.sql.is_empty() {
+                push.verdicts.push(0);
+            } else if let Some(look) = look_for_added_column(&statement) {
                 chain.attempt(statement);
                 push.verdicts.push(chain.need(look));
             } else {
@@ -104,47 +93,106 @@ impl Push {
             }
         }
         *steps = chain.finish();
-        Some(push)
+        Ok(Some(push))
+    }
+
+    /// A file whose version lets a column be NULL sends that for a row which left it out. If the push
+    /// failed as a later version requires the column, this has those rows take its default instead.
+    /// It says whether the rewritten request has changed.
+    pub fn take_default(request: &mut SqlRequest, results: &[Result<Output, SqlError>]) -> bool {
+        let ([Command::Batch(steps)], [Ok(Output::Batch(ran))]) =
+            (&mut request.commands[..], results)
+        else {
+            return false;
+        };
+        let required = steps.iter().zip(ran).find_map(|(Step { statement, .. }, result)| {
+            let error = result.as_ref()?.as_ref().err()?;
+            let name = error.message.split_once("NOT NULL constraint failed: ")?.1;
+            let Form { table, columns, .. } = Form::of(&statement.sql)?;
+            let column = columns.into_iter().find(|it| name == format!("{table}.{it}"))?;
+            Some((table, column))
+        });
+        let Some((table, column)) = required else { return false };
+        let mut has_changed = false;
+        for (form, Step { statement, .. }) in pushed::forms(steps).into_iter().zip(steps) {
+            if let Some(form) = form.filter(|it| it.verb == Verb::Insert && it.table == table)
+                && let Some(at) = form.columns.iter().position(|it| *it == column)
+                && statement.args[at] == Value::Null
+                && form.columns.len() > 1
+            {
+                statement.args.remove(at);
+                (statement.sql, has_changed) = (insert_without(&form, &column), true);
+            }
+        }
+        has_changed
     }
 
     pub fn restore(&self, results: &mut [Result<Output, SqlError>]) {
         let [Ok(Output::Batch(ran))] = results else { return };
         let failure = |step: &StepResult| step.as_ref()?.as_ref().err().cloned();
         let result = |step: u32| ran.get(step as usize).cloned().flatten();
-        let check = self.repeat_check.and_then(|step| failure(&result(step)));
         let mut steps = Vec::from_iter(self.verdicts.iter().copied().map(result));
-        if check.as_ref().is_some_and(|error| error.code.starts_with("SQLITE_CONSTRAINT")) {
-            steps.fill(Some(Ok(Rows::default())));
-        } else if let Some(None) = steps.last() {
+        if let Some(None) = steps.last() {
             // The client takes a skipped `COMMIT` for success, and ignores some steps' errors.
-            let cause = steps.iter().find_map(failure).or(check);
+            let cause = steps.iter().find_map(failure);
             let cause = cause.or_else(|| ran.iter().rev().find_map(failure));
             *steps.last_mut().expect("it was just seen") = cause.map(Err);
         }
-        *ran = steps;
+        *ran = steps.into_iter().map(|step| Some(step?.map_err(notes::explain))).collect();
     }
 }
 
-/// For the statement that moves a client's cursor, one that fails if the cursor is that far already.
-fn repeat_check(moving: &Statement) -> Option<Statement> {
-    let table = moving.sql.strip_prefix("INSERT INTO ")?;
-    (table.starts_with(SYNC_CURSORS) && moving.args.len() == 3).then(|| {
-        let sql = format!(
-            "INSERT INTO {SYNC_CURSORS} SELECT * FROM {SYNC_CURSORS}
-             WHERE client_id = ? AND (pull_gen, change_id) >= (?, ?)"
-        );
-        Statement::new(sql, moving.args.clone())
-    })
+/// Two clients may add the same column, so it is enough that the column is there afterwards.
+fn look_for_added_column(Statement { sql, args, .. }: &Statement) -> Option<Statement> {
+    args.is_empty().then_some(())?;
+    let (table, Ddl::AddColumn((column, _))) = Ddl::of(sql)? else { return None };
+    Some(bare(format!("SELECT {0}.{1} FROM {0} LIMIT 0", quote(&table), quote(&column))))
 }
 
-/// Two clients may add the same column, so it is enough that the column is there afterwards.
-fn look_for_added_column(sql: &str) -> Option<Statement> {
-    Tokens::starts(sql, 1).find(|word| word.eq_ignore_ascii_case("ALTER"))?;
-    let (tokens, mut at) = (Tokens::new(sql), 2);
-    let table = quote(&tokens.eat_name(&mut at));
-    tokens.eat(&mut at, &["ADD"]).then(|| {
-        tokens.eat(&mut at, &["COLUMN"]);
-        bare(format!("SELECT {table}.{} FROM {table} LIMIT 0", quote(&tokens.name(at))))
+fn insert_without(Form { table, columns, key, .. }: &Form, column: &str) -> String {
+    let columns = Vec::from_iter(columns.iter().filter(|it| *it != column).map(|it| quote(it)));
+    let (names, values) = (commas(&columns), commas(vec!["?"; columns.len()]));
+    let insert = format!("INSERT INTO {}({names}) VALUES ({values})", quote(table));
+    if key.is_empty() {
+        return insert;
+    }
+    let sets = commas(columns.iter().map(|it| format!("{it} = excluded.{it}")));
+    format!("{insert} ON CONFLICT({}) DO UPDATE SET {sets}", commas(key.iter().map(|it| quote(it))))
+}
+
+pub(crate) fn is_push(steps: &[Step]) -> bool {
+    let [begin, create, .., commit] = steps else { return false };
+    let frame = [begin, create, commit].map(|step| step.statement.sql.as_str());
+    frame == ["BEGIN IMMEDIATE", CREATE_SYNC_CURSORS, "COMMIT"]
+}
+
+/// For a request that has no [`Cursor`](crate::Cursor). A push in another form would run with none of its checks.
+pub fn refuse_other_frames(commands: &[Command]) -> Result<()> {
+    let moves_one = |command: &Command| match command {
+        Command::Execute(Statement { sql, .. }) | Command::Sequence(sql) => moves_cursor(sql),
+        Command::Batch(steps) => steps.iter().any(|it| moves_cursor(&it.statement.sql)),
+        _ => false,
+    };
+    if !commands.iter().any(moves_one) {
+        return Ok(());
+    }
+    Err(Code::BadRequest.error(format!(
+        "only a push in the form that @tursodatabase/sync 0.7 and pyturso 0.8 send may move a cursor \
+         in {SYNC_CURSORS}, so nothing was run: use one of those clients"
+    )))
+}
+
+/// A plain insert, as in a dump, can only add one.
+fn moves_cursor(sql: &str) -> bool {
+    let Some(tokens) = sql.contains(SYNC_CURSORS).then(|| pushed::tokens(sql)).flatten() else {
+        return false;
+    };
+    tokens.statements().into_iter().any(|statement| {
+        let is_target = |at: usize| {
+            tokens.is_any(at, &["INTO", "UPDATE"]) && tokens.eat_name(&mut (at + 1)) == SYNC_CURSORS
+        };
+        statement.clone().any(is_target)
+            && statement.clone().any(|at| tokens.is_any(at, &["UPDATE", "REPLACE"]))
     })
 }
 

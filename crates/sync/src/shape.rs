@@ -1,9 +1,11 @@
 //! What a client's file has of a database's schema.
 //!
-//! It has no triggers or foreign keys. A client pushes every row that it changes, so what those did
+//! It has none of the triggers or foreign keys. A client pushes every row that it changes, so what those did
 //! there would be done again at the home.
 
+use crate::notes::{CLIENTS_TABLES, PREFIX};
 use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
 use tidewater_model::schema::{ObjectKind, Schema, Table};
 use tidewater_model::{Code, Error, Result, TableId};
 use tidewater_schema::PutAside;
@@ -15,7 +17,7 @@ use tidewater_schema::sql::{Edits, Tokens, mentions, target};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Features {
     pub(crate) virtual_tables: bool,
-    generated_columns: bool,
+    pub(crate) generated_columns: bool,
 }
 
 impl Features {
@@ -26,17 +28,45 @@ impl Features {
     pub fn of_libsql(may_read_all_history: bool) -> Self {
         Self { virtual_tables: may_read_all_history, generated_columns: true }
     }
+
+    /// Whether the client writes to its file, and pushes that.
+    pub(crate) fn pushes(self) -> bool {
+        self == Self::OF_TURSO
+    }
 }
 
 pub struct Shape {
     pub(crate) features: Features,
     /// The kinds of constraint that a table goes without.
     loosened: Vec<(TableId, ClauseKind)>,
+    /// The tables and columns that triggers' updates set, in lower case.
+    set_by_triggers: HashSet<[String; 2]>,
+    app_tables: HashSet<String>,
 }
 
 impl Shape {
-    pub fn new(features: Features) -> Self {
-        Self { features, loosened: Vec::new() }
+    pub fn new(features: Features, app: Option<&Schema>, own: &Schema) -> Self {
+        let objects = app.into_iter().chain([own]).flat_map(|it| &it.objects);
+        let triggers = objects.filter(|it| it.kind == ObjectKind::Trigger);
+        let set_by_triggers = triggers.flat_map(|it| columns_set_by(&it.sql)).collect();
+        let app_tables = app.iter().flat_map(|it| &it.tables).map(|it| it.name.clone()).collect();
+        Self { features, loosened: Vec::new(), set_by_triggers, app_tables }
+    }
+
+    /// A database that was imported from a client's file has that client's records and notes.
+    pub(crate) fn has(&self, table: &Table) -> bool {
+        let is_of_client = self.features.pushes() && CLIENTS_TABLES.contains(&&*table.name);
+        (self.features.virtual_tables || !table.shadow)
+            && !is_of_client
+            && !table.name.starts_with(PREFIX)
+    }
+
+    pub(crate) fn is_of_app(&self, table: &str) -> bool {
+        self.app_tables.contains(table)
+    }
+
+    pub(crate) fn is_set_by_trigger(&self, table: &str, column: &str) -> bool {
+        self.set_by_triggers.contains(&[table, column].map(str::to_ascii_lowercase))
     }
 
     /// A later version may have dropped a constraint, and stored rows that break it. This takes such
@@ -61,7 +91,7 @@ impl Shape {
 
     pub fn of(&self, schema: &Schema) -> Schema {
         let Schema { mut tables, mut objects } = schema.clone();
-        tables.retain(|table| self.features.virtual_tables || !table.shadow);
+        tables.retain(|table| self.has(table));
         for table in &mut tables {
             table.sql = self.definition(table);
             table.columns.retain(|it| self.features.generated_columns || it.generated.is_none());
@@ -72,7 +102,7 @@ impl Shape {
             ObjectKind::Index => schema
                 .table_named(&target(&object.sql))
                 .is_none_or(|table| !self.names_a_lacking_column(&object.sql, table)),
-            _ => !PutAside::is_note(object),
+            _ => !PutAside::is_note(object) && !object.name.starts_with(PREFIX),
         });
         Schema { tables, objects }
     }
@@ -95,10 +125,20 @@ impl Shape {
         };
         let text = |(_, clause): &(ClauseKind, Span)| tokens.text(clause.clone());
         let mut parts = Vec::new();
+        // Turso can't write to a table without rowids, so there it gets some, apart from its key.
+        let gains_rowids = table.without_rowid && self.features.pushes();
         for column in &definition.columns {
             if self.features.generated_columns || column.clause(ClauseKind::Generated).is_none() {
                 let end = column.clauses.first().map_or(column.span.end, |it| it.1.start);
                 let mut words = vec![tokens.text(column.span.start..end)];
+                let mut key = table.columns.iter().filter(|it| table.primary_key.contains(&it.id));
+                let of_key =
+                    key.find(|it| gains_rowids && tokens.names(column.span.start, &it.name));
+                if of_key.is_some_and(|it| it.declared_type.eq_ignore_ascii_case("INTEGER")) {
+                    words = vec![tokens.word(column.span.start), "INT"];
+                }
+                let is_implied = of_key.is_some() && column.clause(ClauseKind::NotNull).is_none();
+                words.extend(is_implied.then_some("NOT NULL"));
                 words.extend(column.clauses.iter().filter(stays).map(text));
                 parts.push(words.join(" "));
             }
@@ -106,8 +146,29 @@ impl Shape {
         parts.extend(definition.constraints.iter().filter(stays).map(text).map(String::from));
         let open = tokens.all().find(|at| tokens.is(*at, "(")).unwrap_or_default();
         edits.replace(tokens.inside(open), parts.join(", "));
+        if gains_rowids {
+            let options = tokens.after(open)..tokens.all().end;
+            edits.replace(options, if definition.strict { "STRICT" } else { "" });
+        }
         edits.apply(tokens.all())
     }
+}
+
+fn columns_set_by(trigger: &str) -> Vec<[String; 2]> {
+    let (tokens, mut found) = (Tokens::new(trigger), Vec::new());
+    for update in tokens.all().filter(|at| tokens.is(*at, "UPDATE")) {
+        let mut at = update + if tokens.is(update + 1, "OR") { 3 } else { 1 };
+        let table = tokens.eat_name(&mut at);
+        if tokens.eat(&mut at, &["SET"]) {
+            let sets = tokens.list(tokens.until(at, |it| tokens.is(it, "WHERE")));
+            let names = sets.into_iter().flat_map(|set| match tokens.is(set.start, "(") {
+                true => tokens.names_in(set.start),
+                false => vec![tokens.name(set.start)],
+            });
+            found.extend(names.map(|name| [&table, &name].map(|it| it.to_ascii_lowercase())));
+        }
+    }
+    found
 }
 
 #[cfg(test)]
@@ -122,6 +183,9 @@ mod tests {
                    CONSTRAINT l FOREIGN KEY (b) REFERENCES p) STRICT";
         let table = Table { sql: sql.into(), ..tidewater_schema::sequence_table() };
         let left = "CREATE TABLE t(a NOT NULL, b DEFAULT 1, UNIQUE (a)) STRICT";
-        assert_eq!(Shape::new(Features::OF_TURSO).definition(&table), left);
+        assert_eq!(
+            Shape::new(Features::OF_TURSO, None, &Schema::default()).definition(&table),
+            left
+        );
     }
 }

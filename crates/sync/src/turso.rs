@@ -4,16 +4,22 @@
 //! those of Turso's `server_proto.rs`, without the fields that are not used here.
 
 use crate::calls::{Call, Delta, Reply, Revision};
-use crate::{Download, Synced};
+use crate::layout::Layout;
+use crate::notes::{NEW_COLUMNS_PAGE, with_new_columns};
+use crate::{Download, Subject, Synced};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use prost::Message;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tidewater_model::{Code, Lsn, Result};
+use tidewater_live::{Live, Wanted};
+use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
 
 /// Proxies close a connection that is silent for much longer.
 const LONGEST_POLL: Duration = Duration::from_secs(30);
 const PROTOCOL_OF_PAGES: i32 = 1;
+const HELD_PREFIX: &str = "tw1.";
 
 /// A request may select pages, meaning to fetch the others later at the same revision. A copy keeps no
 /// old revisions, so the first request gets every page, and the later ones none.
@@ -47,8 +53,37 @@ struct Page {
     bytes: Bytes,
 }
 
+/// What a file holds. Its client stores this as the revision, in postcard, so a change to it needs
+/// another [`HELD_PREFIX`].
+#[derive(Serialize, Deserialize)]
+struct Held {
+    revision: Revision,
+    db: DbId,
+    version: Option<Version>,
+    own_layout: Layout,
+    /// Whether its last pull wrote any in the file, which the next must blank.
+    has_new_columns: bool,
+}
+
+impl Held {
+    fn parse(text: &str) -> Option<Self> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix(HELD_PREFIX)?).ok()?;
+        postcard::from_bytes(&bytes).ok()
+    }
+
+    fn to_text(&self) -> String {
+        let bytes = postcard::to_stdvec(self).expect("a vector grows");
+        format!("{HELD_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
 /// What a client lacks.
-pub struct Updates(Delta);
+pub struct Updates {
+    delta: Delta,
+    before: Option<Held>,
+    /// The revision of a first download that has had its pages.
+    begun: Option<Held>,
+}
 
 impl Pull {
     pub fn parse(body: &[u8]) -> Result<Self> {
@@ -64,40 +99,112 @@ impl Pull {
     }
 
     pub async fn updates(&self, synced: &Synced) -> Result<Updates> {
-        let call = Call::Since(synced.lsn, revision(&self.client_revision));
+        let db = synced.subject.db;
+        let [before, begun] =
+            [&self.client_revision, &self.server_revision].map(|it| Held::parse(it));
+        if before.iter().chain(&begun).any(|held| held.db != db) {
+            return Err(crate::of_another_database());
+        }
+        let call = Call::Since(synced.lsn, before.as_ref().map(|it| it.revision));
         let Reply::Delta(mut delta) = synced.ask(call).await? else {
             unreachable!("a delta was asked for")
         };
-        if let Some(revision) = revision(&self.server_revision) {
-            (delta.revision, delta.pages) = (revision, Vec::new());
+        if begun.is_some() {
+            delta.pages.clear();
         }
-        Ok(Updates(delta))
+        Ok(Updates { delta, before, begun })
     }
 }
 
 impl Updates {
     /// If the client lacks nothing, the record up to which that is so.
     pub fn none_until(&self) -> Option<Lsn> {
-        self.0.pages.is_empty().then_some(self.0.lsn)
+        self.delta.pages.is_empty().then_some(self.delta.lsn)
     }
 
-    pub fn download(self, synced: Synced) -> Download {
-        let Revision { copy, writes } = self.0.revision;
+    /// Fails if the pages would shift the values of unpushed rows. A pull doesn't say whether there
+    /// are any, so only a client that can't push is spared.
+    pub async fn download(self, synced: Synced, live: &Live, may_push: bool) -> Result<Download> {
+        let Self { mut delta, before, begun } = self;
+        let (mut new_columns, Subject { db, version, .. }) = (Vec::new(), &synced.subject);
+        let mut after = match begun {
+            Some(begun) => begun,
+            None => Held {
+                revision: delta.revision,
+                db: *db,
+                version: *version,
+                // Any change of the schema writes the first page.
+                own_layout: match before.as_ref().filter(|_| delta.pages.first() != Some(&0)) {
+                    Some(before) => before.own_layout.clone(),
+                    None => own_layout(live, &synced.subject, delta.lsn).await?,
+                },
+                has_new_columns: false,
+            },
+        };
+        if let Some(before) = &before {
+            let [old, new] = layouts(live, &synced.subject, [before, &after]).await?;
+            if may_push && !new.takes_rows_of(&old) {
+                let own_fit = after.own_layout.takes_rows_of(&before.own_layout);
+                return Err(shifted(before.version.filter(|_| own_fit)));
+            }
+            new_columns = new.added_since(&old);
+            after.has_new_columns = !new_columns.is_empty();
+            if delta.pages.is_empty() {
+                after.has_new_columns = before.has_new_columns;
+            } else if (before.has_new_columns || after.has_new_columns)
+                && let Err(place) = delta.pages.binary_search(&NEW_COLUMNS_PAGE)
+            {
+                delta.pages.insert(place, NEW_COLUMNS_PAGE);
+            }
+        }
         let header = Header {
-            server_revision: format!("c{copy:x}-{writes}"),
-            page_count: self.0.page_count.into(),
+            server_revision: after.to_text(),
+            page_count: delta.page_count.into(),
             raw_encoding: Some(()),
             protocol: PROTOCOL_OF_PAGES,
         };
-        let pages = synced.download(self.0, |delta, place, bytes, out| {
+        let pages = synced.download(delta, move |delta, place, mut bytes, out| {
+            if delta.pages[place] == NEW_COLUMNS_PAGE {
+                bytes = with_new_columns(bytes, &new_columns);
+            }
             let page = Page { number: delta.pages[place].into(), bytes };
             page.encode_length_delimited(out).expect("a vector grows");
-        });
-        stream::iter([Ok(header.encode_length_delimited_to_vec().into())]).chain(pages).boxed()
+        })?;
+        Ok(stream::iter([Ok(header.encode_length_delimited_to_vec().into())]).chain(pages).boxed())
     }
 }
 
-fn revision(text: &str) -> Option<Revision> {
-    let (copy, writes) = text.strip_prefix('c')?.split_once('-')?;
-    Some(Revision { copy: u64::from_str_radix(copy, 16).ok()?, writes: writes.parse().ok()? })
+async fn own_layout(live: &Live, subject: &Subject, at: Lsn) -> Result<Layout> {
+    let (name, db) = (subject.name.clone(), Some(subject.db));
+    let mut follower =
+        live.follow(Wanted { name, db, after: Some(at), ..Wanted::default() }).await?;
+    Ok(Layout::of(&*follower.own_schema().await?))
+}
+
+/// They have the app's tables only if those may differ.
+async fn layouts(live: &Live, subject: &Subject, [old, new]: [&Held; 2]) -> Result<[Layout; 2]> {
+    let mut layouts = [old, new].map(|it| it.own_layout.clone());
+    for (layout, version) in layouts.iter_mut().zip([old.version, new.version]) {
+        if let Some(version) = version.filter(|_| old.version != new.version) {
+            let schema = live.app_schema(&subject.name, subject.db, version).await?;
+            *layout = Layout::of(&schema).with(layout);
+        }
+    }
+    Ok(layouts)
+}
+
+/// `fitting` is the version at which the file can go on.
+fn shifted(fitting: Option<Version>) -> Error {
+    let advice = match fitting {
+        Some(it) => {
+            format!(
+                "go on with /schema/{it}/ in the URL while that version is live. To leave it, push"
+            )
+        }
+        None => "push".into(),
+    };
+    Code::Conflict.error(format!(
+        "columns have been dropped or moved since this file's last pull, so a pull could put unpushed \
+         values in the wrong places: {advice}, and then sync to a new file"
+    ))
 }

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
@@ -29,7 +30,9 @@ const inPython =
   (client) =>
   async ({ url, authToken }, path = newPath()) => {
     const command = ["python/phone.py", client, path, url, authToken];
-    const child = spawn(".venv/bin/python", command, { stdio: ["pipe", "pipe", "inherit"] });
+    const child = spawn(".venv/bin/python", command, {
+      stdio: ["pipe", "pipe", "inherit"],
+    });
     const replies = createInterface(child.stdout)[Symbol.asyncIterator]();
     const ask = async (/** @type {string | null} */ sql) => {
       child.stdin.write(`${JSON.stringify(sql)}\n`);
@@ -37,7 +40,12 @@ const inPython =
       if (error) throw new Error(error);
       return rows;
     };
-    return { sql: ask, sync: () => ask(null), close: () => child.kill() };
+    const ended = once(child, "exit");
+    return {
+      sql: ask,
+      sync: () => ask(null),
+      close: () => child.kill() && ended,
+    };
   };
 
 /** @type {Record<string, (remote: Remote, path?: string) => Promise<Phone>>} */
@@ -45,7 +53,10 @@ const CLIENTS = {
   "@tursodatabase/sync": async ({ url, authToken }, path = newPath()) => {
     const db = await connect({ path, url, authToken });
     return {
-      sql: async (sql) => (await db.prepare(sql)).raw(true).all(),
+      sql: async (sql) =>
+        sql === "push" || sql === "pull"
+          ? db[sql]().then(() => [])
+          : (await db.prepare(sql)).raw(true).all(),
       sync: () => db.push().then(() => db.pull()),
       close: () => db.close(),
     };
@@ -73,6 +84,20 @@ export async function phoneOf(t, client, remote, path) {
 }
 
 /**
+ * One of Turso's clients, which has not pushed.
+ * @type {(t: import("node:test").TestContext, client: string, remote: Remote, path?: string) => Promise<Phone & Record<"push" | "pull", Phone["sync"]>>}
+ */
+export async function openFile(t, client, remote, path) {
+  const phone = await CLIENTS[client](remote, path);
+  t.after(phone.close);
+  return {
+    ...phone,
+    push: () => phone.sql("push"),
+    pull: () => phone.sql("pull"),
+  };
+}
+
+/**
  * A database of a new, locked app, whose first version is `sql`.
  * @param {string} sql
  */
@@ -80,11 +105,17 @@ export async function workspace(sql) {
   const app = `app-${crypto.randomUUID()}`;
   let versions = 0;
   const publish = (/** @type {string} */ sql, options = {}) =>
-    manage("PUT", `/v1/apps/${app}/versions/${++versions}`, { sql, ...options });
+    manage("PUT", `/v1/apps/${app}/versions/${++versions}`, {
+      sql,
+      ...options,
+    });
   await publish(sql, { locked: true });
   const db = await createDatabase(app);
   const at = (/** @type {number} */ version) => {
-    const remote = { url: `${db.url}schema/${version}/`, authToken: db.authToken };
+    const remote = {
+      url: `${db.url}schema/${version}/`,
+      authToken: db.authToken,
+    };
     return { ...remote, sql: sqlOf(createClient(remote)) };
   };
   return { ...db, app, publish, at, sql: sqlOf(createClient(db)) };
@@ -106,7 +137,9 @@ export async function assertEqual(
 /** @type {(folder: string, text: string) => string[]} */
 export function filesWith(folder, text) {
   const files = readdirSync(folder, { recursive: true, withFileTypes: true });
-  const paths = files.filter((it) => it.isFile()).map((it) => `${it.parentPath}/${it.name}`);
+  const paths = files
+    .filter((it) => it.isFile())
+    .map((it) => `${it.parentPath}/${it.name}`);
   return paths.filter((path) => readFileSync(path).includes(text));
 }
 

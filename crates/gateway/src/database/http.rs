@@ -19,7 +19,6 @@ use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
 use tidewater_hrana::refuse_stray;
 use tidewater_model::sql::{Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, NodeId, Position, Result};
-use tidewater_sync::Push;
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
 const LEADER: HeaderName = HeaderName::from_static("tidewater-leader");
@@ -115,12 +114,8 @@ impl Call<'_> {
         let results = if exchange.needs_no_database() {
             Vec::new()
         } else {
-            let push = Push::rewrite(&mut request);
             match self.run(databases, &admitted, &mut exchange, request).await {
-                Ok(Answer { mut reply, db, ran_on }) => {
-                    if let Some(push) = push {
-                        push.restore(&mut reply.results);
-                    }
+                Ok(Answer { reply, db, ran_on }) => {
                     (position, leader) = (Some(reply.position), ran_on);
                     exchange.answered(db, reply.results, reply.session)
                 }
@@ -135,19 +130,18 @@ impl Call<'_> {
     /// A key goes only with the client's own commands. If those are withheld, their transaction is
     /// ended first, which waits for a commit that is under way.
     async fn run(
-        &self,
+        &mut self,
         databases: &Databases,
         admitted: &Admitted<'_>,
         exchange: &mut Exchange,
         mut request: SqlRequest,
     ) -> Result<Answer> {
-        let run =
-            |request| databases.run(admitted, self.target, &self.rights, self.forward, request);
         let recall = request.idempotency_key.as_ref().and_then(|key| exchange.recall(key));
         request.idempotency_key.take_if(|_| recall.is_some());
-        let answer = run(request).await;
+        let answer = self.run_any(databases, admitted, request).await;
         let Some(recall) = recall else { return answer };
-        match Box::pin(run(recall)).await {
+        let first = databases.run(admitted, self.target, &self.rights, self.forward, recall);
+        match Box::pin(first).await {
             Ok(first) => {
                 exchange.note_recalled();
                 Ok(first)

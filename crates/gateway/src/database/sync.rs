@@ -19,11 +19,11 @@ use serde_json::json;
 use std::sync::Arc;
 use tidewater_catalog::Forward;
 use tidewater_live::Wanted;
-use tidewater_model::sql::{SqlRequest, Statement};
+use tidewater_model::sql::{Access, SqlRequest, Statement};
 use tidewater_model::{Code, Lsn, Result};
 use tidewater_sync::libsql::{self, Frames};
 use tidewater_sync::turso::Pull;
-use tidewater_sync::{Download, Features, Subject, Synced};
+use tidewater_sync::{Download, Features, Subject, Synced, advise};
 use tokio::time::{Instant, sleep_until};
 
 struct Call<'a> {
@@ -49,7 +49,7 @@ impl Databases {
                 let message = "the past can't be synced: leave /at/ out of the URL, or export it";
                 return Err(Code::BadRequest.error(message));
             }
-            (SyncPath::Pull, &Method::POST) => call.pull(body, seat).await?,
+            (SyncPath::Pull, &Method::POST) => call.pull(body, seat).await.map_err(advise)?,
             (SyncPath::Frames { .. }, &Method::POST) => return Err(libsql::no_raw_pages()),
             (SyncPath::Frames { generation, first }, &Method::GET) => {
                 match libsql::frames(call.admit().await?, generation, first).await? {
@@ -117,8 +117,8 @@ impl Call<'_> {
                     () = seat.closing() => {}
                 }
             }
-            self.rights()?;
-            return Ok(self.send(updates.download(synced)));
+            let may_push = self.rights()?.access != Access::ReadOnly;
+            return Ok(self.send(updates.download(synced, &self.databases.live, may_push).await?));
         }
     }
 

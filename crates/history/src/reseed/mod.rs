@@ -229,6 +229,9 @@ async fn reseed(
         // The lake's copy of it may be of an earlier version of Tidewater.
         run.control().prepare_catalog().await?;
         merging = Some(run.merge_catalogs().await?);
+        if is_catalog_new || !troubled.is_empty() {
+            tidewater_sync::skip_lost_generations(run.control().router()).await?;
+        }
     }
     // Only a catalog that is in step can say which groups are missing from every disk.
     let emptied = run.control().emptied_groups(&run.ended(&fenced).await, preview).await?;

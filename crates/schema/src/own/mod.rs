@@ -1,6 +1,9 @@
 //! Keeps a database's own objects true to their meaning, as the app's change around them.
 
+mod older;
 mod renaming;
+
+pub use older::own_views_for;
 
 use crate::names::HIDDEN;
 use crate::sql::definition::{ClauseKind, TableDefinition};

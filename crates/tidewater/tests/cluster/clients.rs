@@ -148,6 +148,24 @@ fn the_four_sync_clients_end_equal_to_the_home() {
 }
 
 #[test]
+fn a_push_changes_the_rows_that_its_client_changed() {
+    install("python");
+    run("js", &["node", "--test", "js/pushes.test.js"]);
+}
+
+#[test]
+fn a_synced_file_keeps_to_its_database_and_its_columns() {
+    install("python");
+    run("js", &["node", "--test", "js/sync-files.test.js"]);
+}
+
+#[test]
+fn each_synced_write_reaches_the_home_once() {
+    install("python");
+    run("js", &["node", "--test", "js/sync-seeded.test.js"]);
+}
+
+#[test]
 fn the_console_works_in_a_browser() {
     let files = ["js/console.test.js", "js/console-past.test.js", "js/console-restore.test.js"];
     run("js", &[&["node", "--test", "js/console-values.test.js"], &files[..]].concat());

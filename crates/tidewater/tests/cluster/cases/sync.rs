@@ -1,3 +1,32 @@
 //! The cases in `tests/cases/sync`.
 
-cases! {}
+cases! {
+    leak_old_file_pushes_again_to_a_new_database_of_its_name,
+    loss_abandoned_push_within_a_longer_one_is_applied_twice,
+    loss_phone_restored_from_a_backup_loses_its_next_write,
+    loss_push_drops_an_update_of_a_text_key,
+    loss_push_during_a_pull_is_applied_twice,
+    loss_push_in_another_frame_drops_a_failed_change,
+    loss_push_skips_rows_with_a_null_in_their_key,
+    loss_push_swaps_values_after_a_phone_drops_and_adds_a_column,
+    loss_push_to_a_table_with_no_key_changes_another_row,
+    loss_pushed_replace_of_an_older_version_resets_later_columns,
+    loss_pushed_upsert_of_one_column_resets_the_others fails with "gave [['a', 'done', 10]]",
+    loss_rename_on_a_phone_never_reaches_the_home fails with "gave [['jobs']]",
+    loss_trigger_that_a_phone_creates_vanishes fails with "gave [] where",
+    loss_unpushed_update_moves_to_the_next_column_when_the_home_drops_one,
+    loss_unpushed_values_shift_columns_after_a_release,
+    loss_user_version_that_a_phone_sets_vanishes fails with "gave [[0]]",
+    loss_value_of_a_phones_new_column_overwrites_the_homes_new_column,
+    stop_older_phone_cannot_push_once_a_column_is_required_with_a_default,
+    stop_own_view_of_an_older_replica_breaks_at_a_rename,
+    stop_push_of_a_valid_delete_of_a_tree_breaks_a_foreign_key,
+    stop_pushes_fail_after_a_phone_drops_and_adds_a_column,
+    stop_pushes_fail_after_a_phone_rebuilds_a_table fails with "no such table: jobs",
+    wrong_damaged_copy_on_a_lake_node_is_pulled_as_sound,
+    wrong_older_replica_computes_a_generated_column_by_its_old_formula,
+    wrong_older_replica_never_follows_a_remade_search_table,
+    wrong_pulled_file_gives_out_a_used_autoincrement_key,
+    wrong_pushed_column_takes_the_type_of_the_homes_namesake,
+    wrong_synced_file_keeps_lost_rows_after_a_restore_from_a_backup,
+}
