@@ -1,8 +1,9 @@
 //! Where a file's tables have their columns.
 //!
 //! After a pull, Turso's clients write their unpushed rows again, value by value in the old order. So a
-//! pull must not bring a table that has another column, or none, in one of those places.
+//! pull tells the file which tables have another column, or none, in one of those places.
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 use tidewater_model::schema::{Schema, Table};
 use tidewater_model::{ColumnId, TableId};
@@ -29,8 +30,13 @@ pub(crate) fn column_digest(table: &str, column: &str) -> String {
     pair(name(table), name(column))
 }
 
+/// Stands there for a table whose columns have moved.
+pub(crate) fn table_digest(table: &str) -> String {
+    pair(name(table), Name::default())
+}
+
 fn pair(table: Name, column: Name) -> String {
-    format!("{:08x}{:08x}", u32::from_le_bytes(table), u32::from_le_bytes(column))
+    BASE64_URL_SAFE_NO_PAD.encode(&crate::digest(&[table, column].concat()).to_le_bytes()[..5])
 }
 
 impl Layout {
@@ -57,15 +63,16 @@ impl Layout {
         added.flatten().collect()
     }
 
-    /// Whether each value of a row of `old` would land in its own column. The client itself fails on a
-    /// row whose table has gone.
-    pub fn takes_rows_of(&self, old: &Self) -> bool {
-        old.0.iter().all(|old| {
-            self.0.iter().find(|new| new.name == old.name).is_none_or(|new| {
+    /// The [digests](table_digest) of the tables in which a value of a row of `old` would miss its column.
+    /// The client itself fails on a row whose table has gone.
+    pub fn shifted_since(&self, old: &Self) -> Vec<String> {
+        let shifted = old.0.iter().filter(|old| {
+            self.0.iter().find(|new| new.name == old.name).is_some_and(|new| {
                 let is_renamed = self.0.iter().any(|it| it.table == old.table && it != new);
-                !is_renamed && new.takes_rows_of(old)
+                is_renamed || !new.takes_rows_of(old)
             })
-        })
+        });
+        shifted.map(|it| pair(it.name, Name::default())).collect()
     }
 }
 

@@ -5,7 +5,7 @@
 
 use crate::calls::{Call, Delta, Reply, Revision};
 use crate::layout::Layout;
-use crate::notes::{NEW_COLUMNS_PAGE, with_new_columns};
+use crate::notes::{NEW_COLUMNS_BYTES, NEW_COLUMNS_PAGE, with_new_columns};
 use crate::{Download, Subject, Synced};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_live::{Live, Wanted};
-use tidewater_model::{Code, DbId, Error, Lsn, Result, Version};
+use tidewater_model::{Code, DbId, Lsn, Result, Version};
 
 /// Proxies close a connection that is silent for much longer.
 const LONGEST_POLL: Duration = Duration::from_secs(30);
@@ -122,11 +122,9 @@ impl Updates {
         self.delta.pages.is_empty().then_some(self.delta.lsn)
     }
 
-    /// Fails if the pages would shift the values of unpushed rows. A pull doesn't say whether there
-    /// are any, so only a client that can't push is spared.
-    pub async fn download(self, synced: Synced, live: &Live, may_push: bool) -> Result<Download> {
+    pub async fn download(self, synced: Synced, live: &Live) -> Result<Download> {
         let Self { mut delta, before, begun } = self;
-        let (mut new_columns, Subject { db, version, .. }) = (Vec::new(), &synced.subject);
+        let (mut new_columns, Subject { db, version, .. }) = (String::new(), &synced.subject);
         let mut after = match begun {
             Some(begun) => begun,
             None => Held {
@@ -143,11 +141,13 @@ impl Updates {
         };
         if let Some(before) = &before {
             let [old, new] = layouts(live, &synced.subject, [before, &after]).await?;
-            if may_push && !new.takes_rows_of(&old) {
-                let own_fit = after.own_layout.takes_rows_of(&before.own_layout);
-                return Err(shifted(before.version.filter(|_| own_fit)));
+            new_columns = [new.shifted_since(&old), new.added_since(&old)].concat().join(" ");
+            if new_columns.len() > NEW_COLUMNS_BYTES {
+                return Err(Code::Conflict.error(
+                    "too many columns have changed since this file's last pull: push, and then \
+                     sync to a new file",
+                ));
             }
-            new_columns = new.added_since(&old);
             after.has_new_columns = !new_columns.is_empty();
             if delta.pages.is_empty() {
                 after.has_new_columns = before.has_new_columns;
@@ -191,20 +191,4 @@ async fn layouts(live: &Live, subject: &Subject, [old, new]: [&Held; 2]) -> Resu
         }
     }
     Ok(layouts)
-}
-
-/// `fitting` is the version at which the file can go on.
-fn shifted(fitting: Option<Version>) -> Error {
-    let advice = match fitting {
-        Some(it) => {
-            format!(
-                "go on with /schema/{it}/ in the URL while that version is live. To leave it, push"
-            )
-        }
-        None => "push".into(),
-    };
-    Code::Conflict.error(format!(
-        "columns have been dropped or moved since this file's last pull, so a pull could put unpushed \
-         values in the wrong places: {advice}, and then sync to a new file"
-    ))
 }

@@ -176,7 +176,7 @@ describe("a file", { concurrency: 4 }, () => {
       for (const remote of [db, db.at(2)]) {
         const moved = await openFile(t, client, remote, path);
         await assert
-          .rejects(moved.pull(), /go on with \/schema\/1\//)
+          .rejects(moved.pull(), /have been dropped or moved/)
           .then(moved.close);
       }
       await (await openFile(t, client, db.at(1), path)).sync();
@@ -185,16 +185,17 @@ describe("a file", { concurrency: 4 }, () => {
         assert.deepEqual(await it.sql(NAMES), [["Ann", "Oslo"]]);
     });
 
-    test(`${client}: follows new and renamed columns, in an app or not, but not dropped ones`, async (t) => {
+    test(`${client}: follows new and renamed columns, in an app or not, and dropped ones once it has pushed`, async (t) => {
       const [inApp, alone] = [await workspace(PEOPLE), await createDatabase()];
       const alter = (/** @type {string} */ sql) =>
         createClient(alone).executeMultiple(sql);
       await alter(PEOPLE);
       for (const db of [inApp, alone]) {
-        const [phone, change] = [
-          await openFile(t, client, db),
+        const [path, change] = [
+          newPath(),
           db === alone ? alter : inApp.publish,
         ];
+        const phone = await openFile(t, client, db, path);
         await phone.sql(ANN);
         await change(
           "ALTER TABLE people RENAME fax TO phone; ALTER TABLE people ADD note TEXT",
@@ -203,13 +204,17 @@ describe("a file", { concurrency: 4 }, () => {
         assert.deepEqual(await phone.sql("SELECT * FROM people"), [
           ["a", null, "Ann", "Oslo", null],
         ]);
-        for (const step of ["DROP note", "ADD mail TEXT"]) {
-          await change(`ALTER TABLE people ${step}`);
-          await assert.rejects(
-            phone.pull(),
-            /columns have been dropped or moved/,
-          );
-        }
+        await phone.sql("UPDATE people SET name = 'Anna'");
+        await change("ALTER TABLE people DROP phone");
+        await assert
+          .rejects(phone.pull(), /have been dropped or moved/)
+          .then(phone.close);
+        const again = await openFile(t, client, db, path);
+        await again.sync();
+        await again.sql("UPDATE people SET note = 'n'").then(again.sync);
+        assert.deepEqual(await again.sql("SELECT * FROM people"), [
+          ["a", "Anna", "Oslo", "n"],
+        ]);
       }
     });
 

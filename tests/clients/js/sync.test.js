@@ -32,7 +32,7 @@ const FIELD = `
   CREATE TRIGGER freed AFTER DELETE ON parts BEGIN INSERT INTO log (what) VALUES ('freed'); END`;
 const TABLES = ["jobs", "parts", "log"];
 const CURSORS =
-  "SELECT replace(client_id, 'asked/', ''), pull_gen, change_id FROM turso_sync_last_change_id";
+  "SELECT * FROM turso_sync_last_change_id WHERE client_id NOT LIKE 'tidewater/%'";
 
 /** @type {(count: number, cost: string) => string} */
 const manyJobs = (count, cost) => `
@@ -184,8 +184,8 @@ describe("on a healthy cluster", { concurrency: true }, () => {
 
     await manage("POST", `/v1/apps/${db.app}/rollout`, { withdraw: true });
     await assert.rejects(staged.sync(), /VERSION_RETIRED/);
-    await assert.rejects(newest.sync(), /columns have been dropped.*new file/);
-    assert.deepEqual(await (await sync(db)).sql("SELECT * FROM jobs"), [
+    await newest.sync();
+    assert.deepEqual(await newest.sql("SELECT * FROM jobs"), [
       [1, "pump", "5"],
     ]);
   });
@@ -274,7 +274,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
 
   test("a download that stalls keeps its pages while the database is written over", async (t) => {
     const db = await workspace(FIELD);
-    await db.sql(manyJobs(200, "zeroblob(100000)"));
+    await db.sql(manyJobs(200, "hex(zeroblob(50000))"));
     const headers = { authorization: `Bearer ${db.authToken}` };
     const stalled = await fetch(`${db.url}pull-updates`, {
       method: "POST",
@@ -282,7 +282,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     });
     await db.sql("DELETE FROM jobs WHERE id > 1000");
     for (const cost of [1, 2, 3]) {
-      await db.publish(`UPDATE jobs SET cost = ${cost}`);
+      await db.publish(`UPDATE jobs SET cost = '${cost}'`);
       await eventually(() => phoneOf(t, ALL[0], db.at(cost + 1)));
       await eventually(() => phoneOf(t, ALL[0], db.at(1)));
     }

@@ -19,7 +19,7 @@ use serde_json::json;
 use std::sync::Arc;
 use tidewater_catalog::Forward;
 use tidewater_live::Wanted;
-use tidewater_model::sql::{Access, SqlRequest, Statement};
+use tidewater_model::sql::{SqlRequest, Statement};
 use tidewater_model::{Code, Lsn, Result};
 use tidewater_sync::libsql::{self, Frames};
 use tidewater_sync::turso::Pull;
@@ -117,8 +117,8 @@ impl Call<'_> {
                     () = seat.closing() => {}
                 }
             }
-            let may_push = self.rights()?.access != Access::ReadOnly;
-            return Ok(self.send(updates.download(synced, &self.databases.live, may_push).await?));
+            self.rights()?;
+            return Ok(self.send(updates.download(synced, &self.databases.live).await?));
         }
     }
 

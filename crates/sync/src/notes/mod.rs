@@ -18,7 +18,9 @@ mod triggers;
 
 pub use changes::{explain, refusal, refused};
 pub use keys::{extra_updates, has_key};
-pub use pulls::{CLIENTS_TABLES, NEW_COLUMNS, NEW_COLUMNS_PAGE, Pulled, with_new_columns};
+pub use pulls::{
+    CLIENTS_TABLES, NEW_COLUMNS, NEW_COLUMNS_BYTES, NEW_COLUMNS_PAGE, Pulled, with_new_columns,
+};
 pub use triggers::{add_to_copy, add_to_table};
 
 use crate::pushed::Form;

@@ -8,12 +8,13 @@
 //! records a note that leads the changes, which the second takes back.
 
 use crate::PAGE_BYTES;
-use crate::layout::column_digest;
+use crate::layout::{column_digest, table_digest};
 use crate::pushed::{Form, Verb};
 use bytes::Bytes;
 use rusqlite::{Connection, Result};
 use tidewater_model::Value;
 use tidewater_model::schema::{CREATE_SYNC_CURSORS, SYNC_CURSORS};
+use tidewater_schema::sql::{literal, quote};
 
 const PULLS: &str = "__tw_sync_pulls";
 /// A file that can't push keeps this many notes, and the one that follows its last push.
@@ -22,12 +23,11 @@ const KEPT_NOTES: u32 = 64;
 pub const CLIENTS_TABLES: [&str; 2] = ["turso_cdc", "turso_cdc_version"];
 
 /// A copy's first table, which so has its second page. Each pull writes in the table's one value which
-/// columns it adds to that file.
+/// columns it adds to that file, and in which tables it moves them.
 pub const NEW_COLUMNS: &str = "__tw_sync_new_columns";
 pub const NEW_COLUMNS_PAGE: u32 = 1;
-const NEW_COLUMNS_BYTES: usize = 3000;
+pub const NEW_COLUMNS_BYTES: usize = 4000;
 const BLANK: &str = "~";
-const TOO_MANY: &str = "*";
 /// A row of [`PULLS`] in SQLite's record format: three integers of eight bytes, a text, and the number 1.
 const LEADING_NOTE: &str = "unhex(printf('07060606%02x%02x09%016x%016x%016x', \
     128 + (13 + 2 * length(new_columns)) / 128, (13 + 2 * length(new_columns)) % 128, \
@@ -72,13 +72,32 @@ pub fn add_to_copy(copy: &Connection) -> Result<()> {
     ))
 }
 
+/// A script for the triggers that fail a pull, and so leave the file as it was, sooner than let it replay
+/// a change in a table whose columns it has moved. Only the file knows whether it has any.
+pub fn refuse_shifts(table: &str) -> String {
+    let why = literal(&format!(
+        "columns of {table} have been dropped or moved, so this pull would put unpushed values in \
+         the wrong places: open the file again and push first, with its former version in the URL \
+         if it has one"
+    ));
+    String::from_iter(["INSERT", "UPDATE", "DELETE"].map(|event| {
+        format!(
+            "CREATE TRIGGER {} BEFORE {event} ON {} WHEN (SELECT instr(hex(after), hex('{}')) \
+             FROM turso_cdc WHERE change_id = 1 AND table_name = '{PULLS}') \
+             BEGIN SELECT RAISE(ABORT, {why}); END;",
+            quote(&format!("{PULLS} {event}: {table}")),
+            quote(table),
+            table_digest(table)
+        )
+    }))
+}
+
 /// Fills in [`NEW_COLUMNS_PAGE`]. A copy by 0.4.0 has another table there, which stays as it is.
-pub fn with_new_columns(page: Bytes, digests: &[String]) -> Bytes {
+pub fn with_new_columns(page: Bytes, list: &str) -> Bytes {
     if !page.ends_with(BLANK.repeat(NEW_COLUMNS_BYTES).as_bytes()) {
         return page;
     }
-    let (mut page, list) = (page.to_vec(), digests.join(" "));
-    let list = if list.len() <= NEW_COLUMNS_BYTES { &list } else { TOO_MANY };
+    let mut page = page.to_vec();
     page[PAGE_BYTES - NEW_COLUMNS_BYTES..][..list.len()].copy_from_slice(list.as_bytes());
     page.into()
 }
@@ -112,6 +131,6 @@ impl<'a> Pulled<'a> {
     }
 
     pub fn brought(&self, table: &str, column: &str) -> bool {
-        self.new_columns == TOO_MANY || self.new_columns.contains(&column_digest(table, column))
+        self.new_columns.contains(&column_digest(table, column))
     }
 }

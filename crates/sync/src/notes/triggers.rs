@@ -49,6 +49,7 @@ pub fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> 
     if !shape.features.pushes() || name == SYNC_CURSORS || name.starts_with(PREFIX) {
         return Ok(());
     }
+    copy.execute_batch(&super::pulls::refuse_shifts(name))?;
     let layout = Layout::read(copy, name)?;
     let Some(rowid) = rowid_name(layout.columns.iter().map(|it| it.name.as_str())) else {
         return Ok(());
