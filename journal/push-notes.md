@@ -44,7 +44,8 @@ twice, and a note that was paired with a later update.
 - An insert that was ignored, and then a delete and an insert of that row, pass for a `REPLACE`.
 - The triggers rest on the columns of `turso_cdc`, so try each new version of the clients.
 
-One run each of a test build on a busy machine, with text keys and six columns, in JavaScript:
+One run each of a test build on a busy machine, with text keys and six columns, in JavaScript. It was made before each table got
+its three triggers against [shifted columns](bugs/pushed-values-land-in-other-columns.md).
 
 | | Before | After |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Whose push or cursor it is
 
-A tester lost data in four ways with Turso's clients, and listeners in two. Each time the server took a number for an identity.
+A tester lost data with Turso's clients. Each time the server took a number for an identity.
 
 This is all that Turso 0.7.2 and 0.8.4 send, by `database_sync_operations.rs` and by their traffic:
 
@@ -36,19 +36,5 @@ A seeded test of late batches found three orders in which earlier versions of th
 The revision has the database's id, which settles pulls. A push has only the client's id, so its first one records a digest of that in the catalog, where it outlasts
 an erasure. That costs a row for each file, up to 10,000 for a database. Later pushes find the id in their trail, and need no catalog.
 
-## Which columns
-
-After a pull the client writes its unpushed rows again by position. The revision has the file's version, and the layout of its own tables, and a pull that would
-move or drop a column is refused. Added and renamed columns pass, as does a read-only token.
-
-- Keeping the file at its old version unasked was rejected, since its pushes name no version and would run at the newest.
-- A first version let a table lose its last column, because the client fails loudly on such an insert. But an update of that column bound its value as the row's key, and was lost in silence.
-- The cost is that a file with nothing unpushed is refused too. Only the client knows, and a replay that fails leaves its connection broken.
-
-## Listeners
-
-An event's id has to be a bare LSN. Starting a new database above its namesake's LSNs would need the lake at every create. So a cursor that names no database, by its token or by
-`db_id`, is refused if an earlier database of that name reached it. A node asks once for each database, and such a listener waits while the catalog is away.
-
-A database that never reached the lake was made again at LSN 1 after a write-off, and a listener ended with `[2, 3, 6]` where the home had `[4, 5, 6]`. It now starts
-in the lake and is recovered like any other, which skips LSNs. The second way of making it is gone.
+[Another entry](bugs/push-is-applied-twice.md) says how a push is known after a pull has replayed it, and
+[a third](bugs/pushed-values-land-in-other-columns.md) how values keep their columns.

@@ -21,3 +21,25 @@ These two fail aloud, and could perhaps be mended:
   With no trigger or index, it used to be lost in silence.
 
 A pull whose replay fails, as on a `UNIQUE` conflict, leaves the connection unusable. Opened again, the file had all its unpushed rows.
+
+## Recorded requests
+
+Both clients were run through a proxy against 0.4.0, on `t(id TEXT PRIMARY KEY, a, b)` with the row `('k', 1, 2)`. The first run of each
+pair was recorded. That the second sends the same follows from the source, and its bytes were not compared.
+
+| A run | Its push's changes | A run that sends the same, and needs another outcome |
+| --- | --- | --- |
+| `ALTER TABLE t RENAME TO u` | None | One that does nothing |
+| `PRAGMA user_version = 7`, `CREATE VIEW` and `CREATE TRIGGER` | None | One that does nothing |
+| `CREATE TABLE c AS SELECT * FROM t` | `CREATE TABLE IF NOT EXISTS c (id TEXT, a, b)`, ending at change 1 | `CREATE TABLE c (id TEXT, a, b)` |
+| An upsert that sets `a = 5` | An upsert of every column with `'k', 5, 2`, ending at change 1 | An upsert that sets `a = 5, b = 2` |
+
+The last is no proof that a server can do nothing. A trigger for each column in the file could note which an upsert sets. That was
+not built, as every pull pays for each trigger. Comparing old and new values would lose a write of an unchanged value.
+
+These were not mended either:
+
+- Turso's first download writes over any file that lacks its metadata, and sends the same request as for no file. libSQL asks for generation 1, and
+  is refused. Both are from reading the source.
+- A temporary table's rows are pushed under its bare name.
+- libSQL runs a script on its file alone if that has a `PRAGMA` or `ANALYZE`.

@@ -27,6 +27,8 @@ CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 OPEN_BUGS = {
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
+    "sync/stop_replica_killed_in_a_sync_never_syncs_again": "WalConflict",
+    "sync/stop_replica_stops_syncing_while_the_catalog_is_away": "the catalog is not answering",
 }
 
 

@@ -122,8 +122,9 @@ impl Copies {
                 let kept = self.want(&subject, lsn);
                 let mut generations = kept.generations.lock().await;
                 if generations.last().is_none() {
-                    generations
-                        .add(generations::claim(&self.sources.router, subject.db, true).await?);
+                    generations.add(
+                        generations::claim(&self.sources.router, subject.db, true, None).await?,
+                    );
                 }
                 Reply::Generation(generations.last().expect("there is one by now"))
             }
@@ -181,7 +182,8 @@ impl Copies {
             Next::GoTo(generation) => generation,
             Next::NeedsGeneration => {
                 let is_new = generations.last().is_none();
-                let claimed = generations::claim(&self.sources.router, db, is_new).await?;
+                let claimed =
+                    generations::claim(&self.sources.router, db, is_new, Some(place.0)).await?;
                 generations.add(generations::check_reachable(place.0.saturating_add(1), claimed)?);
                 claimed
             }

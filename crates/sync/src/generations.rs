@@ -17,6 +17,9 @@ const SPARE_FRAMES: u32 = 512;
 /// A client makes a request for each generation that it skips.
 const MOST_SKIPPED: u32 = 100_000;
 const FOLLOW_UP_TIME: Duration = Duration::from_secs(1);
+/// A client asks on until it gets nothing, which a busy database would never allow. So one sync gets this
+/// many transactions. If it breaks off after just that many, the next is taken for its end.
+const MOST_IN_A_ROW: u32 = 4;
 
 #[derive(Default)]
 pub struct Generations(BTreeMap<u32, HashMap<u32, Stop>>);
@@ -26,6 +29,8 @@ struct Stop {
     revision: Revision,
     /// When the first was sent there, until one has asked.
     sent_at: Option<Instant>,
+    /// How many transactions its sync had had by then.
+    in_a_row: u32,
 }
 
 pub enum Next {
@@ -57,12 +62,17 @@ impl Generations {
         let onward = self.0.keys().find(|it| **it > generation);
         let onward = onward.map_or(Next::NeedsGeneration, |it| Next::GoTo(*it));
         let Some(stops) = self.0.get_mut(&generation) else { return onward };
+        let mut in_a_row = 1;
         let mut delta = match stops.get_mut(&frame) {
-            // A client asks on until it gets nothing, which a busy database would never allow.
-            Some(stop) => match stop.sent_at.take().is_some_and(|at| now < at + FOLLOW_UP_TIME) {
-                true => return Next::GoTo(generation),
-                false => since(Some(stop.revision)),
-            },
+            Some(stop) => {
+                if stop.sent_at.take().is_some_and(|at| now < at + FOLLOW_UP_TIME) {
+                    in_a_row += stop.in_a_row;
+                }
+                if in_a_row > MOST_IN_A_ROW {
+                    return Next::GoTo(generation);
+                }
+                since(Some(stop.revision))
+            }
             None if frame == 1 => since(None),
             None => return onward,
         };
@@ -71,7 +81,7 @@ impl Generations {
             return onward;
         }
         loop {
-            let stop = Stop { revision: delta.revision, sent_at: Some(now) };
+            let stop = Stop { revision: delta.revision, sent_at: Some(now), in_a_row };
             let end = frame + delta.pages.len() as u32;
             if stops.entry(end).or_insert(stop).revision == delta.revision {
                 return Next::Send(delta);
@@ -86,14 +96,15 @@ impl Generations {
 /// database is not taken for one of this.
 ///
 /// A catalog that was put back has forgotten some. A reseed skips far past those, and in case none has
-/// run, a copy that `is_new` skips a few at random.
-pub async fn claim(router: &Router, db: DbId, is_new: bool) -> Result<u32> {
-    let sql = "INSERT INTO sync_generations VALUES (?, ?)
-               ON CONFLICT DO UPDATE SET last = last + ? RETURNING last";
+/// run, a copy that `is_new` skips a few at random. None is used up for a client that could not reach
+/// it `from` its own.
+pub async fn claim(router: &Router, db: DbId, is_new: bool, from: Option<u32>) -> Result<u32> {
+    let sql = "INSERT INTO sync_generations VALUES (?1, ?2) ON CONFLICT DO UPDATE
+               SET last = last + iif(?4 NOT BETWEEN last - ?5 - 1 AND last, 0, ?3) RETURNING last";
     // A file that has never synced asks for the first generation, and must be out of reach.
     let first = rand::random_range(2 * MOST_SKIPPED..1 << 31);
     let step = if is_new { rand::random_range(1..=32) } else { 1 };
-    let sql = Sql::new(sql).bind(db).bind(first).bind(step);
+    let sql = Sql::new(sql).bind(db).bind(first).bind(step).bind(from).bind(MOST_SKIPPED);
     let written = router.catalog().write([sql]).await;
     let [mut rows] = written.map_err(|error| Code::Unavailable.error(error.message))?;
     Ok(rows[0].get())

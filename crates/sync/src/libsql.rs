@@ -50,6 +50,19 @@ pub fn empty_file() -> Vec<u8> {
     page
 }
 
+/// The client syncs after each write, and reports a failure of that as the write's. So no error of a
+/// request for frames may say that it is safe to try again.
+pub fn after_a_write(error: Error) -> Error {
+    if !error.code.is_transient() {
+        return error;
+    }
+    Code::OutcomeUnknown.error(format!(
+        "the local file could not be synced ({}). If this ended a write, that may have committed: \
+         sync, and look before you repeat it",
+        error.message.split(": try again").next().unwrap_or_default()
+    ))
+}
+
 pub fn no_raw_pages() -> Error {
     Code::BadRequest.error(
         "libSQL's `offline: true` pushes raw pages, which Tidewater doesn't take, so these writes \

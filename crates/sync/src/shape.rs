@@ -132,12 +132,18 @@ impl Shape {
                 let end = column.clauses.first().map_or(column.span.end, |it| it.1.start);
                 let mut words = vec![tokens.text(column.span.start..end)];
                 let mut key = table.columns.iter().filter(|it| table.primary_key.contains(&it.id));
-                let of_key =
-                    key.find(|it| gains_rowids && tokens.names(column.span.start, &it.name));
-                if of_key.is_some_and(|it| it.declared_type.eq_ignore_ascii_case("INTEGER")) {
+                let of_key = key.find(|it| tokens.names(column.span.start, &it.name));
+                let clause = column.clause(ClauseKind::PrimaryKey);
+                let descends = clause.is_some_and(|mut it| it.any(|at| tokens.is(at, "DESC")));
+                // Turso pushes the rowid for any key of this type, even one that isn't the rowid.
+                if (gains_rowids || (descends && self.features.pushes()))
+                    && of_key.is_some_and(|it| it.declared_type.eq_ignore_ascii_case("INTEGER"))
+                {
                     words = vec![tokens.word(column.span.start), "INT"];
                 }
-                let is_implied = of_key.is_some() && column.clause(ClauseKind::NotNull).is_none();
+                let is_implied = gains_rowids
+                    && of_key.is_some()
+                    && column.clause(ClauseKind::NotNull).is_none();
                 words.extend(is_implied.then_some("NOT NULL"));
                 words.extend(column.clauses.iter().filter(stays).map(text));
                 parts.push(words.join(" "));

@@ -489,6 +489,32 @@ for (const client of WRITING_OFFLINE) {
   });
 }
 
+test("a transform skips a refused change, across a pull, and keeps the others", async (t) => {
+  const db = await workspace(
+    `${TICKS}; CREATE TABLE t (id TEXT PRIMARY KEY, n REFERENCES ticks)`,
+  );
+  const phone = await connect({
+    path: newPath(),
+    url: db.url,
+    authToken: db.authToken,
+    transform: (change) =>
+      change.after?.n === 99 ? { operation: "skip" } : null,
+  });
+  t.after(() => phone.close());
+  await phone.exec(
+    "INSERT INTO t VALUES ('a', 99), ('b', NULL); REPLACE INTO t VALUES ('b', 1)",
+  );
+  await db.sql("INSERT INTO ticks VALUES (1)");
+  await phone.pull();
+  await phone.push();
+  await phone.exec("INSERT INTO t VALUES ('c', 99), ('d', 1)");
+  await phone.push();
+  assert.deepEqual((await db.sql("SELECT id || n FROM t ORDER BY id")).flat(), [
+    "b1",
+    "d1",
+  ]);
+});
+
 test("a push in the smallest batches keeps each note with its change", async (t) => {
   const db = await workspace(
     "CREATE TABLE t (id TEXT PRIMARY KEY, n UNIQUE); CREATE TABLE visits (who)",

@@ -289,6 +289,18 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     assert.ok((await stalled.arrayBuffer()).byteLength > 20_000_000);
   });
 
+  test("a refused file uses up none of a database's generations", async () => {
+    const db = await workspace(FIELD);
+    const headers = { authorization: `Bearer ${db.authToken}` };
+    const get = async (/** @type {string} */ path) =>
+      (await fetch(db.url + path, { headers })).json();
+    const { current_generation: first } = await get("info");
+    for (let tries = 0; tries < 5; tries++) {
+      assert.equal((await get(`sync/${first + 1e7}/3/131`)).code, "CONFLICT");
+    }
+    assert.equal((await get(`sync/${first}/999/1000`)).generation, first + 1);
+  });
+
   test("a libSQL file has each write that came before its sync", async (t) => {
     const db = await workspace(FIELD);
     const phones = await Promise.all(

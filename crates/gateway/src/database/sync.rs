@@ -52,7 +52,8 @@ impl Databases {
             (SyncPath::Pull, &Method::POST) => call.pull(body, seat).await.map_err(advise)?,
             (SyncPath::Frames { .. }, &Method::POST) => return Err(libsql::no_raw_pages()),
             (SyncPath::Frames { generation, first }, &Method::GET) => {
-                match libsql::frames(call.admit().await?, generation, first).await? {
+                let frames = async { libsql::frames(call.admit().await?, generation, first).await };
+                match frames.await.map_err(libsql::after_a_write)? {
                     Frames::Transaction(frames) => call.send(frames),
                     Frames::End { generation } => {
                         let body = json!({"generation": generation});
