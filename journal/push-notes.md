@@ -40,6 +40,8 @@ twice, and a note that was paired with a later update.
 
 ## Costs
 
+- Copies take notes only from cluster version 3, since a file that has some can't replay them on the pages of 0.4.0. Until an update is finalized,
+  changes to keyless rows are refused, and the other losses that notes mend remain.
 - Two writers of one keyless row now get `CONFLICT`, even for different columns. A changed row looks just like another in its place.
 - An insert that was ignored, and then a delete and an insert of that row, pass for a `REPLACE`.
 - The triggers rest on the columns of `turso_cdc`, so try each new version of the clients.

@@ -3,7 +3,7 @@
 use crate::calls::{Call, PAGES_AT_ONCE, Reply, Revision};
 use crate::connections::Connections;
 use crate::generations::{self, Generations, Next};
-use crate::keeper::{Current, Demand, Keeper, State};
+use crate::keeper::{Current, Demand, Keeper, RETRY_TIME, State};
 use crate::pages::{OPEN_FILES, Pages};
 use crate::{Shape, Subject, blocking, failed};
 use futures::future::BoxFuture;
@@ -11,9 +11,10 @@ use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tempfile::NamedTempFile;
-use tidewater_catalog::Router;
+use tidewater_catalog::{Router, Sql};
 use tidewater_live::Live;
 use tidewater_model::home::absent;
 use tidewater_model::schema::Schema;
@@ -56,6 +57,8 @@ pub struct Sources {
     pub exporter: Exporter,
     /// Nothing in it outlives the process.
     pub folder: PathBuf,
+    /// The cluster may have nodes of 0.4.0, which would fail a push that has notes.
+    pub may_roll_back: AtomicBool,
     pub connections: Connections,
     router: Router,
     live: OnceCell<Live>,
@@ -98,10 +101,11 @@ pub fn start(router: Router, exporter: Exporter) -> std::io::Result<()> {
         std::fs::remove_dir_all(&folder)?;
     }
     std::fs::create_dir_all(&folder)?;
-    let (connections, live) = Default::default();
-    let sources = Arc::new(Sources { exporter, folder, connections, router, live });
+    let (may_roll_back, connections, live) = Default::default();
+    let sources = Arc::new(Sources { exporter, folder, may_roll_back, connections, router, live });
     let copies = Arc::new(Copies { sources, all: Mutex::default(), has_grown: Notify::new() });
     tokio::spawn(copies.clone().keep_tidy());
+    tokio::spawn(copies.clone().await_version_3());
     net.answer_while_awaited(Service::Sync, CALLS_IN_FLIGHT, move |_, (subject, call)| {
         copies.clone().answer(subject, call)
     });
@@ -201,6 +205,23 @@ impl Copies {
             self.all.lock().retain(|_, it| !Arc::ptr_eq(it, &kept));
         }
         Ok(Reply::Pages(pages?.into()))
+    }
+
+    /// That version brings the catalog's table of files. Copies from before it take no notes, so they go.
+    async fn await_version_3(self: Arc<Self>) {
+        let Sources { router, may_roll_back, .. } = &*self.sources;
+        let sql = "SELECT name FROM sqlite_schema WHERE name IN ('databases', 'sync_files')";
+        loop {
+            match router.catalog().read(Sql::new(sql), |_| ()).await.map(|found| found.len()) {
+                Ok(2) => break,
+                Ok(1) => may_roll_back.store(true, Relaxed),
+                _ => {}
+            }
+            sleep(if may_roll_back.load(Relaxed) { TIDY_TIME } else { RETRY_TIME }).await;
+        }
+        if may_roll_back.swap(false, Relaxed) {
+            self.all.lock().retain(|subject, _| !subject.features.pushes());
+        }
     }
 
     async fn keep_tidy(self: Arc<Self>) {

@@ -146,7 +146,7 @@ impl Contents {
             return Err(failed("the database's own schema has changed"));
         }
         for table in new.tables.iter().filter(|it| old.table(it.id).is_none()) {
-            if table.name == SYNC_CURSORS && self.shape.features.pushes() {
+            if table.name == SYNC_CURSORS && self.shape.takes_notes {
                 continue;
             }
             connection.execute_batch(&table.sql).map_err(failed)?;

@@ -37,6 +37,7 @@ impl Features {
 
 pub struct Shape {
     pub(crate) features: Features,
+    pub(crate) takes_notes: bool,
     /// The kinds of constraint that a table goes without.
     loosened: Vec<(TableId, ClauseKind)>,
     /// The tables and columns that triggers' updates set, in lower case.
@@ -50,7 +51,13 @@ impl Shape {
         let triggers = objects.filter(|it| it.kind == ObjectKind::Trigger);
         let set_by_triggers = triggers.flat_map(|it| columns_set_by(&it.sql)).collect();
         let app_tables = app.iter().flat_map(|it| &it.tables).map(|it| it.name.clone()).collect();
-        Self { features, loosened: Vec::new(), set_by_triggers, app_tables }
+        Self {
+            features,
+            takes_notes: features.pushes(),
+            loosened: Vec::new(),
+            set_by_triggers,
+            app_tables,
+        }
     }
 
     /// A database that was imported from a client's file has that client's records and notes.

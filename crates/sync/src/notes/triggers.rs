@@ -29,7 +29,7 @@ const CHANGES: &str =
 const BLANK: &str = "0, 0, 1, 'sqlite_gap', 0, x'0200'";
 
 pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
-    if !shape.features.pushes() {
+    if !shape.takes_notes {
         return copy.execute_batch(&format!("DROP TABLE {}", super::NEW_COLUMNS));
     }
     let tables = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT GLOB ?";
@@ -46,7 +46,7 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
 }
 
 pub fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> {
-    if !shape.features.pushes() || name == SYNC_CURSORS || name.starts_with(PREFIX) {
+    if !shape.takes_notes || name == SYNC_CURSORS || name.starts_with(PREFIX) {
         return Ok(());
     }
     copy.execute_batch(&super::pulls::refuse_shifts(name))?;

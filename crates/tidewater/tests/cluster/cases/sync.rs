@@ -25,6 +25,7 @@ cases! {
     loss_user_version_that_a_phone_sets_vanishes fails with "gave [[0]]",
     loss_value_of_a_phones_new_column_overwrites_the_homes_new_column,
     loss_write_to_a_phones_temporary_table_changes_the_homes_table fails with "[1, 'draft']",
+    stop_file_with_notes_cannot_follow_a_rollback,
     stop_index_on_a_phone_strands_its_edits_despite_transform fails with "belongs to the app",
     stop_older_phone_cannot_push_once_a_column_is_required_with_a_default,
     stop_own_view_of_an_older_replica_breaks_at_a_rename,

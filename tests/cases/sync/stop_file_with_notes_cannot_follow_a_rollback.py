@@ -1,0 +1,31 @@
+"""A file takes notes only once its cluster can no longer go back to 0.4.0, where they would stop its sync.
+
+The nodes stand in for a cluster that has not been finalized, which takes a build with debug assertions.
+With --control, the cluster is at the newest version.
+"""
+
+import os
+
+from harness import cluster, finish, until
+from live_kit import CONTROL, TURSO_JS, Phone
+
+NOTES = "SELECT count(*) > 0 FROM sqlite_schema WHERE name GLOB '__tw_sync_*'"
+
+if not CONTROL:
+    os.environ["TIDEWATER_SPEAKS"] = "1-2"
+with cluster() as c:
+    names = (f"acme-{number}" for number in range(10_000))
+
+    def has_notes() -> bool:
+        c.create(name := next(names))
+        c.rows(name, "CREATE TABLE jobs(id TEXT PRIMARY KEY)")
+        phone = Phone(c, TURSO_JS, name, name)
+        phone.sql("INSERT INTO jobs VALUES ('a')")
+        phone.sync()
+        assert c.rows(name, "SELECT id FROM jobs") == [["a"]]
+        [[found]] = phone.sql(NOTES)
+        phone.close()
+        return bool(found)
+
+    # A lake node that has just started may not have heard from the catalog yet.
+    finish(until(lambda: has_notes() == CONTROL, 30), f"a new file has notes: {has_notes()}")
