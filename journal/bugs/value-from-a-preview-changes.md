@@ -13,5 +13,5 @@ in use.
 
 **Cost.** A pause no longer frees the older writers of a database whose preview was read.
 
-**Still open.** An upgrade that runs out of time after its preview was read takes its clients back. The logged version is what a
-fix needs, but no test could make the real run so much slower than the preview's.
+**Still open.** An upgrade that runs out of time after its preview was read takes its clients back. It now has a day, if the version
+that was shown is still the newest. That has no test, as nothing makes the real run a minute slower than the preview's.

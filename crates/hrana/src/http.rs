@@ -12,6 +12,7 @@ use crate::mark::{Mark, drivers_sql, has_drivers_fields, is_drivers_batch, may_n
 use crate::read::{self, RequestKind, malformed, required};
 use crate::salvage::salvage;
 use crate::standing::{Outline, Results, Sent, Standing};
+use crate::stray;
 use crate::write::{self, Encode};
 use serde::Deserialize;
 use std::io::{self, Write};
@@ -191,7 +192,7 @@ impl Exchange {
     /// when it has neither.
     /// `root` is the database's URL as the client knows it, with no closing slash.
     pub fn steer(&mut self, root: impl FnOnce() -> Option<String>) {
-        if self.mark.is_none() && !self.forgets {
+        if self.is_astray() || self.mark.is_none() && !self.forgets {
             return;
         }
         let mut mark = Mark::default();
@@ -205,6 +206,36 @@ impl Exchange {
             true => self.mark.as_ref().and_then(|_| root()).map(|root| root + "/"),
             false => root().map(|root| format!("{root}/{}/{mark}/", Mark::SEGMENT)),
         };
+    }
+
+    fn is_astray(&self) -> bool {
+        self.mark.as_ref().is_some_and(|mark| mark.is_astray)
+    }
+
+    /// The results for a cursor that must not run, as its client is [astray](crate::stray).
+    pub fn refuse_stray_cursor(&self, request: &SqlRequest) -> Option<Results> {
+        (self.is_astray() && self.endpoint == Endpoint::Cursor && stray::needs_begin(request))
+            .then(|| vec![Ok(Output::Batch(vec![Some(Err(stray::rolled_back().into()))]))])
+    }
+
+    /// Marks the URL of a client that these results lead astray, and clears it once they set it right.
+    pub fn steer_stray(
+        &mut self,
+        client: &[u8],
+        results: &[Result<Output, SqlError>],
+        root: impl FnOnce() -> Option<String>,
+    ) {
+        let Some(Ok(Output::Autocommit(is_autocommit))) = results.last() else { return };
+        let is_astray =
+            self.close && !is_autocommit && !has_failed_step(results) && stray::is_python(client);
+        let mark = Mark { is_astray, ..Mark::default() };
+        match (self.is_astray(), is_astray) {
+            (false, true) => {
+                self.base_url = root().map(|root| format!("{root}/{}/{mark}", Mark::SEGMENT))
+            }
+            (true, false) => self.base_url = root(),
+            _ => {}
+        }
     }
 
     fn read_pipeline(
@@ -334,11 +365,16 @@ impl Exchange {
 /// But it hides every error of a script. So if none of one's steps failed, only the failure of the
 /// `COMMIT` that follows can tell the app that its savepoint is gone.
 fn end_with_stream(results: &mut Results) {
-    if let [.., Ok(Output::Batch(steps)), Ok(Output::Autocommit(is_autocommit))] = &mut results[..]
-        && steps.iter().flatten().any(Result::is_err)
+    if has_failed_step(results)
+        && let Some(Ok(Output::Autocommit(is_autocommit))) = results.last_mut()
     {
         *is_autocommit = true;
     }
+}
+
+/// In the batch that comes last but one.
+fn has_failed_step(results: &[Result<Output, SqlError>]) -> bool {
+    matches!(&results[..], [.., Ok(Output::Batch(steps)), _] if steps.iter().flatten().any(Result::is_err))
 }
 
 pub struct Reply {

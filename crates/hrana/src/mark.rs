@@ -15,6 +15,7 @@ use tidewater_model::sql::{Command, Condition, Step, TransactionId};
 use tidewater_model::{Code, Error, Timestamp, limits};
 use tidewater_schema::sql::Tokens;
 
+const ASTRAY: &str = "none";
 const OPENINGS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
 /// Those that change what a statement does.
 const PRAGMAS: [&str; 5] = [
@@ -35,6 +36,8 @@ pub struct Mark {
     pub(crate) pragmas: Vec<(String, i64)>,
     /// When the client first came without its baton.
     pub(crate) forgotten_at: Option<Timestamp>,
+    /// In place of all that: Python's client is [astray](crate::stray).
+    pub(crate) is_astray: bool,
 }
 
 impl Mark {
@@ -116,6 +119,9 @@ pub(crate) fn may_need_mark(commands: &[Command]) -> bool {
 
 impl fmt::Display for Mark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_astray {
+            return f.write_str(ASTRAY);
+        }
         self.transaction.iter().try_for_each(|id| write!(f, "{:x}", id.0))?;
         self.forgotten_at.iter().try_for_each(|at| write!(f, "-{}", at.0))?;
         self.pragmas.iter().try_for_each(|(name, value)| write!(f, "~{name}={value}"))
@@ -134,14 +140,14 @@ impl FromStr for Mark {
         let read = || {
             let mut parts = text.split('~');
             let (first, pragmas) = (parts.next()?, parts.map(pragma).collect::<Option<_>>()?);
-            if first.is_empty() {
-                return Some(Self { pragmas, ..Self::default() });
+            if first.is_empty() || text == ASTRAY {
+                return Some(Self { pragmas, is_astray: text == ASTRAY, ..Self::default() });
             }
             let (id, time) = first.split_once('-').map_or((first, None), |it| (it.0, Some(it.1)));
             let transaction = Some(TransactionId(u128::from_str_radix(id, 16).ok()?));
             let micros = time.map(str::parse::<u64>).transpose().ok()?;
             let forgotten_at = micros.map(i64::try_from).transpose().ok()?.map(Timestamp);
-            Some(Self { transaction, pragmas, forgotten_at })
+            Some(Self { transaction, pragmas, forgotten_at, is_astray: false })
         };
         read().ok_or_else(|| {
             Code::NotFound.error("this URL names no transaction: use the database's own, /db/NAME/")

@@ -3,12 +3,13 @@
 //! Python's client closes its stream with a script that has opened a savepoint, which rolls that
 //! back, and then believes that it is in a transaction. So it sends no `BEGIN`, and a write would
 //! commit alone. That belief shows: outside a transaction it closes its stream with every
-//! statement but `BEGIN`.
+//! statement but `BEGIN`. A write with `RETURNING` goes by a cursor, and looks the same either way. So
+//! after such a script the client gets a URL that says so, until it has learnt better.
 
 use crate::in_vain::starts_with_any;
 use crate::standing::Results;
-use tidewater_model::Code;
 use tidewater_model::sql::{Command, Output, SqlRequest};
+use tidewater_model::{Code, Error};
 
 /// The results for such a request, which must not be run. `client` is its name for itself.
 ///
@@ -19,7 +20,7 @@ pub fn refuse_stray(client: &[u8], request: &SqlRequest) -> Option<Results> {
         return None;
     };
     let [only] = &steps[..] else { return None };
-    let is_stray = client.starts_with(b"libsql-remote-libsql-python")
+    let is_stray = is_python(client)
         && request.session.transaction.is_none()
         && !request.close
         // A script wants no rows. Its errors are hidden, so it would be dropped in silence.
@@ -27,10 +28,24 @@ pub fn refuse_stray(client: &[u8], request: &SqlRequest) -> Option<Results> {
         && !starts_with_any(&only.statement.sql, &["BEGIN"]);
     // The step fails, not the batch, so that the client goes on to read that it is in autocommit.
     is_stray.then(|| {
-        let error = Code::Conflict.error(
-            "this was not run, as the connection's transaction has been rolled back. That happens \
-             if a script leaves a savepoint open: start the script with BEGIN, and run it again",
-        );
-        vec![Ok(Output::Batch(vec![Some(Err(error.into()))])), Ok(Output::Autocommit(true))]
+        vec![Ok(Output::Batch(vec![Some(Err(rolled_back().into()))])), Ok(Output::Autocommit(true))]
     })
+}
+
+pub(crate) fn is_python(client: &[u8]) -> bool {
+    client.starts_with(b"libsql-remote-libsql-python")
+}
+
+/// Whether that client would have sent `BEGIN` first, had it known that it has no transaction.
+pub(crate) fn needs_begin(request: &SqlRequest) -> bool {
+    let writes = |sql| starts_with_any(sql, &["INSERT", "UPDATE", "DELETE", "REPLACE"]);
+    request.session.transaction.is_none()
+        && matches!(&request.commands[..], [Command::Batch(steps)] if steps.iter().any(|it| writes(&it.statement.sql)))
+}
+
+pub(crate) fn rolled_back() -> Error {
+    Code::Conflict.error(
+        "this was not run, as the connection's transaction has been rolled back. That happens \
+         if a script leaves a savepoint open: start the script with BEGIN, and run it again",
+    )
 }

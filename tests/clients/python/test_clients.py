@@ -212,10 +212,16 @@ def test_writes_in_autocommit_are_not_taken_for_such_a_write(db: Database) -> No
     assert db.connect().execute("SELECT count(*) FROM t").fetchall() == [(6,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is sent just as in autocommit")
 def test_a_write_with_returning_after_such_a_script_waits_for_the_commit(db: Database) -> None:
-    with_open_savepoint(db).execute("INSERT INTO t VALUES (2) RETURNING a").fetchall()
+    connection = with_open_savepoint(db)
+    with pytest.raises(ValueError, match="leaves a savepoint open"):
+        connection.execute("INSERT INTO t VALUES (2) RETURNING a").fetchall()
+    with pytest.raises(ValueError, match="no transaction is active"):
+        connection.rollback()
+    assert connection.execute("INSERT INTO t VALUES (3) RETURNING a").fetchall() == [(3,)]
     assert db.connect().execute("SELECT a FROM t").fetchall() == []
+    connection.commit()
+    assert db.connect().execute("SELECT a FROM t").fetchall() == [(3,)]
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the client drops the error")

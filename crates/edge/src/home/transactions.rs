@@ -261,7 +261,8 @@ impl Home<'_> {
 }
 
 fn shrink(replica: &Replica, cache: &Cache, db: DbId, snapshot: &mut Snapshot) {
-    let filed = replica.state.stored(db).map_or(0, |it| replica.pages.filed(it).revision);
+    let stored = replica.state.stored(db).filter(|it| it.file(db) == snapshot.view.file());
+    let filed = stored.map_or(0, |it| replica.pages.filed(it).revision);
     let bytes = snapshot.view.shrink(cache.get(db), filed);
     snapshot.open.count_pages(replica.name_of(db), bytes);
 }

@@ -54,10 +54,9 @@ impl Lasting {
         let cached = |number| newest.and_then(|it| it.table.get(number)).map(|it| it.revision);
         if let Some(newest) = newest {
             self.view.table = self.view.table.only(|number, page| {
-                let is_filed = page.revision <= filed
-                    && number < newest.head.pages
+                let is_unchanged = number < newest.head.pages
                     && cached(number).is_none_or(|it| it == page.revision);
-                !is_filed && !replaced.contains_key(&number)
+                page.revision > filed || !(is_unchanged || replaced.contains_key(&number))
             });
         }
         let own = self.view.table.pages_from(0).filter(|(at, it)| cached(*at) != Some(it.revision));

@@ -92,7 +92,9 @@ impl Call<'_> {
         }
         self.rights.db = self.rights.db.or(exchange.database());
 
-        if let Some(results) = headers.client.and_then(|client| refuse_stray(client, &request)) {
+        let stray = headers.client.and_then(|client| refuse_stray(client, &request));
+        if let Some(results) = stray.or_else(|| exchange.refuse_stray_cursor(&request)) {
+            self.steer_stray(databases, headers, &mut exchange, &results);
             return Ok(self.reply(databases, exchange, results));
         }
         if self.is_version_3 {
@@ -122,8 +124,8 @@ impl Call<'_> {
                 Err(error) => exchange.refused(error, headers.idempotency_key.is_some())?,
             }
         };
-        let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.was_sent_here();
-        exchange.steer(|| self.root(databases, headers).filter(is_sure).map(Root::into_url));
+        exchange.steer(|| self.sure_root(databases, headers));
+        self.steer_stray(databases, headers, &mut exchange, &results);
         Ok(Reply { position, leader, ..self.reply(databases, exchange, results) })
     }
 
@@ -149,6 +151,23 @@ impl Call<'_> {
             Err(error) if error.code == Code::Conflict => answer,
             Err(error) => Err(error),
         }
+    }
+
+    fn steer_stray(
+        &self,
+        databases: &Databases,
+        headers: &Headers<'_>,
+        exchange: &mut Exchange,
+        results: &[Result<Output, SqlError>],
+    ) {
+        if let Some(client) = headers.client {
+            exchange.steer_stray(client, results, || self.sure_root(databases, headers));
+        }
+    }
+
+    fn sure_root(&self, databases: &Databases, headers: &Headers<'_>) -> Option<String> {
+        let is_sure = |root: &Root| matches!(root, Root::Known(_)) || self.was_sent_here();
+        self.root(databases, headers).filter(is_sure).map(Root::into_url)
     }
 
     fn was_sent_here(&self) -> bool {
