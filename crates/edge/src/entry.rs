@@ -177,10 +177,7 @@ pub enum Item<'a> {
     /// This member has become the leader.
     Leads(Since<2, NodeId>),
     /// A client is about to read this version of a database from a preview.
-    Previewed {
-        db: DbId,
-        version: Since<3, Version>,
-    },
+    Previewed(Since<3, (DbId, Version)>),
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

@@ -240,7 +240,8 @@ impl Replica {
             Item::Finalize(version) => {
                 self.state.cluster_version = self.state.cluster_version.max(version);
             }
-            Item::Previewed { db, version } => self.amend(db, |identity| {
+            Item::Previewed(shown) => self.amend(shown.into_inner().0, |identity| {
+                let version = shown.map(|(_, version)| version);
                 identity.previewed =
                     identity.previewed.filter(|it| **it > *version).or(Some(version));
             }),

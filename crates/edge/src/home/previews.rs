@@ -82,8 +82,8 @@ impl Home<'_> {
     /// Records that a version is shown, and gives the proposal that the reply must wait for.
     fn note_shown(&mut self, db: DbId, version: Version) -> Ticket {
         if self.latest(db).previewed.0 < version {
-            let logged = Since::new(self.replica.state.cluster_version, version)
-                .map(|version| self.log(&Item::Previewed { db, version }));
+            let logged = Since::new(self.replica.state.cluster_version, (db, version))
+                .map(|shown| self.log(&Item::Previewed(shown)));
             self.latest(db).previewed = (version, logged.unwrap_or_default());
         }
         self.latest(db).previewed.1
