@@ -84,17 +84,20 @@ class Balancer:
 
 
 @contextmanager
-def balanced() -> Iterator[Balancer]:
+def balanced(as_edges_url: bool = False) -> Iterator[Balancer]:
     """One region of three edges, with the app `field` and its database `acme`."""
     if not (shutil.which("haproxy") and SHIPPED.exists()):
         print("skipped: this needs haproxy and a checkout")
         sys.exit(SKIPPED)
     with site({"us-east": 3}) as s:
+        balancer = Balancer(s, free_ports())
+        for name in s.named("edge") if as_edges_url else []:
+            s.edit(f'name = "{name}"', f'name = "{name}"\nurl = "{balancer.url}"')
         s.start()
         s.settle()
         s.publish(1, JOBS)
         s.create("acme")
-        keys, balancer = s.folder / "keys", Balancer(s, free_ports())
+        keys = s.folder / "keys"
         pair = s.folder / "balancer.pem"
         pair.write_text((keys / "node-1.pem").read_text() + (keys / "node-1.key").read_text())
         settings = {
