@@ -5,7 +5,6 @@ use bytes::Bytes;
 use std::convert::Infallible;
 use std::time::Duration;
 use tidewater_model::changes::{Key, Op};
-use tidewater_model::follow::reload;
 use tidewater_model::record::Record;
 use tidewater_model::schema::Table;
 use tidewater_model::{Error, Lsn, Result, ValueRef};
@@ -27,7 +26,9 @@ impl Follower {
     /// Fails if the stream would at once. With `names_start`, it opens with the cursor as an id, so
     /// that a listener who is cut off before the first event resumes from there.
     pub async fn into_events(mut self, names_start: bool) -> Result<mpsc::Receiver<Bytes>> {
-        self.check().await?.as_ref().map_or(Ok(()), check_keys)?;
+        if let Some(first) = self.check().await? {
+            self.check_release(&first, self.version).await?;
+        }
         let (mut outlet, pieces) = Outlet::new(PACE);
         self.live.0.runtime.clone().spawn(async move {
             let start = names_start.then(|| self.cursor());
@@ -42,8 +43,9 @@ impl Follower {
         start.inspect(|lsn| _ = outlet.raw("\nid: ").json(lsn));
         outlet.end_event().await?;
         loop {
+            let before = self.version;
             let transaction = outlet.while_waiting(self.next()).await?;
-            check_keys(&transaction)?;
+            outlet.while_waiting(self.check_release(&transaction, before)).await?;
             Box::pin(send_unless_revoked(outlet, &transaction)).await?;
         }
     }
@@ -68,31 +70,10 @@ async fn send_unless_revoked(outlet: &mut Outlet, transaction: &Transaction) -> 
 async fn send(outlet: &mut Outlet, transaction: &Transaction) -> Result<()> {
     let record = transaction.record();
     let mut event = Event::begin(outlet.raw("id: ").json(record.lsn).raw("\ndata: {"), record);
-    for change in transaction.changes() {
+    for change in transaction.told() {
         event.add(&change).await?;
     }
     event.end().await
-}
-
-/// A record says which row it updated or deleted only by the key of its own version.
-fn check_keys(transaction: &Transaction) -> Result<()> {
-    let Transaction { schema, stored_schema, .. } = transaction;
-    let is_unknown = |change: &RowChange<'_>| {
-        let Some(stored) = stored_schema.table(change.table.id) else { return false };
-        match &change.table.primary_key[..] {
-            [] => stored.without_rowid,
-            key => change.op != Op::Insert && !key.iter().all(|it| stored.primary_key.contains(it)),
-        }
-    };
-    if std::sync::Arc::ptr_eq(schema, stored_schema) {
-        return Ok(());
-    }
-    transaction.changes().find(is_unknown).map_or(Ok(()), |change| {
-        let (table, Record { lsn, version, .. }) = (&change.table.name, transaction.record());
-        Err(reload(format_args!(
-            "record {lsn} changed {table}, which has another primary key in version {version}"
-        )))
-    })
 }
 
 /// One transaction's event, while it is being written.

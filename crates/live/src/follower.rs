@@ -35,8 +35,8 @@ pub struct Wanted {
 /// It holds one page of records at most, and little news, however long it goes unused.
 pub struct Follower {
     pub(crate) live: Live,
-    wanted: Wanted,
-    home: Home,
+    pub(crate) wanted: Wanted,
+    pub(crate) home: Home,
     standing: Standing,
     subscription: Subscription,
     cursor: Lsn,
@@ -44,6 +44,8 @@ pub struct Follower {
     page: Option<Arc<Page>>,
     /// As of the cursor, once it is known.
     own_schema: Option<Arc<Schema>>,
+    /// The database's version as of the cursor, once it is known.
+    pub(crate) version: Option<Version>,
 }
 
 impl Live {
@@ -59,6 +61,7 @@ impl Live {
             live: self.clone(),
             subscription: self.subscribe(&wanted.name, &home, last),
             own_schema: (cursor == Lsn(0)).then(Arc::default),
+            version: (cursor == last).then_some(standing.version),
             page: None,
             wanted,
             home,
@@ -123,6 +126,7 @@ impl Follower {
     pub async fn next(&mut self) -> Result<Transaction> {
         let transaction = self.peek().await?;
         self.cursor = transaction.record().lsn;
+        self.version = Some(transaction.record().version);
         self.own_schema.clone_from(&transaction.own_schema);
         self.page.take_if(|page| page.last() <= self.cursor);
         Ok(transaction)
@@ -149,7 +153,8 @@ impl Follower {
             None if has_own_rows() => Some(self.own_schema().await?),
             known => known.cloned(),
         };
-        Ok(Transaction { page, place, schema, stored_schema, own_schema })
+        let has_version = self.wanted.version.is_some();
+        Ok(Transaction { page, place, schema, has_version, stored_schema, own_schema })
     }
 
     async fn next_page(&mut self) -> Result<Arc<Page>> {
@@ -210,7 +215,10 @@ impl Follower {
     }
 
     /// The schema that is wanted of a record at this version, and that version's own.
-    async fn schemas_at(&mut self, stored: Version) -> Result<(Arc<Schema>, Arc<Schema>)> {
+    pub(crate) async fn schemas_at(
+        &mut self,
+        stored: Version,
+    ) -> Result<(Arc<Schema>, Arc<Schema>)> {
         let Some(app) = self.standing.app else { return Ok(Default::default()) };
         if stored > self.standing.newest.0 {
             Box::pin(self.refresh()).await?;

@@ -14,6 +14,7 @@ mod inbox;
 mod outlet;
 mod own_schema;
 mod pages;
+mod releases;
 mod transaction;
 mod watches;
 

@@ -12,6 +12,7 @@ mod describe;
 mod earlier;
 mod effects;
 mod flaws;
+pub mod following;
 mod formulas;
 mod keys;
 mod lens;

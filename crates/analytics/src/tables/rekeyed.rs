@@ -15,6 +15,7 @@ use tidewater_lake::{App, Lake, Scan};
 use tidewater_model::changes::Op;
 use tidewater_model::schema::{AppVersion, Table};
 use tidewater_model::{Code, ColumnId, Error, Version};
+use tidewater_schema::following::is_same_key;
 
 /// What a scan that follows the feed takes its rows to be known by.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,9 +77,9 @@ impl FeedKey {
 
     fn compare(&self, earlier: &AppVersion, scan: &Scan) -> Result<(), Error> {
         let Some(old) = earlier.schema.table(scan.table) else { return Ok(()) };
-        let [ours, theirs] = [&self.columns, &old.primary_key].map(BTreeSet::from_iter);
-        let is_read = |id: &&ColumnId| scan.shreds.iter().any(|it| it.column == **id);
-        if ours == theirs || !ours.union(&theirs).any(is_read) {
+        let (ours, theirs) = (&self.columns, &old.primary_key);
+        let is_read = |id: &ColumnId| scan.shreds.iter().any(|it| it.column == *id);
+        if is_same_key(ours, theirs) || !ours.iter().chain(theirs).any(is_read) {
             return Ok(());
         }
         Err(Code::PastRetention.error(format!(

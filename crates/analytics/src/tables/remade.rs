@@ -1,17 +1,13 @@
-//! A release can give a table's or a column's name to another. No change in the feed says so, and a
-//! consumer that went on by name would keep what the old one held. Nor does a change say that a
-//! virtual column is now computed otherwise, or that a version from before 0.4.0 has given older
-//! rows a value in a new column.
+//! Refuses a query that may follow the feed across a [difference](tidewater_schema::following) that
+//! none of its changes tells of.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
 use tidewater_lake::{App, Cut, Lake, Rows, Scan};
-use tidewater_model::schema::{AppVersion, Column, Generated, Table};
-use tidewater_model::{Code, ColumnId, Error, Result, SnapshotId, Timestamp, Version};
-use tidewater_schema::sql::Tokens;
-use tidewater_schema::sql::affinity::Affinity;
-use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
+use tidewater_model::schema::{AppVersion, Column, Table};
+use tidewater_model::{Code, Error, Result, SnapshotId, Timestamp, Version};
+use tidewater_schema::following::{Difference, differences};
 
 /// The place after which a query may take a table's changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,8 +22,8 @@ pub enum Since {
 pub type Unseen = BTreeSet<Since>;
 
 impl Since {
-    /// The app's newest version there, if the place is known and the app had one.
-    async fn version(self, lake: &Lake, app: &App, to: Cut) -> Result<Option<Arc<AppVersion>>> {
+    /// The app as it was there, if the place is known and the app had a version.
+    async fn app(self, lake: &Lake, app: &App, to: Cut) -> Result<Option<App>> {
         let cut = match self {
             Self::Snapshot(it) => Cut { snapshot: it.min(to.snapshot), ..to },
             Self::Time(it) => Cut { time: Some(to.time.map_or(it, |to| to.min(it))), ..to },
@@ -36,7 +32,11 @@ impl Since {
         if cut.snapshot.0 == 0 {
             return Ok(None);
         }
-        Ok(lake.app(&app.version.app_name, cut).await?.map(|then| then.version))
+        lake.app(&app.version.app_name, cut).await
+    }
+
+    async fn version(self, lake: &Lake, app: &App, to: Cut) -> Result<Option<Arc<AppVersion>>> {
+        Ok(self.app(lake, app, to).await?.map(|then| then.version))
     }
 }
 
@@ -48,6 +48,9 @@ pub struct Follower {
     pub replays: bool,
     /// The version at its constant bound.
     at_bound: Option<Arc<AppVersion>>,
+    /// The versions that were staged at a time that bounds it. The updates at the end of a stage have
+    /// the times of earlier records, so such a bound may leave them out.
+    staged: BTreeSet<Version>,
 }
 
 impl Follower {
@@ -84,7 +87,14 @@ impl Follower {
         let replays = after_snapshot.is_some()
             || unseen.iter().any(|it| matches!(it, Since::Snapshot(_) | Since::AnySnapshot))
             || scan.envelope.contains(&Envelope::Sequence);
-        Ok(Self { versions, replays, at_bound })
+        let mut staged = BTreeSet::new();
+        for since in seen.iter().flatten().chain(unseen) {
+            if let Since::Time(_) = since {
+                let then = since.app(lake, app, scan.cut).await?;
+                staged.extend(then.and_then(|it| it.staged).map(|it| it.version));
+            }
+        }
+        Ok(Self { versions, replays, at_bound, staged })
     }
 
     /// Refuses a scan of the changes since a place at which a name that it reads meant another thing.
@@ -98,32 +108,25 @@ impl Follower {
         let is_read = |column: &&Column| scan.shreds.iter().any(|it| it.column == column.id);
         let read = Vec::from_iter(table.columns.iter().filter(is_read));
         for then in self.versions.iter().rev() {
-            let renamed = || then.schema.table(table.id).filter(|_| then.app == scan.app);
-            // Only a withdrawal gives a version what an earlier one had dropped.
-            let is_back =
-                |it: &Column| self.replays && then.app == scan.app && it.added_in < then.version;
-            let Some(old) = then.schema.table_named(&table.name).or_else(renamed) else {
-                if read.iter().any(|it| is_back(it)) {
-                    return Err(
-                        self.refusal(then, &format!("brought back the table {}", table.name))
-                    );
-                }
-                continue;
+            let found = match then.app == scan.app {
+                true => differences(then, table, &read),
+                false if then.schema.table_named(&table.name).is_none() => continue,
+                false => vec![Difference::Replaced(None)],
             };
-            if (then.app, old.id) != (scan.app, table.id) {
-                return Err(self.refusal(then, &format!("replaced the table {}", table.name)));
-            }
-            for new in &read {
-                let verb = match former(old, new) {
-                    Some(was) if is_replaced((old, was), (table, new)) => "replaced",
-                    None if is_back(new) => "brought back",
-                    None if self.replays && is_filled_unseen(lake, app, table, new).await? => {
-                        "given older rows a value in"
+            let was_staged = |it: &Column| self.staged.contains(&it.added_in);
+            for difference in found {
+                let is_untold = match difference {
+                    Difference::Replaced(_) => true,
+                    _ if !self.replays => false,
+                    Difference::Back(_) => true,
+                    Difference::New => table.columns.iter().any(was_staged),
+                    Difference::Added(new) => {
+                        was_staged(new) || lake.is_filled_unseen(scan.app, table.id, new).await?
                     }
-                    _ => continue,
                 };
-                let what = format!("{verb} the column {} of {}", new.name, table.name);
-                return Err(self.refusal(then, &what));
+                if is_untold {
+                    return Err(self.refusal(then, &difference.describe(table)));
+                }
             }
         }
         Ok(())
@@ -144,62 +147,4 @@ impl Follower {
             then.version
         ))
     }
-}
-
-/// The column that a consumer knew by this one's name, or else under another name.
-fn former<'a>(old: &'a Table, new: &Column) -> Option<&'a Column> {
-    let namesake = old.columns.iter().find(|old| old.name.eq_ignore_ascii_case(&new.name));
-    namesake.or_else(|| old.columns.iter().find(|old| old.id == new.id))
-}
-
-fn is_replaced((old, was): (&Table, &Column), (table, new): (&Table, &Column)) -> bool {
-    let is_virtual = new.generated == Some(Generated::Virtual);
-    was.id != new.id || (is_virtual && recipe(old, was) != recipe(table, new))
-}
-
-async fn is_filled_unseen(lake: &Lake, app: &App, table: &Table, new: &Column) -> Result<bool> {
-    if !new.fills_older_rows() {
-        return Ok(false);
-    }
-    Ok(!lake.version(app.version.app, new.added_in).await?.restated.contains(&table.id))
-}
-
-/// All that a generated column's values follow from: for itself and each column that it reads, the
-/// affinity, the collation and the formula. Ids stand for names, so a rename changes nothing.
-fn recipe(table: &Table, column: &Column) -> BTreeMap<ColumnId, (Affinity, Vec<String>)> {
-    let tokens = Tokens::new(&table.sql);
-    let definition = TableDefinition::new(&tokens);
-    let (mut recipe, mut left) = (BTreeMap::new(), vec![column]);
-    while let Some(column) = left.pop() {
-        if recipe.contains_key(&column.id) {
-            continue;
-        }
-        let own = definition.columns.iter().find(|it| tokens.names(it.span.start, &column.name));
-        let clause = |kind| own.and_then(|it| it.clause(kind));
-        let collation = clause(ClauseKind::Collate).map(|it| tokens.name(it.end - 1));
-        let mut words = vec![collation.unwrap_or_default().to_ascii_lowercase()];
-        let open =
-            clause(ClauseKind::Generated).and_then(|mut it| it.find(|at| tokens.is(*at, "(")));
-        for at in open.map(|open| tokens.inside(open)).unwrap_or_default() {
-            let input = table.columns.iter().find(|it| tokens.names(at, &it.name));
-            words.push(match input.filter(|_| may_be_column(&tokens, at)) {
-                _ if tokens.is_literal(at) => tokens.word(at).into(),
-                Some(input) => {
-                    left.push(input);
-                    format!("#{}", input.id)
-                }
-                // In double quotes, what names no column is text.
-                None if tokens.word(at).starts_with('"') => tokens.word(at).into(),
-                None => tokens.word(at).to_ascii_lowercase(),
-            });
-        }
-        recipe.insert(column.id, (Affinity::of(&column.declared_type, definition.strict), words));
-    }
-    recipe
-}
-
-/// A formula's word is no column if it names a function, a type or a collation, or follows an operand.
-fn may_be_column(tokens: &Tokens, at: usize) -> bool {
-    let follows_operand = tokens.is_identifier(at - 1) || tokens.is_literal(at - 1);
-    !(tokens.is(at + 1, "(") || tokens.follows(at, &["AS", "COLLATE", ")"]) || follows_operand)
 }

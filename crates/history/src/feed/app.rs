@@ -5,6 +5,7 @@
 //! Of an erased database, only the delete is sent.
 
 use super::cursor::Cursor;
+use super::releases;
 use super::transactions::{Heading, Transactions};
 use crate::room::SCAN_BYTES;
 use crate::{History, wait};
@@ -99,6 +100,12 @@ impl Stream {
         }
         let (read_to, window_snapshots) = (cursor.last_whole(), FIRST_WINDOW_SNAPSHOTS);
         lake.check_has_changes_after(read_to).await?;
+        // A consumer that resumes where a release ended its stream gets the error's status.
+        if read_to < until.min(lake.view(None).await?.cut.snapshot)
+            && let Some(next) = lake.app(&app, Cut::at(read_to.next())).await?
+        {
+            releases::check(lake, read_to, &next).await?;
+        }
         Ok(Self { history, app, cursor, read_to, until, window_snapshots, marked: None })
     }
 
@@ -150,8 +157,13 @@ impl Stream {
                 (self.read_to, self.window_snapshots) = (to, snapshots.saturating_mul(4));
                 return Ok(None);
             };
+            releases::check(&self.history.0.lake, after, &app).await?;
             match self.gather(app.clone(), to).await {
-                Err(error) if error.code == Code::TooLarge && to > after.next() => {
+                // What comes before a change that can't be told is still sent.
+                Err(error)
+                    if [Code::TooLarge, Code::PastRetention].contains(&error.code)
+                        && to > after.next() =>
+                {
                     self.window_snapshots = (to.0 - after.0).div_ceil(16);
                 }
                 gathered => {
@@ -167,7 +179,8 @@ impl Stream {
     /// The app at the next snapshot, and the last snapshot up to `most` at which it has that version.
     async fn one_version_up_to(&self, most: SnapshotId) -> Result<(Option<App>, SnapshotId)> {
         let at = |snapshot| self.history.0.lake.app(&self.app, Cut::at(SnapshotId(snapshot)));
-        let version = |app: &Option<App>| app.as_ref().map(|it| it.version.version);
+        let version =
+            |app: &Option<App>| app.as_ref().map(|it| (it.version.app, it.version.version));
         let (mut low, mut high, mut probe) = (self.read_to.0 + 1, most.0, most.0);
         let mut app = at(low).await?;
         while low < high {
@@ -183,11 +196,13 @@ impl Stream {
     async fn gather(&self, app: App, to: SnapshotId) -> Result<Transactions> {
         let window = Window { after: self.read_to, to, app: Some(app.version.app), db: None };
         let most_bytes = if to > window.after.next() { WINDOW_BYTES.1 } else { usize::MAX };
+        let version = app.version.clone();
         let gather = move |shared: &crate::Shared| {
             let _turn = shared.room.for_scans(&app.version.app_name, SCAN_BYTES);
             Transactions::gather(shared, window, Some(&app), most_bytes)
         };
         let mut window = self.history.on_thread(gather).await?;
+        std::mem::take(&mut window.keys).check(&self.history.0.lake, &version).await?;
         self.cursor.record.inspect(|(db, lsn)| window.pass_over(self.cursor.snapshot, *db, *lsn));
         Ok(window)
     }

@@ -5,6 +5,8 @@
 
 pub mod app;
 mod cursor;
+mod keys;
 pub mod recall;
+mod releases;
 mod sorter;
 mod transactions;

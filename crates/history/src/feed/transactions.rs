@@ -1,5 +1,6 @@
 //! A window's records in order of snapshot, database and LSN, each followed by its changes.
 
+use super::keys::Keys;
 use super::sorter::{Key, Sorted, Sorter};
 use crate::{Shared, wait};
 use bytes::Bytes;
@@ -20,6 +21,7 @@ pub struct Transactions {
     /// The snapshot, database and LSN of the last record.
     last: [u64; 3],
     pub bytes: usize,
+    pub keys: Keys,
 }
 
 /// A record without its changes.
@@ -37,14 +39,20 @@ impl Transactions {
         restating: Option<&App>,
         most_bytes: usize,
     ) -> Result<Self> {
-        let add = |sorter: &mut Sorter, found: Found<'_>| {
+        let add = |(sorter, keys): &mut (Sorter, Keys), found: Found<'_>| {
             if sorter.total_bytes > most_bytes {
                 return Err(Code::TooLarge.error("those snapshots have too many changes"));
             }
+            keys.note(&found);
             sorter.add(&shared.folder, key(&found), |out| encode(found, out)).map_err(disk_failed)
         };
-        let sorter = wait(shared.lake.gather(window, restating, add))?;
-        Ok(Self { bytes: sorter.total_bytes, last: [0; 3], entries: sorter.finish().peekable() })
+        let (sorter, keys) = wait(shared.lake.gather(window, restating, add))?;
+        Ok(Self {
+            bytes: sorter.total_bytes,
+            keys,
+            last: [0; 3],
+            entries: sorter.finish().peekable(),
+        })
     }
 
     /// Drops all up to this record, and that too.

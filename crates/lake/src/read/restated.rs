@@ -10,7 +10,7 @@ use super::merge::merge_in_order;
 use super::plan::Target;
 use super::scan::read;
 use super::source::{Batches, Values, Want};
-use super::{Cut, Rows, Scan};
+use super::{Cut, Rows, Scan, StoredRow};
 use crate::Lake;
 use crate::files::{Columns, conform, log, shred};
 use crate::layout::{Envelope, op_number};
@@ -27,12 +27,20 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use tidewater_model::changes::Op;
 use tidewater_model::record::Event;
-use tidewater_model::{Code, DbId, Lsn, Result, SnapshotId, Timestamp, Version};
+use tidewater_model::schema::Column;
+use tidewater_model::{AppId, Code, DbId, Lsn, Result, SnapshotId, TableId, Timestamp, Version};
 
 /// These updates follow all of the record's stored changes.
 const FIRST_SEQUENCE: i32 = 3 << 29;
 /// Each range of databases opens the shard's small files again.
 const MOST_RANGES: usize = 16;
+
+impl StoredRow {
+    /// Whether it is an update that leaves its row as it was.
+    pub fn is_restated(&self) -> bool {
+        self.sequence >= FIRST_SEQUENCE as u32
+    }
+}
 
 /// A record that restates the table.
 #[derive(Clone, Copy)]
@@ -86,6 +94,12 @@ impl Lake {
     /// The changes of a scan that [`Lake::scan`] and [`Lake::pick`] lack, in the scan's schema.
     pub fn restated(&self, scan: Scan) -> BoxStream<'static, Result<RecordBatch>> {
         self.restated_by_upgrades(scan.clone()).chain(self.revealed(scan).err_into()).boxed()
+    }
+
+    /// Whether a column gave older rows a value with no update, as versions from before 0.4.0 did.
+    pub async fn is_filled_unseen(&self, app: AppId, table: TableId, new: &Column) -> Result<bool> {
+        Ok(new.fills_older_rows()
+            && !self.version(app, new.added_in).await?.restated.contains(&table))
     }
 
     pub(super) fn restated_by_upgrades(

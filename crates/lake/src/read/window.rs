@@ -54,6 +54,10 @@ impl Found<'_> {
         let Finding::Record(record) = &self.what else { return false };
         matches!(record.event, Event::Upgrade | Event::Reseed(_))
     }
+
+    fn is_reseed(&self) -> bool {
+        matches!(&self.what, Finding::Record(record) if matches!(record.event, Event::Reseed(_)))
+    }
 }
 
 impl Window {
@@ -100,14 +104,16 @@ impl Lake {
             let readers = Vec::from_iter(shards.map(|shard| self.readers(&head, shard, window)));
             let readers = try_join_all(readers).await?.into_iter().flatten();
             let sources = Vec::from_iter(readers.map(|it| it.batches(self.objects.clone())));
-            let (mut all, mut upgraded) = (T::default(), BTreeSet::new());
+            let (mut all, mut upgraded, mut has_reseed) = (T::default(), BTreeSet::new(), false);
             let note_and_add = |found: Found<'_>| {
                 upgraded.extend(found.may_be_upgrade().then_some(found.db));
+                has_reseed |= found.is_reseed();
                 add(&mut all, found)
             };
             visit_all(sources, window, note_and_add).await?;
             if let Some(app) = restating {
-                let mut sources = self.restated_in(&head, (window, app), upgraded).await?;
+                let mut sources =
+                    self.restated_in(&head, (window, app), upgraded, has_reseed).await?;
                 sources.extend(self.revealed_in(&head, window, app).await?);
                 visit_all(sources, window, |found| add(&mut all, found)).await?;
             }

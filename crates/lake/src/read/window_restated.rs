@@ -15,18 +15,21 @@ use tidewater_model::schema::Table;
 use tidewater_model::{DbId, ShardId, Version};
 
 impl Lake {
-    /// `upgraded` are the databases whose versions may have risen in the window.
+    /// `upgraded` are the databases whose versions may have risen in the window. A reseed may first
+    /// have taken them back to any version.
     pub(super) async fn restated_in(
         &self,
         head: &Head,
         (window, app): (Window, &App),
         upgraded: BTreeSet<DbId>,
+        has_reseed: bool,
     ) -> Outcome<Vec<Batches>> {
         let (apps, all) = (self.objects.apps(head).await?, Focus::on(upgraded));
         let (index, mut sources) = (&apps.0[&app.version.app], Vec::new());
         for shard in head.shard_ids() {
             let focus = all.within(shard, &ALL_DATABASES);
             let Some(oldest) = self.oldest_version(shard, window, &focus).await? else { continue };
+            let oldest = if has_reseed { Version(0) } else { oldest };
             let is_reached = |it: &&Table| index.restating(it.id).any(|it| it.0 > oldest);
             for table in app.version.schema.tables.iter().filter(is_reached) {
                 let scan = Scan { focus: focus.clone(), ..whole_rows(window, app, shard, table) };

@@ -1,0 +1,82 @@
+//! Ends an app's stream before a change that it can't [tell](tells_row) by the released version's key.
+//!
+//! A database may take a version in a stage before its release, long after it, or never.
+
+use super::releases::load_again;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use tidewater_lake::{Finding, Found, Lake};
+use tidewater_model::changes::Op;
+use tidewater_model::record::Cause;
+use tidewater_model::schema::{AppVersion, Table};
+use tidewater_model::{DbId, Error, Lsn, Moment, Result, TableId, Version};
+use tidewater_schema::following::tells_row;
+
+/// The versions under whose keys some changes were made.
+#[derive(Default)]
+pub struct Keys {
+    made: HashSet<(Version, TableId, Op)>,
+    /// The upgrades that changed a table's older rows, which had the key of the record before.
+    upgrades: HashMap<TableId, BTreeSet<(Version, DbId, Lsn)>>,
+}
+
+impl Keys {
+    pub fn note(&mut self, Found { db, row, what, .. }: &Found<'_>) {
+        if let Finding::Change(change) = what {
+            let op = if row.is_restated() { Op::Insert } else { change.op };
+            self.made.insert((row.version, change.table, op));
+            if row.cause == Some(Cause::Upgrade) && op != Op::Insert {
+                self.upgrades.entry(change.table).or_default().insert((row.version, *db, row.lsn));
+            }
+        }
+    }
+
+    pub async fn check(self, lake: &Lake, app: &AppVersion) -> Result<()> {
+        let tells = async |table: &Table, version: Version, op: Op| -> Result<bool> {
+            if [Version(0), app.version].contains(&version) {
+                return Ok(true);
+            }
+            let stored = lake.version(app.app, version).await?;
+            Ok(stored.schema.table(table.id).is_none_or(|it| tells_row(table, it, op)))
+        };
+        for (version, table, op) in self.made {
+            let Some(table) = shown(app, table) else { continue };
+            if !tells(table, version, op).await? {
+                return Err(refusal(table, version));
+            }
+        }
+        for (table, upgrades) in self.upgrades {
+            let Some(table) = shown(app, table) else { continue };
+            // Few tables have ever had another key, and only for those is each database looked up.
+            let mut others = BTreeSet::new();
+            for version in (1..upgrades.last().map_or(0, |it| it.0.0)).map(Version) {
+                if !tells(table, version, Op::Delete).await? {
+                    others.insert(version);
+                }
+            }
+            if others.is_empty() {
+                continue;
+            }
+            for (_, db, lsn) in upgrades {
+                let before = Moment::Record { lsn: Lsn(lsn.0.max(2) - 1), db: None };
+                let before = lake.database(db, Some(before)).await?;
+                if let Some(before) = before.filter(|it| others.contains(&it.version)) {
+                    return Err(refusal(table, before.version));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn shown(app: &AppVersion, table: TableId) -> Option<&Table> {
+    app.schema.table(table).filter(|it| it.is_visible())
+}
+
+fn refusal(table: &Table, version: Version) -> Error {
+    load_again(
+        table,
+        format_args!(
+            "a database has changed rows under the other primary key of version {version}"
+        ),
+    )
+}

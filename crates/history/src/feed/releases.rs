@@ -1,0 +1,82 @@
+//! Ends an app's stream at a release that its events can't [express](tidewater_schema::following).
+
+use std::fmt::Display;
+use tidewater_lake::{App, Cut, Lake};
+use tidewater_model::schema::{AppVersion, Column, Generated, Table};
+use tidewater_model::{Code, Error, Result, SnapshotId, Version};
+use tidewater_schema::following::{Difference, differences, is_same_key};
+
+pub fn load_again(table: &Table, cause: impl Display) -> Error {
+    Code::PastRetention.error(format!(
+        "{cause}, so {} can't be followed from here: load the tables again, and listen after the \
+         snapshot of that reply",
+        table.name
+    ))
+}
+
+/// Fails if a consumer that has read up to a snapshot can't go on to `app`, which is at the next.
+pub async fn check(lake: &Lake, read_to: SnapshotId, app: &App) -> Result<()> {
+    if read_to == SnapshotId(0) {
+        return Ok(());
+    }
+    let now = &app.version;
+    let then = lake.app(&now.app_name, Cut::at(read_to)).await?.map(|it| it.version);
+    // An earlier app of this name has had all its databases deleted.
+    let Some(then) = then.filter(|it| it.app == now.app && it.version != now.version) else {
+        return Ok(());
+    };
+    let mut newly_named = Vec::new();
+    for table in now.schema.tables.iter().filter(|it| it.is_visible()) {
+        let is_sent = |it: &&Column| it.generated != Some(Generated::Virtual);
+        let mut columns = Vec::from_iter(table.columns.iter().filter(is_sent));
+        check_table(lake, &then, table, &columns).await?;
+        let old = then.schema.table_named(&table.name);
+        let known = old.map_or(&[][..], |it| &it.columns);
+        columns.retain(|new| known.iter().all(|it| !it.name.eq_ignore_ascii_case(&new.name)));
+        if !columns.is_empty() {
+            newly_named.push((table, columns, old.is_none()));
+        }
+    }
+    if newly_named.is_empty() {
+        return Ok(());
+    }
+    // No event tells of a drop, so a consumer may still have what any earlier version called so.
+    for version in (1..then.version.0).map(Version).filter(|it| !app.never_released.contains(it)) {
+        let earlier = lake.version(now.app, version).await?;
+        for (table, columns, has_new_name) in &newly_named {
+            let is_reuse = |it: &Difference<'_>| matches!(it, Difference::Replaced(column) if column.is_some() || *has_new_name);
+            if let Some(reuse) = differences(&earlier, table, columns).into_iter().find(is_reuse) {
+                return Err(untold(table, reuse));
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn check_table(
+    lake: &Lake,
+    then: &AppVersion,
+    table: &Table,
+    columns: &[&Column],
+) -> Result<()> {
+    for difference in differences(then, table, columns) {
+        let is_untold = match difference {
+            Difference::Replaced(_) | Difference::Back(_) => true,
+            Difference::Added(new) => lake.is_filled_unseen(then.app, table.id, new).await?,
+            Difference::New => false,
+        };
+        if is_untold {
+            return Err(untold(table, difference));
+        }
+    }
+    match then.schema.table(table.id) {
+        Some(old) if !is_same_key(&old.primary_key, &table.primary_key) => {
+            Err(load_again(table, "a release has changed a primary key"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn untold(table: &Table, difference: Difference<'_>) -> Error {
+    load_again(table, format_args!("a release has {}", difference.describe(table)))
+}
