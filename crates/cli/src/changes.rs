@@ -16,9 +16,9 @@ const RESUMING_TIME: Duration = Duration::from_secs(3600);
 pub struct Watch {
     #[arg(value_parser = name)]
     db: String,
-    /// Start after this record, such as 118 [default: the present]
-    #[arg(long, value_name = "LSN")]
-    after: Option<u64>,
+    /// Start after this record, such as 118, or after the `cursor` of an earlier line [default: the present]
+    #[arg(long, value_name = "LSN", value_parser = place)]
+    after: Option<String>,
     /// Use this version's tables and columns [default: those that the database had at each record]
     #[arg(long, value_name = "N")]
     schema: Option<u32>,
@@ -38,14 +38,14 @@ pub struct Changes {
 
 /// Checks only that it can go in a URL as it is.
 fn place(text: &str) -> Result<String, String> {
-    name(text).map_err(|_| "give a snapshot id, such as 4182".into())
+    name(text).map_err(|_| "give a number, such as 4182, or an event's cursor".into())
 }
 
 impl Watch {
     pub fn run(self, remote: &Remote) -> Result<()> {
         let schema = self.schema.map(|it| format!("schema/{it}/")).unwrap_or_default();
         let path = format!("/db/{}/{schema}changes", self.db);
-        follow(remote, &path, self.after.map(|it| it.to_string()))
+        follow(remote, &path, self.after)
     }
 }
 

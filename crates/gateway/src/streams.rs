@@ -118,10 +118,10 @@ impl Guard {
 }
 
 /// An `EventSource` gives up for good at any status but 200. So a failure that may pass is a stream
-/// that ends at once, after which it tries again.
-pub fn keep_trying(request: &HeaderMap, error: Error) -> Result<Response> {
+/// that ends at once, after which it tries again from `id`.
+pub fn keep_trying(request: &HeaderMap, id: &str, error: Error) -> Result<Response> {
     match request.get(ACCEPT).is_some_and(|it| it == MEDIA_TYPE) && error.code.is_transient() {
-        true => Ok(response(format!("retry: 2000\n{}", events::of_error(&error)).into())),
+        true => Ok(response(format!("retry: 2000\nid: {id}\n{}", events::of_error(&error)).into())),
         false => Err(error),
     }
 }

@@ -1,13 +1,13 @@
 //! Transactions as server-sent events. `docs/live.md` has their form.
 
-use crate::{Follower, Outlet, Pace, RowChange, Transaction};
+use crate::{Cursor, Follower, Outlet, Pace, RowChange, Transaction};
 use bytes::Bytes;
 use std::convert::Infallible;
 use std::time::Duration;
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::record::Record;
 use tidewater_model::schema::Table;
-use tidewater_model::{Error, Lsn, Result, ValueRef};
+use tidewater_model::{Error, Result, ValueRef};
 use tokio::sync::mpsc;
 
 pub const MEDIA_TYPE: &str = "text/event-stream";
@@ -23,36 +23,39 @@ pub fn of_error(error: &Error) -> String {
 }
 
 impl Follower {
-    /// Fails if the stream would at once. With `names_start`, it opens with the cursor as an id, so
-    /// that a listener who is cut off before the first event resumes from there.
-    pub async fn into_events(mut self, names_start: bool) -> Result<mpsc::Receiver<Bytes>> {
+    /// Fails if the stream would at once. It opens with the cursor as an id, so that a listener who is
+    /// cut off before the first event resumes from there.
+    pub async fn into_events(mut self) -> Result<mpsc::Receiver<Bytes>> {
         if let Some(first) = self.check().await? {
             self.check_release(&first, self.version).await?;
         }
         let (mut outlet, pieces) = Outlet::new(PACE);
         self.live.0.runtime.clone().spawn(async move {
-            let start = names_start.then(|| self.cursor());
-            let Err(error) = self.send_events(&mut outlet, start).await;
+            let Err(error) = self.send_events(&mut outlet).await;
             outlet.end_with(&error).await;
         });
         Ok(pieces)
     }
 
-    async fn send_events(mut self, outlet: &mut Outlet, start: Option<Lsn>) -> Result<Infallible> {
-        outlet.raw(RETRY);
-        start.inspect(|lsn| _ = outlet.raw("\nid: ").json(lsn));
-        outlet.end_event().await?;
+    async fn send_events(mut self, outlet: &mut Outlet) -> Result<Infallible> {
+        let start = self.id_of(self.cursor()).to_string();
+        outlet.raw(RETRY).raw("\nid: ").raw(&start).end_event().await?;
         loop {
             let before = self.version;
             let transaction = outlet.while_waiting(self.next()).await?;
             outlet.while_waiting(self.check_release(&transaction, before)).await?;
-            Box::pin(send_unless_revoked(outlet, &transaction)).await?;
+            let id = self.id_of(transaction.record().lsn);
+            Box::pin(send_unless_revoked(outlet, id, &transaction)).await?;
         }
     }
 }
 
 /// A slow listener must not keep memory that the node wants for requests.
-async fn send_unless_revoked(outlet: &mut Outlet, transaction: &Transaction) -> Result<()> {
+async fn send_unless_revoked(
+    outlet: &mut Outlet,
+    id: Cursor,
+    transaction: &Transaction,
+) -> Result<()> {
     let revoked = async {
         loop {
             tokio::time::sleep(MEMORY_CHECK_TIME).await;
@@ -61,15 +64,19 @@ async fn send_unless_revoked(outlet: &mut Outlet, transaction: &Transaction) -> 
     };
     let sent = tokio::select! {
         biased;
-        sent = send(outlet, transaction) => sent,
+        sent = send(outlet, id, transaction) => sent,
         revoked = revoked => revoked,
     };
     sent.inspect_err(|_| outlet.note_cut_short())
 }
 
-async fn send(outlet: &mut Outlet, transaction: &Transaction) -> Result<()> {
-    let record = transaction.record();
-    let mut event = Event::begin(outlet.raw("id: ").json(record.lsn).raw("\ndata: {"), record);
+async fn send(outlet: &mut Outlet, id: Cursor, transaction: &Transaction) -> Result<()> {
+    let text = id.to_string();
+    outlet.raw("id: ").raw(&text).raw("\ndata: {");
+    if id.db.is_some() {
+        outlet.raw(r#""cursor":"#).json(text).raw(",");
+    }
+    let mut event = Event::begin(outlet, transaction.record());
     for change in transaction.told() {
         event.add(&change).await?;
     }

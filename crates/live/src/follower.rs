@@ -46,6 +46,7 @@ pub struct Follower {
     own_schema: Option<Arc<Schema>>,
     /// The database's version as of the cursor, once it is known.
     pub(crate) version: Option<Version>,
+    pub(crate) is_named_in_ids: bool,
 }
 
 impl Live {
@@ -62,6 +63,7 @@ impl Live {
             subscription: self.subscribe(&wanted.name, &home, last),
             own_schema: (cursor == Lsn(0)).then(Arc::default),
             version: (cursor == last).then_some(standing.version),
+            is_named_in_ids: false,
             page: None,
             wanted,
             home,
@@ -237,7 +239,9 @@ fn check_reached(name: &str, cursor: Lsn, last: Lsn) -> Result<()> {
     }
 }
 
-async fn patiently<T, Try: Future<Output = Result<T>>>(call: impl Fn() -> Try) -> Result<T> {
+pub(crate) async fn patiently<T, Try: Future<Output = Result<T>>>(
+    call: impl Fn() -> Try,
+) -> Result<T> {
     let deadline = Instant::now() + PATIENCE.0;
     loop {
         match call().await {

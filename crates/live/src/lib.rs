@@ -11,6 +11,7 @@
 pub mod events;
 mod follower;
 mod inbox;
+mod namesakes;
 mod outlet;
 mod own_schema;
 mod pages;
@@ -19,6 +20,7 @@ mod transaction;
 mod watches;
 
 pub use follower::{Follower, Wanted};
+pub use namesakes::{Cursor, LAST_RECORD};
 pub use outlet::{Outlet, Pace};
 pub use transaction::{RowChange, Transaction};
 
@@ -32,6 +34,7 @@ use tidewater_model::{AppId, Code, DbId, Result, Version};
 use tokio::runtime::{Builder, Handle};
 
 const CACHED_SCHEMAS: usize = 128;
+const CACHED_NAMESAKES: usize = 65_536;
 /// Events are made here, so that serving threads have only to write them out.
 const THREADS: usize = 2;
 
@@ -46,6 +49,8 @@ struct Shared {
     pages: pages::Pages,
     /// By a digest too, since a reseed may give a version's number out again.
     schemas: Cache<(AppId, Version, u64), Arc<Schema>>,
+    /// The earlier databases that had each one's name.
+    namesakes: Cache<DbId, Vec<namesakes::Namesake>>,
 }
 
 impl Live {
@@ -54,7 +59,8 @@ impl Live {
         let runtime = runtime.worker_threads(THREADS).thread_name("live").enable_all().build()?;
         let runtime = Box::leak(Box::new(runtime)).handle().clone();
         let ((watches, pages), schemas) = (Default::default(), Cache::new(CACHED_SCHEMAS));
-        Ok(Self(Arc::new(Shared { router, runtime, watches, pages, schemas })))
+        let namesakes = Cache::new(CACHED_NAMESAKES);
+        Ok(Self(Arc::new(Shared { router, runtime, watches, pages, schemas, namesakes })))
     }
 
     async fn ask(&self, home: &Home, call: Follow) -> Result<Followed> {

@@ -31,7 +31,8 @@ window.EventSource = class extends EventSource {
   }
 };
 %s
-liveBoard(%s, %s, (jobs) => tell({ ids: [...jobs.keys()].sort((a, b) => a - b) }));
+const shown = (key) => (typeof key === "bigint" ? String(key) : key);
+liveBoard(%s, %s, (jobs) => tell({ ids: [...jobs.keys()].sort((a, b) => (a < b ? -1 : 1)).map(shown) }));
 </script>"""
 
 if not (shutil.which("chromium") and MANUAL.exists()):
@@ -43,7 +44,7 @@ if not (shutil.which("chromium") and MANUAL.exists()):
 class Board:
     has_begun: bool = False
     has_failed: bool = False
-    ids: list[int] | None = None
+    ids: list[int | str] | None = None
 
 
 @contextmanager

@@ -22,7 +22,7 @@ use crate::body::RequestBody;
 use crate::headers::Headers;
 use crate::respond;
 use crate::seats::Seat;
-use crate::streams::{self, Streams};
+use crate::streams::Streams;
 use crate::top::Top;
 use axum::response::Response;
 use hyper::{Method, Request, StatusCode};
@@ -143,8 +143,7 @@ impl Databases {
             return Box::pin(self.sync((&head, body), &target, path, seat)).await;
         }
         if (resource, &head.method) == (Resource::Changes, &Method::GET) {
-            let stream = Box::pin(self.changes(&head, &target, seat)).await;
-            return stream.or_else(|error| streams::keep_trying(&head.headers, error));
+            return Box::pin(self.changes(&head, &target, seat)).await;
         }
         Rights::of(&self.authority.verify(headers.bearer())?, &target)?;
         match (resource, &head.method) {

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use tidewater_lake::{Database, Window, was_erased};
+use tidewater_live::LAST_RECORD;
 use tidewater_model::changes::Changes;
 use tidewater_model::follow::{
     Followed, PAGE_BYTES, RECORD_BYTES, Recall, reload, reseeded, too_large,
@@ -67,6 +68,10 @@ impl History {
                 };
                 let page = self.on_thread(move |shared| read(shared, db, after, window));
                 page.await.map(Followed::Records)
+            }
+            Recall::OwnSchema(db, LAST_RECORD) => {
+                let state = state_at_deletion(&self.0, db).await?;
+                Ok(Followed::OwnSchema(state.position().lsn, state.own_schema.unwrap_or_default()))
             }
             Recall::OwnSchema(db, lsn) => {
                 let state = state_at(&self.0, db, lsn, lsn).await?;
@@ -130,6 +135,18 @@ fn gather(shared: &Shared, first: &Database, after: Lsn) -> Result<Transactions>
 async fn state_at(shared: &Shared, db: DbId, lsn: Lsn, cursor: Lsn) -> Result<Database> {
     let found = shared.lake.database(db, Some(Moment::Record { lsn, db: None })).await;
     found.map_err(|error| explain(error, cursor))?.ok_or_else(|| reseeded(cursor))
+}
+
+async fn state_at_deletion(Shared { lake, .. }: &Shared, db: DbId) -> Result<Database> {
+    // A recent deletion is in the lake once that is complete up to now.
+    for moment in [None, Some(Moment::Time(lake.now()))] {
+        let snapshot = lake.view(moment).await?.cut.snapshot;
+        match lake.database(db, Some(Moment::Snapshot(snapshot))).await? {
+            Some(state) if state.is_deleted() => return Ok(state),
+            _ => {}
+        }
+    }
+    Err(Code::NotFound.error(format!("the lake has no record that deleted database {db}")))
 }
 
 /// The lake's refusals tell their reader to ask for another moment, which a follower can't.

@@ -145,3 +145,48 @@ fn db_watch_prints_each_transaction_once_though_its_node_is_killed() {
     assert!(lines[0].starts_with("r3  ") && lines[0].ends_with("write  version 1"), "{lines:?}");
     assert_eq!(lines[1], r#"  insert jobs {"id":1,"state":null}"#);
 }
+
+#[test]
+fn a_reused_name_s_cursors_say_whose_they_are() {
+    let cluster = cluster(1);
+    let client = workspace(&cluster, JOBS);
+    let make_again = || {
+        client.delete("/v1/databases/acme").unwrap();
+        client.persistently(|it| it.create("acme", "us-east", Some("field"))).unwrap()["id"].take()
+    };
+    let (db, mut events) = (make_again(), listen(&client, "/db/acme/changes"));
+    (1..=3).for_each(|id| add_job(&client, id));
+    let heard = up_to(&mut events, 4);
+    assert_eq!(heard[0]["cursor"], format!("2-db{db}"));
+    let path = format!("/db/acme/changes?after=2-db{db}");
+    assert_eq!(next(&mut listen(&client, &path)), heard[1]);
+    // The first database ended at its record 2.
+    must_reload(&client, 2);
+    assert_eq!(next(&mut listen(&client, "/db/acme/changes?after=3")), heard[2]);
+
+    make_again();
+    (4..=6).for_each(|id| add_job(&client, id));
+    assert_eq!(refusal(&client, &path), json!([410, "PAST_RETENTION"]));
+}
+
+#[test]
+fn a_browser_that_was_told_of_a_start_which_failed_must_reload() {
+    let cluster = cluster(1);
+    let client = workspace(&cluster, JOBS);
+    client.create("pilot", "us-east", Some("field")).unwrap();
+    let release = json!({"sql": "ALTER TABLE jobs ADD due", "stage": {"databases": ["pilot"]}});
+    client.put("/v1/apps/field/versions/2", release).unwrap();
+    let (browser, path) =
+        (client.with_header("Accept", "text/event-stream"), "/db/acme/schema/2/changes");
+    let [fresh, resumed] = [None, Some("1")].map(|after| {
+        let mut events = browser.listen(path, after).unwrap();
+        assert_eq!(end_of(&mut events).1, 0);
+        events.last_id
+    });
+    client.post("/v1/apps/field/rollout", json!({"percent": 100})).unwrap();
+    write(&client, "acme/schema/2", "INSERT INTO jobs (id) VALUES (1)");
+    let refused = client.patiently(|it| it.listen(path, fresh.as_deref())).err();
+    assert_eq!(refused.map(|it| it.status), Some(410));
+    let mut events = client.patiently(|it| it.listen(path, resumed.as_deref())).unwrap();
+    assert_eq!(next(&mut events)["lsn"], 2);
+}
