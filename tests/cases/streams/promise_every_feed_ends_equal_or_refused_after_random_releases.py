@@ -183,7 +183,8 @@ class Listener(Consumer):
 
 def run(c: Cluster, seed: int) -> None:
     shop, consumers = Shop(c, seed), dict[tuple[Any, ...], Consumer]()
-    # The last steps have only writes. All catch up in the first, and none may be refused in the second.
+    # The last steps have only writes. All catch up in the first. In the second, only a listener with
+    # another key may be refused.
     for step in range(STEPS + 2):
         if 1 < step < STEPS:
             shop.release()
@@ -195,7 +196,8 @@ def run(c: Cluster, seed: int) -> None:
         consumers = {at: it for at, it in consumers.items() if at[0] in (0, *shop.shapes)}
         for at, consumer in consumers.items():
             is_due = step >= STEPS or shop.random.random() < consumer.diligence
-            if is_due and not consumer.goes_on() and step in (1, STEPS + 1):
+            has_key = consumer.shape()[0] in ((), shop.shapes[shop.released][0])
+            if is_due and not consumer.goes_on() and has_key and step in (1, STEPS + 1):
                 finish(False, f"{at} was refused with no release, after {shop.log}")
         for diligence in (1, 0.3):
             for kind in (Feed, Warehouse):

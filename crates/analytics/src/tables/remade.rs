@@ -121,7 +121,8 @@ impl Follower {
                     Difference::Back(_) => true,
                     Difference::New => table.columns.iter().any(was_staged),
                     Difference::Added(new) => {
-                        was_staged(new) || lake.is_filled_unseen(scan.app, table.id, new).await?
+                        was_staged(new)
+                            || lake.is_filled_unseen(app.version.app, table.id, new).await?
                     }
                 };
                 if is_untold {
