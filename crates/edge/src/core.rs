@@ -88,6 +88,7 @@ impl Core {
             large_bytes: 0,
             upgrade_memory: UpgradeMemory::new(&config),
             wants_checkpoint: false,
+            replicas_going_aside: 0,
             outputs: Vec::new(),
             serial: 0,
             started_at: now.wall,
@@ -136,6 +137,9 @@ impl Core {
 
     /// The job that writes and syncs what the log has gathered, unless one is out.
     pub fn take_sync(&mut self) -> Option<Job> {
+        if self.env.replicas_going_aside > 0 {
+            return None;
+        }
         let job = self.env.raft.take_job()?;
         let mut writer = self.log_writer.take().expect("the log has one job at a time");
         let write = move |_: &dyn Disk| (writer.run(job), writer);
@@ -245,7 +249,7 @@ impl Core {
                 status.unvouched.retain(|(_, of)| region.as_ref().is_none_or(|it| it == of));
                 for (group, _) in &status.unvouched {
                     tracing::warn!(%group, "an operator has vouched for the group");
-                    self.env.raft.take_operators_word(*group);
+                    self.env.raft.vouch(*group);
                 }
                 // A written-off group that waits for a member may have applied nothing yet.
                 let here = &self.env.config.region;
@@ -388,9 +392,9 @@ impl Core {
                     self.close(group);
                     checkpoint::remove_group(&mut self.env, group);
                 }
-                Event::Parted { group } => {
+                Event::Parted { group, log } => {
                     self.close(group);
-                    checkpoint::set_aside(&mut self.env, group);
+                    checkpoint::set_aside(&mut self.env, group, log);
                 }
             }
         }

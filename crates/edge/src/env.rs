@@ -114,6 +114,8 @@ pub(crate) struct Env {
     pub upgrade_memory: UpgradeMemory,
     /// Whether something is waiting for a checkpoint.
     pub wants_checkpoint: bool,
+    /// The shared log waits for these, as it has their last entries.
+    pub replicas_going_aside: usize,
     pub outputs: Vec<Output>,
     pub serial: u64,
 }

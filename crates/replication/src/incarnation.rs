@@ -9,7 +9,10 @@
 //! any Raft group. If both have, they are different histories. The group's is the one that is
 //! serving, or else the only one that has begun again since the fork and been vouched for. If both
 //! have, nothing in the two logs says which came later, since the clocks of either time may have been
-//! wrong. They are then in dispute, and both stay as they are until the lake has been asked.
+//! wrong. They are then in dispute, and both stay as they are unless the lake has heard of each.
+//!
+//! Entries that may hold a client's write are dropped only where Raft's own rule shows that they were
+//! never committed. Any other log that gives way is given up whole, for its owner to keep.
 //!
 //! A member that has restarted can't tell which of its last entries were committed. An incarnation
 //! that nobody has vouched for may be an old copy's, so it never makes a member drop such entries.
@@ -22,8 +25,12 @@ use tidewater_model::lineage::IncarnationId;
 use tidewater_model::planted::planted;
 use tidewater_model::{Term, Timestamp};
 
-/// A member that has missed more than this many, beyond the log that is kept, is copied afresh.
-const REMEMBERED_FORKS: usize = 16;
+/// A member that has missed more ancestors than this, beyond the log that is kept, is taken for one
+/// of another history.
+const REMEMBERED_FORKS: usize = 64;
+/// Of a run of ancestors that nobody vouched for, this many are kept at each end. They hold no client's
+/// write, and any number of elections makes them, so they must not crowd out those that do.
+const ENDS_OF_A_RUN: usize = 4;
 /// Far more terms than elections ever skip. 0.3.1 had no incarnations, and set a reseeded group
 /// apart from its other histories by a leap of at least this.
 pub(crate) const LEAP: u64 = 1 << 16;
@@ -40,16 +47,26 @@ pub struct Incarnation {
     settled: LogId,
     /// Until it is vouched for: the last entry of the nearest ancestor that was.
     served_to: Option<LogId>,
-    /// An operator vouched for it, so it may have served for long without the lake's hearing of it.
+    /// Set with each vouching. Only 0.4.0 reads it, and then lets no majority speak for this log.
     #[serde(default)]
     pub(crate) is_unwitnessed: bool,
 }
 
 impl Incarnation {
     pub(crate) fn child(&self, id: IncarnationId, last: LogId) -> Self {
-        let mut forks = [&self.forks[..], &[last]].concat();
+        let served_to = self.served_to.unwrap_or(last);
+        let mut forks = Vec::from_iter(BTreeSet::from_iter(self.ancestors().chain([last])));
+        let run = forks.partition_point(|end| *end <= served_to)..forks.len();
+        if run.len() > 2 * ENDS_OF_A_RUN {
+            forks.drain(run.start + ENDS_OF_A_RUN..run.end - ENDS_OF_A_RUN);
+        }
         forks.drain(..forks.len().saturating_sub(REMEMBERED_FORKS));
-        Self { id, forks, served_to: self.served_to.or(Some(last)), ..*self }
+        Self { id, forks, served_to: Some(served_to), ..*self }
+    }
+
+    /// The last entry of each. In what 0.4.0 stored, `forks` may lack the one that was vouched for.
+    fn ancestors(&self) -> impl Iterator<Item = LogId> {
+        self.forks.iter().copied().chain(self.served_to)
     }
 
     pub(crate) fn is_vouched(&self) -> bool {
@@ -62,6 +79,7 @@ impl Incarnation {
 
     pub(crate) fn vouch(&mut self, now: Timestamp, committed: LogId) {
         (self.vouched_at, self.settled, self.served_to) = (now, committed, None);
+        self.is_unwitnessed = true;
     }
 }
 
@@ -93,14 +111,17 @@ pub(crate) struct History {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Testimony {
     /// The last incarnations that shipped to it, the oldest first.
-    pub shipped: Vec<IncarnationId>,
-    /// Something else speaks for this log too. That is needed against a history that the lake has
-    /// not heard of, which may have begun during an outage, or after the store was copied.
-    pub is_backed: bool,
-    /// That decides even if the lake has heard of neither history. Members that lag don't count for
-    /// this, as their logs may be part of both. Nor does a majority that only an operator vouched for.
+    shipped: Vec<IncarnationId>,
+    /// Never set or heeded. By these two, 0.4.0 lets a majority decide.
+    is_backed: bool,
     #[serde(default)]
-    pub is_firmly_backed: bool,
+    is_firmly_backed: bool,
+}
+
+impl Testimony {
+    pub fn new(shipped: Vec<IncarnationId>) -> Self {
+        Self { shipped, ..Self::default() }
+    }
 }
 
 /// What a member must do about another's log.
@@ -142,9 +163,14 @@ impl LogId {
 
 impl History {
     pub fn of(log: &Log, committed: LogId, is_refuted: bool) -> Self {
-        let known = log.members_from(log.start().index).flat_map(|it| &it.incarnation.forks);
-        let ends: BTreeSet<_> = known.copied().chain([log.last()]).collect();
+        let known = log.members_from(log.start().index).flat_map(|it| it.incarnation.ancestors());
+        let mut ends: BTreeSet<_> = known.chain([log.last()]).collect();
         let Incarnation { settled, served_to, .. } = log.members().incarnation;
+        if planted("forget-the-vouched-ancestor")
+            && let Some(end) = served_to.filter(|end| ends.range(end..).count() > 2 * ENDS_OF_A_RUN)
+        {
+            ends.retain(|it| *it > end);
+        }
         Self {
             ends: ends.into_iter().collect(),
             committed: committed.max(settled),
@@ -167,11 +193,6 @@ impl History {
 
     pub fn has(&self, incarnation: IncarnationId) -> bool {
         self.end_of(incarnation).is_some()
-    }
-
-    /// Whether this is the incarnation that was last vouched for, or comes after it.
-    pub fn has_lately_had(&self, incarnation: IncarnationId) -> bool {
-        self.end_of(incarnation).is_some_and(|end| end >= self.settled)
     }
 
     /// Whether an entry that is committed somewhere comes before this log's end, or in its incarnation.
@@ -210,20 +231,19 @@ impl History {
         !self.settled.is_within(fork) && !other.has(self.settled.incarnation)
     }
 
-    fn is_named_by_the_lake(&self, other: &Self) -> bool {
-        self.testimony.as_ref().is_some_and(|Testimony { shipped, is_backed, .. }| {
+    /// The lake must have heard of both. A history that it has not may be the later, and have taken
+    /// writes during an outage. A majority shows nothing, as any number of members may be put back.
+    fn has_shipped_after(&self, other: &Self) -> bool {
+        self.testimony.as_ref().is_some_and(|Testimony { shipped, .. }| {
             shipped.last().is_some_and(|last| self.has(*last) && !other.has(*last))
-                && (*is_backed || shipped.contains(&other.settled.incarnation))
+                && shipped.contains(&other.settled.incarnation)
         })
     }
 
-    /// Whether nothing has shipped since the fork, and the other says that it lacks this one's backing.
-    fn is_alone_in_being_backed(&self, other: &Self) -> bool {
-        let (Some(own), Some(others)) = (&self.testimony, &other.testimony) else { return false };
-        let is_shared = |id: &IncarnationId| self.has(*id) && other.has(*id);
-        [own, others].iter().all(|it| it.shipped.last().is_none_or(is_shared))
-            && own.is_firmly_backed
-            && !others.is_firmly_backed
+    /// Whether a client may have been told of an entry after the fork. None was if a later leader of the
+    /// same incarnation lacked it. One of another incarnation may have started from an old copy.
+    fn may_have_acknowledged(&self, fork: LogId, other: &Self) -> bool {
+        !self.served.is_within(fork) && other.end_of(self.served.incarnation) < Some(self.served)
     }
 
     /// Whether this history has replaced the other, if anything shows which of them has.
@@ -233,8 +253,7 @@ impl History {
         alone(self.is_serving, other.is_serving).or_else(|| match begun {
             (true, false) | (false, true) => Some(begun.0),
             (true, true) if !planted("guess-the-later-history") => {
-                let wins = |a: &Self, b| a.is_named_by_the_lake(b) || a.is_alone_in_being_backed(b);
-                alone(wins(self, other), wins(other, self))
+                alone(self.has_shipped_after(other), other.has_shipped_after(self))
             }
             _ => Some((self.served, self.last()) > (other.served, other.last())),
         })
@@ -245,6 +264,11 @@ impl History {
         match (self.has_a_claim(fork, other), other.has_a_claim(fork, self)) {
             (false, false) => Verdict::Related,
             (true, false) => Verdict::Prevail,
+            (false, true)
+                if other.has_begun_again(fork, self) && self.may_have_acknowledged(fork, other) =>
+            {
+                Verdict::GiveUp
+            }
             (false, true) => Verdict::CutBack(fork),
             (true, true) => match self.is_later(fork, other) {
                 Some(true) => Verdict::Prevail,

@@ -38,6 +38,6 @@ pub use group::Word;
 pub use incarnation::Incarnation;
 pub use members::Members;
 pub use raft::Raft;
-pub use shared_log::{Done, Job, LogWriter, Recall, Recalled};
+pub use shared_log::{Done, Extract, Job, LogWriter, Recall, Recalled};
 pub use tidewater_model::lineage::IncarnationId;
 pub use types::*;

@@ -2,7 +2,7 @@
 
 use crate::incarnation::History;
 use crate::log::Log;
-use crate::{IncarnationId, Members};
+use crate::{Extract, IncarnationId, Members};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -98,8 +98,9 @@ pub enum Event {
     /// This node is out of the group, and may delete what it has of it.
     Removed { group: GroupId },
     /// This node's log was of a history that the group has left. It is out of the group until a
-    /// leader calls, and should set aside what it has, which no other member may.
-    Parted { group: GroupId },
+    /// leader calls, and should set aside what it has, which no other member may. The next job drops its
+    /// entries from the shared log, so take none until `log` is durable.
+    Parted { group: GroupId, log: Extract },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use crate::clients::{Client, succeeded};
 use crate::coverage::reached;
 use crate::operator::insist;
 use crate::put_back::{
-    return_from_a_lost_history, return_to_copies_that_wait, return_to_the_newest,
+    elect_often_in_an_outage, return_from_a_lost_history, return_to_copies_that_wait, return_to_the_newest,
 };
 use crate::sim::Sim;
 use crate::store::Store;
@@ -81,20 +81,24 @@ enum Parting {
     NewestReturnsAfterAPutBack,
     NewestReturnsAfterAFounding,
     NewestReturnsToCopiesThatWait,
+    LaggardMissesManyElections,
 }
 
 async fn part_a_log(sim: &Sim, db: DbId) {
     use Parting::*;
-    if !sim.chance(0.3) {
+    let parting = if sim.chance(0.3) {
+        sim.pick(&[
+            LostHistoryReturns,
+            LostHistoryReturnsAfterAReseed,
+            NewestReturnsAfterAPutBack,
+            NewestReturnsAfterAFounding,
+            NewestReturnsToCopiesThatWait,
+        ])
+    } else if sim.chance(0.15) {
+        LaggardMissesManyElections
+    } else {
         return;
-    }
-    let parting = sim.pick(&[
-        LostHistoryReturns,
-        LostHistoryReturnsAfterAReseed,
-        NewestReturnsAfterAPutBack,
-        NewestReturnsAfterAFounding,
-        NewestReturnsToCopiesThatWait,
-    ]);
+    };
     reached(format!("ending: {parting:?}"));
     sim.world().store.ledger.allow_rivals();
     within(sim, 20 * NOTICE_TIME, &format!("recovery: {parting:?} never ended"), async {
@@ -105,6 +109,7 @@ async fn part_a_log(sim: &Sim, db: DbId) {
             NewestReturnsAfterAPutBack => return_to_the_newest(sim, db, false).await,
             NewestReturnsAfterAFounding => return_to_the_newest(sim, db, true).await,
             NewestReturnsToCopiesThatWait => return_to_copies_that_wait(sim, db).await,
+            LaggardMissesManyElections => elect_often_in_an_outage(sim, db).await,
         }
     })
     .await;

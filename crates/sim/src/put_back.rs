@@ -13,13 +13,13 @@ use crate::sim::Sim;
 use crate::waits::within;
 use crate::world::{OUTSIDE, World};
 use rand::seq::SliceRandom;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, NodeCall};
 use tidewater_model::mend::{Mend, Rejoin};
 use tidewater_model::sql::{Output, SqlRequest, Statement};
 use tidewater_model::{DbId, GroupId, NodeId, Timestamp, Value};
-use tidewater_replication::SimDisk;
+use tidewater_replication::{Disk, SimDisk};
 
 const REJOIN_TIME: Duration = ms(120_000);
 
@@ -32,6 +32,10 @@ struct Story<'a> {
     /// The rows that were acknowledged in the history that lasts, and those sent to the other.
     kept: BTreeSet<i64>,
     lost: BTreeSet<i64>,
+    /// How many of each edge's backups are from before the histories parted.
+    common: BTreeMap<NodeId, usize>,
+    /// The edges whose disks are of the history that lasts, with how often each had set the group aside.
+    owners: BTreeMap<NodeId, usize>,
 }
 
 impl World {
@@ -51,6 +55,14 @@ impl World {
             image.mend();
             self.edge(node).disk = image;
         }
+    }
+
+    fn times_set_aside(&self, group: GroupId) -> BTreeMap<NodeId, usize> {
+        let count = |node| {
+            let names = self.edges[&node].disk.list("parted").unwrap_or_default();
+            (node, names.iter().filter(|name| name.starts_with(&format!("{group}-"))).count())
+        };
+        self.live_edges().into_iter().map(count).collect()
     }
 
     fn set_edges_clocks(&mut self, error_ms: i64) {
@@ -144,10 +156,40 @@ pub async fn return_to_copies_that_wait(sim: &Sim, db: DbId) {
     story.check().await;
 }
 
+/// No disk is put back. One member misses a write during an outage of the lake, and after a restart
+/// of all it misses a long run of elections, of which nobody vouches for any.
+pub async fn elect_often_in_an_outage(sim: &Sim, db: DbId) {
+    let mut story = Story::new(sim, db);
+    story.recover_groups().await;
+    let mut members = story.members().await;
+    members.shuffle(&mut sim.world().rng);
+    let (laggard, link) = (members[0], [(members[1], members[2]), (members[2], members[1])]);
+    sim.world().switch_lakes(false);
+    sim.world().kill(laggard);
+    story.write().await;
+    story.restart_on(sim.with(|world| world.images())).await;
+    story.owners = sim.with(|world| world.times_set_aside(story.group));
+    // The two take the laggard's floor, and it hears nothing from a leader.
+    sim.world().cuts.extend(link);
+    sim.sleep(ms(3000)).await;
+    sim.world().kill(laggard);
+    for _ in 0..sim.pick(&[5, 20, 70]) {
+        sim.world().cuts.extend(link);
+        sim.sleep(ms(1200)).await;
+        sim.world().cuts.retain(|cut| !link.contains(cut));
+        sim.sleep(ms(1500)).await;
+    }
+    sim.world().start(laggard);
+    sim.sleep(ms(3000)).await;
+    story.check_owners();
+    sim.world().switch_lakes(true);
+    story.check().await;
+}
+
 impl<'a> Story<'a> {
     fn new(sim: &'a Sim, db: DbId) -> Self {
-        let (kept, lost) = Default::default();
-        Self { sim, db, group: home_of(sim, db), kept, lost }
+        let (kept, lost, common, owners) = Default::default();
+        Self { sim, db, group: home_of(sim, db), kept, lost, common, owners }
     }
 
     async fn members(&self) -> Vec<NodeId> {
@@ -174,6 +216,8 @@ impl<'a> Story<'a> {
     /// Restarts, changes of members and writes, with images along the way. Returns a write's time.
     async fn live_a_lost_history(&mut self) -> Timestamp {
         let (sim, group) = (self.sim, self.group);
+        self.common =
+            sim.world().edges.iter().map(|(node, it)| (*node, it.backups.len())).collect();
         for _ in 0..sim.pick(&[0, 1, 3, 6]) {
             if sim.chance(0.3) {
                 self.restart_on(sim.with(|world| world.images())).await;
@@ -239,18 +283,21 @@ impl<'a> Story<'a> {
 
     async fn put_back_any_image(&mut self) {
         let sim = self.sim;
-        let mut images = if sim.chance(0.3) { sim.world().images() } else { Vec::new() };
-        let (node, image) = sim.with(|world| {
+        let all_restart = sim.chance(0.3);
+        let mut images = if all_restart { sim.world().images() } else { Vec::new() };
+        let (node, place) = sim.with(|world| {
             let edges = world.live_edges();
             let node = pick(&mut world.rng, &edges);
-            let backups = &world.edges[&node].backups;
-            let latest = &backups[backups.len() - 1..];
-            let among = pick(&mut world.rng, &[latest, backups]);
-            (node, pick(&mut world.rng, among).copy())
+            let all = Vec::from_iter(0..world.edges[&node].backups.len());
+            let among = pick(&mut world.rng, &[&all[all.len() - 1..], &all[..]]);
+            (node, pick(&mut world.rng, among))
         });
+        let image = sim.world().edges[&node].backups[place].copy();
         images.retain(|it| it.0 != node);
         images.push((node, image));
         reached("ending: a member put back from any image");
+        self.owners = sim.with(|world| world.times_set_aside(self.group));
+        self.owners.remove(&node);
         self.restart_on(images).await;
         // It may be in the middle of giving up its log.
         for _ in 0..sim.pick(&[0, 0, 1, 3]) {
@@ -260,7 +307,31 @@ impl<'a> Story<'a> {
                 world.start(node);
             });
         }
+        // An image that is merely old must rejoin with no operator.
+        if all_restart && place >= self.common[&node] {
+            self.empty_if_disputed(node).await;
+        }
         self.check().await;
+    }
+
+    /// The lake never heard of the lost history, so if no member serves, only an operator can place it.
+    async fn empty_if_disputed(&self, node: NodeId) {
+        self.sim.sleep(ms(10_000)).await;
+        for edge in self.sim.with(|world| world.live_edges()) {
+            let status = self.sim.node_call(edge, NodeCall::Status).await;
+            if status.is_some_and(|it| it.disputes.iter().any(|it| it.rivals.contains(&node))) {
+                reached("ending: an operator settled a dispute");
+                return self.restart_on(vec![(node, SimDisk::default())]).await;
+            }
+        }
+    }
+
+    /// Whatever else returns, no member may give up the history that has the acknowledged writes.
+    fn check_owners(&self) {
+        let now = self.sim.with(|world| world.times_set_aside(self.group));
+        for (node, before) in &self.owners {
+            assert!(now[node] <= *before, "one history: node {node} gave up the log that lasts");
+        }
     }
 
     async fn check(&mut self) {
@@ -269,6 +340,7 @@ impl<'a> Story<'a> {
         within(sim, REJOIN_TIME, failure, async {
             self.write().await;
             self.recover_groups().await;
+            self.check_owners();
             let mut members = self.members().await;
             for _ in 0..members.len() {
                 members.rotate_left(1);

@@ -62,6 +62,7 @@ fn the_promises_hold_under_faults() {
         "counter: requests_run_again",
         "ending: AnotherClustersStore",
         "ending: EdgesPutBack",
+        "ending: LaggardMissesManyElections",
         "ending: LostHistoryReturns",
         "ending: LostHistoryReturnsAfterAReseed",
         "ending: NewestReturnsAfterAFounding",
@@ -231,6 +232,11 @@ mod planted {
     fn a_member_of_another_history_counts_for_nothing() {
         is_caught("reuse-the-incarnation", &["one history"]);
         is_caught("guess-the-later-history", &["one history"]);
+    }
+
+    #[test]
+    fn no_member_gives_up_the_history_that_has_the_acknowledged_writes() {
+        is_caught("forget-the-vouched-ancestor", &["one history: node"]);
     }
 
     #[test]

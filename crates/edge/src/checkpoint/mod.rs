@@ -6,10 +6,12 @@
 
 mod load;
 mod pace;
+mod parted;
 mod run;
 mod share;
 
-pub use load::{groups, load, load_all, load_from};
+pub use load::{groups, load, load_all};
+pub use parted::{load_parted, set_aside};
 pub use run::Checkpointer;
 pub use share::Saving;
 
@@ -22,7 +24,6 @@ use crate::replica::Replica;
 use crate::sealed::Unreadable;
 use crate::state::State;
 use bytes::Bytes;
-use rand::Rng;
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc};
 use tidewater_formats::{codec, stored::CHECKPOINT};
@@ -144,30 +145,6 @@ pub fn remove_group(env: &mut Env, group: GroupId) {
         // Raft remembers the removal, and asks for it again at the next start.
         Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
         removed => removed.unwrap_or_else(|error| core.env.stop(error)),
-    });
-}
-
-/// Moves all that the node has of a group to `parted/`, where only an operator looks. It is of a
-/// history that the group has left, and may have writes that are nowhere else.
-pub fn set_aside(env: &mut Env, group: GroupId) {
-    let aside = format!("parted/{group}-{:016x}", env.random.random::<u64>());
-    let move_aside = move |disk: &dyn Disk| {
-        let folder = format!("groups/{group}");
-        if disk.list(&folder)?.is_empty() {
-            return Ok(());
-        }
-        match disk.rename(&folder, &aside) {
-            // What stayed would be mixed with the group's next replica.
-            Err(error) if error.kind() == io::ErrorKind::StorageFull => {
-                return remove_files(disk, group);
-            }
-            moved => moved?,
-        }
-        tracing::warn!(%group, folder = aside, "its last checkpoint is kept until you delete it");
-        [&aside, "parted", "groups"].into_iter().try_for_each(|it| disk.sync_folder(it))
-    };
-    env.spawn(JobKind::Files, move_aside, |core, moved| {
-        moved.unwrap_or_else(|error| core.env.stop(error))
     });
 }
 

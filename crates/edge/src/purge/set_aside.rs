@@ -25,7 +25,7 @@ pub fn holding(disk: &dyn Disk, databases: &[DbId]) -> io::Result<Vec<(String, V
     let mut found = Vec::new();
     for name in disk.list("parted")?.into_iter().filter(|_| !databases.is_empty()) {
         let (folder, mut held) = (format!("parted/{name}"), databases.to_vec());
-        if let Ok(Some((replica, _))) = checkpoint::load_from(disk, &folder, GroupId(0), 0) {
+        if let Some(replica) = checkpoint::load_parted(disk, &name) {
             held.retain(|db| replica.holds(*db) || replica.state.gone.contains_key(db));
         }
         found.extend((!held.is_empty()).then_some((folder, held)));

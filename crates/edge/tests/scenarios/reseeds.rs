@@ -4,7 +4,7 @@ use crate::fleet::*;
 use tidewater_model::erasure::{Purge, Purged, Wave};
 use tidewater_model::home::{GroupCall, GroupReply, NodeCall};
 use tidewater_model::mend::{Mend, Mended, Rejoin};
-use tidewater_model::{Code, NodeId, SnapshotId, Timestamp};
+use tidewater_model::{Code, DbId, NodeId, SnapshotId, Timestamp, Value};
 use tidewater_replication::{Disk, SimDisk};
 
 fn rejoin(fleet: &Fleet) -> GroupCall {
@@ -161,6 +161,8 @@ fn a_restart_of_the_whole_group_or_a_reseed_costs_no_member_a_copy() {
     fleet.wait(0.2);
     fleet.crash(absent);
     fleet.cut.clear();
+    // The next leader shows that nobody was told of it.
+    write(&mut fleet, 1);
     for _ in 0..20 {
         for &node in members.iter().filter(|node| **node != absent) {
             fleet.core(node).node_call(NodeCall::DeclareDead(vec![absent]));
@@ -198,14 +200,110 @@ fn a_member_of_a_history_that_was_given_up_keeps_its_checkpoint() {
     write(&mut fleet, 1);
     check_put_back(&mut fleet, newest);
 
-    let node = route(A).members[0];
-    let [folder] = &parted(&fleet, node)[..] else { panic!("nothing was kept") };
+    assert!(rows_set_aside(&mut fleet, route(A).members[0]) == lost_rows);
+}
+
+/// Starts the group on nothing but the one replica that the node has set aside.
+fn rows_set_aside(fleet: &mut Fleet, node: NodeId) -> Vec<Vec<Value>> {
+    let [folder] = &parted(fleet, node)[..] else { panic!("nothing was kept") };
     let disk = fleet.disks[&node].copy();
     ["log", "groups"].iter().for_each(|it| disk.remove_folder(it).unwrap());
+    disk.rename(&format!("parted/{folder}/log"), "log").unwrap();
     disk.rename(&format!("parted/{folder}"), &format!("groups/{A}")).unwrap();
-    route(A).members.iter().for_each(|it| put_in(&mut fleet, *it, SimDisk::default()));
-    put_in(&mut fleet, node, disk);
-    assert!(fleet.contents(A, DB) == lost_rows);
+    route(A).members.iter().for_each(|it| put_in(fleet, *it, SimDisk::default()));
+    put_in(fleet, node, disk);
+    fleet.contents(A, DB)
+}
+
+/// Puts the group back to before `lose`, and has it serve. Returns a member's image from after `lose`.
+fn go_on_without(fleet: &mut Fleet, lose: impl FnOnce(&mut Fleet)) -> (NodeId, SimDisk) {
+    let backup = images(fleet, 3);
+    lose(fleet);
+    fleet.wait(0.5);
+    let newest = images(fleet, 1).remove(0);
+    backup.into_iter().for_each(|(node, image)| put_in(fleet, node, image));
+    write(fleet, 1);
+    newest
+}
+
+#[test]
+fn a_member_keeps_writes_that_it_does_not_know_to_be_committed_even_if_its_power_is_cut() {
+    for steps in 0..12 {
+        let mut fleet = fleet();
+        let (node, image) = go_on_without(&mut fleet, |fleet| write(fleet, 3));
+        put_in(&mut fleet, node, image);
+        (0..steps).for_each(|_| fleet.step());
+        fleet.crash(node);
+        fleet.start(node);
+        fleet.wait(5.0);
+        fleet.check_members(A, DB);
+        // It may have been cut between keeping its log and dropping it.
+        for twin in parted(&fleet, node).iter().skip(1) {
+            fleet.disks[&node].remove_folder(&format!("parted/{twin}")).unwrap();
+        }
+        assert_eq!(rows_set_aside(&mut fleet, node).len(), 3, "after {steps} steps");
+    }
+}
+
+#[test]
+fn an_edge_with_no_room_to_set_a_replica_aside_stops_and_keeps_it() {
+    let mut fleet = fleet();
+    let (node, image) = go_on_without(&mut fleet, |fleet| fleet.fill(A, DB, 400));
+    put_in(&mut fleet, node, image.clone());
+    image.set_capacity(Some(0));
+    fleet.until("the edge stops", |fleet| !fleet.is_up(node));
+    image.set_capacity(None);
+    fleet.start(node);
+    fleet.wait(5.0);
+    assert_eq!(rows_set_aside(&mut fleet, node).len(), 400);
+}
+
+#[test]
+fn a_purge_names_a_replica_that_was_set_aside_with_the_database_in_its_log_alone() {
+    let (mut fleet, [made, other]) = (fleet(), [DbId(11), DbId(12)]);
+    let (node, image) = go_on_without(&mut fleet, |fleet| fleet.create(A, made));
+    check_put_back(&mut fleet, vec![(node, image)]);
+    let (databases, deleted_by) = (vec![made, other], fleet.now().wall);
+    let order =
+        Purge { batch: SnapshotId(1), wave: Wave::Rewrite, databases, deleted_by, is_urgent: true };
+    fleet.core(node).node_call(NodeCall::Purge(order.clone()));
+    fleet.wait(40.0);
+    let purged = fleet.core(node).node_call(NodeCall::Purge(order)).purged.unwrap();
+    let folder = format!("parted/{}", parted(&fleet, node)[0]);
+    assert_eq!(purged, Purged::Done(vec![(folder, vec![made])]));
+}
+
+#[test]
+fn a_member_that_lags_ousts_nobody_after_any_number_of_elections_in_an_outage() {
+    for elections in [5, 20, 80] {
+        let mut fleet = Fleet::with(|config| {
+            (config.raft.segment_bytes, config.raft.retain_bytes) = (1, 0);
+        });
+        let [left, right, laggard] = route(A).members[..] else { unreachable!() };
+        fleet.lake.is_out_of_reach = true;
+        fleet.crash(laggard);
+        write(&mut fleet, 10);
+        fleet.wait(20.0);
+        fleet.restart_group(A);
+        fleet.until("two have their floors", |fleet| {
+            let mut waits = |it| !fleet.core(it).node_call(NodeCall::Status).coming_back.is_empty();
+            !waits(left) && !waits(right)
+        });
+        fleet.crash(laggard);
+        for _ in 0..elections {
+            let leader = fleet.leader(A);
+            fleet.cut.insert(leader);
+            fleet.wait(1.0);
+            fleet.cut.clear();
+        }
+        fleet.wait(20.0);
+        fleet.start(laggard);
+        fleet.wait(5.0);
+        fleet.lake.is_out_of_reach = false;
+        assert!(route(A).members.iter().all(|node| parted(&fleet, *node).is_empty()));
+        assert_eq!(fleet.contents(A, DB).len(), 10);
+        fleet.check_members(A, DB);
+    }
 }
 
 #[test]
@@ -299,9 +397,9 @@ fn check_disputed(fleet: &mut Fleet) {
 
 #[test]
 fn the_lake_and_no_clock_chooses_between_two_histories_of_which_neither_serves() {
-    for (is_lost_heard_of, put_back) in [(false, 1), (true, 1), (true, 2)] {
+    for put_back in [1, 2] {
         let mut fleet = fleet();
-        let lost = two_histories(&mut fleet, [is_lost_heard_of, true]);
+        let lost = two_histories(&mut fleet, [true, true]);
         let expected = fleet.contents(A, DB);
         restart_with(&mut fleet, &lost[..put_back]);
         fleet.lake.down = true;
@@ -314,10 +412,10 @@ fn the_lake_and_no_clock_chooses_between_two_histories_of_which_neither_serves()
 }
 
 #[test]
-fn a_lake_that_missed_the_later_history_leaves_the_choice_to_an_operator() {
-    for is_lost_heard_of in [false, true] {
+fn a_lake_that_missed_either_history_leaves_the_choice_to_an_operator() {
+    for are_heard_of in [[false, false], [true, false], [false, true]] {
         let mut fleet = fleet();
-        let lost = two_histories(&mut fleet, [is_lost_heard_of, false]);
+        let lost = two_histories(&mut fleet, are_heard_of);
         let expected = fleet.contents(A, DB);
         restart_with(&mut fleet, &lost[..1]);
         check_disputed(&mut fleet);
@@ -328,22 +426,39 @@ fn a_lake_that_missed_the_later_history_leaves_the_choice_to_an_operator() {
     }
 }
 
-#[test]
-fn a_history_that_the_lake_has_just_vouched_for_outlasts_one_stranger() {
+/// The earlier history has the lake's word and a majority, whether or not its first shipment arrived.
+fn put_back_two_beside_the_newest(has_shipped: bool) {
     let mut fleet = fleet();
     let (backup, shipped) = (images(&fleet, 3), fleet.lake.incarnations.clone());
-    fleet.lake.is_out_of_reach = true;
     fleet.restart_group(A);
-    vouch_and_write(&mut fleet);
-    let lost = images(&fleet, 1);
-    restart_with(&mut fleet, &backup);
     write(&mut fleet, 1);
+    fleet.wait(2.0);
+    let earlier = images(&fleet, 2);
+    restart_with(&mut fleet, &backup);
+    fleet.lake.is_out_of_reach = true;
+    if !has_shipped {
+        fleet.lake.incarnations = shipped;
+    }
+    vouch_and_write(&mut fleet);
+    write(&mut fleet, 2);
+    fleet.wait(1.0);
     let expected = fleet.contents(A, DB);
-    // Its first shipment was still on its way.
-    fleet.lake.incarnations = shipped;
-    restart_with(&mut fleet, &lost);
+    restart_with(&mut fleet, &earlier);
+    check_disputed(&mut fleet);
+    earlier.iter().for_each(|(node, _)| put_in(&mut fleet, *node, SimDisk::default()));
+    fleet.wait(10.0);
     assert!(fleet.contents(A, DB) == expected, "the group has other rows");
     fleet.check_members(A, DB);
+}
+
+#[test]
+fn two_members_from_before_a_first_shipment_do_not_oust_the_newest() {
+    put_back_two_beside_the_newest(false);
+}
+
+#[test]
+fn two_members_that_shipped_last_do_not_oust_one_of_which_the_lake_has_not_heard() {
+    put_back_two_beside_the_newest(true);
 }
 
 /// Puts the group back while the lake is away. Returns the newest images, of which that of

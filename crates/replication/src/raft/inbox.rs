@@ -3,10 +3,10 @@
 use super::Raft;
 use crate::codec::Reader;
 use crate::group::{Admission, floor_after_leaving};
-use crate::incarnation::{History, Testimony, Verdict};
+use crate::incarnation::{History, Verdict};
 use crate::log::{Entry, Log};
 use crate::message::{Message, Sender, VERSION};
-use crate::shared_log::Record;
+use crate::shared_log::{Extract, Record};
 use crate::steps::count;
 use crate::{Base, Event, Index, LogId};
 use bytes::Bytes;
@@ -50,12 +50,7 @@ impl Raft {
         let Some(base) = self.left.get(&id).filter(|it| !it.members.voters.is_empty()) else {
             return Admission::Deliver;
         };
-        // Nothing speaks for the history of a node that has left, and it asks no lake.
-        let then = || {
-            let mut history = History::of(&Log::after(base.clone()), base.id, false);
-            history.testimony = Some(Testimony::default());
-            history
-        };
+        let then = || History::of(&Log::after(base.clone()), base.id, false);
         let (is_out, parted) = (!self.groups.contains_key(&id), Message::Parted { run: None });
         match sender.history.as_ref().map(|history| then().judge(history)) {
             Some(Verdict::GiveUp) => self.forget_leaving(id),
@@ -76,8 +71,10 @@ impl Raft {
     fn give_up(&mut self, group: GroupId) {
         tracing::warn!(%group, "this node's log is of a history that the group has left");
         count("parted");
+        let slot = &self.groups[&group];
+        let log = Extract::of(&slot.group, &slot.founders);
         self.drop_group(group, None);
-        self.cx.events.push_back(Event::Parted { group });
+        self.cx.events.push_back(Event::Parted { group, log });
     }
 
     fn deliver(&mut self, from: NodeId, id: GroupId, message: Message, entries: Vec<Entry>) {

@@ -375,7 +375,7 @@ impl Raft {
     /// Takes the group's last incarnations that shipped to the lake, the oldest first, from a `head`
     /// that was read during the dispute.
     pub fn take_testimony(&mut self, group: GroupId, shipped: Vec<IncarnationId>) {
-        self.with(group, |group, cx| group.take_testimony(shipped, cx));
+        self.with(group, |group, _| group.take_testimony(shipped));
     }
 
     /// Whether the log has no such record at all, as in a group that has just been founded.
@@ -492,11 +492,6 @@ impl Raft {
     /// member. It is doubted if two of them restart together, and lost if all do.
     pub fn vouch(&mut self, group: GroupId) {
         self.with(group, |group, _| group.vouch());
-    }
-
-    /// As [`vouch`](Self::vouch), where no witness could be asked.
-    pub fn take_operators_word(&mut self, group: GroupId) {
-        self.with(group, |group, _| group.take_operators_word());
     }
 
     pub fn is_vouched(&self, group: GroupId) -> bool {

@@ -4,6 +4,7 @@
 //! a time, with one write and one sync. [`recover`] reads it back, and a [`Recall`] a part of it.
 
 mod ballast;
+mod extract;
 mod format;
 mod journal;
 mod recall;
@@ -12,6 +13,7 @@ mod recovery;
 mod tests;
 mod writer;
 
+pub use extract::Extract;
 pub(crate) use format::Record;
 pub(crate) use journal::Journal;
 pub(crate) use recall::Wanted;

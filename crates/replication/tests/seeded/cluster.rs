@@ -295,7 +295,7 @@ impl Cluster {
                     let checkpoint = read_checkpoint(&self.node(id).disk, group);
                     self.send(id, member, || Parcel::Copy(group, checkpoint.clone()));
                 }
-                Event::Removed { group } | Event::Parted { group } => {
+                Event::Removed { group } | Event::Parted { group, .. } => {
                     running.replicas.remove(&group);
                     remove_checkpoint(&self.node(id).disk, group)?;
                 }

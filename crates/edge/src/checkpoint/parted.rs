@@ -1,0 +1,51 @@
+//! Keeps a replica of a history that its group has left, which may have writes that are nowhere else.
+//!
+//! It goes to `parted/`, where only an operator looks, with its log since the checkpoint. The shared log
+//! is not written meanwhile, as that would drop those entries. So a crash leaves them in one place or both.
+
+use super::load::load_from;
+use crate::env::{Env, JobKind};
+use crate::replica::Replica;
+use rand::Rng;
+use std::io;
+use tidewater_model::GroupId;
+use tidewater_replication::{Disk, Extract};
+
+pub fn set_aside(env: &mut Env, group: GroupId, log: Extract) {
+    let aside = format!("parted/{group}-{:016x}", env.random.random::<u64>());
+    let move_aside = move |disk: &dyn Disk| {
+        let folder = format!("groups/{group}");
+        disk.replace(&format!("{folder}/{}", Extract::path()), &log.0)?;
+        disk.sync_folder(&folder)?;
+        disk.rename(&folder, &aside)?;
+        tracing::warn!(%group, folder = aside, "its replica is kept until you delete it");
+        [&aside, "parted", "groups"].into_iter().try_for_each(|it| disk.sync_folder(it))
+    };
+    env.replicas_going_aside += 1;
+    env.spawn(JobKind::Files, move_aside, move |core, moved| match moved {
+        Ok(()) => core.env.replicas_going_aside -= 1,
+        Err(error) => core.env.stop(io::Error::new(
+            error.kind(),
+            format!(
+                "group {group} has left the history of this edge's replica, which may have the only \
+                 copy of some writes, and can't be moved to parted/: {error}"
+            ),
+        )),
+    });
+}
+
+/// The replica in `parted/{name}` as of its last entry, unless some of it can't be read.
+pub fn load_parted(disk: &dyn Disk, name: &str) -> Option<Replica> {
+    let (folder, group) = (format!("parted/{name}"), GroupId(name.split('-').next()?.parse().ok()?));
+    let checkpoint = load_from(disk, &folder, group, 0).ok()?;
+    let Some(log) = disk.read(&format!("{folder}/{}", Extract::path())).ok()? else {
+        // 0.4.0 kept no log.
+        return checkpoint.map(|(replica, _)| replica);
+    };
+    let (mut replica, base) =
+        checkpoint.unwrap_or_else(|| (Replica::empty(group, 0), Default::default()));
+    for (id, data) in Extract(log).entries()?.iter().filter(|(id, _)| id.index > base.id.index) {
+        replica.apply(*id, data).ok()?;
+    }
+    Some(replica)
+}
