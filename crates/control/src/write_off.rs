@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::home::{
-    DatabaseInfo, GroupCall, GroupReply, GroupRoute, NewDatabase, NodeCall, Verdict,
+    DatabaseInfo, GroupCall, GroupReply, GroupRoute, NodeCall, Verdict,
 };
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
@@ -181,16 +181,6 @@ impl Control {
         let condition = "home IN (SELECT value FROM json_each(?1))
             OR id IN (SELECT db FROM moves WHERE target IN (SELECT value FROM json_each(?1)))";
         self.listings_where(condition, &json(&lost)).await
-    }
-
-    /// Makes a database afresh, under its own id.
-    pub async fn create_again(&self, listing: &Listing, group: GroupId) -> Result<()> {
-        let Listing { db, app, tokens_revoked_before: before, .. } = *listing;
-        let new = NewDatabase { db, name: listing.name.clone(), app, hidden: false };
-        for call in [GroupCall::Create(vec![new]), GroupCall::RevokeTokens { db, before }] {
-            self.router().call_group(group, call, Timeouts::COMMIT).await?;
-        }
-        Ok(())
     }
 
     /// Frees the names of the databases that have `ended`, and points at those that got away.
