@@ -2,10 +2,11 @@
 //!
 //! An empty object says that of one edge, since the time at which the store took it. A grant deletes
 //! that object before it reads the fences in `head`, and a write-off fences before it looks for it, so
-//! one of the two sees the other.
+//! one of the two sees the other. In the same way, a grant first leaves an object that names its length.
 
 use crate::Lake;
 use crate::manifest::HEAD_PATH;
+use futures::try_join;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use std::collections::BTreeSet;
@@ -20,19 +21,39 @@ fn silence_path(edge: NodeId) -> Path {
     format!("silent/{}", edge.0).into()
 }
 
+fn lengths_folder(edge: NodeId) -> String {
+    format!("leases/{}", edge.0)
+}
+
 impl Lake {
     /// It counts from when this was called.
     pub async fn lease_for(&self, edge: NodeId, length: Duration) -> Result<Renewal> {
-        let path = vec![silence_path(edge)];
-        if self.objects.missing(path.clone()).await?.is_empty() {
+        let (silence, folder) = (silence_path(edge), lengths_folder(edge));
+        let noted = Path::from(format!("{folder}/{}", length.as_millis()));
+        let (missing, mut stale) =
+            try_join!(self.objects.missing(vec![silence.clone()]), self.objects.list(&folder))?;
+        let is_noted = stale.contains(&noted);
+        stale.retain(|path| *path != noted);
+        stale.extend(missing.is_empty().then_some(silence));
+        if !is_noted || !stale.is_empty() {
             // The bucket may be another cluster's.
             self.head().await?;
-            if !self.objects.delete(path).await?.is_empty() {
+            if !is_noted {
+                self.objects.put(&noted, Default::default()).await?;
+            }
+            if !self.objects.delete(stale).await?.is_empty() {
                 return Err(Code::Unavailable.error("the store has refused a delete"));
             }
         }
         let fenced = self.head().await?.lineage.as_ref().map(|lineage| lineage.fenced.clone());
         Ok(Renewal::whole(edge, length, fenced.unwrap_or_default()))
+    }
+
+    /// The length of the last lease that the lake granted this edge, or zero if it knows of none.
+    pub async fn lease_length(&self, edge: NodeId) -> Result<Duration> {
+        let noted = self.objects.list(&lengths_folder(edge)).await?;
+        let millis = noted.iter().filter_map(|path| path.filename()?.parse().ok());
+        Ok(Duration::from_millis(millis.max().unwrap_or(0)))
     }
 
     pub async fn note_silence(&self, edges: &BTreeSet<NodeId>) -> Result<()> {

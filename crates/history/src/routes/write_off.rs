@@ -108,24 +108,32 @@ async fn write_off(
     is_switched_off: bool,
 ) -> Result<()> {
     let control = &history.0.control;
+    // An operator who adds groups to a write-off that is waiting may speak only of those.
+    let earlier = control.unfinished_write_off().await?;
+    let added = Vec::from_iter(lost.iter().copied().filter(|group| !earlier.contains(group)));
+    let is_meant = |group: &GroupId| is_switched_off && (added.is_empty() || added.contains(group));
+    let (off, running): (Vec<_>, Vec<_>) = lost.iter().copied().partition(is_meant);
     // The catalog hears first, as it is what shows that a write-off is unfinished.
     control.fence_lost(lost).await?;
     history.0.lake.tell(lost, GroupNews::WriteOff).await?;
-    outwait_leases(history, lost, is_switched_off).await?;
+    control.note_end_of_leases(&off, Duration::ZERO).await?;
+    outwait_leases(history, &running).await?;
     // This time is after every record that the lake has of them.
     let at = control.fence_lost(lost).await?;
     WriteOff { history, lost, at, recover_to }.run().await
 }
 
 /// The groups must have been fenced, in the catalog and in the lake.
-async fn outwait_leases(history: &History, lost: &[GroupId], is_switched_off: bool) -> Result<()> {
+async fn outwait_leases(history: &History, lost: &[GroupId]) -> Result<()> {
     let (control, lake) = (&history.0.control, &history.0.lake);
+    if lost.is_empty() {
+        return Ok(());
+    }
     let mut wait = Duration::ZERO;
-    if !is_switched_off {
-        for (edge, note) in control.lease_holders(lost).await? {
-            let silent_for = note.silent_for.min(lake.silent_for(edge).await);
-            wait = wait.max(wait_after_fence(note.length, silent_for.unwrap_or_default()));
-        }
+    for (edge, note) in control.lease_holders(lost).await? {
+        let silent_for = note.silent_for.min(lake.silent_for(edge).await);
+        let length = note.length.max(lake.lease_length(edge).await?);
+        wait = wait.max(wait_after_fence(length, silent_for.unwrap_or_default()));
     }
     control.note_end_of_leases(lost, wait).await?;
     let left = control.wait_for_leases().await?;
