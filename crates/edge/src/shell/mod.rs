@@ -4,6 +4,7 @@
 //! crosses no thread unless it waits for the disk. While several do, each runs its own requests' SQL
 //! outside the lock, and the first alone makes entries and speaks for Raft.
 
+mod effort;
 mod fair_queue;
 mod founding;
 mod jobs;
@@ -36,8 +37,6 @@ use tokio::time::Instant;
 
 /// A burst, or a write to the log, that takes longer than this is counted.
 const STALL: Duration = Duration::from_millis(15);
-/// A serving thread that uses this share of a core is late through its own work.
-const FULL_LOAD: f32 = 0.85;
 
 /// For the log's thread to say why the node stops. The core stays locked meanwhile.
 const LAST_WORDS_TIME: Duration = Duration::from_millis(200);

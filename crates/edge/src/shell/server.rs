@@ -3,8 +3,9 @@
 //! A call is answered on the thread that took it. The first thread also brings the core its peers'
 //! messages, the ends of its syncs and the passing of time.
 
+use super::effort::Effort;
 use super::fair_queue::FairQueue;
-use super::{AfterLock, FULL_LOAD, Input, Node, STALL, State, lakes, syncs};
+use super::{AfterLock, Input, Node, STALL, State, lakes, syncs};
 use crate::leader::count_shed;
 use crate::{CallId, Core, Reply};
 use parking_lot::MutexGuard;
@@ -56,6 +57,7 @@ pub struct Server {
     /// Has the first thread look for the pages that requests wait for, and when it is set to ring.
     page_timer: Timer,
     page_alarm: Option<Duration>,
+    effort: Effort,
 }
 
 impl Server {
@@ -78,6 +80,7 @@ impl Server {
             after_lock,
             page_timer,
             page_alarm: None,
+            effort: Effort::at(Instant::now()),
         }
     }
 
@@ -181,9 +184,10 @@ impl Server {
         let (node, began) = (self.node.clone(), Instant::now());
         let (gone, leases) = self.count_callers(began);
         self.read_leases();
+        let is_busy = self.index == 0 && self.effort.has_been_busy(began);
         let mut state = node.lock();
         syncs::space_if_busy(&node, &mut state);
-        if node.threads.cpu(self.index) >= FULL_LOAD {
+        if is_busy {
             state.core.note_busy();
         }
         if self.index == 0 && began >= due {

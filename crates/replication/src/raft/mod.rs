@@ -6,7 +6,7 @@ mod purge;
 mod storage;
 
 use crate::context::Context;
-use crate::fitness::{Fitness, Unfit};
+use crate::fitness::{Fitness, Unfit, can_be_spared};
 use crate::group::{RaftGroup, Word};
 use crate::log::{Log, Payload};
 use crate::peers::Peers;
@@ -207,9 +207,11 @@ impl Raft {
     /// The catalog's group is left out: it spans regions, and edges serve without it.
     fn review_fitness(&mut self) {
         let homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
-        let standings: Vec<_> = homes.map(|(_, slot)| slot.group.standing(&self.cx)).collect();
+        let standings: Vec<_> = homes.clone().map(|(_, slot)| slot.group.standing(&self.cx)).collect();
+        let spares_it = |slot: &Slot| can_be_spared(slot.group.log.members(), &self.cx.peers);
+        let is_spared = standings.is_empty() || homes.map(|(_, slot)| slot).any(spares_it);
         self.cx.fitness.review_groups(&standings, self.cx.now);
-        self.cx.fitness.review_links(&mut self.cx.peers, self.cx.now);
+        self.cx.fitness.review_links(&mut self.cx.peers, is_spared, self.cx.now);
         self.review_disk();
     }
 
@@ -228,7 +230,7 @@ impl Raft {
 
     /// The longest that a call to a peer's disk has lately waited, if the peer is heard.
     pub fn disk_wait_of(&self, peer: NodeId) -> Duration {
-        Duration::from_millis(self.cx.peers.condition(peer).map_or(0, |it| it.disk_wait_ms.into()))
+        self.cx.peers.condition(peer).unwrap_or_default().disk_wait()
     }
 
     /// Why clients would do better at another node, if they would.
@@ -236,10 +238,10 @@ impl Raft {
         self.cx.fitness.verdict(self.cx.now)
     }
 
-    /// Says that the node's own work fills a thread just now. It is not called slow for that, since
+    /// Says that the node gets much work done just now. It is not called slow meanwhile, since
     /// the work would follow its groups to their next leader.
     pub fn note_busy(&mut self) {
-        self.cx.fitness.was_busy = true;
+        self.cx.fitness.busy_until = self.cx.now + timing::AFTER_WORK;
     }
 
     /// Says that this node alone loses packets, which its round trips hardly show.
