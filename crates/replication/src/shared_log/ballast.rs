@@ -48,7 +48,7 @@ impl Ballast {
     /// Grows to its size, if the disk has room to spare. It holds nothing, so an error is no matter.
     pub fn refill(&mut self, disk: &dyn Disk) {
         let wanted = self.wanted_bytes;
-        if self.file.as_ref().map_or(0, |(_, size)| *size) >= wanted {
+        if !self.is_drawn && self.file.as_ref().map_or(0, |(_, size)| *size) >= wanted {
             return;
         }
         if disk.free_bytes().is_ok_and(|free| free > 2 * wanted) {
@@ -67,4 +67,14 @@ fn fill(file: &dyn File, size: &mut u64, wanted: u64) -> io::Result<()> {
         *size += STEP_BYTES;
     }
     Ok(())
+}
+
+#[test]
+fn ballast_from_a_larger_disk_sees_room_again() {
+    let disk = crate::SimDisk::default();
+    Ballast::new(8 * STEP_BYTES).refill(&disk);
+    let mut ballast = Ballast::new(STEP_BYTES);
+    assert!(ballast.give_up_some(&disk) && ballast.is_drawn);
+    ballast.refill(&disk);
+    assert!(!ballast.is_drawn);
 }
