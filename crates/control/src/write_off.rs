@@ -7,9 +7,7 @@ use futures::future::{join_all, try_join_all};
 use std::collections::BTreeSet;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
-use tidewater_model::home::{
-    DatabaseInfo, GroupCall, GroupReply, GroupRoute, NodeCall, Verdict,
-};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, NodeCall, Verdict};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 

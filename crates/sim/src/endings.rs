@@ -7,7 +7,8 @@ use crate::clients::{Client, succeeded};
 use crate::coverage::reached;
 use crate::operator::insist;
 use crate::put_back::{
-    elect_often_in_an_outage, return_from_a_lost_history, return_to_copies_that_wait, return_to_the_newest,
+    elect_often_in_an_outage, return_from_a_lost_history, return_to_copies_that_wait,
+    return_to_the_newest,
 };
 use crate::sim::Sim;
 use crate::store::Store;

@@ -36,7 +36,8 @@ pub fn set_aside(env: &mut Env, group: GroupId, log: Extract) {
 
 /// The replica in `parted/{name}` as of its last entry, unless some of it can't be read.
 pub fn load_parted(disk: &dyn Disk, name: &str) -> Option<Replica> {
-    let (folder, group) = (format!("parted/{name}"), GroupId(name.split('-').next()?.parse().ok()?));
+    let (folder, group) =
+        (format!("parted/{name}"), GroupId(name.split('-').next()?.parse().ok()?));
     let checkpoint = load_from(disk, &folder, group, 0).ok()?;
     let Some(log) = disk.read(&format!("{folder}/{}", Extract::path())).ok()? else {
         // 0.4.0 kept no log.

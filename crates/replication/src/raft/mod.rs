@@ -207,7 +207,8 @@ impl Raft {
     /// The catalog's group is left out: it spans regions, and edges serve without it.
     fn review_fitness(&mut self) {
         let homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
-        let standings: Vec<_> = homes.clone().map(|(_, slot)| slot.group.standing(&self.cx)).collect();
+        let standings: Vec<_> =
+            homes.clone().map(|(_, slot)| slot.group.standing(&self.cx)).collect();
         let spares_it = |slot: &Slot| can_be_spared(slot.group.log.members(), &self.cx.peers);
         let is_spared = standings.is_empty() || homes.map(|(_, slot)| slot).any(spares_it);
         self.cx.fitness.review_groups(&standings, self.cx.now);

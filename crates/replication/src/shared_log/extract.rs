@@ -1,9 +1,9 @@
 //! One group's part of the shared log, as a segment of its own that a node could start on.
 
 use super::format::{self, FRAME_HEADER_BYTES, HEADER_BYTES, Record, SegmentName};
+use crate::LogId;
 use crate::codec::{Reader, put, put_entries};
 use crate::group::RaftGroup;
-use crate::LogId;
 use bytes::Bytes;
 use tidewater_model::NodeId;
 
