@@ -188,7 +188,7 @@ fn write_off(remote: &Remote, recover_to: &[String], yes: bool, switched_off: bo
             ));
         }
         let columns = [("database", "name"), ("now in", "region"), ("writes may be lost after", "lost_after")];
-        lines.extend((!all.is_empty()).then(|| records(&columns, &reply["losses"])));
+        lines.extend((all.len() + resumed.len() > 0).then(|| records(&columns, &reply["losses"])));
         if !resumed.is_empty() {
             lines.push("These were on their way there, and are served where they were:".into());
             lines.extend(resumed.iter().map(text));

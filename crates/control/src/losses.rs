@@ -47,7 +47,8 @@ impl Control {
         loop {
             let sql = Sql::new(
                 "SELECT db, name, fate, lost_after, region FROM losses
-                 CROSS JOIN databases ON databases.id = db LEFT JOIN groups ON groups.id = target
+                 CROSS JOIN databases ON databases.id = db
+                 LEFT JOIN groups ON groups.id = iif(fate = 'resumed', databases.home, target)
                  WHERE losses.written_off = ? AND db > ? ORDER BY db LIMIT ?",
             );
             let sql = sql.bind(at).bind(losses.last().map_or(DbId(0), |it| it.db)).bind(PAGE);

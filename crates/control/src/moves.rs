@@ -249,8 +249,12 @@ impl Control {
              WHERE (d.epoch > sealed.value->>1 OR d.state = 'deleted') AND EXISTS (
                 SELECT 1 FROM groups WHERE id = ? AND state = 'retired' AND written_off IS NULL)",
         );
-        let verdict =
-            |row: &mut Row| Verdict { db: row.get(), sealed_in: row.get(), given_back: None };
+        let verdict = |row: &mut Row| Verdict {
+            db: row.get(),
+            sealed_in: row.get(),
+            given_back: None,
+            skipped_to: None,
+        };
         let verdicts = self.catalog().read(sql.bind(json(&sealed)).bind(target), verdict).await?;
         if verdicts.len() < sealed.len() {
             // A write-off settles the rest, and this is no reason to ask again at once.

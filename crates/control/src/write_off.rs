@@ -146,13 +146,12 @@ impl Control {
     }
 
     /// Ends those moves. `decide` is asked about the databases that nobody has deleted since.
-    /// Returns those that are served again.
     pub async fn unseal<Deciding: Future<Output = Result<Vec<Verdict>>>>(
         &self,
         source: GroupId,
         sealed: Vec<DatabaseInfo>,
         decide: impl FnOnce(Vec<DatabaseInfo>) -> Deciding,
-    ) -> Result<Vec<DbId>> {
+    ) -> Result<()> {
         let sql = Sql::new(
             "SELECT id, tokens_revoked_before FROM databases
              WHERE id IN (SELECT value FROM json_each(?)) AND state != 'deleted'",
@@ -161,16 +160,15 @@ impl Control {
         let revoked: Vec<_> = self.catalog().read(sql, |row| (row.get(), row.get())).await?;
         let (living, deleted): (Vec<_>, Vec<_>) =
             sealed.into_iter().partition(|it| revoked.iter().any(|(db, _)| *db == it.db));
-        let mut verdicts = decide(living.clone()).await?;
-        let is_back = |db| verdicts.iter().any(|it| it.db == db && it.given_back.is_some());
-        let back = living.iter().map(|it| it.db).filter(|db| is_back(*db)).collect();
+        let mut verdicts = decide(living).await?;
         verdicts.extend(deleted.iter().map(|it| Verdict {
             db: it.db,
             sealed_in: it.position.epoch,
             given_back: None,
+            skipped_to: None,
         }));
         let call = GroupCall::Unseal { verdicts, revoked };
-        self.router().call_group(source, call, Timeouts::COMMIT).await.map(|_| back)
+        self.router().call_group(source, call, Timeouts::COMMIT).await.map(drop)
     }
 
     /// The databases that may be in a lost group. Deleted ones are there too, as the lake may never

@@ -110,6 +110,8 @@ pub enum Item<'a> {
         db: DbId,
         epoch: Epoch,
         tokens_revoked_before: Timestamp,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        skipped_to: Option<Since<3, tidewater_model::Lsn>>,
     },
     /// The next pages of a database as a large upgrade or write leaves it. Page 0 begins a new file.
     Rewritten {

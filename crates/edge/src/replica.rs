@@ -267,7 +267,11 @@ impl Replica {
             Item::Seal { db, epoch, target } => self.seal(db, epoch, &target),
             Item::Release { db, epoch } => self.release(db, epoch),
             Item::Resume { db, epoch } => _ = self.resume(db, epoch, epoch.next()),
-            Item::Reclaim { db, epoch, tokens_revoked_before } => {
+            Item::Reclaim { db, epoch, tokens_revoked_before, skipped_to } => {
+                let sealed = self.held_in(db, epoch).filter(|it| it.sealed_for.is_some());
+                if let Some((database, lsn)) = sealed.zip(skipped_to) {
+                    (database.position.lsn, database.identity.written_at) = (*lsn, Timestamp(0));
+                }
                 // The lake's own record of this has another time, so the next can't name it.
                 if self.resume(db, epoch, Verdict::epoch_after(epoch)) {
                     self.amend(db, |identity| identity.written_at = Timestamp(0));

@@ -11,7 +11,8 @@ use std::time::Duration;
 use tidewater_model::home::{DatabaseInfo, GroupRoute, Verdict};
 use tidewater_model::record::{Cause, Event, Record};
 use tidewater_model::shipping::{LONGEST_WAIT, Receipt, Shipment};
-use tidewater_model::{Code, DbId, Epoch, GroupId, NodeId, Position, Result, Timestamp};
+use tidewater_model::updates::Since;
+use tidewater_model::{Code, DbId, Epoch, GroupId, Lsn, NodeId, Result, Timestamp};
 use tidewater_net::Service;
 
 /// How often, and how many times, a step is tried.
@@ -42,22 +43,23 @@ impl Lake {
     }
 
     /// Decides about a group's databases that are sealed for a lost one. Each is given back, unless
-    /// the lake has its log beyond the seal.
+    /// the lake has its log beyond the seal. A record that only skips LSNs for the source doesn't count.
     pub async fn give_back(
         &self,
         source: &GroupRoute,
         sealed: Vec<DatabaseInfo>,
     ) -> Result<Vec<Verdict>> {
         let seals: BTreeMap<_, _> = sealed.iter().map(|it| (it.db, it.position)).collect();
-        let given_back = |db: DbId| {
-            let Position { epoch, lsn } = seals[&db];
-            Position { epoch: Verdict::epoch_after(epoch), lsn: lsn.next() }
+        let epoch = |it: &Database| Verdict::epoch_after(seals[&it.db].epoch);
+        let has_skipped = |it: &Database| {
+            matches!(it.last.event, Event::Reseed(_))
+                && (it.group, it.position().epoch.next()) == (source.group, epoch(it))
         };
         let adoption = |_, database: Option<&Database>| {
             let database = database?;
             let event = Event::Adopt { group: source.group, region: source.region.clone() };
-            let is_sealed = database.position() == seals[&database.db];
-            is_sealed.then(|| self.record_after(database, given_back(database.db).epoch, event))
+            let is_sealed = database.position() == seals[&database.db] || has_skipped(database);
+            is_sealed.then(|| self.record_after(database, epoch(database), event))
         };
         let found = self.append(&seals.keys().copied().collect::<Vec<_>>(), adoption).await?;
         // One that is behind was sealed after the lake had settled.
@@ -66,11 +68,17 @@ impl Lake {
             let group = source.group;
             return Err(Code::NotYet.error(format!("group {group} has yet to ship a seal")));
         }
-        let verdict = |it: &Database| Verdict {
-            db: it.db,
-            sealed_in: seals[&it.db].epoch,
-            given_back: (it.group == source.group && it.position() == given_back(it.db))
-                .then_some(it.last.time),
+        let version = self.head().await?.version;
+        let verdict = |it: &Database| {
+            let (seal, before) = (seals[&it.db], Lsn(it.position().lsn.0 - 1));
+            let is_back = matches!(it.last.event, Event::Adopt { .. })
+                && (it.group, it.position().epoch) == (source.group, epoch(it));
+            Verdict {
+                db: it.db,
+                sealed_in: seal.epoch,
+                given_back: is_back.then_some(it.last.time),
+                skipped_to: Since::new(version, before).filter(|_| is_back && before > seal.lsn),
+            }
         };
         Ok(found.iter().map(verdict).collect())
     }

@@ -150,6 +150,9 @@ pub struct Verdict {
     pub sealed_in: Epoch,
     /// When the lake gave it back to the source. `None` if its log went on without the source.
     pub given_back: Option<Timestamp>,
+    /// The LSN of the record by which the lake skipped those that the target may have used.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skipped_to: Option<Since<3, Lsn>>,
 }
 
 impl Verdict {

@@ -11,7 +11,7 @@ use tidewater_model::{DbId, Epoch, GroupId, Position};
 
 impl Replica {
     /// The database, if it is here in this epoch.
-    fn held_in(&mut self, db: DbId, epoch: Epoch) -> Option<&mut Database> {
+    pub fn held_in(&mut self, db: DbId, epoch: Epoch) -> Option<&mut Database> {
         self.state.databases.get_mut(&db).filter(|database| database.position.epoch == epoch)
     }
 

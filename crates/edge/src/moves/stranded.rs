@@ -22,7 +22,7 @@ impl Home<'_> {
     /// Logs what the verdicts call for. Returns whether all of that has been applied.
     pub fn unseal(&mut self, verdicts: &[Verdict], revoked: &[(DbId, Timestamp)]) -> bool {
         let mut is_done = true;
-        for &Verdict { db, sealed_in: epoch, given_back } in verdicts {
+        for &Verdict { db, sealed_in: epoch, given_back, skipped_to } in verdicts {
             let leaving = self.leader.moves.leaving.get(&db);
             let Some(leaving) = leaving.filter(|it| it.epoch == epoch && it.is_sealed()) else {
                 continue;
@@ -35,7 +35,7 @@ impl Home<'_> {
                     self.leader.log.advance_clock(time);
                     let before = revoked.iter().find(|(of, _)| *of == db).map(|(_, time)| *time);
                     let tokens_revoked_before = before.unwrap_or_default();
-                    let item = Item::Reclaim { db, epoch, tokens_revoked_before };
+                    let item = Item::Reclaim { db, epoch, tokens_revoked_before, skipped_to };
                     self.serve_again(db, &item, "it is written off".into());
                 }
             }

@@ -217,7 +217,8 @@ fn write_off_b(fleet: &mut Fleet, given_back: Option<Timestamp>) {
         panic!()
     };
     assert_eq!(sealed.iter().map(|it| it.db).collect::<Vec<_>>(), [DB]);
-    let verdicts = vec![Verdict { db: DB, sealed_in: sealed[0].position.epoch, given_back }];
+    let verdicts =
+        vec![Verdict { db: DB, sealed_in: sealed[0].position.epoch, given_back, skipped_to: None }];
     let unseal = GroupCall::Unseal { verdicts, revoked: vec![(DB, Timestamp(7))] };
     (0..2).for_each(|_| _ = fleet.call(A, unseal.clone()).unwrap());
 }

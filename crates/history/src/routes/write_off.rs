@@ -13,7 +13,7 @@
 use crate::History;
 use crate::recover::{Recovery, Unrecovered};
 use crate::reseed::afresh::first_record;
-use crate::reseed::skip::skip_lost_records;
+use crate::reseed::skip::{skip_after_seals, skip_lost_records};
 use axum::Json;
 use axum::extract::State;
 use futures::future::join_all;
@@ -23,6 +23,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_control::{Body, Fate, Listing};
 use tidewater_lake::Database;
+use tidewater_model::home::{DatabaseInfo, GroupRoute, Verdict};
 use tidewater_model::lease::{in_words, wait_after_fence};
 use tidewater_model::record::Event;
 use tidewater_model::shipping::GroupNews;
@@ -87,7 +88,7 @@ pub(super) async fn post(
         )));
     }
     let names = |fates| of(fates).map(|it| &it.name).collect::<Vec<_>>();
-    let described = of(&[Fate::Ended, Fate::Recovered]).map(|it| {
+    let described = of(&[Fate::Ended, Fate::Recovered, Fate::Resumed]).map(|it| {
         let lost_after = (it.lost_after > Timestamp(0)).then(|| it.lost_after.to_string());
         json!({"name": it.name, "region": it.region, "lost_after": lost_after})
     });
@@ -170,10 +171,7 @@ impl WriteOff<'_> {
         let (control, lake, lost) = (&self.history.0.control, &self.history.0.lake, self.lost);
         lake.settle_without(lost).await?;
         for (source, sealed) in control.stranded(lost).await? {
-            let resumed =
-                control.unseal(source.group, sealed, |it| lake.give_back(&source, it)).await?;
-            let resumed: Vec<_> = resumed.into_iter().map(|db| (db, Timestamp(0))).collect();
-            control.note_losses(self.at, Fate::Resumed, &resumed).await?;
+            control.unseal(source.group, sealed, |it| self.give_back(&source, it)).await?;
         }
         let mut unrecovered = Unrecovered::default();
         for page in self.candidates().await?.chunks(PAGE) {
@@ -196,6 +194,22 @@ impl WriteOff<'_> {
         lake.settle_without(lost).await?;
         lake.tell(lost, GroupNews::Retire).await?;
         control.retire_lost(lost).await
+    }
+
+    /// The target may have taken writes from the seal on, without the source or the lake hearing of it.
+    async fn give_back(
+        &self,
+        source: &GroupRoute,
+        sealed: Vec<DatabaseInfo>,
+    ) -> Result<Vec<Verdict>> {
+        let (control, lake) = (&self.history.0.control, &self.history.0.lake);
+        let sealed_at: BTreeMap<_, _> = sealed.iter().map(|it| (it.db, it.written_at)).collect();
+        skip_after_seals(lake, source.group, &sealed).await?;
+        let verdicts = lake.give_back(source, sealed).await?;
+        let back = verdicts.iter().filter(|it| it.given_back.is_some());
+        let losses: Vec<_> = back.map(|it| (it.db, sealed_at[&it.db])).collect();
+        control.note_losses(self.at, Fate::Resumed, &losses).await?;
+        Ok(verdicts)
     }
 
     async fn candidates(&self) -> Result<Vec<Candidate>> {

@@ -65,6 +65,10 @@ fn a_database_that_was_moving_into_a_lost_region_stays_and_one_moving_out_can_be
 
     let reply = printed_json(&cluster, &["cluster", "write-off", "--yes", "--switched-off"]);
     assert_eq!(reply["resumed"], json!([inbound]));
+    let loss = reply["losses"].as_array().unwrap().iter().find(|it| it["name"] == inbound);
+    assert!(loss.is_some_and(|it| it["lost_after"].is_string() && it["region"] == "us-east"));
+    let lsn = client.get(&format!("/v1/databases/{inbound}")).unwrap()["lsn"].as_u64();
+    assert!(lsn > Some(1_000_000), "the lost target may have used LSN {lsn:?}");
     let deleted = reply["databases"].as_array().unwrap();
     assert!(deleted.contains(&json!(outbound)) && !deleted.contains(&json!(inbound)), "{reply}");
     let from = format!("{outbound}@{}", reply["at"].as_str().unwrap());
