@@ -208,8 +208,8 @@ fn rows_set_aside(fleet: &mut Fleet, node: NodeId) -> Vec<Vec<Value>> {
     let [folder] = &parted(fleet, node)[..] else { panic!("nothing was kept") };
     let disk = fleet.disks[&node].copy();
     ["log", "groups"].iter().for_each(|it| disk.remove_folder(it).unwrap());
-    disk.rename(&format!("parted/{folder}/log"), "log").unwrap();
     disk.rename(&format!("parted/{folder}"), &format!("groups/{A}")).unwrap();
+    disk.rename(&format!("groups/{A}/log"), "log").unwrap();
     route(A).members.iter().for_each(|it| put_in(fleet, *it, SimDisk::default()));
     put_in(fleet, node, disk);
     fleet.contents(A, DB)

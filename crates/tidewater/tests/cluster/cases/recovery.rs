@@ -89,6 +89,7 @@ cases! {
     wrong_key_runs_twice_after_reseed_and_recovery,
     wrong_lake_starts_alone_on_old_store,
     wrong_listener_resumes_from_a_lost_record_after_a_write_off,
+    wrong_listener_resumes_in_a_database_that_started_again_empty,
     wrong_lock_taken_by_a_stopped_old_copy_is_not_in_force,
     wrong_lost_moment_denies_that_a_database_existed,
     wrong_names_are_freed_and_not_found_after_an_interrupted_rebuild,

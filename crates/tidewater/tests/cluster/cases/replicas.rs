@@ -1,3 +1,6 @@
 //! The cases in `tests/cases/replicas`.
 
-cases! {}
+cases! {
+    loss_replica_that_is_set_aside_lacks_its_last_writes,
+    loss_two_homes_after_a_lease_is_lengthened_without_the_catalog,
+}
