@@ -40,6 +40,7 @@ struct Shared {
     revoked: RwLock<Revoked>,
     may_lack_revocations: AtomicBool,
     has_lease_ended: AtomicBool,
+    has_edge_lease: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     withdrawals: AtomicU64,
     recorder: OnceLock<Box<Recorder>>,
     clock: OnceLock<Box<dyn Fn() -> Timestamp + Send + Sync>>,
@@ -116,6 +117,7 @@ impl Authority {
             revoked: RwLock::default(),
             may_lack_revocations: AtomicBool::new(false),
             has_lease_ended: AtomicBool::new(false),
+            has_edge_lease: OnceLock::new(),
             withdrawals: AtomicU64::new(0),
             recorder: OnceLock::new(),
             clock: OnceLock::new(),
@@ -200,6 +202,16 @@ impl Authority {
     /// The same, for a lake node that has long been cut off.
     pub fn set_has_lease_ended(&self, has_ended: bool) {
         self.0.has_lease_ended.store(has_ended, Relaxed);
+    }
+
+    /// For an edge, whose lease brings it the revocations.
+    pub fn tell_lease_with(&self, has_lease: impl Fn() -> bool + Send + Sync + 'static) {
+        self.0.has_edge_lease.get_or_init(|| Box::new(has_lease));
+    }
+
+    /// Whether this is an edge with no lease, so that a token which it takes may have been revoked long ago.
+    pub fn lacks_edge_lease(&self) -> bool {
+        self.0.needs_tokens && self.0.has_edge_lease.get().is_some_and(|has_lease| !has_lease())
     }
 
     pub fn check_has_revocations(&self) -> Result<()> {

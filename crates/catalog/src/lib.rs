@@ -8,6 +8,7 @@ mod group;
 mod lakes;
 mod leader;
 mod names;
+pub mod recovery;
 mod repeatable;
 mod router;
 mod sql;

@@ -39,7 +39,8 @@ impl Router {
         self.0.names.remove(name);
     }
 
-    /// Every database that has had the name, newest first, deleted ones too. Never empty.
+    /// Every database that has had the name, newest first, deleted ones too. Never empty. One that a
+    /// reseed has brought back is newer than any that is deleted, whatever their ids.
     pub async fn incarnations(&self, name: &str) -> Result<Vec<Incarnation>> {
         self.incarnations_within(name, Timeouts::COMMIT).await
     }
@@ -65,7 +66,8 @@ impl Router {
         check_name("database", name)?;
         let sql = Sql::new(
             "SELECT id, tokens_revoked_before, hidden FROM databases
-             WHERE name = ? AND (NOT hidden OR state = 'loading') ORDER BY id DESC",
+             WHERE name = ? AND (NOT hidden OR state = 'loading')
+             ORDER BY state = 'deleted', id DESC",
         );
         let read = |row: &mut Row| {
             (Incarnation { db: row.get(), tokens_revoked_before: row.get() }, row.flag())

@@ -107,6 +107,14 @@ mod tests {
     }
 
     #[test]
+    fn every_table_has_a_rule_for_recovery() {
+        let made = STEPS.iter().flat_map(|step| step.split("CREATE TABLE ").skip(1));
+        let mut tables = Vec::from_iter(made.filter_map(|rest| rest.split([' ', '(']).next()));
+        tables.sort_unstable();
+        assert_eq!(tables, Vec::from_iter(crate::recovery::RULES.iter().map(|it| it.0)));
+    }
+
+    #[test]
     fn golden_steps_stay_as_they_came_out() {
         let lines = STEPS.iter().zip(1..).flat_map(|(step, format)| {
             let lines =

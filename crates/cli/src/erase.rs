@@ -26,7 +26,8 @@ impl Erase {
             remote.post(&format!("/v1/databases/{db}/erase"), json!({"yes": yes, "id": id}))?;
         remote.show(&reply, report)?;
         if !yes && reply["erased"] != true {
-            bail!("nothing was changed, as an erasure is final: to go ahead, add --yes");
+            let id = field(&reply, "id");
+            bail!("nothing was changed, as an erasure is final: to go ahead, add --yes --id {id}");
         }
         Ok(())
     }

@@ -32,6 +32,9 @@ pub struct ErasurePlan {
     pub forks: Vec<Relative>,
     /// The others that have had its name.
     pub namesakes: Vec<Relative>,
+    /// The last other database of its name that has been erased.
+    #[serde(skip)]
+    pub erased_namesake: Option<DbId>,
 }
 
 const RELATIVES: &str = "SELECT d.name, d.id, apps.name, d.state IN ('deleting', 'deleted')
@@ -55,11 +58,13 @@ impl Control {
         self.catalog().write([sql]).await.map(drop)
     }
 
-    /// Without an id, the name means the last database that has had it. A copy that failed comes last.
+    /// Without an id, the name means the last database that has had it, which after a reseed need not have
+    /// the highest id. A copy that failed comes last.
     pub async fn plan_erasure(&self, name: &str, id: Option<DbId>) -> Result<ErasurePlan> {
         check_name("database", name)?;
         let sql = Sql::new(format!(
-            "{RELATIVES} WHERE d.name = ? ORDER BY d.hidden AND d.state = 'deleted', d.id DESC"
+            "{RELATIVES} WHERE d.name = ?
+             ORDER BY d.state = 'deleted', d.hidden AND d.state = 'deleted', d.id DESC"
         ));
         let mut namesakes = self.catalog().read(sql.bind(name), relative).await?;
         let place = namesakes.iter().position(|it| id.is_none_or(|id| id == it.id));
@@ -76,10 +81,12 @@ impl Control {
              {RELATIVES} WHERE d.id IN made ORDER BY d.id"
         ));
         let mut forks = self.catalog().read(sql.bind(database.id), relative).await?;
+        let erased_namesake =
+            namesakes.iter().map(|it| it.id).find(|id| self.net().erased().contains(*id));
         for others in [&mut forks, &mut namesakes] {
             others.retain(|it| !self.net().erased().contains(it.id));
         }
-        Ok(ErasurePlan { database, forks, namesakes })
+        Ok(ErasurePlan { database, forks, namesakes, erased_namesake })
     }
 
     /// Fails with the names of the nodes that haven't heard. The others tell them once they answer.

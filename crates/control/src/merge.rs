@@ -4,6 +4,7 @@
 
 use crate::Control;
 use serde::{Deserialize, Serialize};
+use tidewater_catalog::recovery::{Rule, rule_of};
 use tidewater_catalog::{Sql, json};
 use tidewater_model::{AppId, DbId, GroupId, Result, Timestamp};
 
@@ -42,6 +43,20 @@ impl Control {
              WHERE entry->>'outcome' = 'unknown' AND excluded.entry->>'outcome' <> 'unknown'",
         );
         self.catalog().write([sql.bind(json(&rows))]).await.map(drop)
+    }
+
+    /// Adds rows by their table's rule, unless this catalog is of a format that lacks the table.
+    pub async fn merge_rows(&self, table: &str, rows: &[serde_json::Value]) -> Result<()> {
+        let Some(Rule::Added { columns, ending }) = rule_of(table) else { return Ok(()) };
+        let exists = Sql::new("SELECT 1 FROM sqlite_schema WHERE name = ?").bind(table);
+        if self.catalog().read(exists, |_| ()).await?.is_empty() {
+            return Ok(());
+        }
+        let values = (0..columns.split(',').count()).map(|place| format!("value->>{place}"));
+        let values = Vec::from_iter(values).join(", ");
+        let sql =
+            format!("INSERT INTO {table} ({columns}) SELECT {values} FROM json_each(?) {ending}");
+        self.catalog().write([Sql::new(sql).bind(json(&rows))]).await.map(drop)
     }
 
     /// Leaves alone those that the catalog lists.

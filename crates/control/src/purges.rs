@@ -94,8 +94,7 @@ impl Control {
     pub async fn purge_edges(&self, purge: &mut EdgePurge, mut databases: Vec<DbId>) -> Result<()> {
         let layout = self.layout().await?;
         let edges = layout.nodes.values().map(|node| &node.config);
-        let edges =
-            Vec::from_iter(edges.filter(|it| it.role == Role::Edge && !layout.is_dead(it.id)));
+        let edges = Vec::from_iter(edges.filter(|it| it.role == Role::Edge));
         let call = NodeCall::Purge(Purge {
             batch: purge.batch,
             wave: purge.waves.wave(),
@@ -105,7 +104,10 @@ impl Control {
         });
         let asks = edges.iter().map(|edge| self.call_node(edge.id, &call, Timeouts::STATUS));
         let replies = join_all(Vec::from_iter(asks)).await.into_iter();
-        let replies = Vec::from_iter(replies.map(|reply| reply.ok()?.purged));
+        let replies = edges.into_iter().zip(replies.map(|reply| reply.ok()?.purged));
+        // One that was declared dead counts for as long as it answers.
+        let (edges, replies): (Vec<_>, Vec<_>) =
+            replies.filter(|(edge, reply)| reply.is_some() || !layout.is_dead(edge.id)).unzip();
         let is_over = purge.waves.hear(&replies, self.now());
 
         let names = edges.iter().map(|edge| &*edge.name);

@@ -472,6 +472,17 @@ impl Control {
 
     /// Adds an app's next version, which only the lake or a group had.
     pub async fn relearn_version(&self, version: &StoredVersion) -> Result<()> {
+        let known = self.app(&version.app_name).await?.versions;
+        // On top of another history's version, it could never be read again.
+        if known.last().is_some_and(|it| it.version.next() == version.version)
+            && !known.is_followed_by(version)
+        {
+            return Err(Code::Conflict.error(format!(
+                "two histories each have their own version {} of {}, and can't be joined",
+                known.newest(),
+                version.app_name
+            )));
+        }
         self.record(version, None).await.map(drop)
     }
 

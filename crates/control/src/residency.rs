@@ -123,6 +123,15 @@ impl Control {
     /// The driver's step. A jurisdiction binds once any file has it, and until all are known to lack it.
     pub(crate) async fn record_jurisdictions(&self, layout: &mut Layout) -> Result<()> {
         let mut due = self.net().config().jurisdictions.clone();
+        // A lost region that is out of the file stays bound until its groups have been written off.
+        let is_lost = |region: &&String| {
+            layout.groups_in(region).any(|group| layout.are_mostly_dead(&group.route.members))
+        };
+        due.0 = BTreeSet::from_iter(due.0.into_iter().map(|(name, mut regions)| {
+            let before = layout.jurisdictions.0.iter().filter(|it| it.0 == name);
+            regions.extend(before.flat_map(|it| &it.1).filter(is_lost).cloned());
+            (name, regions)
+        }));
         if !self.net().has_heard_all_settings() {
             due = due.and(&layout.jurisdictions);
         }
@@ -143,8 +152,8 @@ impl Control {
         Ok(())
     }
 
-    /// A fork is bound by its source's last home, whichever moment it copies. That was `seen_in` a
-    /// region, which stands in if the catalog knows none.
+    /// A fork is bound by its source's last home, whichever moment it copies. The catalog may have missed
+    /// a move, so the region that the lake has `seen_in` binds it too.
     pub async fn check_may_fork(&self, source: DbId, seen_in: &str, to: &str) -> Result<()> {
         let home = Sql::new(
             "SELECT region FROM databases d JOIN groups ON groups.id = d.home
@@ -154,7 +163,8 @@ impl Control {
         let home = catalog.read(home.bind(source), |row| row.get::<String>());
         let (layout, home) = futures::try_join!(self.layout(), home)?;
         layout.region(to)?;
-        layout.jurisdictions.check_allow(home.first().map_or(seen_in, |it| it), to)
+        let mut homes = home.iter().map(String::as_str).chain([seen_in]);
+        homes.try_for_each(|home| layout.jurisdictions.check_allow(home, to))
     }
 
     /// For a reseed, which goes by the nodes' files, since the catalog may be an old copy.

@@ -161,8 +161,8 @@ impl Control {
         Ok(Some(self.hand_out(&mut app, &groups).await))
     }
 
-    /// Takes a group's rollout, if the catalog has lost that by being put back.
-    pub(crate) async fn relearn_rollout(&self, held: &StoredVersion) -> Result<()> {
+    /// Takes a group's or a replaced catalog's rollout, if that is the later.
+    pub async fn relearn_rollout(&self, held: &StoredVersion) -> Result<()> {
         let mut app = self.app(&held.app_name).await?;
         let is_later = app.versions.last().is_some_and(|last| held.has_later_rollout_than(last));
         match held.rollout.clone().filter(|_| is_later) {

@@ -66,6 +66,12 @@ pub fn is_for_lake(path: &str) -> bool {
         || path.strip_suffix("/erase").is_some_and(is_database)
 }
 
+/// Whether an edge takes a token for this route only while it has a lease. The exceptions show and mend
+/// that lack, or go to a lake node, which checks the token for itself.
+pub fn needs_lease(path: &str) -> bool {
+    !["/metrics", "/v1/status", "/v1/cluster/vouch"].contains(&path) && !is_for_lake(path)
+}
+
 /// An app's changes.
 pub fn is_stream(path: &str) -> bool {
     let rest = path.strip_prefix("/v1/apps/").and_then(|rest| rest.split_once('/'));

@@ -18,9 +18,9 @@ use std::io;
 use std::sync::Arc;
 use tidewater_auth::Authority;
 use tidewater_catalog::Router;
-use tidewater_model::Result;
 use tidewater_model::config::Role;
 use tidewater_model::limits::REQUEST_BYTES;
+use tidewater_model::{Code, Result};
 use tidewater_net::Net;
 use tokio::sync::oneshot;
 use tower::ServiceExt;
@@ -126,6 +126,21 @@ impl Door {
         Ok(self.databases.streams.admit(token.as_deref(), seat)?.serve(response.into_body()))
     }
 
+    /// An edge that has just started is about to get one.
+    async fn wait_for_lease(&self) -> Result<()> {
+        const LOOKS: (std::time::Duration, usize) = (std::time::Duration::from_millis(50), 40);
+        for _ in 0..LOOKS.1 {
+            tokio::time::sleep(LOOKS.0).await;
+            if !self.authority.lacks_edge_lease() {
+                return Ok(());
+            }
+        }
+        Err(Code::Unavailable.error(
+            "this edge has reached neither the lake nor the catalog within its lease, so it can't \
+             tell which tokens are revoked: use another node",
+        ))
+    }
+
     async fn answer_route(&self, mut request: Request<RequestBody>) -> Result<Response> {
         let (method, uri) = (request.method().clone(), request.uri().clone());
         let need = access::need(&method, uri.path());
@@ -136,6 +151,10 @@ impl Door {
         if let Some(check) = need {
             let grant = self.authority.verify(access::token(uri.path(), request.headers()))?;
             check(&grant)?;
+            if access::needs_lease(uri.path()) && self.authority.lacks_edge_lease() {
+                self.wait_for_lease().await?;
+                self.authority.verify(access::token(uri.path(), request.headers()))?;
+            }
             request.extensions_mut().insert(grant);
             _turn = Some(self.admission.admit_call()?);
         }

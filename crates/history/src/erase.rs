@@ -40,17 +40,28 @@ pub(crate) async fn post(
     if !yes {
         return Ok(Json(reply));
     }
+    if let Some(earlier) = plan.erased_namesake.filter(|_| id.is_none())
+        && !lake.is_erased(db).await?
+    {
+        return Err(Code::Conflict.error(format!(
+            "nothing was changed, as this may be a repeat: {name} (id {earlier}) has been erased, and \
+             the name now means another database (id {db}). Say which with --id, or \"id\" over HTTP"
+        )));
+    }
     let told = control.spread_erasure(db).await;
     let (deleted, committed) = futures::join!(control.delete_erased(db), lake.commit_erasures());
     let described = async {
         told.and(deleted).and(committed)?;
-        control.erasures_of(&name).await
+        // A fork that was under way has by now either been noted, or will find its source erased.
+        futures::try_join!(control.plan_erasure(&name, Some(db)), control.erasures_of(&name))
     };
-    let erasures = described.await.map_err(|error| {
+    let (plan, erasures) = described.await.map_err(|error| {
         Code::OutcomeUnknown
-            .error(format!("{name} is being erased, but {error}. Then erase it again"))
+            .error(format!(
+"{name} is being erased, but {error}. Then erase it again with --id {db}, as its name may \
+             be given out meanwhile"))
     })?;
-    reply["deleted"] = json!(true);
+    (reply["deleted"], reply["forks"]) = (json!(true), json!(plan.forks));
     let own = erasures.iter().filter(|it| it["id"] == db.0).filter_map(Value::as_object);
     own.flatten().for_each(|(key, value)| reply[key] = value.clone());
     Ok(Json(reply))

@@ -287,10 +287,32 @@ impl Lake {
             }
             _ => match self.end_of_loss(head, db, time).await? {
                 Some(end) => !self.was_held_before(head, next, end).await?,
-                None => false,
+                None if next.is_some() => false,
+                None => return self.check_home_is_known(head, db, time).await,
             },
         };
         if is_lost { Err(lost(time).into()) } else { Ok(()) }
+    }
+
+    /// A store that was put back names the home that a database had then. Until it has a later record,
+    /// it may have moved to any group that is still to be reseeded, so its old home can't vouch for it.
+    async fn check_home_is_known(&self, head: &Head, db: DbId, time: Timestamp) -> Outcome<()> {
+        let resumed = head.reseeded_at();
+        let mut losses = head.lineage.iter().flat_map(|lineage| &lineage.lost);
+        let awaited =
+            losses.find(|(_, it)| it.end == Lineage::NEVER && it.start < resumed.min(time));
+        let Some((group, _)) = awaited else { return Ok(()) };
+        match self.database_at(db, Cut::at(head.snapshot)).await? {
+            Some(it) if !it.is_deleted() && it.last.time < resumed => {
+                let message = format!(
+                    "{} may have moved to group {group}, which has yet to be reseeded: try again \
+                     once `tidewater lake reseed` has run to its end",
+                    it.name
+                );
+                Err(Code::Unavailable.error(message).into())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether a state is known to have lasted beyond a time, which may have expired or been lost.

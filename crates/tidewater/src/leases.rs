@@ -44,6 +44,8 @@ pub fn start_on_edge(net: Net, edge: Edge, control: Control, revocations: Revoca
     net.answer(Service::Lease, CALLS_AT_ONCE, move |_, _: Duration| {
         std::future::ready(known.pass_on_leases())
     });
+    let leased = edge.clone();
+    revocations.authority().tell_lease_with(move || !leased.lease_left().is_zero());
     let renewer = Renewer { net, edge, control, revocations };
     for source in [Source::Lake, Source::Catalog, Source::Peers] {
         tokio::spawn(renewer.clone().keep_asking(source));

@@ -10,7 +10,7 @@ use tidewater_auth::Grant;
 use tidewater_model::{Code, Error, Result};
 
 /// A secret, and what may quote users' data, which would outlast an erasure here.
-const NEVER_KEPT: [&str; 3] = ["token", "sql", "key"];
+const NEVER_KEPT: [&str; 4] = ["token", "sql", "key", "schema"];
 /// The parts of a restore's reply that name the two states.
 const STATES: [&str; 2] = ["restored", "current"];
 const MOST_DETAILS: usize = 32;

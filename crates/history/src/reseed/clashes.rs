@@ -16,11 +16,15 @@ impl Reseeding {
         fenced: &BTreeSet<GroupId>,
         homes: &[(GroupRoute, GroupStatus)],
     ) -> Result<()> {
-        let clash = if let Some(clash) = self.clash_of_groups(stored, fenced).await? {
+        let clash = if self.was_behind
+            && let Some(clash) = self.clash_of_groups(stored, fenced).await?
+        {
             clash
         } else if let Some(clash) = self.clash_of_apps(stored, homes).await? {
             clash
-        } else if let Some(clash) = self.clash_of_databases(stored, homes).await? {
+        } else if self.was_behind
+            && let Some(clash) = self.clash_of_databases(stored, homes).await?
+        {
             clash
         } else {
             return Ok(());

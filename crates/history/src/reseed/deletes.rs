@@ -35,6 +35,26 @@ impl Reseeding {
         self.note_deleted(&deleted).await
     }
 
+    /// A catalog from before an erasure has that database live. Its name is freed at once if no group
+    /// has it to delete, or if another database is served under that name.
+    pub(super) async fn relearn_erasures(&mut self, mut held: Vec<&DatabaseInfo>) -> Result<()> {
+        held.retain(|it| !self.is_erased(it.db));
+        let names: BTreeSet<_> = held.iter().map(|it| &it.name).collect();
+        let (mut ended, mut to_delete) = (Vec::new(), Vec::new());
+        for it in self.listings.values().filter(|it| self.is_erased(it.db) && !it.has_ended()) {
+            match self.owners.contains_key(&it.db) && !names.contains(&it.name) {
+                true => to_delete.push(it.db),
+                false => ended.push(it.db),
+            }
+        }
+        if !self.is_preview {
+            for page in to_delete.chunks(ASKED_TOGETHER) {
+                self.control().delete_again(page).await?;
+            }
+        }
+        self.note_deleted(&ended).await
+    }
+
     /// The databases whose deletes a stopped group has yet to ship. One may have come from a group
     /// that was reseeded before it, and so be in no list.
     pub(super) async fn find_deletes_in(&mut self, group: GroupId) -> Result<BTreeSet<DbId>> {

@@ -389,6 +389,10 @@ impl Reseeding {
                 self.note(Action::Reseed, group, Some(&info), self.in_lake.get(&info.db));
             }
         } else if !differing.is_empty() {
+            // Until the group stopped, its databases went on taking releases.
+            if group != GroupId::CATALOG {
+                self.give_the_lake_versions().await?;
+            }
             self.open_losses(&[group]).await?;
             head = Some(self.lake.head().await?);
         }
@@ -432,7 +436,9 @@ impl Reseeding {
     pub(super) fn target_of(&self, database: &Database) -> GroupId {
         let listed = self.listings.get(&database.db).map_or(database.group, |it| it.home);
         let takes_any = |group| self.routes.contains_key(&group) && !self.retired.contains(&group);
-        let last = if takes_any(database.group) { database.group } else { listed };
+        // It may have moved into a jurisdiction since the lake saw it.
+        let may_return = self.check_residency(database, database.group).is_ok();
+        let last = if takes_any(database.group) && may_return { database.group } else { listed };
         if !self.strays.contains(&last) && !self.retired.contains(&last) {
             return last;
         }
@@ -446,7 +452,10 @@ impl Reseeding {
 
     fn check_residency(&self, database: &Database, target: GroupId) -> Result<()> {
         let route = self.routes.get(&target).filter(|_| target != GroupId::CATALOG);
-        route.map_or(Ok(()), |route| self.control().check_may_rebuild(&database.region, route))
+        let Some(route) = route else { return Ok(()) };
+        let listed = self.listings.get(&database.db).and_then(|it| self.routes.get(&it.home));
+        let mut homes = listed.map(|it| &it.region).into_iter().chain([&database.region]);
+        homes.try_for_each(|home| self.control().check_may_rebuild(home, route))
     }
 
     pub(super) async fn recover(&mut self, mut databases: Vec<Database>) -> Result<()> {

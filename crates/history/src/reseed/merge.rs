@@ -1,4 +1,4 @@
-//! Keeps what only the replaced catalog has: audit entries, deleted databases and revocations.
+//! Keeps what only the replaced catalog has, by the rules in [`tidewater_catalog::recovery`].
 //!
 //! Of two catalogs, one goes on to describe the cluster. If the other is the lake's, it stays in the
 //! lake's past, just before the reseed's record. The catalog notes each such record once it has
@@ -7,22 +7,28 @@
 
 use super::Reseeding;
 use super::home::HomeCopy;
+use super::rollouts::Newest;
 use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::{Shared, failed, wait};
-use futures::{TryFutureExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::{ObjectStoreExt, path::Path};
 use rusqlite::{Connection, Row};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use tidewater_catalog::recovery::{RULES, Rule, rule_of};
 use tidewater_control::{AuditRow, Control, DeletedDatabase};
+use tidewater_formats::stored::VERSION;
 use tidewater_lake::Database;
 use tidewater_model::home::DatabaseInfo;
+use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Error, GroupId, Result, Timestamp};
 
 const MERGED_TOGETHER: usize = 500;
 /// The store's folder for the batches of a home's catalog that are yet to be merged.
 const SAVED: &str = "unmerged";
+/// The same for the kinds of batch that 0.4.0 would take for damaged ones.
+const SAVED_APART: &str = "unmerged-tables";
 /// A change of leader must not pass for a catalog that can't be read.
 const FETCHES: usize = 3;
 
@@ -36,12 +42,21 @@ enum Batch {
     Deleted(Vec<DeletedDatabase>),
     Revoked(Revoked),
     Updated(Option<Timestamp>),
+    Rollouts(Vec<Newest>),
+    Rows { table: String, rows: Vec<serde_json::Value> },
+}
+
+impl Batch {
+    fn folder(&self) -> &'static str {
+        if matches!(self, Self::Rollouts(_) | Self::Rows { .. }) { SAVED_APART } else { SAVED }
+    }
 }
 
 /// What is left of a merge for when the catalog has relearnt the live databases.
 #[derive(Default)]
 pub(super) struct Merging {
     revoked: Revoked,
+    pub rollouts: Vec<Newest>,
     reseeds: Vec<Timestamp>,
     saved: Vec<Path>,
 }
@@ -57,7 +72,8 @@ impl Reseeding {
             let Some(copy) = (0..FETCHES).find_map(fetch) else { return Ok(()) };
             each_batch(&copy.file, |batch| {
                 let bytes = serde_json::to_vec(&batch).map_err(failed)?;
-                let path = format!("{SAVED}/{:016x}{}", rand::random::<u64>(), suffix_of(&bytes));
+                let (folder, name) = (batch.folder(), rand::random::<u64>());
+                let path = format!("{folder}/{name:016x}{}", suffix_of(&bytes));
                 wait(shared.lake.store().put(&path.into(), bytes.into()).map_err(unstored))
                     .map(drop)
             })
@@ -66,18 +82,20 @@ impl Reseeding {
     }
 
     /// A copy that can't be read holds up nothing else, and the reseed names it at its end.
-    pub(super) async fn merge_catalogs(&mut self) -> Result<Merging> {
+    pub(super) async fn merge_catalogs(&mut self) -> Result<()> {
         let mut merging = Merging::default();
         self.merge_saved(&mut merging).await?;
         if let Err(error) = self.merge_from_the_lake(&mut merging).await {
             self.unrecovered.add_one(DbId::CATALOG, "the catalog's earlier copy", error);
         }
-        Ok(merging)
+        self.merging = merging;
+        Ok(())
     }
 
     async fn merge_saved(&mut self, merging: &mut Merging) -> Result<()> {
         let store = self.lake.store().clone();
-        let listed = store.list(Some(&SAVED.into())).map_ok(|it| it.location);
+        let listed = store.list(Some(&SAVED.into())).chain(store.list(Some(&SAVED_APART.into())));
+        let listed = listed.map_ok(|it| it.location);
         for path in listed.try_collect::<Vec<_>>().await.map_err(unstored)? {
             let bytes = match store.get(&path).and_then(|it| it.bytes()).await {
                 // Another reseed has merged it.
@@ -91,7 +109,7 @@ impl Reseeding {
                 self.unrecovered.add_one(DbId::CATALOG, "the catalog's earlier copy", error);
                 continue;
             };
-            merge(self.control(), batch, &mut merging.revoked).await?;
+            merge(self.control(), batch, merging).await?;
             merging.saved.push(path);
         }
         Ok(())
@@ -102,17 +120,31 @@ impl Reseeding {
         let replaced = self.lake.replaced_states(DbId::CATALOG, &merged).await?;
         for (reseeded_at, catalog) in replaced.into_iter().rev() {
             let work = move |shared: &Shared| {
-                let (file, mut revoked) = (rebuild(shared, catalog)?, Vec::new());
-                each_batch(&file, |batch| wait(merge(&shared.control, batch, &mut revoked)))?;
-                Ok(revoked)
+                let (file, mut left) = (rebuild(shared, catalog)?, Merging::default());
+                each_batch(&file, |batch| wait(merge(&shared.control, batch, &mut left)))?;
+                Ok(left)
             };
-            merging.revoked.extend(self.history.on_thread(work).await?);
+            let left = self.history.on_thread(work).await?;
+            merging.revoked.extend(left.revoked);
+            merging.rollouts.extend(left.rollouts);
             merging.reseeds.push(reseeded_at);
         }
         Ok(())
     }
 
-    pub(super) async fn finish_merging(&mut self, merging: Merging) -> Result<()> {
+    pub(super) async fn finish_merging(&mut self) -> Result<()> {
+        let merging = std::mem::take(&mut self.merging);
+        for replaced in merging.rollouts.iter().filter(|it| it.rollout.is_some()) {
+            let versions = match self.control().versions(&replaced.app).await {
+                Err(error) if error.code == Code::NotFound => continue,
+                versions => versions?,
+            };
+            if let Some(last) = versions.last().filter(|it| replaced.is(it)) {
+                let mut last = StoredVersion::clone(last);
+                last.rollout.clone_from(&replaced.rollout);
+                self.control().relearn_rollout(&last).await?;
+            }
+        }
         self.control().merge_revocations(&merging.revoked).await?;
         for (db, before) in merging.revoked {
             if let Some(listing) = self.listings.get_mut(&db) {
@@ -148,16 +180,20 @@ impl Reseeding {
 
 fn rebuild(shared: &Shared, catalog: Database) -> Result<OpenFile> {
     let mut copy = Copy::new(shared, Arc::new(catalog))?;
-    copy.load(shared, |_, table| ["audit", "databases", "updates"].contains(&&*table.name))?;
+    copy.load(shared, |_, table| {
+        matches!(rule_of(&table.name), Some(Rule::Merged | Rule::Added { .. }))
+    })?;
     OpenFile::new(shared, &copy.store)
 }
 
-async fn merge(control: &Control, batch: Batch, revoked: &mut Revoked) -> Result<()> {
+async fn merge(control: &Control, batch: Batch, left: &mut Merging) -> Result<()> {
     match batch {
         Batch::Audit(rows) => control.merge_audit(&rows).await?,
         Batch::Deleted(databases) => control.list_deleted(&databases).await?,
         // These may be of databases that the catalog has yet to relearn.
-        Batch::Revoked(more) => revoked.extend(more),
+        Batch::Revoked(more) => left.revoked.extend(more),
+        Batch::Rollouts(more) => left.rollouts.extend(more),
+        Batch::Rows { table, rows } => control.merge_rows(&table, &rows).await?,
         Batch::Updated(at) => control.merge_update(at).await?,
     }
     Ok(())
@@ -185,6 +221,25 @@ fn each_batch(catalog: &OpenFile, mut take: impl FnMut(Batch) -> Result<()>) -> 
         in_pages(other, sql, at, |last| take(Batch::Updated(Some(last[0]))))?;
     } else if has("databases")? {
         take(Batch::Updated(None))?;
+    }
+    if has("versions")? {
+        let sql = "SELECT definition FROM versions
+            WHERE (app, version) IN (SELECT app, max(version) FROM versions GROUP BY app)";
+        in_pages(other, sql, newest_version, |page| {
+            take(Batch::Rollouts(page.into_iter().flatten().collect()))
+        })?;
+    }
+    for &(table, rule) in RULES {
+        if let Rule::Added { columns, .. } = rule
+            && has(table)?
+        {
+            let sql = format!("SELECT json_array({columns}) FROM {table}");
+            let text = |row: &Row<'_>| row.get::<_, String>(0);
+            in_pages(other, &sql, text, |page| {
+                let rows = page.iter().map(|row| serde_json::from_str(row).map_err(failed));
+                take(Batch::Rows { table: table.into(), rows: rows.collect::<Result<_>>()? })
+            })?;
+        }
     }
     Ok(())
 }
@@ -215,6 +270,12 @@ fn in_pages<T>(
 
 fn id_in(row: &Row<'_>) -> rusqlite::Result<DbId> {
     Ok(DbId(row.get::<_, i64>(0)? as u64))
+}
+
+/// `None` for a row of 0.3.1 or earlier, which has no rollout.
+fn newest_version(row: &Row<'_>) -> rusqlite::Result<Option<Newest>> {
+    let version: Option<Arc<StoredVersion>> = VERSION.decode(row.get_ref(0)?.as_blob()?).ok();
+    Ok(version.as_deref().map(Newest::of))
 }
 
 fn audit_row(row: &Row<'_>) -> rusqlite::Result<AuditRow> {

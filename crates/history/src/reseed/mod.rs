@@ -17,6 +17,7 @@ pub mod home;
 mod keys;
 mod merge;
 mod outranked;
+mod rollouts;
 pub mod rows;
 pub mod skip;
 mod unrebuilt;
@@ -128,6 +129,7 @@ struct Reseeding {
     waiting: Vec<(GroupId, BTreeMap<DbId, Timestamp>)>,
     /// For each name that several served databases have, those and their groups, oldest first.
     namesakes: Vec<Vec<(GroupId, DatabaseInfo)>>,
+    merging: merge::Merging,
     steps: Mutex<Vec<Step>>,
     unrecovered: Unrecovered,
 }
@@ -192,6 +194,7 @@ async fn reseed(
         recovered: BTreeMap::new(),
         waiting: Vec::new(),
         namesakes: Vec::new(),
+        merging: merge::Merging::default(),
         steps: Mutex::default(),
         unrecovered: Unrecovered::default(),
     };
@@ -202,9 +205,7 @@ async fn reseed(
     let is_replacement = !was_behind && !is_catalog_new && run.has_replaced_the_lake().await?;
     let was_behind = was_behind || is_replacement;
     run.was_behind = was_behind;
-    if was_behind {
-        run.check_no_clash(&stored, &fenced, &groups[1..]).await?;
-    }
+    run.check_no_clash(&stored, &fenced, &groups[1..]).await?;
     if was_behind && !preview {
         *has_begun = true;
         let homes = groups.iter().map(|it| it.0.group).filter(|id| *id != GroupId::CATALOG);
@@ -219,7 +220,6 @@ async fn reseed(
         hear_from_the_lake(run.control()).await?;
     }
     let (status, mut troubled) = (run.judge(catalog.group).await?, Vec::new());
-    let mut merging = None;
     if run.is_troubled(catalog.group, &status).await? {
         troubled.push(describe(&catalog, &status));
         *has_begun = !preview;
@@ -228,7 +228,7 @@ async fn reseed(
     if !preview {
         // The lake's copy of it may be of an earlier version of Tidewater.
         run.control().prepare_catalog().await?;
-        merging = Some(run.merge_catalogs().await?);
+        run.merge_catalogs().await?;
         if is_catalog_new || !troubled.is_empty() {
             tidewater_sync::skip_lost_generations(run.control().router()).await?;
         }
@@ -251,8 +251,8 @@ async fn reseed(
     let cause = "is known only to the lake, and its databases are rebuilt in other groups";
     troubled.extend(run.strays.iter().map(|id| json!({"id": id, "region": "", "cause": cause})));
     run.survey(&groups).await?;
-    if let Some(merging) = merging {
-        run.finish_merging(merging).await?;
+    if !preview {
+        run.finish_merging().await?;
     }
     let mut reseeded = Vec::new();
     for (route, _) in &groups {
@@ -482,6 +482,7 @@ impl Reseeding {
             control.forget_lost(&[], &replaced, &[]).await?;
         }
         self.relearn_deletes().await?;
+        self.relearn_erasures(holdings.iter().flat_map(|it| &it.1).collect()).await?;
         self.free_names(holdings.iter().flat_map(|it| &it.1).collect()).await?;
         let held = holdings.iter().flat_map(|(at, held)| held.iter().map(|it| (at.group, it)));
         self.find_namesakes(held.collect())?;
@@ -501,10 +502,15 @@ impl Reseeding {
         }
         if relearn {
             self.relearn_from_the_lake().await?;
-            let has = self.lake.newest_versions().await?;
-            self.lake.add_versions(&control.versions_for_lake(&has).await?).await?;
+            self.give_the_lake_versions().await?;
         }
         Ok(())
+    }
+
+    /// No group ships any until it has been reseeded.
+    async fn give_the_lake_versions(&self) -> Result<()> {
+        let has = self.lake.newest_versions().await?;
+        self.lake.add_versions(&self.control().versions_for_lake(&has).await?).await
     }
 
     /// The catalog's records and a database's reach the lake apart, so the lake may have versions and
@@ -524,6 +530,10 @@ impl Reseeding {
                     != tidewater_lake::Standing::Staged
                 {
                     std::sync::Arc::make_mut(&mut version).rollout = None;
+                }
+                if version.version == newest {
+                    let rollout = rollouts::relearnt(&version, &self.merging.rollouts);
+                    std::sync::Arc::make_mut(&mut version).rollout = rollout;
                 }
                 control.relearn_version(&version).await?;
             }

@@ -14,6 +14,7 @@ use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::response::IntoResponse;
+use futures::StreamExt;
 use serde::Deserialize;
 use std::fs::File;
 use tidewater_auth::Grant;
@@ -37,10 +38,10 @@ pub(super) async fn get(
     Extension(caller): Extension<Grant>,
     Query(options): Query<Options>,
 ) -> Result<impl IntoResponse> {
-    let (file, position) = match options {
+    let (db, (file, position)) = match options {
         Options { at, written_off: false } => {
             let database = history.named_in(&name, caller.only_app(), at.or(Some(At::Now))).await?;
-            history.on_tool_thread(move |shared| from_lake(shared, &database)).await?
+            (database.db, history.on_tool_thread(move |shared| from_lake(shared, &database)).await?)
         }
         Options { at: None | Some(At::Now), .. } => {
             caller.check_support()?;
@@ -48,7 +49,7 @@ pub(super) async fn get(
             if history.0.lake.is_erased(info.db).await? {
                 return Err(tidewater_lake::was_erased(&name));
             }
-            history.on_tool_thread(move |shared| from_home(shared, group, &info)).await?
+            (info.db, history.on_tool_thread(move |shared| from_home(shared, group, &info)).await?)
         }
         _ => {
             return Err(
@@ -63,6 +64,11 @@ pub(super) async fn get(
         (HeaderName::from_static("tidewater-position"), position.to_string()),
     ];
     let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10);
+    let erased = history.0.control.router().net().erased().clone();
+    let chunks = chunks.map(move |chunk| match erased.contains(db) {
+        true => Err(tidewater_lake::was_erased(&name)),
+        false => chunk.map_err(failed),
+    });
     Ok((headers, Body::from_stream(chunks)))
 }
 

@@ -149,7 +149,12 @@ pub(super) async fn fork(
         )?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;
         let noted = wait(shared.control.note_fork(source.db, copy.db()));
+        // An erasure that this node has yet to hear of will list the copy.
         let filled = noted
+            .and_then(|()| match wait(shared.lake.is_erased(source.db))? {
+                true => Err(tidewater_lake::was_erased(&source.name)),
+                false => Ok(()),
+            })
             .and_then(|()| fill(&file, &made, &mut copy))
             .and_then(|()| complete(shared, &mut copy));
         // If this fails too, the database is deleted once its claim runs out.

@@ -281,6 +281,20 @@ fn iceberg_lacks_it_at_once_and_refuses_an_earlier_snapshot_unless_the_token_lea
 }
 
 #[test]
+fn a_repeat_without_an_id_spares_the_next_database_of_the_name() {
+    let (cluster, client, _) = start(&[]);
+    printed(&cluster, &["db", "erase", "acme", "--yes"]);
+    client.create("acme", REGIONS[0], Some("field")).unwrap();
+    let message = complaint(&cluster, &["db", "erase", "acme", "--yes"]);
+    assert!(message.contains("may be a repeat"), "{message}");
+    client.sql("acme", "INSERT INTO jobs VALUES (1, 'new')").unwrap();
+
+    let id = client.post("/v1/databases/acme/erase", json!({})).unwrap()["id"].to_string();
+    printed(&cluster, &["db", "erase", "acme", "--yes", "--id", &id]);
+    assert_eq!(code(client.sql("acme", "SELECT 1")), "NOT_FOUND");
+}
+
+#[test]
 fn one_that_was_deleted_long_ago_is_erased_by_its_id_and_show_says_when_its_bytes_went() {
     let (cluster, client, snapshot) = start(&QUICKLY);
     printed(&cluster, &["db", "delete", "acme"]);

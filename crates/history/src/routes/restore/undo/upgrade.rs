@@ -34,10 +34,11 @@ impl Upgrade {
             return Ok(None);
         }
         let (mut batches, mut first) = (lake.records(None, current), None);
-        while first.is_none()
-            && let Some(records) = batches.try_next().await?
-        {
-            first = records.into_iter().find(|it| it.version >= version);
+        while let Some(records) = batches.try_next().await? {
+            for record in records {
+                // A reseed may take the version back, and the upgrade before it no longer counts.
+                first = (record.version >= version).then(|| first.unwrap_or(record));
+            }
         }
         let record = first.unwrap_or_else(|| current.last.clone());
         match record.event {

@@ -1,0 +1,66 @@
+//! How each of the catalog's tables comes through a recovery.
+//!
+//! A write-off keeps the catalog. A reseed has two, the edges' and the lake's, whether one side was put
+//! back or a backup is joined. It keeps one of them whole, and these rules say what becomes of the other's rows.
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Rule {
+    /// These columns of its rows are added. `ending` ends that `INSERT`, whose row is the JSON array `value`.
+    Added { columns: &'static str, ending: &'static str },
+    /// The reseed reads it, and merges it with code of its own.
+    Merged,
+    /// The kept catalog learns the same from the nodes, their files, the groups or the lake.
+    Relearnt,
+    /// The rows are about the replaced catalog itself, or about work that ended with it.
+    Dropped,
+}
+
+const fn union(columns: &'static str) -> Rule {
+    Rule::Added { columns, ending: "WHERE true ON CONFLICT DO NOTHING" }
+}
+
+pub const RULES: &[(&str, Rule)] = &[
+    ("apps", Rule::Relearnt),
+    ("audit", Rule::Merged),
+    ("cluster_version", Rule::Dropped),
+    // Deleted ones and revocations. Live ones are relearnt.
+    ("databases", Rule::Merged),
+    ("erasures", Rule::Relearnt),
+    ("forks", union("source, copy")),
+    ("formats", Rule::Dropped),
+    ("groups", Rule::Relearnt),
+    ("jurisdictions", Rule::Relearnt),
+    ("leases", Rule::Relearnt),
+    // Only a repeat of that catalog's last write-off prints them.
+    ("losses", Rule::Dropped),
+    ("marks", Rule::Relearnt),
+    ("merges", Rule::Dropped),
+    ("moves", Rule::Dropped),
+    ("nodes", Rule::Relearnt),
+    ("regions", Rule::Relearnt),
+    ("sync_files", union("file, db")),
+    (
+        "sync_generations",
+        Rule::Added {
+            columns: "db, last",
+            ending: "WHERE true ON CONFLICT DO UPDATE SET last = max(last, excluded.last)",
+        },
+    ),
+    (
+        "unverified",
+        Rule::Added {
+            columns: "first, last",
+            ending: "WHERE NOT EXISTS (
+                SELECT 1 FROM unverified WHERE first <= value->>1 AND last >= value->>0)",
+        },
+    ),
+    ("updates", Rule::Merged),
+    ("upgraded_rows", union("app, version, home, changed")),
+    ("version_files", union("app, version, file")),
+    // Their rollouts. The versions themselves are relearnt.
+    ("versions", Rule::Merged),
+];
+
+pub fn rule_of(table: &str) -> Option<Rule> {
+    RULES.iter().find(|(name, _)| *name == table).map(|(_, rule)| *rule)
+}
