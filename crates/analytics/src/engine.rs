@@ -1,6 +1,7 @@
 //! Runs queries on threads of their own, at low priority and within a memory limit, so that they
 //! can't starve ingest. Dropping an [`Answer`] cancels its query.
 
+use crate::erasures::Scanned;
 use crate::errors::{crashed, for_user, from_lake};
 use crate::memory::{QueryMemory, text_too_large};
 use crate::optimizer::{interruptibly, let_loops_spill, loop_too_large};
@@ -183,7 +184,9 @@ impl Engine {
         AbortOnDropHandle::new(self.threads().spawn(work)).await.unwrap_or_else(|_| Err(crashed()))
     }
 
-    pub(crate) fn run(&self, planned: Planned) -> Answer {
+    pub(crate) fn run(&self, mut planned: Planned) -> Answer {
+        let scanned = Arc::new(Scanned::new(self.reader().lake.clone(), planned.view.shards));
+        planned.session.config_mut().set_extension(scanned.clone());
         let (engine, (sender, batches)) = (self.clone(), mpsc::channel(2));
         let (snapshot, schema) = (planned.snapshot(), planned.schema.clone());
         let uses = planned.uses.names();
@@ -197,7 +200,14 @@ impl Engine {
             metrics::histogram!("tidewater_query_seconds").record(started.elapsed());
             outcome
         });
-        Answer { snapshot, schema, uses, batches, task: Some(AbortOnDropHandle::new(task)) }
+        Answer {
+            snapshot,
+            schema,
+            uses,
+            scanned,
+            batches,
+            task: Some(AbortOnDropHandle::new(task)),
+        }
     }
 
     /// A query that fails while spread, misses a file or runs out of memory is run again on this
@@ -334,6 +344,7 @@ pub struct Answer {
     pub schema: SchemaRef,
     /// The part of [`crate::accepted`] that the query uses.
     pub uses: Vec<&'static str>,
+    pub(crate) scanned: Arc<Scanned>,
     batches: mpsc::Receiver<RecordBatch>,
     task: Option<AbortOnDropHandle<Result<()>>>,
 }

@@ -8,6 +8,7 @@ mod cells;
 mod computed;
 mod dialect;
 mod engine;
+mod erasures;
 mod errors;
 mod http;
 mod iceberg;

@@ -60,6 +60,12 @@ fn report(reply: &Value) -> String {
             parts.push(format!("{heading}, until you erase each by its name and --id:\n{table}"));
         }
     }
+    if reply["forks_may_be_missing"] == true {
+        parts.push(
+            "Forks that Tidewater 0.3.1 or earlier made of it may not be listed, and stay too."
+                .into(),
+        );
+    }
     parts.join("\n\n")
 }
 

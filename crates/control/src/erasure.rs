@@ -30,6 +30,8 @@ pub struct ErasurePlan {
     pub database: Relative,
     /// With their own forks.
     pub forks: Vec<Relative>,
+    /// It may be from a version of Tidewater that kept no lasting record of forks.
+    pub forks_may_be_missing: bool,
     /// The others that have had its name.
     pub namesakes: Vec<Relative>,
     /// The last other database of its name that has been erased.
@@ -81,12 +83,17 @@ impl Control {
              {RELATIVES} WHERE d.id IN made ORDER BY d.id"
         ));
         let mut forks = self.catalog().read(sql.bind(database.id), relative).await?;
+        let is_older = Sql::new(
+            "SELECT 1 FROM databases, updates WHERE id = ? AND (since <= at OR state != 'live')",
+        );
+        let forks_may_be_missing =
+            !self.catalog().read(is_older.bind(database.id), |_| ()).await?.is_empty();
         let erased_namesake =
             namesakes.iter().map(|it| it.id).find(|id| self.net().erased().contains(*id));
         for others in [&mut forks, &mut namesakes] {
             others.retain(|it| !self.net().erased().contains(it.id));
         }
-        Ok(ErasurePlan { database, forks, namesakes, erased_namesake })
+        Ok(ErasurePlan { database, forks, forks_may_be_missing, namesakes, erased_namesake })
     }
 
     /// Fails with the names of the nodes that haven't heard. The others tell them once they answer.

@@ -90,15 +90,20 @@ impl Control {
     }
 
     /// Asks each edge once. That goes on after the last of `databases` has left, since an edge may be
-    /// put back.
-    pub async fn purge_edges(&self, purge: &mut EdgePurge, mut databases: Vec<DbId>) -> Result<()> {
+    /// put back, and must then wait to be rid of those that have `left` too.
+    pub async fn purge_edges(
+        &self,
+        purge: &mut EdgePurge,
+        mut databases: Vec<DbId>,
+        left: &[DbId],
+    ) -> Result<()> {
         let layout = self.layout().await?;
         let edges = layout.nodes.values().map(|node| &node.config);
         let edges = Vec::from_iter(edges.filter(|it| it.role == Role::Edge));
         let call = NodeCall::Purge(Purge {
             batch: purge.batch,
             wave: purge.waves.wave(),
-            databases: databases.clone(),
+            databases: [&databases, left].concat(),
             deleted_by: purge.began,
             is_urgent: self.net().config().lake.erase_time() < URGENT_TIME,
         });
@@ -110,8 +115,16 @@ impl Control {
             replies.filter(|(edge, reply)| reply.is_some() || !layout.is_dead(edge.id)).unzip();
         let is_over = purge.waves.hear(&replies, self.now());
 
+        // A lake node drops its copies when it hears of an erasure, and when it starts.
+        let config = self.net().config();
+        let lakes = config.with_role(Role::Lake).filter(|it| !layout.is_dead(it.id));
+        let lakes = Vec::from_iter(lakes.filter(|_| !databases.is_empty()));
+        let are_up = join_all(Vec::from_iter(lakes.iter().map(|it| self.is_up(it)))).await;
+        let silent = lakes.iter().zip(are_up).filter(|(_, is_up)| !is_up);
+        let silent = Vec::from_iter(silent.map(|(node, _)| (&*node.name, &None)));
         let names = edges.iter().map(|edge| &*edge.name);
-        let waits = waits_of(&databases, names.zip(&replies));
+        let mut waits = waits_of(&databases, names.zip(&replies).chain(silent));
+        waits.retain(|db, _| databases.binary_search(db).is_ok());
         if waits != purge.noted {
             let sql = Sql::new(
                 "UPDATE erasures SET waits_for = given.value FROM json_each(?) given

@@ -340,7 +340,16 @@ pub fn upgrade_inputs(shared: &Shared, database: &Database, app: Option<&App>) -
     let later = app.filter(|app| app.changes_data(version));
     let published_at = later.and_then(|app| Some(app.stored(next)?.published_at));
     let mut inputs = Inputs { db: database.db.0, ..Inputs::default() };
-    find_last_write(shared, database, published_at, &mut inputs.last_write).map(|()| inputs)
+    let reads_clock = |app: &App| {
+        let mut effects = (next.0..=app.newest().0).map(|it| app.effects(Version(it)).ok());
+        effects.any(|it| it.is_none_or(|it| it.may_read_clock()))
+    };
+    match find_last_write(shared, database, published_at, &mut inputs.last_write) {
+        Err(error) if error.code != Code::PastRetention || later.is_some_and(reads_clock) => {
+            Err(error)
+        }
+        _ => Ok(inputs),
+    }
 }
 
 /// Takes `found` back to when a database was last written, or to any time that is before its next

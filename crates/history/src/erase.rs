@@ -12,9 +12,11 @@ use std::time::Duration;
 use tidewater_control::{Body, EdgePurge, Place, Segments};
 use tidewater_lake::Register;
 use tidewater_lake::manifest::{Erasures, Head};
-use tidewater_model::{Code, DbId, Result};
+use tidewater_model::{Code, DbId, Result, SnapshotId};
 
 const WRITTEN_TOGETHER: usize = 1000;
+/// Each call to an edge names the last so many finished erasures, in case that edge was put back.
+const MOST_REPEATED: usize = 10_000;
 /// The committer's node looks at the erasures this many times in `lake.erase_seconds`, within these bounds.
 const LOOKS: u32 = 1000;
 const LOOK_TIME: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(20));
@@ -112,7 +114,11 @@ impl History {
         let purge = edges.get_or_insert_with(|| control.begin_edge_purge(batch.to, batch.began));
         let mut databases = control.yet_to_leave(Place::Edges).await?;
         databases.retain(|db| register.had_ended_by(*db, batch.to));
-        control.purge_edges(purge, databases).await
+        let ended =
+            register.between(SnapshotId(0), batch.to).iter().rev().filter(|it| it.has_ended);
+        let left = ended.map(|it| it.db).filter(|db| databases.binary_search(db).is_err());
+        let left = Vec::from_iter(left.take(MOST_REPEATED));
+        control.purge_edges(purge, databases, &left).await
     }
 
     /// A call may have broken off, or the nodes or the catalog may have been put back.

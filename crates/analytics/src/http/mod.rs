@@ -103,7 +103,10 @@ fn encoded(
             let Some((mut answer, mut encoder)) = state else { return Ok(None) };
             let step = async move {
                 Ok(match answer.try_next().await? {
-                    Some(batch) => (encoder.encode(&batch)?, Some((answer, encoder))),
+                    Some(batch) => {
+                        answer.scanned.check(Default::default()).await?;
+                        (encoder.encode(&batch)?, Some((answer, encoder)))
+                    }
                     None => (encoder.finish()?, None),
                 })
             };

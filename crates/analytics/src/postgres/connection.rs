@@ -349,7 +349,9 @@ impl Connection {
                 self.settings.lock().last_snapshot = planned.snapshot();
             }
             let (sent, batches) = (schema.clone(), self.server.engine.run(planned));
+            let scanned = batches.scanned.clone();
             Cursor::new("SELECT", schema, batches.map(move |it| conversions.apply(&sent, it?)))
+                .of(scanned)
         };
         Ok(Outcome::Rows(match ready {
             Ready::Command(command) => return self.command(&command).map(Outcome::Done),

@@ -1,5 +1,6 @@
 //! `DECLARE`, `FETCH` and `CLOSE`, with which some tools read a large result. Cursors go forward.
 
+use crate::erasures::Scanned;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::FetchDirection;
@@ -8,7 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use tidewater_model::{Code, Result};
+use tidewater_model::{Code, Result, SnapshotId};
 use tokio::sync::Mutex;
 
 /// Each is a running query.
@@ -33,6 +34,7 @@ pub struct Cursor {
     pub schema: SchemaRef,
     pub is_binary: bool,
     unread: Arc<Mutex<Unread>>,
+    scanned: Option<Arc<Scanned>>,
     /// Whether rows may have been taken and not sent.
     has_failed: Arc<AtomicBool>,
 }
@@ -93,8 +95,14 @@ impl Cursor {
             schema,
             is_binary: false,
             unread: Arc::new(Mutex::new(unread)),
+            scanned: None,
             has_failed: Arc::default(),
         }
+    }
+
+    /// For the rows of a query.
+    pub fn of(self, scanned: Arc<Scanned>) -> Self {
+        Self { scanned: Some(scanned), ..self }
     }
 
     /// The rows of one `FETCH`. If it fails, so does this cursor.
@@ -117,12 +125,29 @@ impl Cursor {
     }
 
     pub fn fetch(&self, rows: usize) -> impl Stream<Item = Result<RecordBatch>> + use<> {
-        stream::try_unfold((self.unread.clone(), rows), async |(unread, wanted)| {
-            let batch = if wanted > 0 { unread.lock().await.take(wanted).await? } else { None };
+        stream::try_unfold((self.clone(), rows, None), async |(cursor, wanted, mut erased_to)| {
+            let batch = if wanted > 0 { cursor.take(wanted, &mut erased_to).await? } else { None };
             Ok(batch
                 .map(|batch| (wanted - batch.num_rows(), batch))
-                .map(|(left, batch)| (batch, (unread, left))))
+                .map(|(left, batch)| (batch, (cursor, left, erased_to))))
         })
+    }
+
+    /// `erased_to` is set as a fetch begins.
+    async fn take(
+        &self,
+        wanted: usize,
+        erased_to: &mut Option<SnapshotId>,
+    ) -> Result<Option<RecordBatch>> {
+        let mut unread = self.unread.lock().await;
+        let Some(scanned) = &self.scanned else { return unread.take(wanted).await };
+        let erased_to = match *erased_to {
+            Some(known) => known,
+            None => *erased_to.insert(scanned.erased_by_now().await?),
+        };
+        let Some(batch) = unread.take(wanted).await? else { return Ok(None) };
+        scanned.check(erased_to).await.inspect_err(|error| unread.first = Err(error.clone()))?;
+        Ok(Some(batch))
     }
 }
 

@@ -373,6 +373,9 @@ impl TableProvider for LakeTable {
         let numbered = bounds.ids.filter(|_| self.envelope_named("_db_id").is_some());
         scan.focus.databases = in_both(named, numbered).map(Arc::new);
         self.erased.check(&self.reader.lake, &scan, self.view).await.map_err(from_lake)?;
+        if let Some(scanned) = session.config().get_extension::<crate::erasures::Scanned>() {
+            scanned.note(&scan);
+        }
         let mut slices = self.all_slices(&scan, computed.as_ref()).await.map_err(from_lake)?;
         let is_narrowed = scan.focus.databases.as_ref().is_some_and(|it| it.len() <= FEW_DATABASES);
         if is_narrowed {

@@ -140,6 +140,8 @@ impl Core {
             io::Result::Ok(kept)
         };
         self.env.spawn(JobKind::Files, end, move |core, ended| {
+            let ended =
+                ended.inspect_err(|error| tracing::warn!(%error, "a purge failed to finish"));
             let purging = &mut core.purging;
             if ended.is_ok() && purging.finished < key.0 {
                 metrics::counter!("tidewater_purges_total").increment(1);

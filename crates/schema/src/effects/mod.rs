@@ -120,6 +120,12 @@ impl Effects {
         })
     }
 
+    /// A statement of which nothing is known is on record only as one that draws.
+    pub fn may_read_clock(&self) -> bool {
+        let mut all = self.statements.iter().map(|it| &it.all).chain([&self.rules]);
+        all.any(|it| it.may_read_clock || it.draws)
+    }
+
     /// Whether random numbers may reach the table.
     pub fn draws_for(&self, table: TableId) -> bool {
         let mut reached = BTreeSet::new();
