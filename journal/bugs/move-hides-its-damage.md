@@ -4,6 +4,7 @@
 - **How it showed:** A release cut a column short as it moved it, and a restore went through that release without a word.
 - **Cause:** Any column that had gained enough different values counted as the converted one.
 - **Fix:** It must be [computed from the old one](../moved-values.md), and is compared row by row if it is computed from nothing else.
-- **Left open** (`wrong_restore_replays_a_move_that_hides_its_damage_in_other_values`): a conversion that mixes in another column or table. Its
-  results differ in every row, whether or not they still hold the old value. Refusing them all would refuse each sound merge of two columns, and each lookup.
-- **Test:** `wrong_restore_replays_a_move_that_loses_values`.
+- **A conversion that mixes in another column or table** was left open at first. Its results differ in every row, whether or not they still hold
+  the old value. Now each row's result must contain its old value, as it does when columns are joined. Otherwise, or if the rows can't be paired,
+  the restore asks for `--with-release`. That also asks after a sound `price * rate`, which nothing can tell from damage.
+- **Test:** `wrong_restore_replays_a_move_that_loses_values` and `wrong_restore_replays_a_move_that_hides_its_damage_in_other_values`.

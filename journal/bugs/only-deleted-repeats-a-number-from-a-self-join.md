@@ -12,6 +12,9 @@ would have shared the number at the home too.
 **Fix.** The release is also run on each such table's deleted rows alone. If they get other values so, they owe them to the living, and the
 restore asks for `--with-release`.
 
+**What the fix broke.** Its tester found that the second run could fail because other tables needed the living rows, which counted as a
+difference (`stop_only_deleted_is_refused_after_two_plain_lookups`). A failure now counts only if a statement joins the table with itself.
+
 **Cost.** It now also asks after a harmless self-join, such as one that copies a parent's name.
 
 **Test.** `wrong_only_deleted_repeats_a_number_from_a_self_join`.

@@ -10,6 +10,7 @@ withdrawal ran, and the undo that the restore had offered was refused.
 **Fix.** No undo can put a NULL in a required column, so the restore is refused before it changes anything, and so is its preview. It names the release
 and the row's fault, and `--with-release` goes ahead. A whole restore whose own rows fail the upgrade too is not refused.
 
-**Cost.** A restore of one table is refused whichever table is at fault.
+**What the fix broke.** Its tester found that a restore of one table was refused whichever table was at fault
+(`stop_restore_of_one_table_is_refused_for_another_tables_rows`). It now asks only for a table that the upgrade uses.
 
 **Test.** `loss_restore_into_a_withdrawn_stage_cannot_be_undone`.

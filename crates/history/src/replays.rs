@@ -187,8 +187,11 @@ fn differs_alone(
         return Ok(false);
     }
     run(format!("DELETE FROM {name} WHERE ({key}) IN {living}; DROP TABLE {living}"))?;
-    Ok(rehearsal.run(&mut alone.file, &[])?.is_none()
-        || Rows::beyond([&alone.file.connection, &replayed.file.connection], table)?.has_surplus())
+    if rehearsal.run(&mut alone.file, &[])?.is_none() {
+        // Other tables' rows may have needed the living ones, which says nothing of the lost.
+        return Ok(rehearsal.app.effects(rehearsal.versions[1])?.revisits(table.id));
+    }
+    Ok(Rows::beyond([&alone.file.connection, &replayed.file.connection], table)?.has_surplus())
 }
 
 /// Adds the moment's rows that the home had lost, and gives the tables that got any.

@@ -374,7 +374,7 @@ fn end_with_stream(results: &mut Results) {
 
 /// In the batch that comes last but one.
 fn has_failed_step(results: &[Result<Output, SqlError>]) -> bool {
-    matches!(&results[..], [.., Ok(Output::Batch(steps)), _] if steps.iter().flatten().any(Result::is_err))
+    matches!(results, [.., Ok(Output::Batch(steps)), _] if steps.iter().flatten().any(Result::is_err))
 }
 
 pub struct Reply {

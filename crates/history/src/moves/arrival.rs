@@ -5,7 +5,7 @@
 //! as many different ones. If no column is left that could have taken them, it was simply dropped.
 
 use super::Move;
-use super::values::{Keyed, Spread, Values};
+use super::values::{Keyed, Spread, Values, quotes_all};
 use crate::releases::{Stop, owner_name};
 use crate::routes::json::is_keyed_by_rowid;
 use std::cmp::Reverse;
@@ -226,24 +226,40 @@ impl<'a> Search<'a> {
                 || inputs.any(|it| it.is_none_or(|it| it.contains(&column.id))))
     }
 
-    /// Whether a conversion of just this column gives two of its values one result. Counts miss that
-    /// where it also fills blanks. It takes rows that have kept their key.
+    /// Whether a conversion may have given two of the column's values one result, though the counts agree.
     fn blurs(&self, column: &Column, place: &Place<'_>) -> Result<bool> {
-        let [(heir, new)] = place.columns[..] else { return Ok(false) };
-        let inputs = |new: &Column| self.moved.lineage.inputs(heir.id, new.id);
-        let is_from = |new: &Column, old: &Column| inputs(new) == Some(&[old.id].into());
+        let is_alone = place.columns.iter().all(|(heir, new)| self.is_from((heir, new), column));
+        // Other columns or tables make results differ, whatever is left of this one in them.
+        let is_mixed = !is_alone && !place.is_id() && !self.is_key(column);
+        let [(heir, new)] = place.columns[..] else { return Ok(is_mixed) };
+        let Some([old_key, new_key]) = self.kept_key(heir) else { return Ok(is_mixed) };
+        let sides = [(&self.before.file.connection, self.old), (&self.after.file.connection, heir)];
+        if is_mixed {
+            return Ok(!quotes_all([(sides[0], column, &old_key), (sides[1], new, &new_key)])?);
+        }
+        // Counts miss it where the conversion also fills blanks.
+        Ok(is_alone
+            && Keyed::read(sides[1], new, &new_key)?
+                .blurs(&Keyed::read(sides[0], column, &old_key)?))
+    }
+
+    fn is_from(&self, (heir, new): (&Table, &Column), old: &Column) -> bool {
+        self.moved.lineage.inputs(heir.id, new.id) == Some(&[old.id].into())
+    }
+
+    /// The primary key's columns before and after, if the rows have kept it.
+    fn kept_key<'b>(&'b self, heir: &'b Table) -> Option<[Vec<&'b Column>; 2]> {
         let old_key = Vec::from_iter(stored(self.old).filter(|it| self.is_key(it)));
         let new_key = old_key.iter().map(|old| {
-            let stays =
-                |it: &Column| heir.id == self.old.id && it.id == old.id && inputs(it).is_none();
-            stored(heir).find(|it| stays(it) || is_from(it, old))
+            let stays = |it: &Column| {
+                heir.id == self.old.id
+                    && it.id == old.id
+                    && self.moved.lineage.inputs(heir.id, it.id).is_none()
+            };
+            stored(heir).find(|it| stays(it) || self.is_from((heir, it), old))
         });
-        let Some(new_key) = new_key.collect::<Option<Vec<_>>>() else { return Ok(false) };
-        if old_key.is_empty() || !is_from(new, column) {
-            return Ok(false);
-        }
-        let had = Keyed::read((&self.before.file.connection, self.old), column, &old_key)?;
-        Ok(Keyed::read((&self.after.file.connection, heir), new, &new_key)?.blurs(&had))
+        let new_key = new_key.collect::<Option<Vec<_>>>()?;
+        (!old_key.is_empty()).then_some([old_key, new_key])
     }
 
     /// A table may lose a column that nobody read, and gain another.

@@ -9,6 +9,7 @@ use tidewater_model::Result;
 use tidewater_model::schema::{Column, Table};
 use tidewater_schema::from_sqlite;
 use tidewater_schema::sql::{commas, quote};
+use tidewater_transfer::{each_row, first_row, select_values};
 
 /// A hash for each row, in order.
 #[derive(Default)]
@@ -88,6 +89,28 @@ impl Keyed {
         pairs.sort_unstable();
         pairs.windows(2).any(|it| it[0].0 == it[1].0 && it[0].1 != it[1].1)
     }
+}
+
+/// A column in a file, and the key of its rows.
+pub type Side<'a> = ((&'a Connection, &'a Table), &'a Column, &'a [&'a Column]);
+
+/// Whether each old value stands whole within its row's new one, as when columns are joined.
+pub fn quotes_all([(old, column, key), (new, heir, new_key)]: [Side<'_>; 2]) -> Result<bool> {
+    let names = Vec::from_iter([column].iter().chain(key).map(|it| quote(&it.name)));
+    let tests =
+        String::from_iter(new_key.iter().map(|it| format!(" AND {} IS ?", quote(&it.name))));
+    let find = format!(
+        "SELECT 1 FROM {} WHERE instr({}, ?){tests}",
+        quote(&new.1.name),
+        quote(&heir.name)
+    );
+    let mut has_all = true;
+    each_row(old.0, &select_values(&quote(&old.1.name), &names), |row| {
+        has_all =
+            has_all && (is_blank(row[0].as_ref()) || first_row(new.0, &find, &row)?.is_some());
+        Ok(())
+    })?;
+    Ok(has_all)
 }
 
 /// Gives `take` a hash of each row's value, unless that is blank, and one of its columns `beside`.

@@ -56,8 +56,21 @@ impl Lineage {
             traced.into_iter().for_each(|(id, inputs)| self.add((table.id, id), inputs));
         }
         if let Some(table) = table.filter(|_| known.is_none()) {
-            table.columns.iter().for_each(|column| self.add((table.id, column.id), None));
+            self.follow_within(&tokens, table);
         }
+    }
+
+    /// An update of another table passes on what the columns that it reads were computed from.
+    fn follow_within(&mut self, tokens: &Tokens, table: &Table) {
+        let Some(sets) = assigned(tokens, table) else {
+            return table.columns.iter().for_each(|column| self.add((table.id, column.id), None));
+        };
+        let passed_on = |read: &[ColumnId]| {
+            read.iter()
+                .try_fold(BTreeSet::new(), |all, it| Some(&all | self.inputs(table.id, *it)?))
+        };
+        let traced = Vec::from_iter(sets.iter().map(|(id, read)| (*id, passed_on(read))));
+        traced.into_iter().for_each(|(id, inputs)| self.add((table.id, id), inputs));
     }
 
     /// A trigger may write any table that it names. In the source, it sets only the columns that it names.

@@ -126,6 +126,11 @@ impl Effects {
         all.any(|it| it.may_read_clock || it.draws)
     }
 
+    /// Whether one statement both writes the table and opens it in several places.
+    pub fn revisits(&self, table: TableId) -> bool {
+        self.statements.iter().any(|it| it.all.writes(table) && it.all.revisits.contains(&table))
+    }
+
     /// Whether random numbers may reach the table.
     pub fn draws_for(&self, table: TableId) -> bool {
         let mut reached = BTreeSet::new();

@@ -4,7 +4,7 @@
 
 use super::files::Source;
 use crate::releases::Carried;
-use crate::wait;
+use crate::{tables, wait};
 use tidewater_lake::Database;
 use tidewater_model::{Code, Result, Version};
 
@@ -28,6 +28,9 @@ pub fn check(
     if with_releases.extract_if(.., |it| *it == version).count() > 0 {
         return Ok(());
     }
+    if !source.scope.is_everything() && !bears_on_upgrade(source, current, version)? {
+        return Ok(());
+    }
     let misfit = |state, without| {
         Carried::for_home(shared, state, version, without, None, &|_| true).map(|it| it.misfit)
     };
@@ -41,4 +44,12 @@ pub fn check(
          with --with-release {version}",
         current.name
     )))
+}
+
+fn bears_on_upgrade(source: Source<'_>, current: &Database, to: Version) -> Result<bool> {
+    let Some(app) = &source.shared.release(current.app, to)?.app else { return Ok(false) };
+    let used = app.pending(current.version)?.tables;
+    let stored =
+        tables::stored(source.shared.release(current.app, current.version)?.app.as_ref(), current)?;
+    Ok(stored.iter().any(|it| source.scope.has(&it.name) && used.contains(&it.id)))
 }

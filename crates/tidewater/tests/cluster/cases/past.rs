@@ -196,7 +196,7 @@ cases! {
     wrong_restore_misses_a_release_if_its_table_is_renamed_later,
     wrong_restore_misses_the_sign_of_zero,
     wrong_restore_of_renamed_table_reuses_ids,
-    wrong_restore_replays_a_move_that_hides_its_damage_in_other_values fails with "the restore went through",
+    wrong_restore_replays_a_move_that_hides_its_damage_in_other_values,
     wrong_restore_replays_a_move_that_loses_values,
     wrong_restore_replays_a_release_that_damages_rows_as_it_moves_them,
     wrong_restore_replays_a_release_that_emptied_an_rtree,

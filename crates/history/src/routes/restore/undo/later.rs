@@ -86,10 +86,12 @@ impl Later {
             let row = rows.row_of(&stored);
             let change = rows.change_of(rows.id_of(&row))?;
             let (id, parts) = (change.id.digest(), later.parts(rows, &change));
-            let row = if change.new.is_none() { rows.without_defaulted(row) } else { row };
+            let is_restore = stored.cause == Some(Cause::Restore);
+            // A row that an undo brought back has the defaults of that day.
+            let as_deleted = |row| if is_restore { rows.without_added(row) } else { row };
+            let row = if change.new.is_none() { as_deleted(row) } else { row };
             if change.id.is_rowid() && stored.op == Op::Insert {
-                let row = rows.without_defaulted(row.clone());
-                let is_restore = stored.cause == Some(Cause::Restore);
+                let row = as_deleted(row.clone());
                 // One that a restore puts in its old place has a fate.
                 let is_counted =
                     !(is_restore && Part::Row.is_alike(change.old.as_ref(), Some(&row)));

@@ -219,10 +219,9 @@ impl<'a> UpgradedTable<'a> {
             .collect()
     }
 
-    /// As it compares with a deleted row, which had no value in those.
-    pub fn without_defaulted(&self, mut row: Row) -> Row {
-        self.defaulted.iter().for_each(|place| row[*place] = Value::Null);
-        row
+    /// As it compares with a deleted row, which had no value in the added columns.
+    pub fn without_added(&self, row: Row) -> Row {
+        self.old.1.filled(row)
     }
 
     /// Whether the column is the upgrade's or a later one's, and so had no earlier value.
