@@ -12,4 +12,3 @@ void twCheckNewerKeys(Parse*, Table*, int, const int*, u8, const Upsert*);
 _Bool twFires(Parse*, const Trigger*, u8);
 _Bool twIsHiddenKey(const FKey*);
 _Bool twIsUnlisted(const Index*);
-_Bool twIsHiddenTable(const Table*);

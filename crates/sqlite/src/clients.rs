@@ -69,12 +69,6 @@ extern "C" fn is_unlisted(index: Index) -> bool {
     index.name().starts_with(FORMER_KEY) || index.name().starts_with(CHILDREN)
 }
 
-/// Whether `PRAGMA table_list` leaves a table out, as the client's version lacks it.
-#[unsafe(export_name = "twIsHiddenTable")]
-extern "C" fn is_hidden_table(table: Table) -> bool {
-    table.name().is_some_and(|it| it.starts_with(HIDDEN))
-}
-
 /// Whether pragmas leave a foreign key out, as the client's version lacks its column.
 #[unsafe(export_name = "twIsHiddenKey")]
 extern "C" fn is_hidden_key(key: ForeignKey) -> bool {
