@@ -4,7 +4,8 @@
 
 **Cause.** A table that a version lacks stays in the loaded schema as `__hidden__tN`, and this pragma lists all of that.
 
-**Fix.** It leaves them out, as others do hidden keys and indexes. It costs nothing.
+**Still open.** A fix had the pragma leave them out, and was undone. Restores find a file's tables by the same pragma, and failed beside
+any table that a release had dropped. It must leave them out only for a client's own statement.
 
 **Other leads of that tester.**
 

@@ -10,7 +10,7 @@ cases! {
     wrong_alter_column_skips_a_check_on_another_column,
     wrong_reads_of_our_own_change_a_statements_outcome,
     wrong_statement_keeps_the_columns_of_a_rolled_back_schema,
-    wrong_table_list_shows_other_versions_tables,
+    wrong_table_list_shows_other_versions_tables fails with "__hidden__t",
     wrong_update_or_replace_breaks_a_unique_key_and_then_the_past,
     wrong_view_of_the_schema_misses_own_tables_in_a_wide_app,
 }
