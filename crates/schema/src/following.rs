@@ -66,6 +66,28 @@ pub fn differences<'a>(
     columns.iter().filter_map(of_column).collect()
 }
 
+/// The names of a table and its columns that a consumer's version lacks. No change tells of a drop, so
+/// the consumer may still have what an even earlier version called so.
+pub struct NewNames<'a> {
+    pub table: &'a Table,
+    columns: Vec<&'a Column>,
+    is_of_table: bool,
+}
+
+impl<'a> NewNames<'a> {
+    pub fn since(then: &AppVersion, table: &'a Table, columns: &[&'a Column]) -> Option<Self> {
+        let (old, mut columns) = (then.schema.table_named(&table.name), columns.to_vec());
+        let known = old.map_or(&[][..], |it| &it.columns);
+        columns.retain(|new| known.iter().all(|it| !it.name.eq_ignore_ascii_case(&new.name)));
+        (!columns.is_empty()).then_some(Self { table, columns, is_of_table: old.is_none() })
+    }
+
+    pub fn reused_from(&self, earlier: &AppVersion) -> Option<Difference<'a>> {
+        let is_reuse = |it: &Difference<'_>| matches!(it, Difference::Replaced(column) if column.is_some() || self.is_of_table);
+        differences(earlier, self.table, &self.columns).into_iter().find(is_reuse)
+    }
+}
+
 pub fn is_same_key(one: &[ColumnId], other: &[ColumnId]) -> bool {
     one == other || BTreeSet::from_iter(one) == BTreeSet::from_iter(other)
 }

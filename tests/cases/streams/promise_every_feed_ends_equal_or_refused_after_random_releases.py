@@ -210,6 +210,6 @@ def run(c: Cluster, seed: int) -> None:
 
 
 with cluster() as c:
-    for seed in [int(it) for it in sys.argv[1:] if it.isdigit()] or [1, 2]:
+    for seed in [int(it) for it in sys.argv[1:] if it.isdigit()] or [1, 2, 5]:
         run(c, seed)
     finish(True, "every consumer had its source's rows, or was told to load them again")

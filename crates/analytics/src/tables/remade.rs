@@ -7,7 +7,7 @@ use tidewater_lake::layout::Envelope;
 use tidewater_lake::{App, Cut, Lake, Rows, Scan};
 use tidewater_model::schema::{AppVersion, Column, Table};
 use tidewater_model::{Code, Error, Result, SnapshotId, Timestamp, Version};
-use tidewater_schema::following::{Difference, differences};
+use tidewater_schema::following::{Difference, NewNames, differences};
 
 /// The place after which a query may take a table's changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,6 +127,17 @@ impl Follower {
                 };
                 if is_untold {
                     return Err(self.refusal(then, &difference.describe(table)));
+                }
+            }
+            if self.replays
+                && let Some(names) = NewNames::since(then, table, &read)
+            {
+                let earlier = (1..then.version.0).map(Version);
+                for version in earlier.filter(|it| !app.never_released.contains(it)) {
+                    if let Some(reuse) = names.reused_from(&*lake.version(then.app, version).await?)
+                    {
+                        return Err(self.refusal(then, &reuse.describe(table)));
+                    }
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use tidewater_lake::{App, Cut, Lake};
 use tidewater_model::schema::{AppVersion, Column, Generated, Table};
 use tidewater_model::{Code, Error, Result, SnapshotId, Version};
-use tidewater_schema::following::{Difference, differences, is_same_key};
+use tidewater_schema::following::{Difference, NewNames, differences, is_same_key};
 
 pub fn load_again(table: &Table, cause: impl Display) -> Error {
     Code::PastRetention.error(format!(
@@ -28,26 +28,17 @@ pub async fn check(lake: &Lake, read_to: SnapshotId, app: &App) -> Result<()> {
     let mut newly_named = Vec::new();
     for table in now.schema.tables.iter().filter(|it| it.is_visible()) {
         let is_sent = |it: &&Column| it.generated != Some(Generated::Virtual);
-        let mut columns = Vec::from_iter(table.columns.iter().filter(is_sent));
+        let columns = Vec::from_iter(table.columns.iter().filter(is_sent));
         check_table(lake, &then, table, &columns).await?;
-        let old = then.schema.table_named(&table.name);
-        let known = old.map_or(&[][..], |it| &it.columns);
-        columns.retain(|new| known.iter().all(|it| !it.name.eq_ignore_ascii_case(&new.name)));
-        if !columns.is_empty() {
-            newly_named.push((table, columns, old.is_none()));
-        }
+        newly_named.extend(NewNames::since(&then, table, &columns));
     }
     if newly_named.is_empty() {
         return Ok(());
     }
-    // No event tells of a drop, so a consumer may still have what any earlier version called so.
     for version in (1..then.version.0).map(Version).filter(|it| !app.never_released.contains(it)) {
         let earlier = lake.version(now.app, version).await?;
-        for (table, columns, has_new_name) in &newly_named {
-            let is_reuse = |it: &Difference<'_>| matches!(it, Difference::Replaced(column) if column.is_some() || *has_new_name);
-            if let Some(reuse) = differences(&earlier, table, columns).into_iter().find(is_reuse) {
-                return Err(untold(table, reuse));
-            }
+        for names in &newly_named {
+            names.reused_from(&earlier).map_or(Ok(()), |it| Err(untold(names.table, it)))?;
         }
     }
     Ok(())
