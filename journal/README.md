@@ -22,6 +22,8 @@ bug, named after its symptom.
 - [The buffer](buffer.md)
 - [Streams of changes](listeners.md)
 - [Sync with unmodified clients](sync.md)
+- [Whose push it is](whose-push.md)
+- [Notes that complete a push](push-notes.md)
 - [Moving databases](moves.md)
 - [Evacuating a region](evacuation.md)
 - [Balancing groups, leaders and databases](balancing.md)
@@ -141,6 +143,9 @@ bug, named after its symptom.
 ## Testing and measuring
 
 - [One region on real machines](one-region.md)
+- [Busy is not sick: overload and handovers](busy-is-not-sick.md)
+- [The work that CI refused](set-aside/README.md)
+- [Bugs that no server is said to be able to fix](beyond-any-server.md)
 - [A quicker CI](ci.md)
 - [The simulation](simulation.md)
 - [The fault run](fault-run.md)

@@ -1,5 +1,7 @@
 # Busy is not sick: overload and handovers
 
+This was written for [work that was set aside](set-aside/README.md). Only its rule for when an edge stands aside has been taken.
+
 ## The problem
 
 [A region on real machines](one-region.md) collapsed twice, and stalled at each change of leader. Its logs show this:

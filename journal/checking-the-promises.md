@@ -36,3 +36,21 @@ A run with spare edges and a short retention (seed 90614), on the code of seed 9
 In seeds 60611 and 20106 the lake committed nothing between the check's copy of the store and its putting that back. So the "old" copy was
 the newest, and the lake rightly went on in it, until the check deleted it. The phase `stalled-lake` should wait for a commit after
 its copy. An independent review agreed, and found a copy of the check that does so as strict.
+
+## From 0.4.0 on
+
+The testers were models, on one busy machine. "Extended" is a tester's copy of the first check, which replays random sessions on stock SQLite, and adds
+page caches of 256 KiB to 1 MiB, read-only transactions among writes, changes of key and leases that run out.
+
+| Code | Check | Seed | Settings | Broken |
+| --- | --- | --- | --- | --- |
+| `435b3cf9` | First | 91001 | `mixed`, `storm`, `rolling`, `buffers` | None, in 114,357 requests and 96 faults |
+| The same | First | 91010 | `group-put-back`, `revoke-stopped`, `stalled-lake`, `store-put-back` | None, in 106,024 requests and 13 faults |
+| The same | Together | 91002 | A jurisdiction, no late withdrawals | F4, H10 and ST6, in 1 of 43,616 checks. The check seems to give a new consumer a staged table's rows. That was not confirmed |
+| The same | Together | 91004, 91009 | Large upgrades and full buffers; a write-off | None |
+| The same | Extended | 91003, 91005 | `calm`, `leases`, `mixed` | E2 and P1, by two mistakes of the copy, which were then mended |
+| The same | Extended | 91006, 91008 | Also `storm`, `buffers`, `destroy-evacuated` | None |
+| The same | Extended | 91007 | `calm`, with writes that follow a read-only transaction | Fourteen promises, by [a known bug](bugs/write-after-a-read-only-transaction-brings-old-pages-back.md). Homes also gave `SQLITE_CORRUPT` |
+| `3511b074` | Extended | 90417, 90533 | With that trigger, on two databases and on one | None, in 164,888 and 142,799 requests |
+
+About 110 of the 193 promises had no judge in these runs.

@@ -23,6 +23,4 @@ it takes a release on its old folders, its newest ones then need a reseed.
 `the_catalog_gets_its_time_to_object_after_the_lake_has_returned` and
 `a_region_that_restarts_without_the_lake_waits_for_an_operator`.
 
-**Still open.** The next tester showed `stop_newest_folders_are_refused_for_the_idle_groups`, which is marked as expected to fail.
-Trust is for each group, but a folder holds all of a node's groups. A node could hold its other groups back once one is refuted.
-That has not been tried.
+**Afterwards.** The next tester showed `stop_newest_folders_are_refused_for_the_idle_groups`, which [is fixed too](idle-old-copy-takes-a-release.md).

@@ -27,6 +27,10 @@ CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 OPEN_BUGS = {
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
     "overload/promise_copy_over_a_narrow_link_sends_each_page_many_times": "not caught up",
+    "overload/slow_listeners_past_eight_gather_their_backlog_again_for_each_page": "an event costs",
+    "overload/stop_burst_of_exports_ends_an_edge_for_lack_of_files": "the edge has exited",
+    "overload/stop_listeners_that_resume_at_once_fill_lake_memory": "expected at most",
+    "overload/stop_listeners_that_resume_in_an_outage_fill_edge_memory": "expected at most",
     "overload/stop_move_over_a_narrow_link_calls_its_target_unreachable": "is in us-east",
     "overload/stop_returning_member_never_catches_up_as_its_copy_needs_room_twice": "still behind",
     "replicas/promise_two_edges_of_a_group_are_both_told_that_they_may_stop": "may stop",
@@ -45,6 +49,8 @@ OPEN_BUGS = {
         "got 0"
     ),
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
+    "recovery/wrong_snapshot_falls_if_its_only_witness_goes_with_the_store": "snapshot fell",
+    "store/stop_bulk_load_beside_a_damaged_shared_file_stops_all_iceberg_loads": "got UNAVAILABLE",
     "sync/stop_replica_killed_in_a_sync_never_syncs_again": "WalConflict",
     "sync/stop_replica_stops_syncing_while_the_catalog_is_away": "the catalog is not answering",
 }

@@ -12,6 +12,7 @@ cases! {
     wrong_apps_stream_mixes_two_keys_while_a_key_is_staged,
     wrong_feed_by_time_misses_the_end_of_a_stage,
     wrong_lake_shows_a_default_that_the_feed_lacks_after_a_failed_upgrade fails with "gives {1: None",
+    wrong_listener_misses_writes_of_a_database_that_a_write_off_started_again,
     wrong_live_board_merges_keys_past_2_to_the_53,
     wrong_older_listener_hears_nothing_of_a_remade_search_table,
     wrong_older_listener_keeps_deleted_rows_after_a_release_adds_a_key,
