@@ -62,6 +62,7 @@ bug, named after its symptom.
 - [A dropped foreign key with no action](dropped-keys.md)
 - [Comparing a column whose values were never converted](retyped-columns.md)
 - [SQLite's hooks in Rust](hooks-in-rust.md)
+- [SQLite's fixes since 3.55.0](sqlite-fixes.md)
 - [One judge of a retype's orphans](retype-orphans.md)
 - [What a release reads and writes](release-records.md)
 - [Values that a release moves](moved-values.md)

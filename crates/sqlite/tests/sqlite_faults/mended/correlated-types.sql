@@ -1,0 +1,5 @@
+CREATE TABLE t(a INT, n COLLATE NOCASE);
+INSERT INTO t VALUES (1, 'ash');
+SELECT (SELECT b = '1' FROM (SELECT s.a AS b)), (SELECT m = 'ASH' FROM (SELECT s.n AS m))
+FROM (SELECT a, n FROM t) AS s;
+-- 1|1

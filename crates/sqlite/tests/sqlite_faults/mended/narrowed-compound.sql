@@ -1,0 +1,5 @@
+CREATE TABLE t(a, b);
+CREATE INDEX ta ON t(a);
+INSERT INTO t VALUES (1, 1);
+SELECT count(*) FROM t WHERE (a, b) IN (SELECT 1, 1 EXCEPT VALUES (1, 2));
+-- 1

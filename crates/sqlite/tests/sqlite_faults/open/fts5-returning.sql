@@ -1,0 +1,3 @@
+CREATE VIRTUAL TABLE f USING fts5(a);
+INSERT INTO f VALUES ('ash') RETURNING rowid;
+-- 1
