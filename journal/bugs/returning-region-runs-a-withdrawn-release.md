@@ -8,7 +8,6 @@
 - **Fix:** `App::for_group` sends each version as paused if a later one withdraws or holds it, so every prefix is safe. The next version
   ends that pause. Moves use it too, and edges of 0.4.0 obey it.
 - **Not chosen:** One call with all versions has no bound, and would still be split in the log.
-- **Left:** If a page ends at a version that was withdrawn in its stage, the versions released before that one are open until the next page,
-  though a later pause holds them. So they are if it ends at a withdrawal, and the paused version is from before cluster version 3.
+- **Left:** Two kinds of last version in a page, which `paused-backfill-runs-between-two-pages.md` tells of.
 - **Tests:** `a_group_that_has_only_some_of_the_versions_opens_none_that_is_held`, and the case
   `loss_returning_region_runs_a_large_release_that_was_withdrawn`.

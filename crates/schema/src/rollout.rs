@@ -2,10 +2,9 @@
 //! been withdrawn.
 
 use crate::App;
-use crate::plan::Plan;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
-use tidewater_model::rollout::{Halt, NOT_ROLLED_OUT, Rollout};
+use tidewater_model::rollout::{Halt, NOT_ROLLED_OUT, Rollout, Stage};
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Code, Error, Version};
@@ -13,10 +12,36 @@ use tidewater_model::{Code, Error, Version};
 /// An edge of an earlier one would stop short of a paused withdrawal, and so run the withdrawn version.
 pub const PAUSED_WITHDRAWALS: ClusterVersion = ClusterVersion(3);
 
+/// Stands in for the rollout of a version that was withdrawn in its stage, while a later pause holds the
+/// versions before it. It has a stage, or else the lake would take the version for released. No operator's
+/// rollout is like it, as it has no time.
+fn held_stage() -> Rollout {
+    Rollout { stage: Some(Stage::default()), halt: Some(Halt::Paused), ..Rollout::default() }
+}
+
+/// Stands in likewise for that of a withdrawal. It has no halt, which an edge from before
+/// [`PAUSED_WITHDRAWALS`] would misread.
+fn held_withdrawal() -> Rollout {
+    Rollout::default()
+}
+
 impl App {
     /// That of the newest version. A later version ends any other's.
     pub fn rollout(&self) -> Option<&Arc<Rollout>> {
         self.last()?.rollout.as_ref()
+    }
+
+    /// Whether a rollout keeps a version from any database.
+    pub fn holds_back(&self) -> bool {
+        self.rollout().is_some_and(|it| it.holds_back()) || self.holds_earlier_versions()
+    }
+
+    /// Whether a pause holds the versions before the newest, be it that of a version yet to arrive.
+    fn holds_earlier_versions(&self) -> bool {
+        self.rollout().zip(self.last()).is_some_and(|(rollout, last)| {
+            let held = if last.withdraws { held_withdrawal() } else { held_stage() };
+            rollout.holds_earlier_versions() || **rollout == held
+        })
     }
 
     /// The version that a database goes on to from `at`, which is zero if it is yet to be made.
@@ -27,7 +52,7 @@ impl App {
         // The pause of a withdrawal is only for the versions before it.
         let paused = if last.withdraws { newest.next() } else { newest };
         let first_closed = match rollout.halt {
-            _ if rollout.holds_earlier_versions() && at > Version(0) => {
+            _ if self.holds_earlier_versions() && at > Version(0) => {
                 let withdrawn = Some(Version(newest.0 - 1)).filter(|it| last.withdraws && at < *it);
                 let retiring = withdrawn.filter(|it| self.retires(*it));
                 self.first_paused(at).or(retiring).unwrap_or(paused)
@@ -50,14 +75,14 @@ impl App {
     /// The versions from `first` on, for a group that lacks them. It serves as soon as it has logged any,
     /// so each is sent as paused if a later one withdraws or holds it. The next to arrive ends that pause.
     pub fn for_group(&self, first: Version) -> Vec<Arc<StoredVersion>> {
-        let holds_all = self.rollout().is_some_and(|it| it.holds_earlier_versions());
-        let plan = || Plan::of(&*self.version(self.newest())?).ok();
-        let holds_withdrawals =
-            holds_all && plan().is_some_and(|it| it.cluster_version >= PAUSED_WITHDRAWALS);
+        let holds_all = self.holds_earlier_versions();
         let mut versions = Vec::from_iter(self.stored_from(first).cloned());
         for version in versions.iter_mut().rev().skip(1) {
-            let is_held = if version.withdraws { holds_withdrawals } else { holds_all };
-            if is_held || self.is_withdrawn(version.version) {
+            if holds_all && version.withdraws {
+                Arc::make_mut(version).rollout = Some(held_withdrawal().into());
+            } else if holds_all && version.rollout.as_ref().is_some_and(|it| it.is_staged()) {
+                Arc::make_mut(version).rollout = Some(held_stage().into());
+            } else if holds_all || self.is_withdrawn(version.version) {
                 let rollout = Arc::make_mut(version).rollout.get_or_insert_default();
                 Arc::make_mut(rollout).halt = Some(Halt::Paused);
             }
@@ -102,6 +127,7 @@ impl App {
 /// The refusal of a version that a rollout keeps from a database.
 pub fn not_rolled_out(rollout: &Rollout, app: &str, version: Version, database: &str) -> Error {
     let reason = match rollout.halt {
+        _ if [held_stage(), held_withdrawal()].contains(rollout) => "the rollout is paused",
         Some(Halt::Paused) if rollout.covers(app, database) => "the rollout is paused",
         Some(_) if rollout.covers(app, database) => "too many failures have stopped the rollout",
         _ => "it is staged for other databases",

@@ -20,7 +20,7 @@ impl Home<'_> {
     /// A database's app, up to the version that it may take. One that a preview has shown counts as taken.
     pub(super) fn app_of(&self, db: DbId) -> Option<Cow<'_, App>> {
         let app = self.whole_app_of(db)?;
-        if app.rollout().is_none_or(|it| !it.holds_back()) {
+        if !app.holds_back() {
             return Some(Cow::Borrowed(app));
         }
         let identity = &self.replica.state.databases[&db].identity;

@@ -2,7 +2,7 @@
 
 use crate::fleet::Fleet;
 use std::sync::Arc;
-use tidewater_model::rollout::{Halt, Rollout};
+use tidewater_model::rollout::{Halt, Rollout, Stage};
 use tidewater_model::{Timestamp, Version};
 use tidewater_schema::{App, withdraw};
 
@@ -24,16 +24,33 @@ fn rebuild(definition: &str) -> String {
     )
 }
 
+/// Whether a group that has only the first few versions would run the second.
+fn backfills_on_the_way(app: &App) -> bool {
+    let sent = app.for_group(Version(1));
+    (1..=sent.len()).any(|count| {
+        let part = App::from_iter(sent[..count].iter().cloned());
+        let open = part.open_to("acme", Version(1), false);
+        part.path(Version(1), open).any(|it| it == Version(2))
+    })
+}
+
+#[test]
+fn a_pause_holds_across_a_version_that_was_withdrawn_in_its_stage() {
+    let mut fleet = Fleet::new("CREATE TABLE t(a)");
+    fleet.publish("UPDATE t SET a = 0");
+    fleet.publish("ALTER TABLE t ADD b");
+    let stage = Stage::of_percent(5.0);
+    fleet.app.set_rollout(Some(Arc::new(Rollout { stage, ..Rollout::default() })));
+    fleet.withdraw();
+    fleet.publish("ALTER TABLE t ADD c");
+    assert!(backfills_on_the_way(&fleet.app));
+    fleet.pause();
+    assert!(fleet.app.for_group(Version(3))[0].rollout.as_ref().unwrap().is_staged());
+    assert!(!backfills_on_the_way(&fleet.app));
+}
+
 #[test]
 fn a_group_that_has_only_some_of_the_versions_opens_none_that_is_held() {
-    let backfills_on_the_way = |app: &App| {
-        let sent = app.for_group(Version(1));
-        (1..=sent.len()).any(|count| {
-            let part = App::from_iter(sent[..count].iter().cloned());
-            let open = part.open_to("acme", Version(1), false);
-            part.path(Version(1), open).any(|it| it == Version(2))
-        })
-    };
     let [mut withdrawn, mut paused] = [(); 2].map(|()| {
         let mut fleet = Fleet::new("CREATE TABLE t(a)");
         fleet.publish("UPDATE t SET a = 0");
