@@ -77,10 +77,11 @@ pub fn generating_clauses(
 }
 
 /// The definitions of the columns that a home at `version` has in a `reader`'s table and hides from that,
-/// each with its name there. They have no constraints.
+/// each with its name there. They have no constraints, and are for a table that is `strict` or not.
 pub fn hidden_columns<'a>(
     [version, reader]: [&'a AppVersion; 2],
     table: &Table,
+    strict: bool,
 ) -> Result<Vec<(&'a Column, String, String)>> {
     let columns = version.schema.table(table.id).into_iter().flat_map(|it| &it.columns);
     let added =
@@ -95,6 +96,8 @@ pub fn hidden_columns<'a>(
         let mut parts = vec![quote(&name), column.declared_type.clone()];
         if column.retyped {
             parts[1] = stored_type(stored, column, None);
+        } else if !strict && stored.affinity(column, None) == Affinity::None {
+            parts.pop();
         }
         let kinds = [ClauseKind::Collate, ClauseKind::Generated];
         let clauses = column.clauses.iter().filter(|it| kinds.contains(&it.kind));

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::path::Path;
 use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_lake::{AddedDefault, App, Scan};
-use tidewater_model::schema::{AppVersion, Column, Generated, Table};
+use tidewater_model::schema::{AppVersion, Generated, Table};
 use tidewater_model::{Code, ColumnId, TableId, ValueRef, Version, limits};
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::{Tokens, cause, commas, mentions, quote, rowid_name};
@@ -92,8 +92,9 @@ struct Input {
 ///
 /// `retyped` has the types under which SQLite leaves such columns' values as they were written, and
 /// `generating` the clauses of the columns that are generated from them. `hidden` defines more columns.
+/// Collations are those of `home`, which is the table in the newest version that a database has taken.
 pub fn definition(
-    table: &Table,
+    [table, home]: [&Table; 2],
     keys: bool,
     retyped: &[(ColumnId, String)],
     generating: &[(ColumnId, String)],
@@ -101,8 +102,10 @@ pub fn definition(
 ) -> String {
     let tokens = Tokens::new(&table.sql);
     let parsed = TableDefinition::new(&tokens);
+    let home_tokens = Tokens::new(&home.sql);
+    let at_home = TableDefinition::new(&home_tokens).columns;
     let kept = |(kind, span): &(ClauseKind, Range<usize>)| match kind {
-        ClauseKind::Collate | ClauseKind::Generated => Some(tokens.text(span.clone())),
+        ClauseKind::Generated => Some(tokens.text(span.clone())),
         ClauseKind::PrimaryKey if keys => Some(tokens.text(span.clone())),
         _ => None,
     };
@@ -112,7 +115,11 @@ pub fn definition(
             Some((_, converting)) if it.0 == ClauseKind::Generated => Some(&**converting),
             _ => kept(it),
         };
-        let clauses: Vec<_> = definition.clauses.iter().filter_map(clause).collect();
+        let collation = match home.columns.iter().zip(&at_home).find(|it| it.0.id == column.id) {
+            Some((_, newer)) => newer.clause(ClauseKind::Collate).map(|it| home_tokens.text(it)),
+            None => definition.clause(ClauseKind::Collate).map(|it| tokens.text(it)),
+        };
+        let clauses = Vec::from_iter(definition.clauses.iter().filter_map(clause).chain(collation));
         let typed = match retyped.iter().find(|it| it.0 == column.id) {
             Some((_, marked)) => format!("{} {marked}", quote(&column.name)),
             None => tokens.text(definition.span.start..type_end).into(),
@@ -122,9 +129,14 @@ pub fn definition(
     let items = commas(
         columns.chain(hidden).chain(parsed.constraints.iter().filter_map(kept).map(Into::into)),
     );
-    let options = [(keys && table.without_rowid, "WITHOUT ROWID"), (parsed.strict, "STRICT")];
+    let strict = is_strict(table) && is_strict(home);
+    let options = [(keys && table.without_rowid, "WITHOUT ROWID"), (strict, "STRICT")];
     let options = commas(options.iter().filter(|it| it.0).map(|it| it.1));
     format!("CREATE TABLE {} ({items}) {options}", quote(&table.name))
+}
+
+fn is_strict(table: &Table) -> bool {
+    TableDefinition::new(&Tokens::new(&table.sql)).strict
 }
 
 /// A plain index for each `UNIQUE` in a table's definition, so that SQLite reads rows as at a home.
@@ -163,7 +175,9 @@ impl Copied {
         wanted: impl Fn(&str) -> bool,
     ) -> tidewater_model::Result<Self> {
         let generating = generating_clauses([version, &app.version], table)?;
-        let mut hidden = hidden_columns([version, &app.version], table)?;
+        let home = version.schema.table(table.id).unwrap_or(table);
+        let (was_strict, is_strict) = (is_strict(table), is_strict(home));
+        let mut hidden = hidden_columns([version, &app.version], table, was_strict && is_strict)?;
         hidden.retain(|_| !generating.is_empty());
         let tokens = Tokens::new(&table.sql);
         let definitions = TableDefinition::new(&tokens).columns;
@@ -195,18 +209,23 @@ impl Copied {
         }
         stored.sort_by_key(|it| it.0);
         let mut types = retyped_columns(version, table)?;
-        let newer = version.schema.table(table.id).into_iter().flat_map(|it| &it.columns);
-        let retyped = newer.filter(|new| {
-            let is_other = |it: &Column| it.id == new.id && it.declared_type != new.declared_type;
-            new.generated.is_some() && table.columns.iter().any(is_other)
-        });
-        types.extend(retyped.map(|it| (it.id, it.declared_type.clone())));
+        for column in &table.columns {
+            let newer = home.columns.iter().find(|it| it.id == column.id && it.generated.is_some());
+            let (source, strict) = newer.map_or((column, was_strict), |it| (it, is_strict));
+            // Outside a STRICT table, ANY would convert text to numbers.
+            let is_untyped = strict && source.declared_type.eq_ignore_ascii_case("ANY");
+            if is_untyped && was_strict != is_strict {
+                types.push((column.id, String::new()));
+            } else if source.declared_type != column.declared_type {
+                types.push((column.id, source.declared_type.clone()));
+            }
+        }
         let hidden = hidden.into_iter().map(|it| it.2).collect();
         let rowid = rowid_name(table.columns.iter().map(|column| &*column.name));
         Ok(Self {
             id: table.id,
             name: table.name.clone(),
-            create: definition(table, keys, &types, &generating, hidden),
+            create: definition([table, home], keys, &types, &generating, hidden),
             rowid: rowid.filter(|_| keys && !table.without_rowid).map(Into::into),
             inputs,
             defaults,

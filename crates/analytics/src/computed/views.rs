@@ -83,7 +83,7 @@ fn describe(schema: &Schema, view: &Object, id: TableId) -> Result<Table, Failur
     connection.progress_handler(STEPS_TO_DESCRIBE, Some(|| true))?;
     let tables = tables_under(schema, &views);
     let objects = indexes_on(schema, &tables).into_iter().chain(views.iter().copied());
-    let definitions = tables.iter().map(|table| definition(table, true, &[], &[], Vec::new()));
+    let definitions = tables.iter().map(|table| definition([table; 2], true, &[], &[], Vec::new()));
     for sql in definitions.chain(objects.map(|object| object.sql.clone())) {
         connection.execute(&sql, [])?;
     }
