@@ -33,7 +33,14 @@ pub fn renumber(
             }
             it => same_text(&it.sql, &file.sql),
         };
-        if let Some(at) = spent.iter().position(stands_for).filter(|_| next.is_none()) {
+        let alike = (0..spent.len()).filter(|at| next.is_none() && stands_for(&spent[*at]));
+        // Its own name is the best match, and another file's the worst.
+        let distance = |at: &usize| match &published[spent[*at]].name {
+            Some(name) if *name == file.name() => 0,
+            None => 1,
+            Some(_) => 2,
+        };
+        if let Some(at) = alike.min_by_key(distance) {
             let place = spent.remove(at);
             let Published { withdraws, name, .. } = &published[place];
             // It may have been generated again, or only been renamed.
