@@ -44,6 +44,9 @@ pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> 
 
     check_virtual_tables(&instead.schema, &last.schema)?;
     check_still_stored(&plan.storage, &Names::of(&instead.schema), &taken.storage)?;
+    if last.oldest_live > before {
+        check_still_counted(&plan.storage, &Names::of(&instead.schema), &taken.storage)?;
+    }
     keep_as_written(&mut plan.storage, &taken.storage);
     plan.ids.add(&taken.ids);
     plan.ids.trim(&instead.schema);
@@ -98,6 +101,19 @@ fn check_still_stored(wanted: &Storage, names: &Names, taken: &Storage) -> Resul
         }
     }
     Ok(())
+}
+
+/// A counter that began again would give ids a second time.
+fn check_still_counted(wanted: &Storage, names: &Names, taken: &Storage) -> Result<(), Mistake> {
+    let mut counted = wanted.tables.iter().filter(|it| !it.counters.is_empty());
+    match counted.find(|table| taken.table(table.id).is_some_and(|it| it.counters.is_empty())) {
+        None => Ok(()),
+        Some(table) => Err(Mistake::new(format!(
+            "it takes AUTOINCREMENT from {} and retires every version that had it, so its counter \
+             is gone",
+            names.table(table.id)
+        ))),
+    }
 }
 
 /// A column that the withdrawn version retyped may hold values of both types, and none is ever converted.
