@@ -23,6 +23,7 @@ mod survival;
 mod temporary;
 mod transactions;
 mod triggers;
+mod twins;
 mod withdrawal;
 
 use crate::App;

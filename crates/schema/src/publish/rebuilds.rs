@@ -5,6 +5,7 @@ use super::Mistake;
 use super::script::{ScriptEvent, ScriptEventKind};
 use super::stages::rules;
 use super::storing::Storing;
+use super::twins;
 use crate::describe::Ids;
 use crate::passing;
 use crate::plan::{Action, Merge};
@@ -12,9 +13,8 @@ use crate::sql::affinity::Affinity;
 use crate::sql::copy::{self, CopyStatement, Source};
 use crate::sql::definition::ClauseKind::{Check, Collate, Generated, NotNull, PrimaryKey, Unique};
 use crate::sql::{Tokens, mentions, quote, same_value, target};
-use crate::storage::{Storage, key_of};
+use crate::storage::Storage;
 use std::collections::HashMap;
-use std::mem::discriminant;
 use std::rc::Rc;
 use tidewater_model::schema::{Column, ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, TableId, Version};
@@ -290,34 +290,42 @@ impl SchemaHistory<'_> {
         (after + 1..self.events.len()).find(is_drop)
     }
 
-    /// The copy that amounts to a rename, as Django makes one of a table of links. It is the only one that
-    /// takes every row with its key into an empty table, and no other table takes the old one's name.
+    /// The copy that amounts to a rename, as Django makes one of a table of links. It is the table's only
+    /// copy, and no other table takes its name.
     fn renaming_copy(&self, old: TableId, drop: usize) -> Option<(usize, TableId)> {
         let name = &self.before(drop).table(old)?.name;
-        if self.events.last()?.after.table_named(name).is_some() {
+        let mut copies = self.copies_of(old, drop);
+        let (copy, new) = copies.next().filter(|_| copies.next().is_none())?;
+        let after = &self.events[copy].after;
+        let (from, to) = (after.table(old)?, after.table(new)?);
+        let read = CopyStatement::read(&self.events[copy].sql, from, to);
+        let is_copied = |(from, to): (&Column, &Column)| {
+            to.generated.is_some() || read.sources.contains(&(to.id, Source::Plain(from.id)))
+        };
+        let is_whole = read.is_bare
+            && twins::definition(from) == twins::definition(to)
+            && from.columns.iter().zip(&to.columns).all(is_copied);
+        if !is_whole || self.events.last()?.after.table_named(name).is_some() {
             return None;
         }
-        let is_rename = |&(at, new): &(usize, TableId)| {
-            let ScriptEvent { sql, after, .. } = &self.events[at];
-            let [from, to] = [old, new].map(|id| after.table(id).expect("the copy names it"));
-            let read = CopyStatement::read(sql, from, to);
-            let is_copied = |id| read.sources.iter().any(|(_, it)| *it == Source::Plain(id));
-            let mut key = from.columns.iter().filter(|it| match from.primary_key.is_empty() {
-                true => it.generated.is_none(),
-                false => from.primary_key.contains(&it.id),
-            });
-            let uses = |events: &[ScriptEvent], id| {
-                let mut statements = events.iter().filter(|it| it.uses_rows());
-                statements.any(|it| it.after.table(id).is_some_and(|t| mentions(&it.sql, &t.name)))
-            };
-            read.is_bare
-                && key.all(|it| is_copied(it.id))
-                && discriminant(&key_of(from)) == discriminant(&key_of(to))
-                && !uses(&self.events[..at], new)
-                && self.drop_of(new, drop).is_none_or(|next| self.successor(new, next).is_some())
+
+        let (end, next_copy) = match self.drop_of(new, drop) {
+            Some(end) => (end, Some(self.successor(new, end)?.0)),
+            None => (self.events.len(), None),
         };
-        let mut renames = self.copies_of(old, drop).filter(is_rename);
-        renames.next().filter(|_| renames.next().is_none())
+        let is_used = |id, at: usize| {
+            let event = &self.events[at];
+            event.uses_rows()
+                && event.after.table(id).is_some_and(|it| mentions(&event.sql, &it.name))
+        };
+        let has_dependents = |at| [old, new].map(|id| twins::has_dependents(self.before(at), id));
+        let keys = twins::unique_indexes(self.before(end), to);
+        let is_rename = (0..end).all(|at| at == copy || Some(at) == next_copy || !is_used(new, at))
+            && (copy + 1..drop).all(|at| !is_used(old, at))
+            && twins::unique_indexes(self.before(copy), from) == keys
+            && twins::unique_indexes(self.first, from).is_subset(&keys)
+            && (0..=end).all(|at| has_dependents(at) == [false; 2]);
+        is_rename.then_some((copy, new))
     }
 
     /// The first of the copies whose table takes a name in `like`, or else is copied into one that does.

@@ -95,6 +95,39 @@ fn a_copy_that_is_no_rename_is_a_risk_to_older_clients() {
 }
 
 #[test]
+fn only_a_whole_copy_into_a_twin_is_a_rename() {
+    const TWIN: &str = "(id INTEGER PRIMARY KEY, x, y)";
+    const COPY: &str = "INSERT INTO n SELECT id, a, b FROM t";
+    let is_rename = |beside: &str, definition: &str, copy: &str, after: &str| {
+        let mut fleet =
+            Fleet::new(&format!("CREATE TABLE t(id INTEGER PRIMARY KEY, a, b); {beside}"));
+        fleet.publish(&format!("CREATE TABLE n{definition}; {copy}; DROP TABLE t; {after}"));
+        fleet.sql(1, "INSERT INTO t VALUES (7, 7, 7)");
+        fleet.sql(2, "SELECT count(*) FROM n WHERE id = 7") == "1"
+    };
+    let unique = "CREATE UNIQUE INDEX i ON t(a)";
+    assert!(is_rename("", TWIN, COPY, ""));
+    assert!(is_rename(unique, TWIN, COPY, "CREATE UNIQUE INDEX j ON n(x)"));
+    assert!(!is_rename(unique, TWIN, COPY, "CREATE UNIQUE INDEX j ON n(y)"));
+    assert!(!is_rename(unique, TWIN, &format!("DROP INDEX i; {COPY}"), ""));
+    for beside in [unique, "CREATE TRIGGER g AFTER INSERT ON t BEGIN SELECT 1; END"] {
+        assert!(!is_rename(beside, TWIN, COPY, ""), "{beside}");
+    }
+    assert!(!is_rename("", "(id INTEGER PRIMARY KEY, x, y NOT NULL)", COPY, ""));
+    for copy in [
+        "INSERT INTO n(id, x) SELECT id, a FROM t",
+        "INSERT INTO n SELECT a, id, b FROM t",
+        &format!("{COPY}; DELETE FROM t"),
+        &format!("{COPY}; CREATE TABLE m(a); INSERT INTO m SELECT a FROM t"),
+    ] {
+        assert!(!is_rename("", TWIN, copy, ""), "{copy}");
+    }
+    for after in ["INSERT INTO n(x) VALUES (1)", "DELETE FROM n WHERE x", "UPDATE n SET x = 0"] {
+        assert!(!is_rename("", TWIN, COPY, after), "{after}");
+    }
+}
+
+#[test]
 fn the_part_of_a_file_that_undoes_it_is_not_run() {
     for (up, down) in [
         ("-- migrate:up", "-- migrate:down transaction:false"),
