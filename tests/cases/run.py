@@ -53,6 +53,7 @@ OPEN_BUGS = {
     "store/stop_bulk_load_beside_a_damaged_shared_file_stops_all_iceberg_loads": "got UNAVAILABLE",
     "sync/stop_replica_killed_in_a_sync_never_syncs_again": "WalConflict",
     "sync/stop_replica_stops_syncing_while_the_catalog_is_away": "the catalog is not answering",
+    "rollouts/wrong_analysts_compute_a_paused_databases_column_by_the_new_formula": "[[121]]",
 }
 
 

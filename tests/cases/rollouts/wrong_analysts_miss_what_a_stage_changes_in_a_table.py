@@ -24,7 +24,7 @@ with cluster() as c:
     wrong = []
     for db in ("acme", "bolt"):
         for name in TABLES:
-            read = f"SELECT CAST(g AS TEXT) FROM {name}"
+            read = f"SELECT g, typeof(g) FROM {name}"
             home = c.rows(f"{db}/schema/1", f"{read} ORDER BY id")
             lake = shop.query(f"{read} WHERE _db = '{db}' ORDER BY id")["rows"]
             if home != lake:
