@@ -7,7 +7,7 @@ Turso's clients push each changed row as a statement of their own making. A test
 | --- | --- | --- |
 | A change to a row with no primary key | `WHERE rowid = ?`, though inserts carry no rowid | The row is found by its old values |
 | A change of a text or composite key | In 0.7.2, the new key in both `SET` and `WHERE` | The old key is put in |
-| `REPLACE`, or an upsert that a pull has replayed | A delete and an insert | An upsert, or a `REPLACE` if the key differs |
+| `REPLACE`, or an upsert that a pull has replayed | A delete and an insert | What the phone ran |
 | A conflicting `UPDATE OR REPLACE` | The update alone | A trigger first deletes the row in its way |
 | An update that sets an integer key, even to itself | Nothing, ever again | The phone's write fails |
 | An infinite number | `null`, with no sign | The phone's write fails |
@@ -41,9 +41,8 @@ twice, and a note that was paired with a later update.
 ## Costs
 
 - Copies take notes only from cluster version 3, since a file that has some can't replay them on the pages of 0.4.0. Until an update is finalized,
-  changes to keyless rows are refused, and the other losses that notes mend remain.
+  the losses that notes mend remain.
 - Two writers of one keyless row now get `CONFLICT`, even for different columns. A changed row looks just like another in its place.
-- An insert that was ignored, and then a delete and an insert of that row, pass for a `REPLACE`.
 - The triggers rest on the columns of `turso_cdc`, so try each new version of the clients.
 
 One run each of a test build on a busy machine, with text keys and six columns, in JavaScript. It was made before each table got

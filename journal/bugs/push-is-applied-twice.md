@@ -11,7 +11,7 @@ request says where a batch starts or what a pull brought.
 each pull's pages had, and the note is pushed with the replayed changes. The gateway skips those that it applied after that
 cursor. An edit that is made again has no such note after it, and applies again.
 
-**Cost.** A push takes two records and three calls to the home. A file that pushes over 512 batches, or 4,096 changes after a
+**Cost.** A push takes two records and three calls to the home. A file that pushes over 512 batches, or 32,768 changes after a
 batch, during one pull is refused for good.
 
 **Test.** `loss_push_during_a_pull_is_applied_twice`, `loss_abandoned_push_within_a_longer_one_is_applied_twice`,

@@ -154,7 +154,13 @@ impl Cursor {
     }
 
     /// Takes out of the push what has been applied, and has it store its trail.
-    pub fn trim(&self, request: &mut SqlRequest, db: DbId, stored: Stored) -> Result<Trimmed> {
+    pub fn trim(
+        &self,
+        request: &mut SqlRequest,
+        db: DbId,
+        stored: Stored,
+        may_roll_back: bool,
+    ) -> Result<Trimmed> {
         let [Command::Batch(steps)] = &mut request.commands[..] else {
             unreachable!("the cursor is from this request")
         };
@@ -163,6 +169,10 @@ impl Cursor {
         let batch = Batch { generation: self.generation, end: self.change, changes };
         let is_first = stored.trail.as_ref().is_none_or(|[key, _]| *key != self.trail_key(""));
         let applied = trail.take(batch, is_first)?;
+        if may_roll_back {
+            // The next push may reach a node of 0.4.0, which applies all that it is sent.
+            trail.ask_for_none_again();
+        }
         let moves_cursor = !trail.agrees_with(stored.cursor.unwrap_or_default());
         let removed = applied.filter(|_| moves_cursor).unwrap_or(changes.len() + 1);
         let storing = if trail == before { Vec::new() } else { self.store(&trail, stored).into() };
@@ -206,12 +216,16 @@ impl Stored {
     }
 
     /// `push` is as the client sent it.
-    pub fn unnoted(&self, push: &SqlRequest) -> Unnoted {
+    pub fn unnoted(&self, push: &SqlRequest, may_roll_back: bool) -> Unnoted {
         let [Command::Batch(steps)] = &push.commands[..] else { return Unnoted::default() };
         let bare = steps.iter().filter(|it| it.statement.args.is_empty());
         let ddl = bare.filter_map(|it| Ddl::of(&it.statement.sql));
         let made = ddl.filter(|it| matches!(it.1, Ddl::Create(_))).map(|it| it.0).collect();
-        Unnoted { all: self.cursor.is_some() && self.trail.is_none(), made }
+        Unnoted {
+            all: self.cursor.is_some() && self.trail.is_none(),
+            made,
+            trusts_rowids: may_roll_back,
+        }
     }
 
     fn parsed_trail(&self) -> Option<Trail> {

@@ -22,6 +22,8 @@ pub struct Unnoted {
     pub(crate) all: bool,
     /// Those that it made itself, in lower case.
     pub(crate) made: HashSet<String>,
+    /// No file takes notes before cluster version 3, so a refusal would stop its pushes until then.
+    pub(crate) trusts_rowids: bool,
 }
 
 /// Fails if values may be under the wrong columns' names. The steps still have their notes.
@@ -83,7 +85,7 @@ pub fn guards(steps: &[Step], unnoted: &Unnoted) -> HashMap<usize, Vec<Statement
         if let Some(form) = form {
             let table = form.table.to_ascii_lowercase();
             unused.remove(&table);
-            if form.is_by_rowid() && by_rowid.insert(table.clone()) {
+            if form.is_by_rowid() && !unnoted.trusts_rowids && by_rowid.insert(table.clone()) {
                 let made = made.get(&table).map(|at| at + 1);
                 add(made.unwrap_or(at), has_same_rowids(&form, made.is_some()), Vec::new());
             } else if form.may_lack_old_key() && (unnoted.all || unnoted.made.contains(&table)) {

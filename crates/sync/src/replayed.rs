@@ -14,7 +14,7 @@ use tidewater_model::sql::Step;
 use tidewater_model::{Code, Result};
 
 /// A batch is forgotten once this many batches, or changes, have followed it.
-const MOST_LATER: (usize, usize) = (512, 4096);
+const MOST_LATER: (usize, usize) = (512, 32_768);
 
 /// The latest batches of a generation.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

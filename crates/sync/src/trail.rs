@@ -145,7 +145,7 @@ impl Trail {
         from(expected).map(|_| Some(expected)).ok_or_else(put_back)
     }
 
-    fn ask_for_none_again(&mut self) {
+    pub fn ask_for_none_again(&mut self) {
         (self.marks, self.reached, self.sent_bytes) = (vec![self.last()], 0, 0);
     }
 

@@ -296,6 +296,19 @@ for (const client of WRITING_OFFLINE) {
       assert.deepEqual(await home(), ["k 1"]);
     });
 
+    test("expected to fail: a column is dropped beside a table with no key", async (t) => {
+      const tables = `${NULLABLE}; CREATE TABLE log (line)`;
+      const { push } = await startOwn(t, tables, "(1, 'k')");
+      await assert.rejects(push("ALTER TABLE t DROP COLUMN n"), /__tw_/, GONE);
+    });
+
+    test("expected to fail: a column is dropped after a table", async (t) => {
+      const tables = `${NULLABLE}; CREATE TABLE old (id TEXT PRIMARY KEY)`;
+      const { push } = await startOwn(t, tables, "(1, 'k')");
+      const pushed = push("DROP TABLE old", "ALTER TABLE t DROP COLUMN n");
+      await assert.rejects(pushed, /__tw_/, GONE);
+    });
+
     test("expected to fail: a pull replays the renaming of a column", async (t) => {
       const { push } = await starting(client, 1, withOwnTables)(
         t,
@@ -458,7 +471,7 @@ for (const client of WRITING_OFFLINE) {
       await assert.rejects(pushed, /cdc_mode must be/, GONE);
     });
 
-    test("expected to fail: a row is made anew after an ignored insert of it", async (t) => {
+    test("a row is made anew after an ignored insert of it", async (t) => {
       const { db, push } = await start(
         t,
         "(id TEXT PRIMARY KEY, n INTEGER)",
@@ -471,7 +484,7 @@ for (const client of WRITING_OFFLINE) {
         "DELETE FROM t",
         "INSERT INTO t VALUES ('a', 3)",
       );
-      assert.deepEqual(rows, ["a 3 old"], GONE);
+      assert.deepEqual(rows, ["a 3"]);
     });
 
     test("expected to fail: an infinite number in an own table stops no push", async (t) => {

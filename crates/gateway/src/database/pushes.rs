@@ -44,8 +44,9 @@ impl Call<'_> {
         self.rights.db = Some(db);
         let stored = Stored::read(found.reply.results.remove(0))?;
         cursor.claim(&databases.router, db, &stored).await?;
-        let unnoted = stored.unnoted(&request);
-        let trimmed = cursor.trim(&mut request, db, stored)?;
+        let may_roll_back = databases.router.net().own_version().bound_to.is_none_or(|it| it.0 < 3);
+        let unnoted = stored.unnoted(&request, may_roll_back);
+        let trimmed = cursor.trim(&mut request, db, stored, may_roll_back)?;
         let mut answer = self.run_whole(databases, admitted, request, &unnoted).await?;
         trimmed.restore(&mut answer.reply.results).map(|()| answer)
     }

@@ -1,9 +1,9 @@
 //! In a table with no primary key, finds each changed row by the values that the client saw in it.
 
-use super::changes::{Changes, noted_assignments, refusal};
+use super::changes::{Changes, noted_assignments, noted_changes, refusal, row_name};
 use super::{CLASHES, Likeness, NEW, OLD, ROWS, UNSURE};
 use crate::pushed::{Form, Verb};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use tidewater_model::Value;
 use tidewater_schema::sql::{commas, quote};
@@ -13,6 +13,8 @@ struct Noted {
     form: Rc<Form>,
     /// A note is taken before its update, which the client may then ignore for a constraint.
     ignored_updates: isize,
+    /// Each column and value that an update sets. A replay doubles updates, which spoils their count.
+    set: HashSet<String>,
     has_clashes: bool,
 }
 
@@ -23,7 +25,7 @@ pub fn mend(changes: &mut Changes<'_>) {
             && let Some(name) = form.table.strip_prefix(ROWS).map(str::to_ascii_lowercase)
             && changes.args(at)[0] != Value::Null
         {
-            let noted = Noted { form, ignored_updates: 0, has_clashes: false };
+            let noted = Noted { form, ignored_updates: 0, set: HashSet::new(), has_clashes: false };
             tables.entry(name.clone()).or_insert(noted).ignored_updates +=
                 isize::from(!deletes(changes.args(at)));
             notes.push((at, name));
@@ -32,15 +34,31 @@ pub fn mend(changes: &mut Changes<'_>) {
     if notes.is_empty() {
         return;
     }
+    let (deleted, mut upserts) = (deleted_keys(changes), HashSet::new());
     changes.places().for_each(|at| _ = take_by_rowid(changes, at, &mut tables));
     for (at, name) in &notes {
-        if let Some(noted) = tables.get_mut(name).filter(|it| it.has_clashes) {
-            noted.ignored_updates -= isize::from(take_upserted(changes, *at, name));
+        if let Some(noted) = tables.get_mut(name).filter(|it| it.has_clashes)
+            && take_upserted(changes, *at, name)
+        {
+            noted.ignored_updates -= 1;
+            upserts.insert(*at);
         }
     }
     for (at, name) in notes {
-        apply(changes, at, tables[&name].ignored_updates > 0);
+        let (noted, args) = (&tables[&name], changes.args(at));
+        let is_set =
+            |(column, n): (&str, usize)| noted.set.contains(&row_name(column, &args[n..=n]));
+        let is_made = upserts.contains(&at)
+            || changes.form(at).is_some_and(|note| noted_changes(&note, args).all(is_set));
+        apply(changes, at, noted.ignored_updates > 0 || !is_made, &deleted);
     }
+}
+
+/// Each value in the key of a deleted row, with the place of its first delete.
+fn deleted_keys(changes: &Changes<'_>) -> HashMap<String, usize> {
+    let is_by_key = |it: Rc<Form>| it.verb == Verb::Delete && !it.is_by_rowid();
+    let places = changes.places().rev().filter(|at| changes.form(*at).is_some_and(is_by_key));
+    places.flat_map(|at| changes.args(at).iter().map(move |it| (format!("{it:?}"), at))).collect()
 }
 
 fn deletes(note: &[Value]) -> bool {
@@ -59,6 +77,8 @@ fn take_by_rowid(
     let noted =
         tables.get_mut(&form.table.to_ascii_lowercase()).filter(|_| form.verb != Verb::Insert)?;
     noted.ignored_updates -= isize::from(form.verb == Verb::Update);
+    let sets = form.columns.iter().zip(changes.args(at).chunks(1));
+    noted.set.extend(sets.map(|(column, value)| row_name(column, value)));
     // Notes lack the columns that the client has added since its last pull. Such an update is refused.
     let is_noted = |it: &String| noted.form.columns.contains(&format!("{NEW}{it}"));
     form.columns.iter().all(is_noted).then(|| drop(changes.take(at)))
@@ -73,7 +93,12 @@ fn take_upserted(changes: &mut Changes<'_>, note: usize, table: &str) -> bool {
     is_its.then(|| changes.take(at)).is_some()
 }
 
-fn apply(changes: &mut Changes<'_>, at: usize, may_be_ignored: bool) -> Option<()> {
+fn apply(
+    changes: &mut Changes<'_>,
+    at: usize,
+    may_be_ignored: bool,
+    deleted: &HashMap<String, usize>,
+) -> Option<()> {
     let (note, args) = (changes.form(at)?, changes.take(at));
     let ([rowid, _], pairs) = note.columns.as_chunks::<2>().0.split_first()?;
     let (table, rowid) = (note.table.strip_prefix(ROWS)?, rowid.strip_prefix(OLD)?);
@@ -96,10 +121,20 @@ fn apply(changes: &mut Changes<'_>, at: usize, may_be_ignored: bool) -> Option<(
          again"
     ));
     // If the row is gone, or is as the client wants it already, there is nothing to do.
-    let otherwise = format!(
+    let mut otherwise = format!(
         "(SELECT {refusal} FROM {quoted} r WHERE r.{rowid} = ?1 AND (?2 OR NOT {}))",
         new.test("r", true)
     );
+    // The push's own delete of a parent may have set the columns that refer to it to NULL.
+    let mut values = old.values.clone();
+    for ((name, value, _), was) in values.iter_mut().zip(args.iter().skip(2).step_by(2)) {
+        if deleted.get(&format!("{was:?}")).is_some_and(|it| *it < at) {
+            *value = format!("iif(r.{} IS NULL, NULL, {value})", quote(name));
+        }
+    }
+    if values != old.values {
+        otherwise = Likeness { table, rowid, values }.find("?1", &otherwise);
+    }
     changes.put(at, format!("{action} WHERE {rowid} = {}", old.find("?1", &otherwise)), args);
     Some(())
 }

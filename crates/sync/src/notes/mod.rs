@@ -31,8 +31,8 @@ use tidewater_schema::sql::quote;
 
 /// Every name that this module gives starts with it.
 pub const PREFIX: &str = "__tw_sync_";
-/// Before an insert, for each row that has one of its unique keys: the table, and the start of that
-/// row's primary key, or else its rowid.
+/// Before an insert, for each row that has one of its unique keys: the table, the start of that
+/// row's primary key, or else its rowid, and its [`Fate`].
 const CLASHES: &str = "__tw_sync_clashes";
 const NOTED_KEY_COLUMNS: usize = 4;
 /// With a table's name. After a change of primary key, each column's old and new values.
@@ -46,6 +46,17 @@ const OLD: &str = "old ";
 const NEW: &str = "new ";
 /// In place of [`OLD`], for a column that the row need not be found by, as one that triggers set.
 const UNSURE: &str = "was ";
+
+/// What becomes of the row in a note of [`CLASHES`].
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    /// Nothing so far: the insert may be ignored.
+    Open,
+    Replaced,
+    Upserted,
+    /// A later statement deletes it, so no earlier note is about that delete.
+    Deleted,
+}
 
 pub fn is_note(form: &Form) -> bool {
     form.table.starts_with(PREFIX)

@@ -3,9 +3,9 @@
 
 use super::changes::{Changes, row_name};
 use super::keys::has_key;
-use super::{CLASHES, NOTED_KEY_COLUMNS};
+use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, ROWS};
 use crate::pushed::Verb;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::mem::take;
 use tidewater_model::Value;
 use tidewater_schema::sql::{commas, quote};
@@ -20,21 +20,29 @@ pub fn mend(changes: &mut Changes<'_>) {
 
 /// Each insert that replaced rows, with their deletes. Its notes come before or among those, or, from
 /// Turso 0.7, after all of its statement's changes.
-fn find(changes: &Changes<'_>) -> BTreeMap<usize, Vec<usize>> {
-    let (mut found, mut noted, mut deletes) = (BTreeMap::new(), HashSet::new(), Vec::new());
+fn find(changes: &Changes<'_>) -> BTreeMap<usize, Vec<(usize, Fate)>> {
+    let (mut found, mut noted, mut deletes) = (BTreeMap::new(), HashMap::new(), Vec::new());
     // The rows that were deleted just before an insert, since the last notes.
     let mut earlier = HashMap::new();
     for at in 0..=changes.places().end {
         let form = changes.form(at);
         if changes.is_note(at) {
-            noted.extend(clash(changes, at));
-            continue;
+            let clash = clash(changes, at);
+            let begins_another = clash.as_ref().is_some_and(|it| it.1 == Fate::Deleted)
+                || form.as_ref().is_some_and(|it| it.table.starts_with(ROWS));
+            if !begins_another {
+                noted.extend(clash);
+                continue;
+            }
         } else if form.as_ref().is_some_and(|it| it.verb == Verb::Delete) {
             deletes.push(at);
             continue;
         }
         let mut these = HashMap::new();
-        if let Some(insert) = form.filter(|it| it.verb == Verb::Insert) {
+        if form.as_ref().is_some_and(|it| it.verb == Verb::Update) {
+            // Just after an ignored insert of its row, an update is noted as an upsert is.
+            these.extend(row(changes, at).map(|own| (own, None)));
+        } else if let Some(insert) = form.filter(|it| it.verb == Verb::Insert) {
             deletes.retain(|it| changes.such(*it, Verb::Delete, &insert.table).is_some());
             // A clash with the insert's own key is an upsert's, unless that row was deleted.
             these.extend(row(changes, at).map(|own| (own, None)));
@@ -45,10 +53,10 @@ fn find(changes: &Changes<'_>) -> BTreeMap<usize, Vec<usize>> {
         deletes.clear();
         if !noted.is_empty() {
             let (noted, earlier) = (take(&mut noted), take(&mut earlier));
-            for (delete, insert) in
-                noted.iter().filter_map(|it| *these.get(it).or(earlier.get(it))?)
-            {
-                found.entry(insert).or_insert_with(Vec::new).push(delete);
+            for (row, fate) in noted {
+                if let Some(&Some((delete, insert))) = these.get(&row).or(earlier.get(&row)) {
+                    found.entry(insert).or_insert_with(Vec::new).push((delete, fate));
+                }
             }
         }
         earlier.extend(these);
@@ -63,17 +71,23 @@ fn row(changes: &Changes<'_>, at: usize) -> Option<String> {
     Some(row_name(&form.table, &key))
 }
 
-fn clash(changes: &Changes<'_>, at: usize) -> Option<String> {
+/// The row of a note whose fate is known.
+fn clash(changes: &Changes<'_>, at: usize) -> Option<(String, Fate)> {
     changes.such(at, Verb::Insert, CLASHES)?;
-    let [Value::Text(table), key @ ..] = changes.args(at) else { return None };
-    Some(row_name(str::from_utf8(table).ok()?, key))
+    let [Value::Text(table), key @ .., Value::Integer(fate)] = changes.args(at) else {
+        return None;
+    };
+    let known = [Fate::Replaced, Fate::Upserted, Fate::Deleted];
+    let fate = known.into_iter().find(|it| *it as i64 == *fate)?;
+    Some((row_name(str::from_utf8(table).ok()?, key), fate))
 }
 
-fn replace(changes: &mut Changes<'_>, at: usize, deletes: &[usize]) -> Option<()> {
-    let (insert, last) = (changes.form(at)?, *deletes.iter().max()?);
-    // The insert is an upsert. By itself it leaves the row's children, as the client's file did.
-    if let Some(same) = deletes.iter().find(|it| changes.key(**it) == changes.key(at)) {
-        changes.take(*same);
+fn replace(changes: &mut Changes<'_>, at: usize, deletes: &[(usize, Fate)]) -> Option<()> {
+    let (insert, last) = (changes.form(at)?, deletes.iter().map(|it| it.0).max()?);
+    let same = deletes.iter().map(|it| it.0).find(|it| changes.key(*it) == changes.key(at));
+    // The insert is worded as an upsert, so by itself it leaves the row's children.
+    if deletes.iter().all(|it| it.1 == Fate::Upserted) {
+        changes.take(same?);
         return Some(());
     }
     let (table, row) = (quote(&insert.table), changes.take(at));
@@ -81,10 +95,13 @@ fn replace(changes: &mut Changes<'_>, at: usize, deletes: &[usize]) -> Option<()
     let values = commas(vec!["?"; row.len()]);
     let sql = format!("INSERT OR REPLACE INTO {table}({columns}) VALUES ({values})");
     if insert.key.is_empty() {
-        deletes.iter().for_each(|by_rowid| drop(changes.take(*by_rowid)));
+        deletes.iter().for_each(|by_rowid| drop(changes.take(by_rowid.0)));
+        changes.put(at, sql, row);
+    } else if let Some(same) = same {
+        changes.take(same);
         changes.put(at, sql, row);
     } else {
-        // The clash may be that of an earlier insert, which was ignored. Then the delete is still to do.
+        // Another writer may have taken the old row out of the way. Then the delete is still to do.
         let old = changes.put(last, sql, row);
         let test = has_key(&insert.table, insert.key.iter().map(String::as_str).zip(1..), &old);
         changes.put(at, format!("DELETE FROM {table} WHERE {test}"), old);

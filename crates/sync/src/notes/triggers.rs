@@ -2,7 +2,7 @@
 
 use super::any;
 use super::layout::{Column, Layout, rows};
-use super::{CLASHES, KEYS, Likeness, NEW, NOTED_KEY_COLUMNS, OLD, PREFIX, ROWS, UNSURE};
+use super::{CLASHES, Fate, KEYS, Likeness, NEW, NOTED_KEY_COLUMNS, OLD, PREFIX, ROWS, UNSURE};
 use crate::Shape;
 use rusqlite::{Connection, Result};
 use std::collections::BTreeSet;
@@ -36,8 +36,8 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     let tables: Vec<String> = rows(copy, tables, "sqlite_*", |row| row.get(0))?;
     let key = commas((0..NOTED_KEY_COLUMNS).map(|it| format!("k{it}")));
     copy.execute_batch(&format!(
-        "BEGIN; CREATE TABLE {CLASHES}(name, {key});
-         CREATE VIEW {LAST_CLASH} AS SELECT k0 || name FROM {CLASHES} ORDER BY rowid DESC LIMIT 1;
+        "BEGIN; CREATE TABLE {CLASHES}(name, {key}, fate);
+         CREATE VIEW {LAST_CLASH} AS SELECT k0 || name || fate FROM {CLASHES} ORDER BY rowid DESC LIMIT 1;
          INSERT INTO {CLASHES}(rowid) VALUES ({FIRST_CLASH})"
     ))?;
     tables.iter().try_for_each(|table| add_to_table(copy, shape, table))?;
@@ -91,18 +91,51 @@ impl Table<'_> {
     /// A `REPLACE` is pushed just as a delete and an insert are, and so is an upsert that was replayed.
     fn note_clashes(&self) -> String {
         let (table, name) = (&self.quoted, literal(self.name));
-        let key = self.key().map(|it| format!("r.{it}")).chain(repeat("NULL".into()));
-        let key = commas(key.take(NOTED_KEY_COLUMNS));
+        let key = |row: &str| {
+            let key = self.key().map(|it| format!("{row}.{it}")).chain(repeat("NULL".into()));
+            commas(key.take(NOTED_KEY_COLUMNS))
+        };
         let tests = self.clash_tests("r.");
         let rows = Vec::from_iter(tests.map(|test| format!("FROM {table} r WHERE {test}")));
         if rows.is_empty() {
             return String::new();
         }
         let when = exists(rows.iter().cloned());
-        let notes =
-            rows.iter().map(|it| format!("INSERT INTO {CLASHES} SELECT {name}, {key} {it}"));
+        // A trigger's insert inherits a policy of `REPLACE`, and only under it does the second one count.
+        let notes = rows.iter().map(|it| {
+            format!(
+                "{}; INSERT OR IGNORE INTO {CHANGES} VALUES (last_insert_rowid(), {BLANK}); \
+                 INSERT INTO {CLASHES} SELECT {name}, {}, CASE WHEN changes() THEN {} ELSE {} END {it}",
+                blank_change("NULL"),
+                key("r"),
+                Fate::Replaced as u8,
+                Fate::Open as u8
+            )
+        });
         let body = take_notes(&Vec::from_iter(notes).join("; "));
-        self.trigger("clash", "BEFORE INSERT", table, &when, &body)
+        let clash = self.trigger("clash", "BEFORE INSERT", table, &when, &body);
+        // With no key, the notes of rows say the rest.
+        let Some(first) = self.layout.primary_key.first() else { return clash };
+        let note = |fate: Fate| {
+            let (key, fate) = (key("old"), fate as u8);
+            take_notes(&format!("INSERT INTO {CLASHES} VALUES ({name}, {key}, {fate})"))
+        };
+        let is_upsert = self.has_just_clashed(first);
+        let is_fresh = format!("NOT {} AND {}", follows_replayed(FIRST_CLASH), follows_clash());
+        clash
+            + &self.trigger("upsert", "BEFORE UPDATE", table, &is_upsert, &note(Fate::Upserted))
+            + &self.trigger("no clash", "BEFORE DELETE", table, &is_fresh, &note(Fate::Deleted))
+    }
+
+    /// Whether the last thing recorded is an open clash with the old row, whose key starts with `key`.
+    fn has_just_clashed(&self, key: &str) -> String {
+        format!(
+            "((SELECT * FROM {LAST_CLASH}) IS (old.{} || {} || {}) AND {})",
+            quote(key),
+            literal(self.name),
+            Fate::Open as u8,
+            follows_clash()
+        )
     }
 
     /// For each unique key, whether the row with this prefix has the new row's values in it.
@@ -156,12 +189,8 @@ impl Table<'_> {
     /// again. It can read that of an upsert, which has just noted a clash, and is how it replays inserts.
     fn refuse_setting(&self, key: &str) -> String {
         let column = quote(key);
-        let when = format!(
-            "new.{column} IS NOT old.{column} OR (SELECT table_name FROM turso_cdc \
-             WHERE change_type != 2 ORDER BY change_id DESC LIMIT 1) IS NOT '{CLASHES}' \
-             OR (SELECT * FROM {LAST_CLASH}) IS NOT (old.{column} || {})",
-            literal(self.name)
-        );
+        let when =
+            format!("new.{column} IS NOT old.{column} OR NOT {}", self.has_just_clashed(key));
         let refusal = refusal(&format!(
             "an update that sets {}.{key}, an INTEGER PRIMARY KEY: leave that column out, or \
              change it at the server",
@@ -318,6 +347,13 @@ fn blank_change(id: &str) -> String {
 
 fn exists(rows: impl Iterator<Item = String>) -> String {
     any(rows.map(|it| format!("EXISTS (SELECT 1 {it})")))
+}
+
+fn follows_clash() -> String {
+    format!(
+        "(SELECT table_name FROM turso_cdc WHERE change_type != 2 ORDER BY change_id DESC LIMIT 1) \
+         IS '{CLASHES}'"
+    )
 }
 
 fn follows_replayed(first_note: i64) -> String {
