@@ -11,6 +11,7 @@
   version's table, after one refusal.
 - **Found by the seeded test:** With seed 5, SQL's feed kept the values of a column that one release dropped and the next added again. A replay
   is now refused there too.
+- **A fault of the fix:** It first refused a replaced column that has a default, though every row gets an update then. The case's control showed that.
 - **Left as it was:** A listener that names no version is told of a release by `schema_version`, and its stream goes on.
 - **Wrong guess:** Mapping remade tables in `Transaction::changes` would have given sync's copies each row twice, as they need the newest columns.
 - **Cost:** One reload for each such release. While a database writes under a key that doesn't tell its rows by the consumer's, as in a

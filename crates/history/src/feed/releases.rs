@@ -28,7 +28,15 @@ pub async fn check(lake: &Lake, read_to: SnapshotId, app: &App) -> Result<()> {
     let mut newly_named = Vec::new();
     for table in now.schema.tables.iter().filter(|it| it.is_visible()) {
         let is_sent = |it: &&Column| it.generated != Some(Generated::Virtual);
-        let columns = Vec::from_iter(table.columns.iter().filter(is_sent));
+        let mut columns = Vec::new();
+        for column in table.columns.iter().filter(is_sent) {
+            // The updates that give every row a new column's default replace whatever had its name.
+            let is_restated = column.added_in > then.version
+                && column.fills_older_rows()
+                && then.schema.table_named(&table.name).is_some_and(|it| it.id == table.id)
+                && !lake.is_filled_unseen(now.app, table.id, column).await?;
+            columns.extend((!is_restated).then_some(column));
+        }
         check_table(lake, &then, table, &columns).await?;
         newly_named.extend(NewNames::since(&then, table, &columns));
     }
