@@ -3,15 +3,17 @@
 Promise: T5. Each script is one request, and the text is in its last result.
 """
 
-from edge_kit import Stream
+from edge_kit import Stream, numbers
 from harness import Failure, cluster, finish
 
 PARENT = ["CREATE TABLE jobs(id INTEGER PRIMARY KEY)", "INSERT INTO jobs VALUES (1)"]
 SEARCH = "CREATE VIRTUAL TABLE search USING fts5(title)"
 TO_SHADOW = "CREATE TABLE options(name REFERENCES search_config(k))"
+FILL = "INSERT INTO _alembic_tmp_jobs"
+MANY_JOBS = f"INSERT INTO jobs SELECT i + 1 FROM {numbers(50_000)}"
 REBUILD = [
     "CREATE TABLE _alembic_tmp_jobs(id INTEGER PRIMARY KEY)",
-    "INSERT INTO _alembic_tmp_jobs SELECT id FROM jobs",
+    f"{FILL} SELECT id FROM jobs",
     '\nDROP TABLE "jobs"',
     "ALTER TABLE _alembic_tmp_jobs RENAME TO jobs",
 ]
@@ -48,6 +50,21 @@ SCRIPTS = [
     ([*family("SET NULL"), "BEGIN", *REBUILD, "COMMIT", VISITS], "[[1]]"),
     ([*family("RESTRICT"), "BEGIN", *REBUILD, "DELETE FROM jobs"], "FOREIGN KEY"),
     ([*family("CASCADE"), "DROP TABLE jobs", VISITS], "[]"),
+    ([*family("CASCADE"), REBUILD[0], "DROP TABLE jobs", VISITS], "[]"),
+    ([*family("CASCADE"), *REBUILD[:2], "INSERT INTO jobs VALUES (2)", REBUILD[2]], "other rows"),
+    ([*family("CASCADE"), REBUILD[0], f"{FILL} VALUES (2)", REBUILD[2]], "other rows"),
+    ([*family("CASCADE"), REBUILD[0].replace("INTEGER", "TEXT"), *REBUILD[1:], VISITS], "[[1]]"),
+    (
+        [
+            *(sql.replace("jobs", "'tasks'") for sql in family("CASCADE")),
+            "ALTER TABLE tasks RENAME TO JOBS",
+            *REBUILD,
+            VISITS,
+        ],
+        "[[1]]",
+    ),
+    ([*(sql.replace("jobs", "'Jobs'") for sql in family("CASCADE")), *REBUILD, VISITS], "[[1]]"),
+    ([*family("CASCADE"), MANY_JOBS, *REBUILD, VISITS], "[[1]]"),
 ]
 
 with cluster("--lakes", 1) as c:

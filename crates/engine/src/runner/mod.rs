@@ -204,7 +204,7 @@ impl Runner<'_, '_> {
         call: &sql::Statement,
     ) -> Result<Rows, Failure> {
         let spares_children = self.connection.key.settings.get(pragmas::FOREIGN_KEYS)
-            && self.drops_to_rebuild(&call.sql);
+            && self.drops_to_rebuild(&call.sql)?;
         if spares_children {
             self.connection.tainted = true;
             self.connection.handle.set_db_config(SQLITE_DBCONFIG_ENABLE_FKEY, false)?;

@@ -1,10 +1,11 @@
 //! The foreign keys that DDL may not make, and those that it must not set off.
 
-use super::Runner;
+use super::{Failure, Runner};
 use crate::meter::Stop;
 use crate::shape::Shape;
 use tidewater_model::Code;
-use tidewater_schema::sql::Tokens;
+use tidewater_model::schema::Table;
+use tidewater_schema::sql::{Tokens, quote};
 
 /// Alembic copies a table to this name and its own, drops it, and renames the copy.
 const ALEMBICS_COPY: &str = "_alembic_tmp_";
@@ -28,21 +29,56 @@ impl Runner<'_, '_> {
         let of_app = lens.iter().flat_map(|lens| lens.tables()).filter(|it| it.shadow);
         let mut shadows = Vec::from_iter(of_app.map(|it| it.name.as_str()));
         shadows.extend(own.iter().filter(|it| it.shadow).map(|it| it.name.as_str()));
-        let keys = own.iter().filter(|_| !shadows.is_empty()).map(|table| {
-            let tokens = Tokens::new(&table.sql);
-            let parents = tokens.all().filter(|at| tokens.follows(*at, &["REFERENCES"]));
-            parents.filter(|at| shadows.iter().any(|name| tokens.names(*at, name))).count()
-        });
-        keys.sum()
+        own.iter().filter(|_| !shadows.is_empty()).map(|table| keys_to(table, &shadows)).sum()
     }
 
-    /// Whether it drops a table that Alembic is rebuilding, which counts on foreign keys being off.
-    pub(super) fn drops_to_rebuild(&self, ddl: &str) -> bool {
-        let Some(start) = Tokens::starts(ddl, 8).next() else { return false };
-        let (tokens, mut at) = (Tokens::new(start), 0);
-        tokens.eat(&mut at, &["DROP", "TABLE"]) && {
-            let copy = format!("{ALEMBICS_COPY}{}", tokens.eat_name(&mut at));
-            self.shape().own.followed.schema.table_named(&copy).is_some()
+    /// Whether it drops a parent that Alembic is rebuilding, which counts on foreign keys being off.
+    /// A failed run leaves its copy behind, so only one that has the rows counts.
+    pub(super) fn drops_to_rebuild(&mut self, ddl: &str) -> Result<bool, Failure> {
+        let Some(name) = dropped_table(ddl) else { return Ok(false) };
+        let (shape, copy_name) = (self.shape(), format!("{ALEMBICS_COPY}{name}"));
+        let schema = &shape.own.followed.schema;
+        let both = schema.table_named(&name).zip(schema.table_named(&copy_name));
+        let has_children = || schema.tables.iter().any(|it| keys_to(it, &[&name]) > 0);
+        let Some((table, copy)) = both.filter(|_| has_children()) else { return Ok(false) };
+        let (mut has_rows, mut is_whole) = (false, false);
+        self.keeping_deferral(|runner| {
+            let handle = &runner.connection.handle;
+            (has_rows, is_whole) =
+                handle.query_row(&comparison(table, copy), [], |it| it.try_into())?;
+            Ok(())
+        })?;
+        if has_rows && !is_whole {
+            let message = format!(
+                "{copy_name} has other rows than {name}, so it can't take over that table's \
+                 children: drop {copy_name} first"
+            );
+            return Err(Code::BadRequest.error(message).into());
         }
+        Ok(has_rows)
     }
+}
+
+fn keys_to(table: &Table, names: &[&str]) -> usize {
+    let tokens = Tokens::new(&table.sql);
+    let parents = tokens.all().filter(|at| tokens.follows(*at, &["REFERENCES"]));
+    parents.filter(|at| names.iter().any(|name| tokens.names(*at, name))).count()
+}
+
+fn dropped_table(ddl: &str) -> Option<String> {
+    let (tokens, mut at) = (Tokens::new(Tokens::starts(ddl, 8).next()?), 0);
+    tokens.eat(&mut at, &["DROP", "TABLE"]).then(|| tokens.eat_name(&mut at))
+}
+
+/// Asks whether a copy has any rows, and whether it has just the table's. They go by their number, and
+/// by the key's columns that have kept their names, as text since a rebuild may change their types.
+fn comparison(table: &Table, copy: &Table) -> String {
+    let key = table.columns.iter().filter(|it| table.primary_key.contains(&it.id));
+    let kept = key.filter(|column| copy.columns.iter().any(|it| it.name == column.name));
+    let key = String::from_iter(kept.map(|it| format!(", CAST({} AS TEXT)", quote(&it.name))));
+    let [table, copy] = [table, copy].map(|it| format!("main.{}", quote(&it.name)));
+    format!(
+        "SELECT count(*) > 0, count(*) = (SELECT count(*) FROM {table}) \
+         AND NOT EXISTS (SELECT 1{key} FROM {table} EXCEPT SELECT 1{key} FROM {copy}) FROM {copy}"
+    )
 }

@@ -64,7 +64,7 @@ impl Runner<'_, '_> {
     }
 
     /// Outside a transaction, SQLite turns `defer_foreign_keys` off after any read, even one of ours.
-    fn keeping_deferral(
+    pub(super) fn keeping_deferral(
         &mut self,
         read: impl FnOnce(&mut Self) -> rusqlite::Result<()>,
     ) -> rusqlite::Result<()> {
