@@ -10,3 +10,5 @@ waits as before.
 
 **Still open.** Any other release depends on what the transaction writes, and may fail by it, so its reads wait, and get
 `UNAVAILABLE` after 10 s. Reads that name their older version go on.
+
+This fix [showed too much](transaction-takes-back-a-previewed-version.md), and was narrowed.

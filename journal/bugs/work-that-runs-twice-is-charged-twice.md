@@ -11,3 +11,5 @@ second run would break the limit that a client sees.
 requests that it was running end, for up to 22 s before the usual 5.
 
 **Cost.** Beside a long statement, a handover begins that much later. A statement that needs over 27 s more still fails.
+
+Both halves were later narrowed: [the lock](slow-read-waits-as-if-it-wrote.md) and [the stop](stop-beside-a-slow-read-fails-a-write.md).

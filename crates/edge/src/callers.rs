@@ -11,15 +11,21 @@ use std::time::Duration;
 use tidewater_engine::Client;
 use tidewater_model::home::GroupReply;
 use tidewater_model::sql::TransactionId;
-use tidewater_model::{Code, Error};
+use tidewater_model::{Code, Error, GroupId};
 
 #[derive(Default)]
 pub(crate) struct Callers {
     gone: FxHashSet<CallId>,
     /// For calls that have run on another thread, and may be running now.
-    slow: FxHashMap<CallId, Arc<Client>>,
+    slow: FxHashMap<CallId, SlowCall>,
     /// When each ends, on the steady clock. A call that has none may commit at any time.
     leases: FxHashMap<CallId, Duration>,
+}
+
+pub(crate) struct SlowCall {
+    pub client: Arc<Client>,
+    pub group: GroupId,
+    pub may_write: bool,
 }
 
 impl Callers {
@@ -44,16 +50,21 @@ impl Callers {
     }
 
     /// The client is told if the caller leaves.
-    pub fn follow(&mut self, call: CallId, client: Arc<Client>) {
+    pub fn follow(&mut self, call: CallId, slow: SlowCall) {
         if self.has_left(call) {
-            client.leave();
+            slow.client.leave();
         }
-        self.slow.insert(call, client);
+        self.slow.insert(call, slow);
+    }
+
+    /// For a term that has ended. Its SQL would only use up the time that the next leader can give it.
+    pub fn stop_all_of(&self, group: GroupId) {
+        self.slow.values().filter(|it| it.group == group).for_each(|it| it.client.leave());
     }
 
     /// For a call whose write of this size has begun to be logged, and so counts as the log's.
     pub fn pass_on_memory(&self, call: CallId, bytes: usize) {
-        self.slow.get(&call).inspect(|client| client.pass_on_memory(staged::COPIES * bytes));
+        self.slow.get(&call).inspect(|it| it.client.pass_on_memory(staged::COPIES * bytes));
     }
 
     /// For a call that has had its reply.
@@ -67,9 +78,10 @@ impl Callers {
 }
 
 impl Core {
-    /// One for each call that has run on another thread, which dies once that has had its reply.
-    pub fn slow_calls(&self) -> Vec<Weak<Client>> {
-        self.env.callers.slow.values().map(Arc::downgrade).collect()
+    /// One for each call that may write on another thread, which dies once that has had its reply.
+    pub fn slow_writes(&self) -> Vec<Weak<Client>> {
+        let writes = self.env.callers.slow.values().filter(|it| it.may_write);
+        writes.map(|it| Arc::downgrade(&it.client)).collect()
     }
 
     /// Must come before the call itself.
@@ -86,7 +98,7 @@ impl Core {
         let callers = &mut self.env.callers;
         if callers.gone.insert(call) {
             metrics::counter!("tidewater_abandoned_requests_total").increment(1);
-            callers.slow.get(&call).inspect(|client| client.leave());
+            callers.slow.get(&call).inspect(|it| it.client.leave());
         }
     }
 

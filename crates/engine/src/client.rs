@@ -52,7 +52,7 @@ impl Client {
         self.gone.store(true, Relaxed);
     }
 
-    pub(crate) fn is_gone(&self) -> bool {
+    pub fn is_gone(&self) -> bool {
         self.gone.load(Relaxed)
     }
 

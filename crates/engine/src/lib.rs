@@ -58,6 +58,7 @@ pub use placement::Placement;
 pub use reading::{means_to_write, only_reads};
 pub use rewrite::{NewPages, Rewrite};
 pub use scratch::{Scratch, ScratchFile, SpilledChanges};
+pub use side::epoch_of;
 
 pub use sqlite::{bound_statement_memory, is_containing_panics};
 pub use tidewater_schema::{App, not_rolled_out, was_withdrawn};

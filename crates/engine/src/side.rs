@@ -319,7 +319,8 @@ pub fn in_epoch(random: u128, epoch: Epoch) -> TransactionId {
     TransactionId(u128::from(epoch.0) << 96 | random >> 32)
 }
 
-fn epoch_of(id: TransactionId) -> Epoch {
+/// The epoch that a transaction began in.
+pub fn epoch_of(id: TransactionId) -> Epoch {
     Epoch((id.0 >> 96) as u32)
 }
 

@@ -4,6 +4,9 @@
 //! upgrade will give the same rows when it runs for good, since every write until then commutes with
 //! it. Older clients go on reading the rows from before it, so a read is refused if it would see a
 //! value that they see otherwise. The log says which version was shown, so no pause takes that back.
+//!
+//! A client that holds the lock may be held to none of this, and its commit may yet fail the upgrade.
+//! So a read beside it is shown no version: it gets only an answer that is right with the upgrade and without.
 
 use super::Home;
 use super::ran::sql_reply;
@@ -36,21 +39,19 @@ impl Home<'_> {
         };
         // A writer that is older than the release has not been held to it, and may yet commit.
         let db = call.db();
-        if self.lock(db).client_since().is_some_and(|it| it <= self.leader.published_at)
-            && !self.upgrade_needs_no_rows(db)
-        {
-            return self.enqueue(db, call);
+        if self.lock(db).client_since().is_some_and(|it| it <= self.leader.published_at) {
+            return self.preview_or_enqueue(call);
         }
         self.want_preview(call, version, refusal, false);
     }
 
     /// Takes a call that needs an upgrade, which can't have the lock. A client may keep that for long,
-    /// so a read goes on from a preview, if nothing that the client writes can bear on it.
+    /// so a read that names no version goes on, if a preview shows that the upgrade makes no difference to it.
     pub(super) fn preview_or_enqueue(&mut self, call: Call) {
         let db = call.db();
         let is_held_by_client = self.lock(db).client_since().is_some();
         match self.version_to_preview(&call).filter(|_| is_held_by_client) {
-            Some(version) if self.upgrade_needs_no_rows(db) => {
+            Some(version) if call.sql().1.version.is_none() && self.upgrade_needs_no_rows(db) => {
                 let refusal = Code::Unavailable.error("the upgrade waits for a transaction");
                 self.want_preview(call, version, refusal, true);
             }
@@ -199,20 +200,24 @@ impl Home<'_> {
         self.lock(db).begin_slow_read(&call);
         let (setting, saw, position) = (self.setting(db), self.latest(db).ticket, preview.position);
         let age = self.env.since(*call.began_slowly.get_or_insert(self.env.now.steady));
-        let client = self.follow_client(&call, age);
+        let client = self.follow_client(&call, age, false);
         let work = move |disk: &dyn Disk| {
             let mut view = preview.view.clone();
             let mut old = view.reader(disk);
-            let mut pages = preview.overlay.over(&mut old);
-            let context = Context {
-                // It is served at the version that the pages have.
-                failed_upgrade: true,
-                unsettled: unsettled.as_ref(),
-                client: Some(&client),
-                ..setting.context(&mut pages, Writes::Locked, Budget::Full)
+            let run = |pages: &mut dyn Pages, unsettled| {
+                let context = Context {
+                    // It is served at the version that the pages have.
+                    failed_upgrade: true,
+                    unsettled,
+                    client: Some(&client),
+                    ..setting.context(pages, Writes::Locked, Budget::Full)
+                };
+                setting.engine.run(call.sql().1, context)
             };
-            let outcome = setting.engine.run(call.sql().1, context);
-            drop(pages);
+            let mut outcome = run(&mut preview.overlay.over(&mut old), unsettled.as_ref());
+            if wanted.may_wait && !are_alike(&outcome, &run(&mut old, None)) {
+                outcome = Outcome::MustWait;
+            }
             (call, old.fault.take().map_or(Ok(outcome), Err))
         };
         self.spawn_in(JobKind::Slow, Some(id), work, move |home, (call, outcome)| {
@@ -225,7 +230,8 @@ impl Home<'_> {
                     return home.dispatch(Call { preview: None, ..call });
                 }
                 Ok(Outcome::Done(done @ Done { transaction: None, .. })) => {
-                    (sql_reply(done, position), saw.max(home.note_shown(db, wanted.version)))
+                    let shown = (!wanted.may_wait).then(|| home.note_shown(db, wanted.version));
+                    (sql_reply(done, position), saw.max(shown.unwrap_or_default()))
                 }
                 Ok(Outcome::Refused(error)) if error != wanted.refusal => {
                     (Err(Refusal::Failed(error)), saw)
@@ -243,5 +249,13 @@ impl Home<'_> {
             };
             home.answer(&call, saw, reply);
         });
+    }
+}
+
+fn are_alike(one: &Outcome, other: &Outcome) -> bool {
+    match (one, other) {
+        (Outcome::Done(one), Outcome::Done(other)) => one.results == other.results,
+        (Outcome::Refused(one), Outcome::Refused(other)) => one == other,
+        _ => false,
     }
 }

@@ -7,6 +7,7 @@ use super::Home;
 use super::commit::Prepared;
 use super::ground::Ground;
 use super::ran::{Ran, rolled_back, sql_reply};
+use crate::callers::SlowCall;
 use crate::env::JobKind;
 use crate::leader::{Began, Call, Latest, Ticket};
 use crate::pages::{Fault, View};
@@ -43,7 +44,8 @@ impl Home<'_> {
             Some((_, began)) => self.env.since(*began),
             None => self.env.since(*call.began_slowly.get_or_insert(self.env.now.steady)),
         };
-        let client = self.follow_client(&call, age);
+        let may_write = matches!(writes, Writes::Allowed | Writes::Beneath(_));
+        let client = self.follow_client(&call, age, may_write);
         let work = move |disk: &dyn Disk| {
             let pins = call.pins_pages && writes == Writes::Locked;
             let mut pages = ground.reader(disk, pins);
@@ -66,10 +68,16 @@ impl Home<'_> {
     }
 
     /// Gives what ends a request on another thread once its caller has left, or it is too old.
-    pub(super) fn follow_client(&mut self, call: &Call, age: Duration) -> Arc<Client> {
+    pub(super) fn follow_client(
+        &mut self,
+        call: &Call,
+        age: Duration,
+        may_write: bool,
+    ) -> Arc<Client> {
         let name = self.find(call.db()).map_or("", |database| &database.identity.name);
         let client = Arc::new(Client::new(name, age).continuing(call.sql().1));
-        self.env.callers.follow(call.id, client.clone());
+        let slow = SlowCall { client: client.clone(), group: self.replica.id, may_write };
+        self.env.callers.follow(call.id, slow);
         client
     }
 

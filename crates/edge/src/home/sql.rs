@@ -12,7 +12,7 @@ use rand::Rng;
 use std::borrow::Cow;
 use std::cell::Cell;
 use tidewater_engine::{
-    App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes, means_to_write,
+    App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes, epoch_of, means_to_write,
 };
 use tidewater_model::home::Refusal;
 use tidewater_model::planted::planted;
@@ -107,10 +107,18 @@ impl Home<'_> {
         if let Err(error) = request.check_app(identity.app) {
             return self.refuse(call.id, error);
         }
+        let (app, epoch) = (identity.app, database.position.epoch);
+        // It may repeat a commit, whose outcome no move, withdrawal or upgrade has changed since.
+        if let Some(id) = request.session.transaction
+            && (!sealed || epoch_of(id) <= epoch)
+            && !self.lock(db).keeps(id)
+        {
+            return self.resume(call, id);
+        }
         if sealed && !planted("skip-epoch-check") {
             return self.enqueue(db, call);
         }
-        if let Some(app) = identity.app
+        if let Some(app) = app
             && let Err(error) = self.admit_client((app, db), request.version)
         {
             return self.fail(&call, error);

@@ -363,6 +363,12 @@ impl<'a> Lock<'a> {
         self.active.resumed() == Some(id)
     }
 
+    /// Whether this transaction is open, and waits for its next request.
+    pub fn keeps(&self, id: TransactionId) -> bool {
+        matches!(&self.active.holder, Some(Holder::Transaction(open)) if open.id() == id)
+            || self.active.snapshots.iter().any(|it| it.open.id() == id)
+    }
+
     /// When the client that holds it began.
     pub fn client_since(&self) -> Option<Duration> {
         match self.active.holder.as_ref()? {

@@ -233,7 +233,7 @@ fn a_cache_and_its_snapshots_read_right_through_evictions_and_checkpoints() {
                     assert!(
                         cache.with(DB, |it| it.apply(&disk, delta)).unwrap().unwrap() == *checks
                     );
-                    // Nothing keeps the pages that a database gives up.
+                    // Of the pages that a database gives up, snapshots get only those in the cache.
                     snapshots.retain(|_| delta.page_count() >= stored.extent.pages);
                     store.commit(DB, &mut stored, change);
                 }

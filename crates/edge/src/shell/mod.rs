@@ -59,10 +59,11 @@ impl Edge {
     /// Hands the groups that this node leads to other members, so that stopping it costs no election.
     /// Returns once it leads none, and has answered every call.
     ///
-    /// The next leader would start a slow request anew with only the rest of its time. So those that
-    /// are running first get up to `patience` to end, while the groups serve as usual.
+    /// The next leader would start a slow request anew with only the rest of its time. So writes that
+    /// are running first get up to `patience` to end, while the groups serve as usual. Reads don't, as
+    /// a write that begins meanwhile may pay for the wait.
     pub async fn hand_over(&self, patience: std::time::Duration) {
-        let running = self.node.state.lock().core.slow_calls();
+        let running = self.node.state.lock().core.slow_writes();
         let ended = async {
             while running.iter().any(|call| call.strong_count() > 0) {
                 tokio::time::sleep(patience / 1000).await;

@@ -487,3 +487,15 @@ fn a_rollout_counts_a_database_once_however_long_its_old_home_hears_nothing() {
     fleet.wait(90.0);
     assert_eq!(count_of_apps_databases(&mut fleet), (1, 1));
 }
+
+#[test]
+fn a_sealed_database_tells_the_outcome_only_of_its_own_epochs_commits() {
+    let mut fleet = Fleet::new();
+    let mut commit = within(begin(&mut fleet, DB, &insert(1)), "COMMIT");
+    rows(&sql_reply(fleet.run(A, DB, commit.clone()))).unwrap();
+    seal(&mut fleet);
+    assert_eq!(code(&fleet.run(A, DB, commit.clone())), Some(Code::OutcomeUnknown));
+    // An id begins with its epoch, and the target may have committed one of the next.
+    commit.session.transaction.as_mut().unwrap().0 += 1 << 96;
+    assert_eq!(code(&fleet.run(A, DB, commit)), Some(Code::Unavailable));
+}

@@ -2,7 +2,7 @@
 
 use crate::fleet::*;
 use crate::large_upgrades::*;
-use crate::serving::{publish, with_app};
+use crate::serving::{begin, publish, with_app, within};
 use tidewater_edge::Reply;
 use tidewater_model::{Code, NodeId, Value, Version};
 
@@ -153,4 +153,15 @@ fn p9_no_own_object_undoes_an_upgrade_that_reads_have_seen() {
     made.retain(|sql| code(&as_version(&mut fleet, 2, sql)) != Some(Code::Unavailable));
     assert_eq!(made, ["CREATE TABLE own(a)", "CREATE INDEX by_a ON own(a)", "DROP TABLE own"]);
     end_outage(&mut fleet);
+}
+
+#[test]
+fn a_repeated_commit_is_told_its_outcome_while_an_upgrade_is_put_off() {
+    let (mut fleet, mut versions) = larger_than_the_buffer();
+    fleet.lake.down = true;
+    let commit = within(begin(&mut fleet, LARGE, &insert(1)), "COMMIT");
+    rows(&sql_reply(fleet.run(A, LARGE, commit.clone()))).unwrap();
+    publish(&mut fleet, &mut versions, BACKFILL, false);
+    await_reads(&mut fleet);
+    assert_eq!(code(&fleet.run(A, LARGE, commit)), Some(Code::OutcomeUnknown));
 }

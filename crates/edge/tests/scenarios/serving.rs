@@ -4,7 +4,7 @@ use crate::fleet::*;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, NewDatabase, Refusal};
-use tidewater_model::sql::{Access, Session, SqlRequest};
+use tidewater_model::sql::{Access, Command, Condition, Session, SqlRequest, Statement, Step};
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, Code, DbId, Timestamp, Value, Version};
 use tidewater_schema::Migration;
@@ -532,16 +532,70 @@ fn a_readers_slow_request_holds_no_lock() {
 
 #[test]
 fn a_request_that_runs_again_has_only_the_rest_of_its_time() {
+    for (seconds, has_time) in [(1.0, true), (61.0, false)] {
+        let mut fleet = Fleet::new();
+        fleet.stall_jobs = true;
+        // So long a text isn't searched for a write, and is first tried as a read.
+        let long = format!("{SLOW} -- {}", "x".repeat(300 << 10));
+        let call = fleet.send_sql(A, DB, script(Session::default(), &[&long, &insert(1)]));
+        fleet.wait(seconds);
+        // Its first run has no lock, so only a second can write.
+        fleet.fill(A, DB, 1);
+        assert!(fleet.stalled_jobs() == 1 && !fleet.is_answered(call));
+        fleet.stall_jobs = false;
+        fleet.step();
+        fleet.stall_jobs = true;
+        fleet.until("it runs again", |fleet| fleet.stalled_jobs() == 1);
+        assert!(!fleet.is_answered(call));
+        fleet.stall_jobs = false;
+        let is_done = fleet.reply(call).is_ok_and(|reply| rows(&sql_reply(Ok(reply))).is_ok());
+        assert_eq!(is_done, has_time);
+        assert_eq!(fleet.sql(A, DB, COUNT), [[(1 + i64::from(has_time)).into()]]);
+    }
+}
+
+#[test]
+fn a_stop_waits_for_no_slow_read() {
     let mut fleet = Fleet::new();
-    let before = fleet.sql(A, DB, COUNT);
+    let leader = fleet.leader(A);
     fleet.stall_jobs = true;
-    // So long a text isn't searched for a write, and is first tried as a read.
-    let long = format!("{SLOW} -- {}", "x".repeat(300 << 10));
-    let call = fleet.send_sql(A, DB, script(Session::default(), &[&long, &insert(1)]));
-    fleet.wait(61.0);
+    fleet.send_sql(A, DB, request(SLOW));
+    fleet.until("it runs", |fleet| fleet.stalled_jobs() == 1);
+    assert!(fleet.core(leader).slow_writes().is_empty());
+}
+
+#[test]
+fn a_slow_write_is_stopped_and_sent_on_when_its_term_ends() {
+    let mut fleet = Fleet::new();
+    let leader = fleet.leader(A);
+    fleet.stall_jobs = true;
+    let call = fleet.send_sql(A, DB, script(Session::default(), &[SLOW, &insert(1)]));
+    fleet.until("it runs", |fleet| fleet.stalled_jobs() == 1);
+    let client = fleet.core(leader).slow_writes()[0].upgrade().unwrap();
+    fleet.core(leader).abdicate();
+    fleet.wait(4.0);
+    assert!(!client.is_gone());
+    fleet.until("another leads", |fleet| fleet.leader(A) != leader);
+    assert!(client.is_gone());
     fleet.stall_jobs = false;
-    assert!(!fleet.reply(call).is_ok_and(|reply| rows(&sql_reply(Ok(reply))).is_ok()));
-    assert_eq!(fleet.sql(A, DB, COUNT), before);
+    assert!(matches!(fleet.reply(call), Err(Refusal::NotLeader { .. })));
+    assert_eq!(fleet.sql(A, DB, COUNT), [[0.into()]]);
+}
+
+#[test]
+fn a_slow_request_that_comes_to_no_write_goes_on_beside_an_open_writer() {
+    let mut fleet = Fleet::new();
+    let writer = begin(&mut fleet, DB, &insert(1));
+    let step = |condition, sql: &str| Step { condition, statement: Statement::new(sql, vec![]) };
+    let steps = vec![step(None, SLOW), step(Some(Condition::Error(0)), &insert(1))];
+    for request in [
+        SqlRequest { commands: vec![Command::Batch(steps)], ..request("") },
+        script(Session::default(), &["PRAGMA query_only = 1", SLOW, &insert(1)]),
+        script(Session::default(), &["BEGIN READONLY", SLOW, &insert(1), "COMMIT"]),
+    ] {
+        sql_reply(fleet.run(A, DB, request));
+    }
+    rows(&sql_reply(fleet.run(A, DB, within(writer, "COMMIT")))).unwrap();
 }
 
 #[test]
