@@ -52,5 +52,7 @@ page caches of 256 KiB to 1 MiB, read-only transactions among writes, changes of
 | The same | Extended | 91006, 91008 | Also `storm`, `buffers`, `destroy-evacuated` | None |
 | The same | Extended | 91007 | `calm`, with writes that follow a read-only transaction | Fourteen promises, by [a known bug](bugs/write-after-a-read-only-transaction-brings-old-pages-back.md). Homes also gave `SQLITE_CORRUPT` |
 | `3511b074` | Extended | 90417, 90533 | With that trigger, on two databases and on one | None, in 164,888 and 142,799 requests |
+| `b7d8ed22` | First | 100371 | Phases of 30 s, without `bulk-load` | None, with 130,081 acknowledged writes |
+| `2ed91663` | Together | 101377 | | The check crashed on synced files' new `__tw_sync_` tables. With those taken out of the record, 64 checks held and three broke: two `WITHOUT ROWID` releases and 16 streams got the new refusals, and eight comparisons of feeds differed. The three of those that were read begin at a snapshot that no stream delivered. The tester takes all this for an outdated check, which no mended copy has confirmed |
 
 About 110 of the 193 promises had no judge in these runs.
