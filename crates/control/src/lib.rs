@@ -61,6 +61,7 @@ pub use losses::Fate;
 pub use merge::{AuditRow, DeletedDatabase};
 pub use purges::{EdgePurge, Place};
 pub use reseed::Listing;
+pub use residency::last_homes;
 
 /// The decisions on where groups and databases go. They do no I/O, so the simulation runs them too.
 pub mod placing {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use tidewater_catalog::{Sql, json};
 use tidewater_model::config::NodeConfig;
 use tidewater_model::home::GroupRoute;
-use tidewater_model::{Code, DbId, Result};
+use tidewater_model::{Code, DbId, Epoch, Result};
 
 /// [`Layout::outsiders`] is empty, as a condition on `groups`, for a write that reads no layout first.
 pub(crate) const HAS_NO_OUTSIDERS: &str = "NOT EXISTS (
@@ -119,6 +119,15 @@ impl Layout {
     }
 }
 
+/// The later of the regions that the catalog and the lake give a database, or both if neither is.
+pub fn last_homes<'a>(
+    listed: Option<(&'a str, Epoch)>,
+    seen: (&'a str, Epoch),
+) -> impl Iterator<Item = &'a str> {
+    let last = listed.map_or(seen.1, |it| it.1.max(seen.1));
+    listed.into_iter().chain([seen]).filter(move |it| it.1 == last).map(|it| it.0)
+}
+
 impl Control {
     /// The driver's step. A jurisdiction binds once any file has it, and until all are known to lack it.
     pub(crate) async fn record_jurisdictions(&self, layout: &mut Layout) -> Result<()> {
@@ -153,17 +162,18 @@ impl Control {
     }
 
     /// A fork is bound by its source's last home, whichever moment it copies. The catalog may have missed
-    /// a move, so the region that the lake has `seen_in` binds it too.
-    pub async fn check_may_fork(&self, source: DbId, seen_in: &str, to: &str) -> Result<()> {
+    /// a move, and so may the lake, which has last `seen` it in this region and epoch.
+    pub async fn check_may_fork(&self, source: DbId, seen: (&str, Epoch), to: &str) -> Result<()> {
         let home = Sql::new(
-            "SELECT region FROM databases d JOIN groups ON groups.id = d.home
+            "SELECT region, d.epoch FROM databases d JOIN groups ON groups.id = d.home
              WHERE d.id = ? AND region != ''",
         );
         let catalog = self.catalog();
-        let home = catalog.read(home.bind(source), |row| row.get::<String>());
+        let home = catalog.read(home.bind(source), |row| (row.get::<String>(), row.get()));
         let (layout, home) = futures::try_join!(self.layout(), home)?;
         layout.region(to)?;
-        let mut homes = home.iter().map(String::as_str).chain([seen_in]);
+        let mut homes =
+            last_homes(home.first().map(|(region, epoch)| (region.as_str(), *epoch)), seen);
         homes.try_for_each(|home| layout.jurisdictions.check_allow(home, to))
     }
 

@@ -453,8 +453,10 @@ impl Reseeding {
     fn check_residency(&self, database: &Database, target: GroupId) -> Result<()> {
         let route = self.routes.get(&target).filter(|_| target != GroupId::CATALOG);
         let Some(route) = route else { return Ok(()) };
-        let listed = self.listings.get(&database.db).and_then(|it| self.routes.get(&it.home));
-        let mut homes = listed.map(|it| &it.region).into_iter().chain([&database.region]);
+        let listed = self.listings.get(&database.db);
+        let listed = listed.and_then(|it| Some((&*self.routes.get(&it.home)?.region, it.epoch)));
+        let mut homes =
+            tidewater_control::last_homes(listed, (&database.region, database.position().epoch));
         homes.try_for_each(|home| self.control().check_may_rebuild(home, route))
     }
 

@@ -127,7 +127,13 @@ pub(super) async fn fork(
     Body(Fork { name, region, at, without_releases }): Body<Fork>,
 ) -> Result<Json<Value>> {
     let source = history.named(&source, at.or(Some(At::Now))).await?;
-    history.0.control.check_may_fork(source.db, &source.region, &region).await?;
+    let newest = history.0.lake.database(source.db, None).await?;
+    let last = newest.as_ref().unwrap_or(&source);
+    history
+        .0
+        .control
+        .check_may_fork(source.db, (&last.region, last.position().epoch), &region)
+        .await?;
     let fork = move |shared: &Shared| {
         let app =
             source.app.map(|app| wait(shared.lake.version(app, source.version))).transpose()?;

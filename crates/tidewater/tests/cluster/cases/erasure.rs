@@ -7,7 +7,9 @@ cases! {
     leak_erasure_is_complete_beside_a_written_off_region_that_has_its_rows,
     leak_erasure_is_complete_while_a_stopped_lake_node_has_a_copy,
     leak_erasure_lists_no_forks_after_a_reseed_joins_a_backup,
+    leak_erasure_misses_a_deleted_database_after_a_reseed_joins_a_backup fails with "past then gave [[",
     leak_erasure_misses_the_live_database_after_a_reseed_joins_a_backup,
+    leak_erasure_stays_complete_when_a_written_off_region_returns_with_its_rows fails with "complete: True",
     leak_export_under_way_is_answered_after_an_erasure,
     leak_fork_under_way_escapes_an_erasure,
     leak_lake_restored_from_a_later_backup_has_erased_bytes_again fails with "complete: True",
@@ -19,5 +21,7 @@ cases! {
     promise_erasure_refuses_another_databases_past_through_a_view fails with "gets ERASED",
     promise_one_erasure_makes_a_put_back_stores_past_unreadable fails with "gave UNAVAILABLE",
     stop_erased_database_stays_listed_and_keeps_its_name_after_a_restore,
+    stop_fork_of_a_moment_before_a_move_is_refused_in_every_region,
+    stop_reseed_rebuilds_nowhere_a_database_that_moved_before_its_jurisdictions,
     wrong_reseed_leaves_an_erased_databases_successor_out_of_the_catalog,
 }
