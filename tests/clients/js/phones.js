@@ -137,9 +137,7 @@ export async function assertEqual(
 /** @type {(folder: string, text: string) => string[]} */
 export function filesWith(folder, text) {
   const files = readdirSync(folder, { recursive: true, withFileTypes: true });
-  const paths = files
-    .filter((it) => it.isFile())
-    .map((it) => `${it.parentPath}/${it.name}`);
+  const paths = files.filter((it) => it.isFile()).map((it) => `${it.parentPath}/${it.name}`);
   return paths.filter((path) => readFileSync(path).includes(text));
 }
 

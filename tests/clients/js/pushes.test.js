@@ -35,8 +35,7 @@ const starting =
     await db.sql(`INSERT INTO t VALUES ${rows}`);
     const phone = await phoneOf(t, client, db.at(1));
     const all = "SELECT * FROM t ORDER BY 1, 2";
-    const home = async () =>
-      (await db.sql(all)).map((row) => row.join(" ").trim());
+    const home = async () => (await db.sql(all)).map((row) => row.join(" ").trim());
     const push = async (/** @type {string[]} */ ...statements) => {
       for (const sql of statements) await phone.sql(sql);
       for (let pull = 0; pull < pulls; pull++) {
@@ -63,11 +62,7 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
 
   describe(`${client}, after ${pulls} pulls`, { concurrency: true }, () => {
     test("with no primary key, changes to new rows spare another's that took their rowids", async (t) => {
-      const { db, push } = await start(
-        t,
-        "(who TEXT, n INTEGER)",
-        "('twin', 1), ('twin', 1)",
-      );
+      const { db, push } = await start(t, "(who TEXT, n INTEGER)", "('twin', 1), ('twin', 1)");
       await db.sql("INSERT INTO t VALUES ('home', 1), ('home', 2)");
       const rows = await push(
         "INSERT INTO t VALUES ('a', 1), ('b', 2), ('c', 3)",
@@ -78,21 +73,11 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
     });
 
     test("with no primary key, a change to a row that was replaced is refused whole", async (t) => {
-      const { db, home, push } = await start(
-        t,
-        "(who TEXT, n INTEGER)",
-        "('old', 1)",
-      );
+      const { db, home, push } = await start(t, "(who TEXT, n INTEGER)", "('old', 1)");
       await db.sql("DELETE FROM t");
       await db.sql("INSERT INTO t VALUES ('other', 1)");
-      const pushed = push(
-        "UPDATE t SET n = 2",
-        "INSERT INTO t VALUES ('new', 3)",
-      );
-      await assert.rejects(
-        pushed,
-        /"nothing was pushed, since .* row of t .*CONFLICT/,
-      );
+      const pushed = push("UPDATE t SET n = 2", "INSERT INTO t VALUES ('new', 3)");
+      await assert.rejects(pushed, /"nothing was pushed, since .* row of t .*CONFLICT/);
       assert.deepEqual(await home(), ["other 1"]);
       await db.sql("INSERT INTO t VALUES ('old', 1)");
       assert.deepEqual(await push(), ["new 3", "old 2", "other 1"]);
@@ -108,29 +93,16 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
     });
 
     test("with no primary key, conflicts on a unique column end as on the phone", async (t) => {
-      const { push } = await start(
-        t,
-        "(who TEXT UNIQUE, n INTEGER)",
-        "('a', 1), ('b', 2)",
-      );
-      const upsert =
-        "INSERT INTO t VALUES ('b', 6) ON CONFLICT DO UPDATE SET n = 6";
+      const { push } = await start(t, "(who TEXT UNIQUE, n INTEGER)", "('a', 1), ('b', 2)");
+      const upsert = "INSERT INTO t VALUES ('b', 6) ON CONFLICT DO UPDATE SET n = 6";
       assert.deepEqual(await push(upsert), ["a 1", "b 6"]);
-      const rows = await push(
-        "REPLACE INTO t VALUES ('a', 5)",
-        "UPDATE OR IGNORE t SET who = 'a'",
-      );
+      const rows = await push("REPLACE INTO t VALUES ('a', 5)", "UPDATE OR IGNORE t SET who = 'a'");
       assert.deepEqual(rows, ["a 5", "b 6"]);
     });
 
     test("a change of key keeps the row's later columns", async (t) => {
-      const table =
-        "(job INTEGER, who TEXT, role TEXT, PRIMARY KEY (who, job))";
-      const { db, push } = await start(
-        t,
-        table,
-        "(1, 'a', 'x'), (2, 'b', 'y'), (3, 'b', 'z')",
-      );
+      const table = "(job INTEGER, who TEXT, role TEXT, PRIMARY KEY (who, job))";
+      const { db, push } = await start(t, table, "(1, 'a', 'x'), (2, 'b', 'y'), (3, 'b', 'z')");
       await db.publish("ALTER TABLE t ADD COLUMN due TEXT");
       await db.sql("UPDATE t SET due = 'd' || job");
       const rows = await push(
@@ -155,27 +127,13 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
         "REPLACE INTO t VALUES (4, 'D')",
         "REPLACE INTO t VALUES (7, 'e')",
       );
-      assert.deepEqual(rows, [
-        "1 A d1",
-        "2 B d2",
-        "3 C d3",
-        "4 D",
-        "6 F",
-        "7 e d5",
-      ]);
+      assert.deepEqual(rows, ["1 A d1", "2 B d2", "3 C d3", "4 D", "6 F", "7 e d5"]);
     });
 
     test("only an UPDATE OR REPLACE displaces a row", async (t) => {
       const table = "(id TEXT PRIMARY KEY, n INTEGER UNIQUE)";
-      const { push, refuses } = await start(
-        t,
-        table,
-        "('a', 1), ('b', 2), ('c', 3), ('d', 4)",
-      );
-      await refuses(
-        "UPDATE t SET n = 4 WHERE id = 'a'",
-        /UNIQUE constraint failed: t.n/,
-      );
+      const { push, refuses } = await start(t, table, "('a', 1), ('b', 2), ('c', 3), ('d', 4)");
+      await refuses("UPDATE t SET n = 4 WHERE id = 'a'", /UNIQUE constraint failed: t.n/);
       const rows = await push(
         "UPDATE OR IGNORE t SET n = 4 WHERE id = 'a'",
         "UPDATE OR REPLACE t SET n = 2 WHERE id = 'a'",
@@ -185,74 +143,39 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
     });
 
     test("a key's columns may be in any order", async (t) => {
-      const { db, push } = await start(
-        t,
-        "(B, c, a, PRIMARY KEY (c, B))",
-        "(3, 5, 1), (7, 8, 2)",
-      );
+      const { db, push } = await start(t, "(B, c, a, PRIMARY KEY (c, B))", "(3, 5, 1), (7, 8, 2)");
       await db.publish("ALTER TABLE t ADD COLUMN due");
       await db.sql("UPDATE t SET due = 'd' || a");
-      const rows = await push(
-        "UPDATE t SET c = 3 WHERE B = 3",
-        "REPLACE INTO t VALUES (7, 8, 9)",
-      );
+      const rows = await push("UPDATE t SET c = 3 WHERE B = 3", "REPLACE INTO t VALUES (7, 8, 9)");
       assert.deepEqual(rows, ["3 3 1 d1", "7 8 9 d2"]);
     });
 
     test("a key's note is not taken for that of the next update", async (t) => {
-      const { push } = await start(
-        t,
-        "(a, b, n, PRIMARY KEY (a, b))",
-        "(1, 1, 1), (1, 2, 2)",
-      );
-      const rows = await push(
-        "UPDATE OR REPLACE t SET b = 1",
-        "UPDATE t SET a = a, n = n + 5",
-      );
+      const { push } = await start(t, "(a, b, n, PRIMARY KEY (a, b))", "(1, 1, 1), (1, 2, 2)");
+      const rows = await push("UPDATE OR REPLACE t SET b = 1", "UPDATE t SET a = a, n = n + 5");
       assert.deepEqual(rows, ["1 1 7"]);
     });
 
     test("a write that could never be pushed fails at once, and later ones sync", async (t) => {
-      const { phone, push, refuses } = await start(
-        t,
-        "(id INTEGER PRIMARY KEY, x REAL)",
-        "(1, 1)",
-      );
-      await refuses(
-        "UPDATE t SET id = 9",
-        /can't sync an update that sets t.id/,
-      );
+      const { phone, push, refuses } = await start(t, "(id INTEGER PRIMARY KEY, x REAL)", "(1, 1)");
+      await refuses("UPDATE t SET id = 9", /can't sync an update that sets t.id/);
       await refuses("UPDATE t SET id = 1, x = 2", /leave that column out/);
       await push("INSERT INTO t VALUES (4, 4)");
       await phone.sql("INSERT OR IGNORE INTO t VALUES (4, 4)");
-      await refuses(
-        "UPDATE t SET id = 1 WHERE id = 1",
-        /leave that column out/,
-      );
+      await refuses("UPDATE t SET id = 1 WHERE id = 1", /leave that column out/);
       await refuses("UPDATE t SET x = 9e999", /infinite number/);
-      await refuses(
-        "INSERT INTO t VALUES (2, 2), (3, -9e999)",
-        /infinite number/,
-      );
+      await refuses("INSERT INTO t VALUES (2, 2), (3, -9e999)", /infinite number/);
       assert.deepEqual(await push("UPDATE t SET x = 5"), ["1 5", "4 5"]);
     });
 
     test("an insert still overwrites a row that took its integer key", async (t) => {
-      const { db, push } = await start(
-        t,
-        "(id INTEGER PRIMARY KEY, who TEXT)",
-        "(1, 'a')",
-      );
+      const { db, push } = await start(t, "(id INTEGER PRIMARY KEY, who TEXT)", "(1, 'a')");
       await db.sql("INSERT INTO t VALUES (2, 'home')");
-      assert.deepEqual(await push("INSERT INTO t (who) VALUES ('phone')"), [
-        "1 a",
-        "2 phone",
-      ]);
+      assert.deepEqual(await push("INSERT INTO t (who) VALUES ('phone')"), ["1 a", "2 phone"]);
     });
 
     test("a table without rowids takes writes", async (t) => {
-      const table =
-        "(id INTEGER PRIMARY KEY, email TEXT UNIQUE) WITHOUT ROWID, STRICT";
+      const table = "(id INTEGER PRIMARY KEY, email TEXT UNIQUE) WITHOUT ROWID, STRICT";
       const { push, refuses } = await start(t, table, "(1, 'a'), (2, 'b')");
       await refuses("INSERT INTO t VALUES (NULL, 'z')", /NOT NULL/);
       const rows = await push(
@@ -266,10 +189,7 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
 }
 
 for (const client of WRITING_OFFLINE) {
-  const [start, startOwn] = [
-    starting(client, 0),
-    starting(client, 0, withOwnTables),
-  ];
+  const [start, startOwn] = [starting(client, 0), starting(client, 0, withOwnTables)];
   const NULLABLE = "(n INTEGER, id TEXT PRIMARY KEY)";
   const withNulls = ["UPDATE t SET n = 2", "INSERT INTO t VALUES (3, NULL)"];
 
@@ -277,10 +197,7 @@ for (const client of WRITING_OFFLINE) {
     test("a key with a NULL finds its row, unless several share it", async (t) => {
       const { push } = await start(t, NULLABLE, "(1, NULL)");
       assert.deepEqual(await push(...withNulls), ["2", "3"]);
-      await assert.rejects(
-        push("DELETE FROM t WHERE n = 2"),
-        /several rows of t .* NULL/,
-      );
+      await assert.rejects(push("DELETE FROM t WHERE n = 2"), /several rows of t .* NULL/);
     });
 
     test("an own table's columns are renamed and dropped", async (t) => {
@@ -310,33 +227,17 @@ for (const client of WRITING_OFFLINE) {
     });
 
     test("expected to fail: a pull replays the renaming of a column", async (t) => {
-      const { push } = await starting(client, 1, withOwnTables)(
-        t,
-        NULLABLE,
-        "(1, 'k')",
-      );
-      await assert.rejects(
-        push("ALTER TABLE t RENAME COLUMN n TO m"),
-        /failed to replay/,
-        GONE,
-      );
+      const { push } = await starting(client, 1, withOwnTables)(t, NULLABLE, "(1, 'k')");
+      await assert.rejects(push("ALTER TABLE t RENAME COLUMN n TO m"), /failed to replay/, GONE);
     });
 
     test("expected to fail: a pull keeps the changes to keys with a NULL", async (t) => {
       const { push } = await starting(client, 1)(t, NULLABLE, "(1, NULL)");
-      assert.deepEqual(
-        await push(...withNulls),
-        client === "pyturso" ? ["3"] : ["1", "3"],
-        GONE,
-      );
+      assert.deepEqual(await push(...withNulls), client === "pyturso" ? ["3"] : ["1", "3"], GONE);
     });
 
     test("expected to fail: a phone's trigger, view and name for a table reach the home", async (t) => {
-      const { db, push } = await startOwn(
-        t,
-        "(id INTEGER PRIMARY KEY, n)",
-        "(1, 1)",
-      );
+      const { db, push } = await startOwn(t, "(id INTEGER PRIMARY KEY, n)", "(1, 1)");
       await push(
         "CREATE TRIGGER mine AFTER INSERT ON t BEGIN SELECT 1; END",
         "CREATE VIEW mine_too AS SELECT 1",
@@ -350,11 +251,7 @@ for (const client of WRITING_OFFLINE) {
     });
 
     test("a keyless table that a phone made takes changes only if it is new to the home", async (t) => {
-      const { db, push } = await startOwn(
-        t,
-        "(id INTEGER PRIMARY KEY, n)",
-        "(1, 1)",
-      );
+      const { db, push } = await startOwn(t, "(id INTEGER PRIMARY KEY, n)", "(1, 1)");
       const use = (/** @type {string} */ table) =>
         push(
           `CREATE TABLE ${table} (who)`,
@@ -369,46 +266,26 @@ for (const client of WRITING_OFFLINE) {
     });
 
     test("a change of key in a table that a phone made is applied or refused", async (t) => {
-      const { db, phone, push } = await startOwn(
-        t,
-        "(id INTEGER PRIMARY KEY, n)",
-        "(1, 1)",
-      );
+      const { db, phone, push } = await startOwn(t, "(id INTEGER PRIMARY KEY, n)", "(1, 1)");
       await phone.sql("CREATE TABLE parts (code TEXT PRIMARY KEY)");
-      const pushed = push(
-        "INSERT INTO parts VALUES ('a')",
-        "push",
-        "UPDATE parts SET code = 'b'",
-      );
-      if (client !== "pyturso")
-        return assert.rejects(pushed, /sets the key of parts finds no row/);
+      const pushed = push("INSERT INTO parts VALUES ('a')", "push", "UPDATE parts SET code = 'b'");
+      if (client !== "pyturso") return assert.rejects(pushed, /sets the key of parts finds no row/);
       await pushed;
       assert.deepEqual(await db.sql("SELECT * FROM parts"), [["b"]]);
     });
 
     test("a table whose namesake would convert its values waits until that is renamed", async (t) => {
-      const { db, push } = await startOwn(
-        t,
-        "(id INTEGER PRIMARY KEY, n)",
-        "(1, 1)",
-      );
+      const { db, push } = await startOwn(t, "(id INTEGER PRIMARY KEY, n)", "(1, 1)");
       await db.sql("CREATE TABLE towns (id TEXT PRIMARY KEY, zip INTEGER)");
       const create = "CREATE TABLE towns (id TEXT PRIMARY KEY, zip VARCHAR(5))";
-      await assert.rejects(
-        push(create, "INSERT INTO towns VALUES ('a', '00501')"),
-        /another type/,
-      );
+      await assert.rejects(push(create, "INSERT INTO towns VALUES ('a', '00501')"), /another type/);
       await db.sql("ALTER TABLE towns RENAME TO places");
       await push();
       assert.deepEqual(await db.sql("SELECT zip FROM towns"), [["00501"]]);
     });
 
     test("the rebuild of a table that is empty on the phone drops none of the home's rows", async (t) => {
-      const { db, home, push } = await startOwn(
-        t,
-        "(id INTEGER PRIMARY KEY, n)",
-        "(1, 1)",
-      );
+      const { db, home, push } = await startOwn(t, "(id INTEGER PRIMARY KEY, n)", "(1, 1)");
       await push("DELETE FROM t");
       await db.sql("INSERT INTO t VALUES (2, 2)");
       const create = "CREATE TABLE fresh (id INTEGER PRIMARY KEY, n, m)";
@@ -420,11 +297,7 @@ for (const client of WRITING_OFFLINE) {
     });
 
     test("a phone's new column is pushed after a pull that brought none", async (t) => {
-      const { db, push } = await starting(client, 2, withOwnTables)(
-        t,
-        NULLABLE,
-        "(1, 'k')",
-      );
+      const { db, push } = await starting(client, 2, withOwnTables)(t, NULLABLE, "(1, 'k')");
       await db.sql("ALTER TABLE t ADD COLUMN city");
       await push();
       const rows = await push(
@@ -435,11 +308,7 @@ for (const client of WRITING_OFFLINE) {
     });
 
     test("a row from before a column was required takes its default", async (t) => {
-      const { db, phone, push } = await start(
-        t,
-        "(id TEXT PRIMARY KEY, a, b)",
-        "('k', 1, 1)",
-      );
+      const { db, phone, push } = await start(t, "(id TEXT PRIMARY KEY, a, b)", "('k', 1, 1)");
       await phone.sql("INSERT INTO t (id) VALUES ('l'), ('m')");
       await db.publish(`ALTER TABLE t ALTER COLUMN a TO a NOT NULL DEFAULT 5;
         ALTER TABLE t ALTER COLUMN b TO b NOT NULL DEFAULT 6`);
@@ -449,9 +318,7 @@ for (const client of WRITING_OFFLINE) {
     test("an older version's file loses the CHECK that a later one drops", async (t) => {
       const table = "(id TEXT PRIMARY KEY, a CHECK (a > 0), b CHECK (b > 0))";
       const { db, push, refuses } = await start(t, table, "('k', 1, 1)");
-      await db.publish(
-        "ALTER TABLE t ALTER COLUMN a TO a; ALTER TABLE t RENAME b TO c",
-      );
+      await db.publish("ALTER TABLE t ALTER COLUMN a TO a; ALTER TABLE t RENAME b TO c");
       await db.sql("UPDATE t SET a = -1");
       await push();
       await refuses("UPDATE t SET b = -1", /CHECK/);
@@ -459,24 +326,13 @@ for (const client of WRITING_OFFLINE) {
     });
 
     test("expected to fail: setting an integer key is refused after an ignored insert of it", async (t) => {
-      const { push } = await start(
-        t,
-        "(id INTEGER PRIMARY KEY, n INTEGER)",
-        "(1, 1)",
-      );
-      const pushed = push(
-        "INSERT OR IGNORE INTO t VALUES (1, 2)",
-        "UPDATE t SET id = 1, n = 2",
-      );
+      const { push } = await start(t, "(id INTEGER PRIMARY KEY, n INTEGER)", "(1, 1)");
+      const pushed = push("INSERT OR IGNORE INTO t VALUES (1, 2)", "UPDATE t SET id = 1, n = 2");
       await assert.rejects(pushed, /cdc_mode must be/, GONE);
     });
 
     test("a row is made anew after an ignored insert of it", async (t) => {
-      const { db, push } = await start(
-        t,
-        "(id TEXT PRIMARY KEY, n INTEGER)",
-        "('a', 1)",
-      );
+      const { db, push } = await start(t, "(id TEXT PRIMARY KEY, n INTEGER)", "('a', 1)");
       await db.publish("ALTER TABLE t ADD COLUMN due TEXT");
       await db.sql("UPDATE t SET due = 'old'");
       const rows = await push(
@@ -488,44 +344,28 @@ for (const client of WRITING_OFFLINE) {
     });
 
     test("expected to fail: an infinite number in an own table stops no push", async (t) => {
-      const { push } = await startOwn(
-        t,
-        "(id INTEGER PRIMARY KEY, n)",
-        "(1, 1)",
-      );
-      await assert.rejects(
-        push("UPDATE t SET n = 9e999"),
-        /must be a number/,
-        GONE,
-      );
+      const { push } = await startOwn(t, "(id INTEGER PRIMARY KEY, n)", "(1, 1)");
+      await assert.rejects(push("UPDATE t SET n = 9e999"), /must be a number/, GONE);
     });
   });
 }
 
 test("a transform skips a refused change, across a pull, and keeps the others", async (t) => {
-  const db = await workspace(
-    `${TICKS}; CREATE TABLE t (id TEXT PRIMARY KEY, n REFERENCES ticks)`,
-  );
+  const db = await workspace(`${TICKS}; CREATE TABLE t (id TEXT PRIMARY KEY, n REFERENCES ticks)`);
   const phone = await connect({
     path: newPath(),
     url: db.url,
     authToken: db.authToken,
-    transform: (change) =>
-      change.after?.n === 99 ? { operation: "skip" } : null,
+    transform: (change) => (change.after?.n === 99 ? { operation: "skip" } : null),
   });
   t.after(() => phone.close());
-  await phone.exec(
-    "INSERT INTO t VALUES ('a', 99), ('b', NULL); REPLACE INTO t VALUES ('b', 1)",
-  );
+  await phone.exec("INSERT INTO t VALUES ('a', 99), ('b', NULL); REPLACE INTO t VALUES ('b', 1)");
   await db.sql("INSERT INTO ticks VALUES (1)");
   await phone.pull();
   await phone.push();
   await phone.exec("INSERT INTO t VALUES ('c', 99), ('d', 1)");
   await phone.push();
-  assert.deepEqual((await db.sql("SELECT id || n FROM t ORDER BY id")).flat(), [
-    "b1",
-    "d1",
-  ]);
+  assert.deepEqual((await db.sql("SELECT id || n FROM t ORDER BY id")).flat(), ["b1", "d1"]);
 });
 
 test("a push in the smallest batches keeps each note with its change", async (t) => {
@@ -547,28 +387,20 @@ test("a push in the smallest batches keeps each note with its change", async (t)
   await phone.exec("REPLACE INTO t VALUES ('a', 3), ('b', 4)");
   await phone.exec("INSERT INTO visits VALUES ('phone'); DELETE FROM visits");
   await phone.push();
-  assert.deepEqual(
-    (await db.sql("SELECT n || due FROM t ORDER BY id")).flat(),
-    ["3d1", "4d2"],
-  );
+  assert.deepEqual((await db.sql("SELECT n || due FROM t ORDER BY id")).flat(), ["3d1", "4d2"]);
   assert.deepEqual(await db.sql("SELECT who FROM visits"), [["home"]]);
 });
 
 test("expected to fail: in JavaScript, a statement's second conflict is pushed", async (t) => {
   const start = starting(WRITING_OFFLINE[0], 0);
   const rows = "(1, 1), (2, 2), (3, 3), (4, 4)";
-  const keyed = await start(
-    t,
-    "(id INTEGER PRIMARY KEY, n INTEGER UNIQUE)",
-    rows,
-  );
+  const keyed = await start(t, "(id INTEGER PRIMARY KEY, n INTEGER UNIQUE)", rows);
   await assert.rejects(
     keyed.push("UPDATE OR REPLACE t SET n = n + 2 WHERE id < 3"),
     /UNIQUE/,
     GONE,
   );
   const keyless = await start(t, "(id INTEGER UNIQUE, n INTEGER)", rows);
-  const upsert =
-    "INSERT INTO t VALUES (1, 0), (2, 0) ON CONFLICT DO UPDATE SET n = 0";
+  const upsert = "INSERT INTO t VALUES (1, 0), (2, 0) ON CONFLICT DO UPDATE SET n = 0";
   await assert.rejects(keyless.push(upsert), /UNIQUE/, GONE);
 });

@@ -7,36 +7,24 @@ import { describe, test } from "node:test";
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/sync";
 import { createDatabase, manage, now, regions } from "./cluster.js";
-import {
-  WRITING_OFFLINE,
-  assertEqual,
-  newPath,
-  openFile,
-  workspace,
-} from "./phones.js";
+import { WRITING_OFFLINE, assertEqual, newPath, openFile, workspace } from "./phones.js";
 
-const PEOPLE =
-  "CREATE TABLE people (id TEXT PRIMARY KEY, fax TEXT, name TEXT, city TEXT)";
+const PEOPLE = "CREATE TABLE people (id TEXT PRIMARY KEY, fax TEXT, name TEXT, city TEXT)";
 const ANN = "INSERT INTO people (id, name, city) VALUES ('a', 'Ann', 'Oslo')";
 const NAMES = "SELECT name, city FROM people";
-const SHIFT =
-  "ALTER TABLE people DROP COLUMN fax; ALTER TABLE people ADD COLUMN mail TEXT";
+const SHIFT = "ALTER TABLE people DROP COLUMN fax; ALTER TABLE people ADD COLUMN mail TEXT";
 
 // The log shows each time that an update is applied.
 const LOGGED = `
   CREATE TABLE jobs (id INTEGER PRIMARY KEY, state TEXT); INSERT INTO jobs VALUES (1, '');
   CREATE TABLE log (id INTEGER PRIMARY KEY, state TEXT);
   CREATE TRIGGER logged AFTER UPDATE ON jobs BEGIN INSERT INTO log (state) VALUES (new.state); END`;
-const set = (/** @type {string} */ state) =>
-  `UPDATE jobs SET state = '${state}'`;
+const set = (/** @type {string} */ state) => `UPDATE jobs SET state = '${state}'`;
 /** @type {(db: {sql: (sql: string) => Promise<any[][]>}) => Promise<string>} */
-const logOf = async (db) =>
-  (await db.sql("SELECT state FROM log ORDER BY id")).join("");
+const logOf = async (db) => (await db.sql("SELECT state FROM log ORDER BY id")).join("");
 
 /** A client whose next batch is held up on its way, until `deliver` or the batch after it. */
-async function withPoorSignal(
-  /** @type {import("./phones.js").Remote} */ { url, authToken },
-) {
+async function withPoorSignal(/** @type {import("./phones.js").Remote} */ { url, authToken }) {
   /** @type {(() => Promise<unknown>)[]} */
   const held = [];
   const line = { isDown: false, deliver: () => held.pop()?.() };
@@ -61,14 +49,8 @@ async function withPoorSignal(
 describe("a file", { concurrency: 4 }, () => {
   for (const client of WRITING_OFFLINE) {
     /** The file has `a` unpushed when it is backed up, and pushes `b` and `c` before it is put back. */
-    const putBack = async (
-      /** @type {import("node:test").TestContext} */ t,
-    ) => {
-      const [db, path, backup] = [
-        await workspace(LOGGED),
-        newPath(),
-        newPath(),
-      ];
+    const putBack = async (/** @type {import("node:test").TestContext} */ t) => {
+      const [db, path, backup] = [await workspace(LOGGED), newPath(), newPath()];
       const phone = await openFile(t, client, db, path);
       await phone.sql(set("a"));
       cpSync(dirname(path), dirname(backup), { recursive: true });
@@ -91,11 +73,7 @@ describe("a file", { concurrency: 4 }, () => {
     test(`${client}: expected to fail: keeps its write if it is put back and pulls first`, async (t) => {
       const { db, restored } = await putBack(t);
       await restored.pull().then(restored.push);
-      assert.equal(
-        await logOf(db),
-        "abc",
-        "the bug is gone: expect abcd, and rename this test",
-      );
+      assert.equal(await logOf(db), "abc", "the bug is gone: expect abcd, and rename this test");
     });
 
     test(`${client}: brings no erased row to a new database of the same name`, async (t) => {
@@ -108,10 +86,7 @@ describe("a file", { concurrency: 4 }, () => {
         region: (await regions())[0],
       });
       const { token } = await manage("POST", "/v1/tokens", { db: db.name });
-      for (const other of [
-        { url: db.url, authToken: token },
-        await createDatabase(db.app),
-      ]) {
+      for (const other of [{ url: db.url, authToken: token }, await createDatabase(db.app)]) {
         const old = await openFile(t, client, other, path);
         await assert.rejects(old.push(), /another database/);
         await assert.rejects(old.pull(), /another database/);
@@ -137,23 +112,15 @@ describe("a file", { concurrency: 4 }, () => {
       const fork = { url: db.url.replace(db.name, name), authToken: token };
       const strayed = await openFile(t, client, fork, path);
       await strayed.push();
-      assert.equal(
-        (await createClient(fork).execute("SELECT * FROM log")).rows.length,
-        2,
-      );
-      await assert
-        .rejects(strayed.pull(), /another database/)
-        .then(strayed.close);
+      assert.equal((await createClient(fork).execute("SELECT * FROM log")).rows.length, 2);
+      await assert.rejects(strayed.pull(), /another database/).then(strayed.close);
       await (await openFile(t, client, db, path)).sync();
       assert.equal(await logOf(db), "ab");
     });
 
     test(`${client}: expected to fail: is refused by another database at its first push`, async (t) => {
       const [db, path] = [await workspace(PEOPLE), newPath()];
-      const [phone, other] = [
-        await openFile(t, client, db, path),
-        await createDatabase(db.app),
-      ];
+      const [phone, other] = [await openFile(t, client, db, path), await createDatabase(db.app)];
       await phone.sql(ANN).then(phone.close);
       await (await openFile(t, client, other, path)).push();
       assert.equal((await createClient(other).execute(NAMES)).rows.length, 1);
@@ -175,70 +142,46 @@ describe("a file", { concurrency: 4 }, () => {
       await db.publish(SHIFT);
       for (const remote of [db, db.at(2)]) {
         const moved = await openFile(t, client, remote, path);
-        await assert
-          .rejects(moved.pull(), /have been dropped or moved/)
-          .then(moved.close);
+        await assert.rejects(moved.pull(), /have been dropped or moved/).then(moved.close);
       }
       await (await openFile(t, client, db.at(1), path)).sync();
       await reader.sync();
-      for (const it of [db, reader])
-        assert.deepEqual(await it.sql(NAMES), [["Ann", "Oslo"]]);
+      for (const it of [db, reader]) assert.deepEqual(await it.sql(NAMES), [["Ann", "Oslo"]]);
     });
 
     test(`${client}: follows new and renamed columns, in an app or not, and dropped ones once it has pushed`, async (t) => {
       const [inApp, alone] = [await workspace(PEOPLE), await createDatabase()];
-      const alter = (/** @type {string} */ sql) =>
-        createClient(alone).executeMultiple(sql);
+      const alter = (/** @type {string} */ sql) => createClient(alone).executeMultiple(sql);
       await alter(PEOPLE);
       for (const db of [inApp, alone]) {
-        const [path, change] = [
-          newPath(),
-          db === alone ? alter : inApp.publish,
-        ];
+        const [path, change] = [newPath(), db === alone ? alter : inApp.publish];
         const phone = await openFile(t, client, db, path);
         await phone.sql(ANN);
-        await change(
-          "ALTER TABLE people RENAME fax TO phone; ALTER TABLE people ADD note TEXT",
-        );
+        await change("ALTER TABLE people RENAME fax TO phone; ALTER TABLE people ADD note TEXT");
         await phone.pull().then(phone.sync);
         assert.deepEqual(await phone.sql("SELECT * FROM people"), [
           ["a", null, "Ann", "Oslo", null],
         ]);
         await phone.sql("UPDATE people SET name = 'Anna'");
         await change("ALTER TABLE people DROP phone");
-        await assert
-          .rejects(phone.pull(), /have been dropped or moved/)
-          .then(phone.close);
+        await assert.rejects(phone.pull(), /have been dropped or moved/).then(phone.close);
         const again = await openFile(t, client, db, path);
         await again.sync();
         await again.sql("UPDATE people SET note = 'n'").then(again.sync);
-        assert.deepEqual(await again.sql("SELECT * FROM people"), [
-          ["a", "Anna", "Oslo", "n"],
-        ]);
+        assert.deepEqual(await again.sql("SELECT * FROM people"), [["a", "Anna", "Oslo", "n"]]);
       }
     });
 
     test(`${client}: expected to fail: pushes by its own columns' names with no version in the URL`, async (t) => {
       const db = await workspace(PEOPLE);
-      const [phone, pinned] = [
-        await openFile(t, client, db),
-        await openFile(t, client, db.at(1)),
-      ];
+      const [phone, pinned] = [await openFile(t, client, db), await openFile(t, client, db.at(1))];
       await phone.sql(ANN);
       await pinned.sql("INSERT INTO people (id, city) VALUES ('b', 'Rome')");
-      await db.publish(
-        "ALTER TABLE people RENAME city TO born; ALTER TABLE people ADD city TEXT",
-      );
+      await db.publish("ALTER TABLE people RENAME city TO born; ALTER TABLE people ADD city TEXT");
       await phone.push().then(pinned.push);
-      const [ann, other] = await db.sql(
-        "SELECT born, city FROM people ORDER BY id",
-      );
+      const [ann, other] = await db.sql("SELECT born, city FROM people ORDER BY id");
       assert.deepEqual(other, ["Rome", null]);
-      assert.deepEqual(
-        ann,
-        [null, "Oslo"],
-        "the bug is gone: swap these, and rename this test",
-      );
+      assert.deepEqual(ann, [null, "Oslo"], "the bug is gone: swap these, and rename this test");
     });
 
     test(`${client}: is told how to push once its version is withdrawn`, async (t) => {
@@ -249,10 +192,7 @@ describe("a file", { concurrency: 4 }, () => {
       const staged = await openFile(t, client, db.at(2), path);
       await staged.sql(ANN);
       await manage("POST", `/v1/apps/${db.app}/rollout`, { withdraw: true });
-      await assert.rejects(
-        staged.push(),
-        /use version 3.*keeps its unpushed.*publish/,
-      );
+      await assert.rejects(staged.push(), /use version 3.*keeps its unpushed.*publish/);
       await staged.close();
       const phone = await openFile(t, client, db.at(3), path);
       await assert.rejects(phone.push(), /mail/).then(phone.close);
@@ -267,15 +207,11 @@ describe("a file", { concurrency: 4 }, () => {
     test(`${client}: pushes the same changes many times without a pull`, async (t) => {
       const db = await workspace(LOGGED);
       const phone = await openFile(t, client, db);
-      for (const state of "ab".repeat(25))
-        await phone.sql(set(state)).then(phone.push);
+      for (const state of "ab".repeat(25)) await phone.sql(set(state)).then(phone.push);
       await phone.sync();
       assert.equal(await logOf(db), "ab".repeat(25));
       await assertEqual(phone, db, "jobs", "log");
-      assert.deepEqual(
-        await phone.sql("SELECT count(*) FROM turso_sync_last_change_id"),
-        [[1]],
-      );
+      assert.deepEqual(await phone.sql("SELECT count(*) FROM turso_sync_last_change_id"), [[1]]);
     });
   }
 

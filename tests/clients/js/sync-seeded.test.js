@@ -7,13 +7,7 @@ import { buffer } from "node:stream/consumers";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect } from "@tursodatabase/sync";
-import {
-  WRITING_OFFLINE,
-  eventually,
-  newPath,
-  openFile,
-  workspace,
-} from "./phones.js";
+import { WRITING_OFFLINE, eventually, newPath, openFile, workspace } from "./phones.js";
 
 const { SEED } = process.env;
 const SEEDS = SEED ? SEED.split(",").map(Number) : [1, 2, 3];
@@ -70,19 +64,15 @@ async function linkTo(t, target, random) {
       ? ["lost", "late", "unanswered", "slow", "slow"][random(14)]
       : undefined;
     if (fate === "late") late.push(deliver);
-    const reply =
-      fate === "lost" || fate === "late" ? undefined : await deliver();
+    const reply = fate === "lost" || fate === "late" ? undefined : await deliver();
     if (fate === "slow") await sleep(random(150));
-    if (!reply || fate === "unanswered")
-      response.writeHead(400).end("no signal");
+    if (!reply || fate === "unanswered") response.writeHead(400).end("no signal");
     else response.writeHead(reply.status).end(reply.bytes);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
   server.keepAliveTimeout = 0;
-  const { port } = /** @type {import("node:net").AddressInfo} */ (
-    server.address()
-  );
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
   link.url = `http://127.0.0.1:${port}${new URL(target).pathname}`;
   return link;
 }
@@ -96,8 +86,7 @@ async function inSmallBatches(t, _, remote) {
   });
   t.after(() => db.close());
   const [push, pull] = [() => db.push(), () => db.pull()];
-  const sql = async (/** @type {string} */ sql) =>
-    (await db.prepare(sql)).raw(true).all();
+  const sql = async (/** @type {string} */ sql) => (await db.prepare(sql)).raw(true).all();
   return {
     sql,
     push,
@@ -107,107 +96,77 @@ async function inSmallBatches(t, _, remote) {
   };
 }
 
-describe(
-  "each write reaches the home once, and in order",
-  { concurrency: 3 },
-  () => {
-    for (const seed of SEEDS) {
-      test(`with SEED=${seed}`, async (t) => {
-        const db = await workspace(SCHEMA + LOGGING.join(""));
-        const home = db.at(1);
-        const releases = [
-          "ADD COLUMN due TEXT",
-          "RENAME edit TO revision",
-          "RENAME TO tasks",
-        ];
+describe("each write reaches the home once, and in order", { concurrency: 3 }, () => {
+  for (const seed of SEEDS) {
+    test(`with SEED=${seed}`, async (t) => {
+      const db = await workspace(SCHEMA + LOGGING.join(""));
+      const home = db.at(1);
+      const releases = ["ADD COLUMN due TEXT", "RENAME edit TO revision", "RENAME TO tasks"];
 
-        const work = async (
-          /** @type {string} */ client,
-          /** @type {number} */ who,
-        ) => {
-          const random = seeded(seed * 7919 + who * 104729);
-          const link = await linkTo(t, home.url, seeded(random(2 ** 31)));
-          const open = client ? openFile : inSmallBatches;
-          const phone = await open(t, client, {
-            url: link.url,
-            authToken: db.authToken,
-          });
-          const attempt = (/** @type {() => Promise<unknown>} */ call) =>
-            call().catch((error) => assert.match(String(error), PASSING));
-          /** @type {Map<string, number>[]} */
-          const tables = TABLES.map(() => new Map());
-          /** @type {Promise<unknown> | undefined} */
-          let pulling;
-          const written = [];
-          await phone.pull();
-          const deadline = Date.now() + 300_000;
-          link.isPoor = true;
-          for (let edit = 1; edit <= EDITS; edit++) {
-            const place = random(3) >> 1;
-            const [table, rows, fresh] = [
-              TABLES[place],
-              tables[place],
-              `${who}-${edit}`,
-            ];
-            const old = [...rows.keys()][random(rows.size)];
-            const values = (/** @type {string} */ id) =>
-              `INTO ${table} VALUES ('${id}', ${who}, ${edit})`;
-            // Until its next push, a file may have both a keyless row that it has pushed, and its replay.
-            const isOld = `rowid = (SELECT max(rowid) FROM ${table} WHERE id = '${old}' AND edit = ${rows.get(old)})`;
-            const edits = [
-              [`INSERT ${values(fresh)}`, fresh],
-              [`UPDATE ${table} SET edit = ${edit} WHERE ${isOld}`, old],
-              [
-                `UPDATE ${table} SET id = '${fresh}', edit = ${edit} WHERE ${isOld}`,
-                fresh,
-                old,
-              ],
-              [`DELETE FROM ${table} WHERE ${isOld}`, "", old],
-              [`REPLACE ${values(old)}`, old],
-              [
-                `INSERT ${values(old)} ON CONFLICT (id) DO UPDATE SET edit = ${edit}`,
-                old,
-              ],
-            ];
-            const [sql, kept, gone] =
-              edits[old ? random(table === "jobs" ? 6 : 4) : 0];
-            // The client refuses a statement while a pull writes its pages.
-            const isLocked = (/** @type {Error} */ error) =>
-              assert.match(error.message, /is locked/);
-            while (!(await phone.sql(sql).catch(isLocked))) {
-              assert.ok(Date.now() < deadline, "the file stays locked");
-              await sleep(5);
-            }
-            rows.delete(gone);
-            if (kept) rows.set(kept, edit);
-            if (kept) written.push([edit]);
-            if (random(2))
-              pulling ??= attempt(phone.pull).then(() => (pulling = undefined));
-            if (random(2)) await attempt(phone.push);
-            if (who === 0 && edit % 17 === 0)
-              await db.publish(`ALTER TABLE jobs ${releases.shift()}`);
+      const work = async (/** @type {string} */ client, /** @type {number} */ who) => {
+        const random = seeded(seed * 7919 + who * 104729);
+        const link = await linkTo(t, home.url, seeded(random(2 ** 31)));
+        const open = client ? openFile : inSmallBatches;
+        const phone = await open(t, client, {
+          url: link.url,
+          authToken: db.authToken,
+        });
+        const attempt = (/** @type {() => Promise<unknown>} */ call) =>
+          call().catch((error) => assert.match(String(error), PASSING));
+        /** @type {Map<string, number>[]} */
+        const tables = TABLES.map(() => new Map());
+        /** @type {Promise<unknown> | undefined} */
+        let pulling;
+        const written = [];
+        await phone.pull();
+        const deadline = Date.now() + 300_000;
+        link.isPoor = true;
+        for (let edit = 1; edit <= EDITS; edit++) {
+          const place = random(3) >> 1;
+          const [table, rows, fresh] = [TABLES[place], tables[place], `${who}-${edit}`];
+          const old = [...rows.keys()][random(rows.size)];
+          const values = (/** @type {string} */ id) =>
+            `INTO ${table} VALUES ('${id}', ${who}, ${edit})`;
+          // Until its next push, a file may have both a keyless row that it has pushed, and its replay.
+          const isOld = `rowid = (SELECT max(rowid) FROM ${table} WHERE id = '${old}' AND edit = ${rows.get(old)})`;
+          const edits = [
+            [`INSERT ${values(fresh)}`, fresh],
+            [`UPDATE ${table} SET edit = ${edit} WHERE ${isOld}`, old],
+            [`UPDATE ${table} SET id = '${fresh}', edit = ${edit} WHERE ${isOld}`, fresh, old],
+            [`DELETE FROM ${table} WHERE ${isOld}`, "", old],
+            [`REPLACE ${values(old)}`, old],
+            [`INSERT ${values(old)} ON CONFLICT (id) DO UPDATE SET edit = ${edit}`, old],
+          ];
+          const [sql, kept, gone] = edits[old ? random(table === "jobs" ? 6 : 4) : 0];
+          // The client refuses a statement while a pull writes its pages.
+          const isLocked = (/** @type {Error} */ error) => assert.match(error.message, /is locked/);
+          while (!(await phone.sql(sql).catch(isLocked))) {
+            assert.ok(Date.now() < deadline, "the file stays locked");
+            await sleep(5);
           }
-          await pulling;
-          link.isPoor = false;
-          await eventually(phone.sync);
-          assert.deepEqual(
-            await home.sql(
-              `SELECT edit FROM log WHERE who = ${who} ORDER BY id`,
-            ),
-            written,
-          );
-          for (const [place, rows] of tables.entries()) {
-            const all = `SELECT id, edit FROM ${TABLES[place]} WHERE who = ${who} ORDER BY edit`;
-            const expected = [...rows].sort((one, other) => one[1] - other[1]);
-            for (const it of [home, phone])
-              assert.deepEqual(await it.sql(all), expected);
-          }
-        };
-        const ends = await Promise.allSettled(
-          [...WRITING_OFFLINE, ""].map(work),
+          rows.delete(gone);
+          if (kept) rows.set(kept, edit);
+          if (kept) written.push([edit]);
+          if (random(2)) pulling ??= attempt(phone.pull).then(() => (pulling = undefined));
+          if (random(2)) await attempt(phone.push);
+          if (who === 0 && edit % 17 === 0)
+            await db.publish(`ALTER TABLE jobs ${releases.shift()}`);
+        }
+        await pulling;
+        link.isPoor = false;
+        await eventually(phone.sync);
+        assert.deepEqual(
+          await home.sql(`SELECT edit FROM log WHERE who = ${who} ORDER BY id`),
+          written,
         );
-        for (const end of ends) if (end.status === "rejected") throw end.reason;
-      });
-    }
-  },
-);
+        for (const [place, rows] of tables.entries()) {
+          const all = `SELECT id, edit FROM ${TABLES[place]} WHERE who = ${who} ORDER BY edit`;
+          const expected = [...rows].sort((one, other) => one[1] - other[1]);
+          for (const it of [home, phone]) assert.deepEqual(await it.sql(all), expected);
+        }
+      };
+      const ends = await Promise.allSettled([...WRITING_OFFLINE, ""].map(work));
+      for (const end of ends) if (end.status === "rejected") throw end.reason;
+    });
+  }
+});

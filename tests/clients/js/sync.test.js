@@ -9,19 +9,12 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/sync";
 import { createDatabase, manage, now, regions } from "./cluster.js";
-import {
-  ALL,
-  WRITING_OFFLINE,
-  assertEqual,
-  eventually,
-  filesWith,
-} from "./phones.js";
+import { ALL, WRITING_OFFLINE, assertEqual, eventually, filesWith } from "./phones.js";
 import { newPath, phoneOf, workspace } from "./phones.js";
 
 const { TIDEWATER: program = "", TIDEWATER_DIR: dir = "" } = process.env;
 /** @type {() => {name: string, role: string, region: string, url: string, pid: number, dir: string}[]} */
-const nodes = () =>
-  JSON.parse(readFileSync(`${dir}/cluster.json`, "utf8")).nodes;
+const nodes = () => JSON.parse(readFileSync(`${dir}/cluster.json`, "utf8")).nodes;
 const lakes = () => nodes().filter((node) => node.role === "lake");
 
 const FIELD = `
@@ -31,8 +24,7 @@ const FIELD = `
   CREATE TRIGGER added AFTER INSERT ON jobs BEGIN INSERT INTO log (what) VALUES (new.title); END;
   CREATE TRIGGER freed AFTER DELETE ON parts BEGIN INSERT INTO log (what) VALUES ('freed'); END`;
 const TABLES = ["jobs", "parts", "log"];
-const CURSORS =
-  "SELECT * FROM turso_sync_last_change_id WHERE client_id NOT LIKE 'tidewater/%'";
+const CURSORS = "SELECT * FROM turso_sync_last_change_id WHERE client_id NOT LIKE 'tidewater/%'";
 
 /** @type {(count: number, cost: string) => string} */
 const manyJobs = (count, cost) => `
@@ -40,10 +32,7 @@ const manyJobs = (count, cost) => `
   INSERT INTO jobs (id, title, cost) SELECT i, hex(randomblob(8)), ${cost} FROM n ORDER BY random()`;
 
 /** A client of Turso's that keeps its requests, and the size of each reply. */
-async function recording(
-  /** @type {import("./phones.js").Remote} */ remote,
-  options = {},
-) {
+async function recording(/** @type {import("./phones.js").Remote} */ remote, options = {}) {
   /** @type {{url: any, init: any, bytes: number}[]} */
   const calls = [];
   /** @type {typeof fetch} */
@@ -79,11 +68,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
       await phone.sync();
       await phone.sql("DELETE FROM jobs WHERE id = 1");
       await phone.sync();
-      assert.deepEqual((await db.sql("SELECT what FROM log")).flat(), [
-        "valve",
-        "pump",
-        "freed",
-      ]);
+      assert.deepEqual((await db.sql("SELECT what FROM log")).flat(), ["valve", "pump", "freed"]);
       await assertEqual(phone, db, ...TABLES);
     });
 
@@ -92,46 +77,29 @@ describe("on a healthy cluster", { concurrency: true }, () => {
       const phone = await phoneOf(t, client, db);
       await phone.sql("INSERT INTO jobs VALUES (1, 'first', '')");
       await phone.sync();
-      await phone.sql(
-        "INSERT INTO jobs VALUES (2, 'a', ''), (3, 'taken', ''), (4, 'b', '')",
-      );
+      await phone.sql("INSERT INTO jobs VALUES (2, 'a', ''), (3, 'taken', ''), (4, 'b', '')");
       await db.sql("INSERT INTO jobs VALUES (9, 'taken', '')");
       const cursors = await db.sql(CURSORS);
-      await assert.rejects(
-        phone.sync(),
-        /UNIQUE constraint failed: jobs.title/,
-      );
-      assert.deepEqual(await db.sql("SELECT id FROM jobs ORDER BY 1"), [
-        [1],
-        [9],
-      ]);
+      await assert.rejects(phone.sync(), /UNIQUE constraint failed: jobs.title/);
+      assert.deepEqual(await db.sql("SELECT id FROM jobs ORDER BY 1"), [[1], [9]]);
       assert.deepEqual(await db.sql(CURSORS), cursors);
 
       await db.sql("DELETE FROM jobs WHERE id = 9");
       await phone.sync();
-      assert.deepEqual(
-        (await db.sql("SELECT id FROM jobs ORDER BY 1")).flat(),
-        [1, 2, 3, 4],
-      );
+      assert.deepEqual((await db.sql("SELECT id FROM jobs ORDER BY 1")).flat(), [1, 2, 3, 4]);
       await assertEqual(phone, db, ...TABLES);
     });
 
     test(`${client}: two phones make the same table and column`, async (t) => {
       const db = await createDatabase();
-      const phones = [
-        await phoneOf(t, client, db),
-        await phoneOf(t, client, db),
-      ];
+      const phones = [await phoneOf(t, client, db), await phoneOf(t, client, db)];
       for (const [id, phone] of phones.entries()) {
         await phone.sql("CREATE TABLE notes (id INTEGER PRIMARY KEY)");
         await phone.sql("ALTER TABLE notes ADD COLUMN body TEXT");
         await phone.sql(`INSERT INTO notes VALUES (${id}, 'from ${id}')`);
       }
       for (const phone of [...phones, phones[0]]) await phone.sync();
-      assert.equal(
-        (await createClient(db).execute("SELECT body FROM notes")).rows.length,
-        2,
-      );
+      assert.equal((await createClient(db).execute("SELECT body FROM notes")).rows.length, 2);
       await assertEqual(phones[0], phones[1], "notes");
     });
   }
@@ -145,9 +113,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
         CREATE TABLE new (a TEXT, b TEXT, size AS (length(b)) STORED, PRIMARY KEY (${key}));
         INSERT INTO new SELECT a, b FROM t;
         DROP VIEW IF EXISTS sizes; DROP TABLE t; ALTER TABLE new RENAME TO t`);
-    const phones = await Promise.all(
-      ALL.map((client) => phoneOf(t, client, db.at(1))),
-    );
+    const phones = await Promise.all(ALL.map((client) => phoneOf(t, client, db.at(1))));
     await phones[0].sql("INSERT INTO t VALUES ('one', 'twin', 'c')");
     await rebuild("a");
     await db.sql("INSERT INTO t VALUES ('two', 'twin')");
@@ -159,8 +125,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     assert.deepEqual(await phones[3].sql("SELECT * FROM sizes"), [[4], [4]]);
     await rebuild("a, b");
     await db.sql("INSERT INTO t VALUES ('two', 'other')");
-    for (const phone of phones)
-      await assert.rejects(phone.sync(), /primary key, t.a: sync at/);
+    for (const phone of phones) await assert.rejects(phone.sync(), /primary key, t.a: sync at/);
   });
 
   test("a staged version syncs only in its stage, and not once it is withdrawn", async (t) => {
@@ -170,24 +135,16 @@ describe("on a healthy cluster", { concurrency: true }, () => {
       stage: { databases: [db.name] },
     });
     await db.sql("INSERT INTO jobs VALUES (1, 'pump', '5', 'today')");
-    const sync = (/** @type {import("./phones.js").Remote} */ it) =>
-      phoneOf(t, ALL[0], it);
-    const [staged, newest, other] = await Promise.all(
-      [db.at(2), db, outside].map(sync),
-    );
+    const sync = (/** @type {import("./phones.js").Remote} */ it) => phoneOf(t, ALL[0], it);
+    const [staged, newest, other] = await Promise.all([db.at(2), db, outside].map(sync));
     assert.deepEqual(await newest.sql("SELECT due FROM jobs"), [["today"]]);
     await assert.rejects(other.sql("SELECT due FROM jobs"), /no such column/);
-    await assert.rejects(
-      sync({ ...outside, url: `${outside.url}schema/2/` }),
-      /NOT_YET/,
-    );
+    await assert.rejects(sync({ ...outside, url: `${outside.url}schema/2/` }), /NOT_YET/);
 
     await manage("POST", `/v1/apps/${db.app}/rollout`, { withdraw: true });
     await assert.rejects(staged.sync(), /VERSION_RETIRED/);
     await newest.sync();
-    assert.deepEqual(await newest.sql("SELECT * FROM jobs"), [
-      [1, "pump", "5"],
-    ]);
+    assert.deepEqual(await newest.sql("SELECT * FROM jobs"), [[1, "pump", "5"]]);
   });
 
   test("a push that is sent again applies once, also after a restore", async () => {
@@ -198,10 +155,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     const [{ url, init }, cursors] = [last(), await db.sql(CURSORS)];
     const sendAgain = async () => {
       const { results } = await (await fetch(url, init)).json();
-      assert.deepEqual(
-        results[0].response.result.step_errors,
-        Array(5).fill(null),
-      );
+      assert.deepEqual(results[0].response.result.step_errors, Array(5).fill(null));
     };
     await db.sql("UPDATE jobs SET cost = '6'");
     await sendAgain();
@@ -213,14 +167,8 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     await client.push();
     await client.pull();
     assert.deepEqual(await db.sql("SELECT * FROM jobs"), []);
-    assert.deepEqual(
-      await (await client.prepare("SELECT * FROM jobs")).all(),
-      [],
-    );
-    await assert.rejects(
-      manage("POST", "/v1/lake/query", { app: db.app, sql: CURSORS }),
-      /turso/,
-    );
+    assert.deepEqual(await (await client.prepare("SELECT * FROM jobs")).all(), []);
+    await assert.rejects(manage("POST", "/v1/lake/query", { app: db.app, sql: CURSORS }), /turso/);
   });
 
   test("a push that its client gave up on is not repeated by a longer one", async () => {
@@ -230,10 +178,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     let abandoned;
     /** @type {typeof fetch} */
     const giveUpOnce = async (url, init) => {
-      if (
-        abandoned ||
-        !(await new Response(init?.body).text()).includes("COMMIT")
-      ) {
+      if (abandoned || !(await new Response(init?.body).text()).includes("COMMIT")) {
         return fetch(url, init);
       }
       await blocker.execute("INSERT INTO visits VALUES ('rolled back')");
@@ -245,15 +190,8 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     await client.exec("INSERT INTO visits VALUES ('first')");
     await assert.rejects(client.push(), /no signal/);
     await client.exec("INSERT INTO visits VALUES ('second')");
-    await Promise.all([
-      abandoned,
-      client.push(),
-      sleep(500).then(() => blocker.close()),
-    ]);
-    assert.deepEqual(await db.sql("SELECT what FROM visits"), [
-      ["first"],
-      ["second"],
-    ]);
+    await Promise.all([abandoned, client.push(), sleep(500).then(() => blocker.close())]);
+    assert.deepEqual(await db.sql("SELECT what FROM visits"), [["first"], ["second"]]);
   });
 
   test("a long poll ends at a write, and a changed row costs a few pages", async () => {
@@ -266,9 +204,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     await db.sql("UPDATE jobs SET cost = 'changed' WHERE id = 2000");
     assert.equal(await pulled, true);
     assert.ok(last().bytes < 20_000, `${last().bytes} bytes`);
-    const count = await client.prepare(
-      "SELECT count(*), sum(cost = 'changed') FROM jobs",
-    );
+    const count = await client.prepare("SELECT count(*), sum(cost = 'changed') FROM jobs");
     assert.deepEqual(await count.raw(true).all(), [[4000, 1]]);
   });
 
@@ -303,9 +239,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
 
   test("a libSQL file has each write that came before its sync", async (t) => {
     const db = await workspace(FIELD);
-    const phones = await Promise.all(
-      ALL.slice(2).map((client) => phoneOf(t, client, db)),
-    );
+    const phones = await Promise.all(ALL.slice(2).map((client) => phoneOf(t, client, db)));
     for (let id = 1; id <= 20; id++) {
       await db.sql(`INSERT INTO jobs (id) VALUES (${id})`);
       for (const phone of phones) {
@@ -316,11 +250,8 @@ describe("on a healthy cluster", { concurrency: true }, () => {
   });
 
   test("a file has no deleted rows and no later columns, and an erased copy leaves", async (t) => {
-    const db = await workspace(
-      `${FIELD}; CREATE VIRTUAL TABLE docs USING fts5(body)`,
-    );
-    const costs =
-      "iif(i % 3, 'kept-q7Zk', 'bygone') || hex(zeroblob(iif(i % 50, i % 90, 6000)))";
+    const db = await workspace(`${FIELD}; CREATE VIRTUAL TABLE docs USING fts5(body)`);
+    const costs = "iif(i % 3, 'kept-q7Zk', 'bygone') || hex(zeroblob(iif(i % 50, i % 90, 6000)))";
     await db.sql(manyJobs(3000, `${costs} || iif(i % 3, '', 'bygone')`));
     await db.sql("INSERT INTO docs VALUES ('bygone'), ('found')");
     const { token } = await manage("POST", "/v1/tokens", {
@@ -332,33 +263,20 @@ describe("on a healthy cluster", { concurrency: true }, () => {
       authToken: token,
     });
     await phoneOf(t, ALL[0], db.at(1));
-    await db.publish(
-      "ALTER TABLE jobs ADD COLUMN margin TEXT; CREATE TABLE later (margin)",
-    );
-    await db.sql(
-      "UPDATE jobs SET margin = 'margin', cost = cost || hex(zeroblob(id % 20))",
-    );
+    await db.publish("ALTER TABLE jobs ADD COLUMN margin TEXT; CREATE TABLE later (margin)");
+    await db.sql("UPDATE jobs SET margin = 'margin', cost = cost || hex(zeroblob(id % 20))");
     await db.sql("DELETE FROM jobs WHERE id % 3 = 0");
     await db.sql("DELETE FROM docs WHERE body = 'bygone'");
     for (const client of ALL) {
       const path = newPath();
-      await assertEqual(
-        await phoneOf(t, client, db.at(1), path),
-        db.at(1),
-        ...TABLES,
-      );
+      await assertEqual(await phoneOf(t, client, db.at(1), path), db.at(1), ...TABLES);
       assert.notDeepEqual(filesWith(dirname(path), "kept-q7Zk"), []);
-      for (const text of ["bygone", "margin"])
-        assert.deepEqual(filesWith(dirname(path), text), []);
+      for (const text of ["bygone", "margin"]) assert.deepEqual(filesWith(dirname(path), text), []);
     }
     await searcher.sync();
-    assert.deepEqual(
-      await searcher.sql("SELECT rowid FROM docs('found OR bygone')"),
-      [[2]],
-    );
+    assert.deepEqual(await searcher.sql("SELECT rowid FROM docs('found OR bygone')"), [[2]]);
 
-    const copies = () =>
-      lakes().flatMap((node) => filesWith(`${node.dir}/sync`, "kept-q7Zk"));
+    const copies = () => lakes().flatMap((node) => filesWith(`${node.dir}/sync`, "kept-q7Zk"));
     assert.notDeepEqual(copies(), []);
     await manage("POST", `/v1/databases/${db.name}/erase`, { yes: true });
     await assert.rejects(searcher.sync());
@@ -409,14 +327,9 @@ describe("on a healthy cluster", { concurrency: true }, () => {
   });
 
   test("the manual's offline edit reaches the home", async () => {
-    const db = await workspace(
-      "CREATE TABLE jobs (id INTEGER PRIMARY KEY, state TEXT)",
-    );
+    const db = await workspace("CREATE TABLE jobs (id INTEGER PRIMARY KEY, state TEXT)");
     await db.sql("INSERT INTO jobs VALUES (4, 'open')");
-    const manual = readFileSync(
-      new URL("../../../docs/live.md", import.meta.url),
-      "utf8",
-    );
+    const manual = readFileSync(new URL("../../../docs/live.md", import.meta.url), "utf8");
     const example = /## An offline edit.*?```js\n(.*?)```/s.exec(manual)?.[1];
     const given = JSON.stringify([newPath(), db.at(1).url, db.authToken]);
     const input = `const [path, url, token] = ${given};\n${example}`;
@@ -429,12 +342,8 @@ test("each client ends equal to the home, through kills, a move, a rename and a 
   const db = await workspace(FIELD);
   const home = db.at(1);
   await home.sql(manyJobs(2000, "hex(randomblob(200))"));
-  const phones = await Promise.all(
-    ALL.map((client) => phoneOf(t, client, home)),
-  );
-  const away = await Promise.all(
-    WRITING_OFFLINE.map((client) => phoneOf(t, client, home)),
-  );
+  const phones = await Promise.all(ALL.map((client) => phoneOf(t, client, home)));
+  const away = await Promise.all(WRITING_OFFLINE.map((client) => phoneOf(t, client, home)));
   let jobs = 0;
   const addJob = (/** @type {import("./phones.js").Phone} */ phone) =>
     phone.sql(`INSERT INTO jobs VALUES (${++jobs}, 'job ${jobs}', '007')`);
@@ -444,9 +353,7 @@ test("each client ends equal to the home, through kills, a move, a rename and a 
   const through = async (what, happen) => {
     for (const phone of phones) await addJob(phone);
     await happen();
-    await eventually(() =>
-      home.sql(`DELETE FROM jobs WHERE id > ${3000 - 50 * jobs}`),
-    );
+    await eventually(() => home.sql(`DELETE FROM jobs WHERE id > ${3000 - 50 * jobs}`));
     for (const [place, phone] of phones.entries()) {
       await t.test(`${ALL[place]} after ${what}`, async () => {
         await eventually(phone.sync);
@@ -458,25 +365,16 @@ test("each client ends equal to the home, through kills, a move, a rename and a 
     execFileSync(program, ["dev", "start", node.name, "--dir", dir]);
 
   const region = (await regions())[1];
-  await through("a move", () =>
-    manage("POST", `/v1/databases/${db.name}/move`, { region }),
-  );
+  await through("a move", () => manage("POST", `/v1/databases/${db.name}/move`, { region }));
   const { leader } = await manage("GET", `/v1/databases/${db.name}`);
-  const victims = [
-    ...nodes().filter((node) => node.name === leader),
-    ...lakes(),
-  ];
+  const victims = [...nodes().filter((node) => node.name === leader), ...lakes()];
   assert.equal(victims.length, 3);
   for (const node of victims) {
-    await through(`a kill of ${node.name}`, async () =>
-      process.kill(node.pid, "SIGKILL"),
-    );
+    await through(`a kill of ${node.name}`, async () => process.kill(node.pid, "SIGKILL"));
     start(node);
   }
   await through("a rename", async () => {
-    await db.publish(
-      "ALTER TABLE jobs RENAME title TO name; ALTER TABLE jobs RENAME TO tasks",
-    );
+    await db.publish("ALTER TABLE jobs RENAME title TO name; ALTER TABLE jobs RENAME TO tasks");
     await db.sql("UPDATE tasks SET name = 'renamed' WHERE id = 1000");
   });
   await through("a retype", async () => {
@@ -488,12 +386,8 @@ test("each client ends equal to the home, through kills, a move, a rename and a 
     await phone.sync();
     await assertEqual(phone, home, ...TABLES);
   }
-  assert.deepEqual(
-    await home.sql("SELECT count(*) FROM log WHERE what LIKE 'job %'"),
-    [[jobs]],
-  );
-  for (const client of ALL)
-    await assertEqual(await phoneOf(t, client, db), db, "tasks", "log");
+  assert.deepEqual(await home.sql("SELECT count(*) FROM log WHERE what LIKE 'job %'"), [[jobs]]);
+  for (const client of ALL) await assertEqual(await phoneOf(t, client, db), db, "tasks", "log");
   await db.publish("", { retire_before: 2 });
   for (const phone of phones) await assert.rejects(phone.sync(), /retired/);
 });
