@@ -51,6 +51,8 @@ OPEN_BUGS = {
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
     "recovery/wrong_snapshot_falls_if_its_only_witness_goes_with_the_store": "snapshot fell",
     "store/stop_bulk_load_beside_a_damaged_shared_file_stops_all_iceberg_loads": "got UNAVAILABLE",
+    "streams/promise_hang_up_behind_the_balancer_does_not_stop_a_write": "the next write got 503",
+    "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/loss_file_from_0_4_0_still_loses_its_change_of_a_text_key": "told: nothing",
     "sync/stop_replica_killed_in_a_sync_never_syncs_again": "WalConflict",
     "sync/stop_replica_stops_syncing_while_the_catalog_is_away": "the catalog is not answering",

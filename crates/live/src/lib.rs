@@ -9,6 +9,7 @@
 //! whatever is lost, doubled or dropped on the way costs time, and leaves no gap and no repeat.
 
 pub mod events;
+mod first_names;
 mod follower;
 mod inbox;
 mod namesakes;
@@ -51,6 +52,7 @@ struct Shared {
     schemas: Cache<(AppId, Version, u64), Arc<Schema>>,
     /// The earlier databases that had each one's name.
     namesakes: Cache<DbId, Vec<namesakes::Namesake>>,
+    first_names: first_names::FirstNames,
 }
 
 impl Live {
@@ -59,8 +61,9 @@ impl Live {
         let runtime = runtime.worker_threads(THREADS).thread_name("live").enable_all().build()?;
         let runtime = Box::leak(Box::new(runtime)).handle().clone();
         let ((watches, pages), schemas) = (Default::default(), Cache::new(CACHED_SCHEMAS));
-        let namesakes = Cache::new(CACHED_NAMESAKES);
-        Ok(Self(Arc::new(Shared { router, runtime, watches, pages, schemas, namesakes })))
+        let (namesakes, first_names) = (Cache::new(CACHED_NAMESAKES), Default::default());
+        let shared = Shared { router, runtime, watches, pages, schemas, namesakes, first_names };
+        Ok(Self(Arc::new(shared)))
     }
 
     async fn ask(&self, home: &Home, call: Follow) -> Result<Followed> {

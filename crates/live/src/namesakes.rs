@@ -90,6 +90,15 @@ impl Follower {
 
 impl Live {
     async fn namesakes(&self, name: &str, db: DbId) -> Result<Vec<Namesake>> {
+        let read = self.read_namesakes(name, db);
+        if !self.0.first_names.contains(db) {
+            return read.await;
+        }
+        // The catalog comes first, since a reseed may have told it of more since the survey.
+        Ok(timeout(CATALOG_TIME, read).await.ok().and_then(Result::ok).unwrap_or_default())
+    }
+
+    async fn read_namesakes(&self, name: &str, db: DbId) -> Result<Vec<Namesake>> {
         let sql = Sql::new(
             "SELECT id, id IN (SELECT db FROM losses) FROM databases
              WHERE name = ? AND id != ? AND NOT hidden",
@@ -106,7 +115,7 @@ impl Live {
         match patiently(|| self.recall(name, Recall::OwnSchema(namesake.db, LAST_RECORD))).await {
             Ok(Followed::OwnSchema(last, _)) => Ok(lsn <= last),
             Err(error) if error.code.is_transient() => Err(error),
-            // It has been erased, or has expired.
+            // The lake doesn't know where it ended.
             _ => Ok(true),
         }
     }

@@ -5,10 +5,12 @@ use crate::{Follower, Transaction};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_catalog::Sql;
 use tidewater_model::changes::Op;
-use tidewater_model::follow::reload;
+use tidewater_model::follow::{Followed, Recall, reload};
 use tidewater_model::record::{Event, Record};
 use tidewater_model::schema::Schema;
+use tidewater_model::updates::Since;
 use tidewater_model::{Lsn, Result, Version};
 use tidewater_schema::following::tells_row;
 use tokio::time::timeout;
@@ -53,14 +55,24 @@ impl Follower {
     /// Those that the database may have had before an upgrade.
     async fn versions_before(&self, upgrade: &Record, mut known: Option<Version>) -> Range<u32> {
         if known.is_none() {
-            let after = Lsn(upgrade.lsn.0.saturating_sub(2));
-            let read =
-                timeout(LOOK_BACK_TIME, self.live.page(&self.wanted.name, &self.home, after));
-            if let Ok(Ok(page)) = read.await {
-                known = page.place_of(after.next()).map(|place| page.records[place].version);
-            }
+            let read = self.version_at(Lsn(upgrade.lsn.0.max(2) - 1));
+            known = timeout(LOOK_BACK_TIME, read).await.ok().flatten();
         }
         known.map_or(1..upgrade.version.0, |it| it.0.max(1)..it.0 + 1)
+    }
+
+    async fn version_at(&self, lsn: Lsn) -> Option<Version> {
+        let (live, name) = (&self.live, &self.wanted.name);
+        if let Ok(page) = live.page(name, &self.home, Lsn(lsn.0 - 1)).await {
+            return page.place_of(lsn).map(|place| page.records[place].version);
+        }
+        // The state that a record left outlasts the record.
+        let sql = Sql::new("SELECT in_force FROM cluster_version");
+        let in_force = live.0.router.catalog().read(sql, |row| row.get()).await.ok()?.pop()?;
+        match live.recall(name, Recall::Stand(Since::new(in_force, (self.db(), lsn))?)).await {
+            Ok(Followed::Standing(standing)) => Some(standing.version),
+            _ => None,
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 use crate::record::Record;
 use crate::schema::Schema;
+use crate::updates::Since;
 use crate::{AppId, Code, DbId, Error, Lsn, Position, Term, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -94,6 +95,8 @@ pub enum Recall {
     Read { db: DbId, after: Lsn },
     /// Replies `OwnSchema`.
     OwnSchema(DbId, Lsn),
+    /// Replies `Standing` as of that record, with nothing in `newest`.
+    Stand(Since<3, (DbId, Lsn)>),
 }
 
 impl Followed {

@@ -110,7 +110,7 @@ impl Databases {
         let seconds = |at| metrics::histogram!("tidewater_sql_request_seconds", "at" => at);
         Ok(Self {
             past: past::Past::new(router.clone()),
-            live: Live::start(router.clone())?,
+            live: Live::start(router.clone())?.surveying_names(),
             streams: Streams::start(authority.clone()),
             home_seconds: seconds("home"),
             past_seconds: seconds("past"),

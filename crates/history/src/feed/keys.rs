@@ -14,7 +14,8 @@ use tidewater_schema::following::tells_row;
 /// The versions under whose keys some changes were made.
 #[derive(Default)]
 pub struct Keys {
-    made: HashSet<(Version, TableId, Op)>,
+    /// Each with whether it added its row, which one that is only restated did not.
+    made: HashSet<(Version, TableId, Op, bool)>,
     /// The upgrades that changed a table's older rows, which had the key of the record before.
     upgrades: HashMap<TableId, BTreeSet<(Version, DbId, Lsn)>>,
 }
@@ -23,7 +24,8 @@ impl Keys {
     pub fn note(&mut self, Found { db, row, what, .. }: &Found<'_>) {
         if let Finding::Change(change) = what {
             let op = if row.is_restated() { Op::Insert } else { change.op };
-            self.made.insert((row.version, change.table, op));
+            let is_new = op == Op::Insert && !row.is_restated();
+            self.made.insert((row.version, change.table, op, is_new));
             if row.cause == Some(Cause::Upgrade) && op != Op::Insert {
                 self.upgrades.entry(change.table).or_default().insert((row.version, *db, row.lsn));
             }
@@ -31,16 +33,17 @@ impl Keys {
     }
 
     pub async fn check(self, lake: &Lake, app: &AppVersion) -> Result<()> {
-        let tells = async |table: &Table, version: Version, op: Op| -> Result<bool> {
+        let tells = async |table: &Table, version: Version, op: Op, is_new: bool| -> Result<bool> {
             if [Version(0), app.version].contains(&version) {
                 return Ok(true);
             }
             let stored = lake.version(app.app, version).await?;
-            Ok(stored.schema.table(table.id).is_none_or(|it| tells_row(table, it, op)))
+            let is_told = |it| tells_row(table, it, op) || (is_new && has_key_of(table, it));
+            Ok(stored.schema.table(table.id).is_none_or(is_told))
         };
-        for (version, table, op) in self.made {
+        for (version, table, op, is_new) in self.made {
             let Some(table) = shown(app, table) else { continue };
-            if !tells(table, version, op).await? {
+            if !tells(table, version, op, is_new).await? {
                 return Err(refusal(table, version));
             }
         }
@@ -49,7 +52,7 @@ impl Keys {
             // Few tables have ever had another key, and only for those is each database looked up.
             let mut others = BTreeSet::new();
             for version in (1..upgrades.last().map_or(0, |it| it.0.0)).map(Version) {
-                if !tells(table, version, Op::Delete).await? {
+                if !tells(table, version, Op::Delete, false).await? {
                     others.insert(version);
                 }
             }
@@ -66,6 +69,13 @@ impl Keys {
         }
         Ok(())
     }
+}
+
+/// Whether a new row has values for the followed key. Another row may share them, but loading the table
+/// again would give just those same rows. A later update or delete of either is still refused.
+fn has_key_of(followed: &Table, stored: &Table) -> bool {
+    let key = &followed.primary_key;
+    !key.is_empty() && key.iter().all(|id| stored.columns.iter().any(|it| it.id == *id))
 }
 
 fn shown(app: &AppVersion, table: TableId) -> Option<&Table> {

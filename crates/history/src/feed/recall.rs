@@ -11,7 +11,7 @@ use tidewater_lake::{Database, Window, was_erased};
 use tidewater_live::LAST_RECORD;
 use tidewater_model::changes::Changes;
 use tidewater_model::follow::{
-    Followed, PAGE_BYTES, RECORD_BYTES, Recall, reload, reseeded, too_large,
+    Followed, PAGE_BYTES, RECORD_BYTES, Recall, Standing, reload, reseeded, too_large,
 };
 use tidewater_model::record::{Event, Record};
 use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, SnapshotId};
@@ -51,8 +51,12 @@ impl Unread {
 
 impl History {
     pub(crate) async fn recall(self, call: Recall) -> Result<Followed> {
-        let (Recall::Read { db, .. } | Recall::OwnSchema(db, _)) = call;
-        if self.0.lake.is_erased(db).await? {
+        let db = match call {
+            Recall::Read { db, .. } | Recall::OwnSchema(db, _) => db,
+            Recall::Stand(at) => at.into_inner().0,
+        };
+        // An erasure leaves a database's positions.
+        if !matches!(call, Recall::OwnSchema(_, LAST_RECORD)) && self.0.lake.is_erased(db).await? {
             return Err(was_erased("the database"));
         }
         match call {
@@ -69,9 +73,16 @@ impl History {
                 let page = self.on_thread(move |shared| read(shared, db, after, window));
                 page.await.map(Followed::Records)
             }
+            Recall::Stand(at) => {
+                let (_, lsn) = at.into_inner();
+                let state = state_at(&self.0, db, lsn, lsn).await?;
+                let (position, newest) = (state.position(), Default::default());
+                let Database { app, version, .. } = state;
+                Ok(Followed::Standing(Standing { position, app, version, newest }))
+            }
             Recall::OwnSchema(db, LAST_RECORD) => {
                 let state = state_at_deletion(&self.0, db).await?;
-                Ok(Followed::OwnSchema(state.position().lsn, state.own_schema.unwrap_or_default()))
+                Ok(Followed::OwnSchema(state.position().lsn, Default::default()))
             }
             Recall::OwnSchema(db, lsn) => {
                 let state = state_at(&self.0, db, lsn, lsn).await?;
