@@ -26,14 +26,23 @@ fn lengths_folder(edge: NodeId) -> String {
 }
 
 impl Lake {
-    /// It counts from when this was called.
-    pub async fn lease_for(&self, edge: NodeId, length: Duration) -> Result<Renewal> {
+    /// It counts from when this was called. The request may be from before the edge's last restart, so notes
+    /// of other lengths go only if the edge says, after they were listed, that this one `is_current`.
+    pub async fn lease_for(
+        &self,
+        edge: NodeId,
+        length: Duration,
+        is_current: impl Future<Output = bool>,
+    ) -> Result<Renewal> {
         let (silence, folder) = (silence_path(edge), lengths_folder(edge));
         let noted = Path::from(format!("{folder}/{}", length.as_millis()));
         let (missing, mut stale) =
             try_join!(self.objects.missing(vec![silence.clone()]), self.objects.list(&folder))?;
         let is_noted = stale.contains(&noted);
         stale.retain(|path| *path != noted);
+        if !stale.is_empty() && !is_current.await {
+            stale.clear();
+        }
         stale.extend(missing.is_empty().then_some(silence));
         if !is_noted || !stale.is_empty() {
             // The bucket may be another cluster's.
@@ -49,7 +58,7 @@ impl Lake {
         Ok(Renewal::whole(edge, length, fenced.unwrap_or_default()))
     }
 
-    /// The length of the last lease that the lake granted this edge, or zero if it knows of none.
+    /// The longest lease from the lake that this edge may hold, or zero if none is noted.
     pub async fn lease_length(&self, edge: NodeId) -> Result<Duration> {
         let noted = self.objects.list(&lengths_folder(edge)).await?;
         let millis = noted.iter().filter_map(|path| path.filename()?.parse().ok());

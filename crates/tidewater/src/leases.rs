@@ -23,6 +23,8 @@ const STORE_TIME: Duration = Duration::from_secs(3);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// Lake nodes look for silent edges this many times in a lease's length.
 const LOOKS: u32 = 20;
+/// An edge that is asked for a lease of this length only says which length it uses itself.
+const NO_LEASE: Duration = Duration::ZERO;
 
 #[derive(Clone, Copy)]
 enum Source {
@@ -40,9 +42,13 @@ struct Renewer {
 }
 
 pub fn start_on_edge(net: Net, edge: Edge, control: Control, revocations: Revocations) {
-    let known = edge.clone();
-    net.answer(Service::Lease, CALLS_AT_ONCE, move |_, _: Duration| {
-        std::future::ready(known.pass_on_leases())
+    let (known, own) = (edge.clone(), net.clone());
+    net.answer(Service::Lease, CALLS_AT_ONCE, move |_, length: Duration| {
+        let mut renewal = known.pass_on_leases();
+        if length == NO_LEASE {
+            renewal.left = [(own.me(), (NO_LEASE, own.config().lease))].into();
+        }
+        std::future::ready(renewal)
     });
     let leased = edge.clone();
     revocations.authority().tell_lease_with(move || !leased.lease_left().is_zero());
@@ -98,17 +104,25 @@ fn store_time(length: Duration) -> Duration {
     STORE_TIME.min(length / 4)
 }
 
+async fn uses_length(net: &Net, edge: NodeId, length: Duration) -> bool {
+    let answer: Option<Renewal> =
+        net.call(edge, Service::Lease, &NO_LEASE, store_time(length) / 2).await.ok();
+    answer.is_some_and(|it| it.left.get(&edge).is_some_and(|(_, used)| *used == length))
+}
+
 pub fn start_on_lake(net: Net, lake: Lake, control: Control, revocations: Revocations) {
     if revocations.authority().needs_tokens() {
         tokio::spawn(refuse_tokens_when_cut_off(lake.clone(), control.clone(), revocations));
     }
     tokio::spawn(keep_noting_silence(net.clone(), lake.clone(), control));
     let granted = Arc::new(Mutex::new(Leases::default()));
+    let to_edges = net.clone();
     net.answer(Service::Lease, CALLS_AT_ONCE, move |edge, length: Duration| {
-        let (lake, granted) = (lake.clone(), granted.clone());
+        let (net, lake, granted) = (to_edges.clone(), lake.clone(), granted.clone());
         async move {
             let asked = lease_clock();
-            if let Ok(Ok(whole)) = timeout(store_time(length), lake.lease_for(edge, length)).await {
+            let grant = lake.lease_for(edge, length, uses_length(&net, edge, length));
+            if let Ok(Ok(whole)) = timeout(store_time(length), grant).await {
                 granted.lock().take(asked, whole);
             }
             granted.lock().pass_on(lease_clock())
