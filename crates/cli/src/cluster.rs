@@ -58,7 +58,8 @@ pub enum Command {
         /// Delete the databases without asking
         #[arg(long)]
         yes: bool,
-        /// Promise that every machine of those groups is off, so that nothing waits for their leases
+        /// Promise that every machine of those groups is off, so that nothing waits for their leases.
+        /// If this adds groups to a write-off that is waiting, it and its repeats cover only those
         #[arg(long)]
         switched_off: bool,
     },

@@ -109,23 +109,18 @@ async fn write_off(
     is_switched_off: bool,
 ) -> Result<()> {
     let control = &history.0.control;
-    // An operator who adds groups to a write-off that is waiting may speak only of those.
-    let earlier = control.unfinished_write_off().await?;
-    let added = Vec::from_iter(lost.iter().copied().filter(|group| !earlier.contains(group)));
-    let is_meant = |group: &GroupId| is_switched_off && (added.is_empty() || added.contains(group));
-    let (off, running): (Vec<_>, Vec<_>) = lost.iter().copied().partition(is_meant);
+    let running = control.take_word_on_machines(lost, is_switched_off).await?;
     // The catalog hears first, as it is what shows that a write-off is unfinished.
     control.fence_lost(lost).await?;
     history.0.lake.tell(lost, GroupNews::WriteOff).await?;
-    control.note_end_of_leases(&off, Duration::ZERO).await?;
-    outwait_leases(history, &running).await?;
+    outwait_leases(history, &running, is_switched_off).await?;
     // This time is after every record that the lake has of them.
     let at = control.fence_lost(lost).await?;
     WriteOff { history, lost, at, recover_to }.run().await
 }
 
 /// The groups must have been fenced, in the catalog and in the lake.
-async fn outwait_leases(history: &History, lost: &[GroupId]) -> Result<()> {
+async fn outwait_leases(history: &History, lost: &[GroupId], are_others_off: bool) -> Result<()> {
     let (control, lake) = (&history.0.control, &history.0.lake);
     if lost.is_empty() {
         return Ok(());
@@ -139,10 +134,15 @@ async fn outwait_leases(history: &History, lost: &[GroupId]) -> Result<()> {
     control.note_end_of_leases(lost, wait).await?;
     let left = control.wait_for_leases().await?;
     if left > LONGEST_WAIT {
+        let advice = match are_others_off {
+            true => "as --switched-off covers only the groups that were added last",
+            false => {
+                "or at once with --switched-off (`\"switched_off\": true`) if all their machines are off"
+            }
+        };
         return Err(Code::Unavailable.error(format!(
             "the lost groups are fenced, but if they are only cut off they serve for {} more, \
-             until their leases end. Repeat it then, or at once with --switched-off \
-             (`\"switched_off\": true`) if all their machines are off",
+             until their leases end. Repeat it then, {advice}",
             in_words(left)
         )));
     }

@@ -128,6 +128,29 @@ fn a_write_off_fences_at_once_and_recovers_nothing_while_a_lease_may_run() {
 }
 
 #[test]
+fn a_repeated_word_that_a_second_region_is_off_does_not_end_the_wait_for_the_first() {
+    let cluster = cluster_with(&["--regions", "4", "--latency", "0", "--lakes", "1"]);
+    let client = cluster.client();
+    create_in_the_south(&cluster);
+    cluster.cut_from("ap-south", &["us-east", "eu-west", "us-west", "lake"]).unwrap();
+    declare_dead(&client, "ap-south");
+    let must_wait = |switched_off: bool| {
+        let body = json!({"recover_to": ["us-east"], "switched_off": switched_off});
+        eventually("it says that it must wait", || {
+            let refusal = client.post(WRITE_OFF, body.clone()).unwrap_err();
+            refusal.message.contains("leases end").then_some(())
+        });
+        assert!(wait_seconds(&client) > 3000);
+    };
+    must_wait(false);
+    edges("us-west").for_each(|edge| cluster.kill(&edge).unwrap());
+    declare_dead(&client, "us-west");
+    for switched_off in [true, true, false, true] {
+        must_wait(switched_off);
+    }
+}
+
+#[test]
 fn a_write_off_does_not_wait_again_for_a_region_that_has_long_been_silent() {
     let cluster = with_lease("20s");
     let (client, patient) = (cluster.client(), cluster.client());
