@@ -37,6 +37,8 @@ use tokio::time::Instant;
 
 /// A burst, or a write to the log, that takes longer than this is counted.
 const STALL: Duration = Duration::from_millis(15);
+/// A serving thread that uses this share of a core is late through its own work, even with no queue.
+const FULL_LOAD: f32 = 0.85;
 
 /// For the log's thread to say why the node stops. The core stays locked meanwhile.
 const LAST_WORDS_TIME: Duration = Duration::from_millis(200);

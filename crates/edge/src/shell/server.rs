@@ -5,7 +5,7 @@
 
 use super::effort::Effort;
 use super::fair_queue::FairQueue;
-use super::{AfterLock, Input, Node, STALL, State, lakes, syncs};
+use super::{AfterLock, FULL_LOAD, Input, Node, STALL, State, lakes, syncs};
 use crate::leader::count_shed;
 use crate::{CallId, Core, Reply};
 use parking_lot::MutexGuard;
@@ -184,17 +184,18 @@ impl Server {
         let (node, began) = (self.node.clone(), Instant::now());
         let (gone, leases) = self.count_callers(began);
         self.read_leases();
-        let is_busy = self.index == 0 && self.effort.has_been_busy(began);
         let mut state = node.lock();
         syncs::space_if_busy(&node, &mut state);
-        if is_busy {
+        state.unanswered_calls += self.calls.len();
+        if self.effort.has_been_busy(began, state.unanswered_calls)
+            || node.threads.cpu(self.index) >= FULL_LOAD
+        {
             state.core.note_busy();
         }
         if self.index == 0 && began >= due {
             state.core.set_lakes(lakes(&node.net));
             state.core.set_cluster_time(node.net.cluster_time(node.started));
         }
-        state.unanswered_calls += self.calls.len();
         leases.into_iter().for_each(|(id, ends)| state.core.renew_lease(id, ends));
         self.inputs.drain(..).for_each(|input| feed_input(&mut state, input));
         self.messages.drain(..).for_each(|message| feed_message(&mut state.core, message));
