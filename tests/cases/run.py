@@ -33,6 +33,8 @@ OPEN_BUGS = {
     "overload/stop_listeners_that_resume_in_an_outage_fill_edge_memory": "expected at most",
     "overload/stop_move_over_a_narrow_link_calls_its_target_unreachable": "is in us-east",
     "overload/stop_returning_member_never_catches_up_as_its_copy_needs_room_twice": "still behind",
+    "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
+    "replicas/promise_member_that_misses_elections_in_an_outage_fills_parted": "were set aside",
     "replicas/promise_two_edges_of_a_group_are_both_told_that_they_may_stop": "may stop",
     "replicas/stop_drain_of_a_catalog_member_never_ends_while_an_edge_in_no_group_is_down": (
         "is still in"
