@@ -56,6 +56,7 @@ OPEN_BUGS = {
     "streams/promise_hang_up_behind_the_balancer_does_not_stop_a_write": "the next write got 503",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/loss_file_from_0_4_0_still_loses_its_change_of_a_text_key": "told: nothing",
+    "sync/stop_push_of_40000_rows_beside_a_long_poll_ends_a_files_pushes": "pushed so much",
     "sync/stop_replica_killed_in_a_sync_never_syncs_again": "WalConflict",
     "sync/stop_replica_stops_syncing_while_the_catalog_is_away": "the catalog is not answering",
     "rollouts/wrong_analysts_compute_a_paused_databases_column_by_the_new_formula": "[[121]]",
