@@ -56,3 +56,6 @@ page caches of 256 KiB to 1 MiB, read-only transactions among writes, changes of
 | `2ed91663` | Together | 101377 | | The check crashed on synced files' new `__tw_sync_` tables. With those taken out of the record, 64 checks held and three broke: two `WITHOUT ROWID` releases and 16 streams got the new refusals, and eight comparisons of feeds differed. The three of those that were read begin at a snapshot that no stream delivered. The tester takes all this for an outdated check, which no mended copy has confirmed |
 
 About 110 of the 193 promises had no judge in these runs.
+
+`scripts/test-update` took a release build of 0.4.0 to a test build of `d365cd76`, back, and forward again, and finalized. Every promise held, with 46,825
+acknowledged writes.

@@ -239,8 +239,8 @@ fn a_withdrawal_is_checked_and_logged_as_the_same_step_back_in_a_release() {
             writes.as_flattened().iter().for_each(|sql| drop(pair.home.sql(sql)));
             pair
         });
-        // Such a release must retire the only version that kept the counter.
-        if old.contains("AUTOINCREMENT") && new.contains("WITHOUT ROWID") {
+        let has_retired = withdrawn.app.oldest_live() > Version(1);
+        if has_retired && old.contains("AUTOINCREMENT") && !new.contains("AUTOINCREMENT") {
             let refusal = withdrawn.home.engine.withdraw(&withdrawn.app, Timestamp::default());
             assert!(refusal.is_err_and(|it| it.message.contains("its counter is gone")));
             continue;
