@@ -22,6 +22,8 @@ bug, named after its symptom.
 - [The buffer](buffer.md)
 - [Streams of changes](listeners.md)
 - [Sync with unmodified clients](sync.md)
+- [Whose push or cursor it is](whose-push.md)
+- [Notes that complete a push](push-notes.md)
 - [Moving databases](moves.md)
 - [Evacuating a region](evacuation.md)
 - [Balancing groups, leaders and databases](balancing.md)
@@ -78,6 +80,7 @@ bug, named after its symptom.
 - [The audit trail](audit.md)
 - [Tokens at the home](tokens-at-home.md)
 - [Residency, and an app's managing token](residency.md)
+- [Caps and usage](caps-and-usage.md)
 - [Using every core](threads.md)
 - [Working in turns](turns.md)
 - [Reading clients on a beat](beats.md)
@@ -141,6 +144,8 @@ bug, named after its symptom.
 ## Testing and measuring
 
 - [One region on real machines](one-region.md)
+- [Busy is not sick: overload and handovers](busy-is-not-sick.md)
+- [Forty regions on one machine](forty-regions.md)
 - [A quicker CI](ci.md)
 - [The simulation](simulation.md)
 - [The fault run](fault-run.md)
@@ -155,4 +160,5 @@ bug, named after its symptom.
 - [Climbing to the full size](full-size.md)
 - [The runs behind 0.2.0's figures](figures-0.2.0.md)
 - [The runs behind 0.3.0's figures](figures-0.3.0.md)
+- [The runs behind 0.4.0's figures](figures-0.4.0.md)
 - [What the fixes cost against 0.3.0](cost-of-the-fixes.md)

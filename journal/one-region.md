@@ -43,4 +43,4 @@ The faults followed each other at 2,700 writes a second, where the p99 was 95 ms
 - **One edge never used more than 4.4 of its 8 cores,** even then. Whether its disk or its first thread held it back is not known.
 - At 3,000 writes a second for three edges, the whole peak would need about 300 such edges.
 
-Neither cause has been mended. A handover also slows the new leader's own databases for seconds. Cold pages are the likely reason.
+The first cause [has since been mended](busy-is-not-sick.md). A handover also slowed the new leader's own databases for seconds. Cold pages are the likely reason.

@@ -43,6 +43,41 @@ the trials, and now need nothing: a beat that holds them back leaves the thread 
 
 The price is that an edge under half of its limit uses up to twice the CPU that it did.
 
+## The longest beat
+
+On [the real app](real-app-benchmark.md) the write p99 was 11.5 ms while the edges used under half of their cores. Each may wake three
+threads, so the second already allowed the beat of 2 ms. An app's batch takes about a millisecond, and a request waits behind one
+again after each missed page and each crossing between threads.
+
+One build switched settings every 3 s under `tidewater bench --seed 7 --rate 2000 --databases 600`, with two threads on each edge.
+Each figure is the median of single seconds: six of a run beside a little other work, and twelve of one on a crowded machine, of which
+only the CPU means anything.
+
+| Beat | Write median and p99, ms | The best second's p99 | Read median and p99, ms | The servers' cores in each run |
+| --- | --- | --- | --- | --- |
+| 2 ms | 5.1, 12.4 | 8.5 | 3.5, 9.2 | 4.28, 3.78 |
+| 2 ms, with a sync every 1 ms | 4.6, 9.2 | 8.4 | 3.7, 8.2 | 4.39 |
+| 2 ms, with looks for pages that never gather | 5.5, 11.4 | 8.8 | 3.8, 9.3 | 4.50 |
+| **1 ms** | 4.0, 9.4 | 7.2 | 3.1, 7.8 | 4.82, 4.01 |
+| 1 ms, [keeping what a look finds](waiting-for-pages.md#keeping-what-a-look-finds), as do those below | 4.4, 10.5 | 7.4 | 3.5, 9.2 | 5.10, 3.91 |
+| 0.5 ms | 3.2, 7.6 | 5.5 | 2.4, 6.3 | 5.01, 4.20 |
+| 1 ms, with no look as a burst ends (four seconds) | 4.7, 13.4 | 9.9 | 3.7, 11.7 | 5.21 |
+
+The first run grew noisier as it went, so only the beat's own effect stands out. Several threads now stop at 1 ms until all are awake.
+A lone thread of two keeps the 2 ms, since it has no crossings and the second thread is the dearest.
+
+Builds with and without both changes then ran in turn, for 24 s with one release. No answer was wrong. Other work on the machine moved
+the figures more than the change does, and favoured the new build's latency, so these runs don't show that the limit is now kept.
+
+| Build | The machine's load at the start | Write median and p99, ms | Read median and p99, ms | Writes a core-second |
+| --- | --- | --- | --- | --- |
+| After | 5 | 3.2, 35.1 | 2.4, 20.9 | 400 |
+| Before | 14 | 6.0, 39.2 | 4.4, 34.3 | 476 |
+| After | 21 | 2.1, 8.6 | 1.6, 6.6 | 401 |
+| Before | 14 | 6.4, 42.8 | 4.6, 38.4 | 435 |
+| After | 26 | 10.8, 47.9 | 7.9, 43.3 | 496 |
+| Before | 71 | 15.0, 102.9 | 11.3, 92.2 | 466 |
+
 ## The lock
 
 With six threads, 12% of their CPU time was under the core's lock, or about 6.5 µs a request. No function had over 0.7%.
@@ -62,3 +97,7 @@ A ninth of the work is still serial, so eight threads would keep the lock nine t
 throughput is therefore not shown. A lock for each group would help little while an edge leads one group: two thirds of the serial
 part is finding, lending and settling each request in that group. The next step is a table of published views, from which a
 read takes its snapshot with no lock.
+
+The real app has more under the lock: 16% of the serving threads' time, in one profile with three threads on a busy machine. Eviction is
+23% of that, looks for pages 15%, and SQL 5%. Six threads would keep the lock always busy, which probably explains why a full edge
+stops at 4.4 cores. That edge itself was not profiled.

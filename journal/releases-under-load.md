@@ -24,7 +24,7 @@ The example is the engine's `wide`, which counts CPU.
 A release outdates every pooled connection and prepared statement, and its upgrades read pages that no request does. So a group whose
 app has 50 requests a second first runs its active databases' upgrades on snapshots, one at a time, and throws them away. That leaves the plan
 worked out and the pages cached. On the first result it opens connections, and prepares what the old ones had. It logs the version when that is
-done, or after 3 s. A staged version or a withdrawal doesn't wait.
+done, or after 3 s. A stage and its widening do so for the databases that they open. A pause or a withdrawal doesn't wait.
 
 | The benchmark's first release | Without | With |
 | --- | --- | --- |
@@ -54,9 +54,29 @@ These runs have a release every 8 s, and then every 4 s. Only one of a half-fini
 
 The 206 came while reads of the disk took 30 ms. The last three came as the machine's load rose to 260, and the seconds between them were as bad.
 
+## Retiring
+
+At a tenth of the peak, on real machines, the largest region stalled for a minute from the moment of release 84. That retires a dropped
+column, so every database went the long way, on up to 32 threads an edge at the serving threads' priority.
+
+The shortcut now drops b-trees, and rewrites a table's rows in place through a second table over the same root page. Copying the table, as the
+long way does, would log its indexes too, and give it roots that depend on the versions skipped. The price is that databases made after a retirement
+have other roots than older ones, and so need their own connections. The tests compare everything but the schema's roots and order in that case.
+
+These are the engine's CPU and delta in the example `release_costs`, for a workspace of 30 rows: one run, on a busy machine.
+
+| Release | The long way | The shortcut |
+| --- | --- | --- |
+| 84 | 19.5 ms, 29 KB | 0.12 ms, 7.6 KB |
+| Each of 79 to 128 | 11 to 28 ms | 0.04 to 0.15 ms |
+| Five of those at once | | Up to 0.32 ms |
+
+The first database between two versions takes 12 to 38 ms. Upgrades on workers now have a client's priority, and a group's sweep starts nothing
+while two upgrades of any kind run there. Neither change was measured.
+
 ## What is left
 
 - Twice the usual p99 is not shown, and needs a quiet machine.
-- Retiring the last version that has a dropped column copies its table, the long way. That took 20 ms for each database.
+- Upgrades that still go the long way share an edge's 32 turns with the cheap ones that need a worker.
 - A create takes 7 ms of CPU on all nodes. It is three commits on three members each, and 42% of it is system calls. No part stands out.
 - A fork waits for the lake to take its rows, which is up to 0.2 s for shipping and then a round of 0.6 s. Only a second source for those rows would avoid that.

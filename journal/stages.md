@@ -63,6 +63,10 @@ The feed's updates at the end are made as they are read, like restatements. They
 database's last record before it. With the time of the end, such an update could be dated after a later write from a group that lags,
 and so seem to undo it. The cost is that only a consumer that follows snapshots gets them, as the manual's does.
 
+Withdrawing a version that analysts have had brings back what it dropped, which older clients may have written meanwhile. A feed in SQL
+is refused across that. An app's stream at first went on without those values. It now gets the same updates, for every database, since
+a refusal would make its consumer load all of the app's tables again.
+
 ## The automatic stop
 
 The driver already asks every group for its status every 2 s, so it decides. A group can't, since it may hold one database of a stage.

@@ -47,7 +47,7 @@ It counts windows of 200 ms with a round trip 50 ms above the link's best, and n
 the tail, and one long pause should count once. Slow is 7 windows of 20, while most peers have 2 or fewer. A
 node that has been set aside reports the worst score, so in a group of three a second can't follow it.
 
-A window in which the serving thread was full doesn't count. Otherwise a heavy workspace would chase its group
+A window in which the process [was busy](busy-is-not-sick.md) doesn't count. Otherwise a heavy workspace would chase its group
 from node to node. A node without clients may look well again, so probation is 30 s and doubles, once.
 It first doubled up to ten minutes. The simulation then found a node that a storm had slowed three times, and
 that still refused to lead 90 s after the storm.

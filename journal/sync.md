@@ -29,11 +29,10 @@ A shared log of frames would let two connections sync one file, which now gets `
 
 ## Pushes
 
-The client's batch goes on after a failed step and commits its cursor, so the failed change is lost. It is rewritten as a chain, with a first step that fails
-if the cursor is that far already. A push doesn't say where it starts, so one that overlaps an earlier push can't be told from a new one. A test showed a row
-inserted twice when the earlier push was waiting for a lock. The read of the cursor now waits for that lock too.
+The client's batch goes on after a failed step and commits its cursor, so the failed change is lost. It is rewritten as a chain. [Another entry](whose-push.md)
+says how a push comes to apply once.
 
-The client records every changed row, so its file has no triggers or foreign keys. A first version kept generated columns, and Turso then refused the whole
+The client records every changed row, so its file has none of the database's triggers or foreign keys. A first version kept generated columns, and Turso then refused the whole
 file. It also kept `NOT NULL` on a column that a later version had dropped, and no copy could be made.
 
 ## Measured

@@ -40,3 +40,10 @@ been written. So a busy database's writers wait for the lake's lag and one more 
 `schema mend --all-failed` and `db restore --app` loop in the command, over calls that are each whole and audited. A job in the cluster would
 need state of its own, while here the list of failures and the history are that state. A mend's dry run commits the statements to a throwaway view at the home, and
 upgrades that. Rolling a real transaction back could not have said whether the upgrade then works, and a `COMMIT` among the statements would have escaped it.
+
+## Forks
+
+A fork that was made with a version's changes has no record to undo, so it is listed. Its own first version can't tell whether it has them:
+after a withdrawal, a fork of an earlier moment has the same one as a harmed fork. So the catalog records the source's version and the
+releases that the rows then went through, and the undo follows that through forks of forks. No record says which restore was an undo, so a
+fork of a mended source is listed too.

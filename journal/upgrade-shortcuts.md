@@ -50,7 +50,8 @@ budget were not measured by themselves.
 
 ## What still goes the long way
 
-Drops of tables and indexes, rebuilds, retypes, new constraints, DDL between two writes, writes that reach a virtual table or an
+Retiring a column of a table that is `WITHOUT ROWID` or has a generated or retyped column,
+rebuilds, retypes, new constraints, DDL between two writes, writes that reach a virtual table or an
 own trigger, and eight or more backfills at once. A database with own tables reads its `sqlite_schema` at each upgrade, as its
 fingerprint covers all of that.
 

@@ -69,6 +69,13 @@ of time, and the second printed the wrong line. They still showed two things.
 
 Four times PostgreSQL would be 80 µs in all. No one part stands in the way now.
 
+## Keeping what a look finds
+
+A look read its page and threw it away, and the request read it again. Now the page joins the cache as a snapshot's does, unless it has
+changed meanwhile. A run of pages is still read twice. With a switch in one build, at 2,000 writes a second on a crowded machine, the
+servers took 3.91 cores against 4.01, as medians of twelve seconds each. An earlier and shorter try gave 5.10 against 4.82, so this
+is within the noise. Looks were 2.3% of a profile, and the gain can hardly be more.
+
 ## What it costs
 
 - The serving thread starts every read itself, so it is full sooner, and a second thread wakes sooner.

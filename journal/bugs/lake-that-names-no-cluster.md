@@ -11,4 +11,4 @@
 - **Data that it reached:** History that was expired is gone, unless a backup has it.
 - **Cost:** In an upgrade from 0.2.0, the lake answers only once an edge has started.
 - **Tests:** `lake`: `a_lake_that_names_no_cluster_is_left_alone_until_a_group_of_its_age_ships`, and
-  `a_bucket_that_names_no_cluster_is_enough_to_rebuild_one`.
+  `every_earlier_version_s_bucket_is_enough_to_rebuild_its_cluster`.

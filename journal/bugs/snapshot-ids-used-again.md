@@ -17,4 +17,4 @@
 - **Data that it reached:** Ids that were given out twice stay so.
 - **Cost:** With no leader in reach, a lake node that has started or lost the store refuses the newest snapshot. A
   full restart leaves a gap in the ids, and adds some bytes to `head`.
-- **Tests:** The cases. What is left has none, as a backup, a commit, a kill and a swap would all have to fit in those 3 s.
+- **Tests:** The cases. What is left is expected to fail in `wrong_snapshot_falls_if_its_only_witness_goes_with_the_store`.

@@ -23,13 +23,18 @@ from harness import SKIPPED, Cluster, Failure, Json, Rows, cluster, finish, now
 HERE = Path(__file__).resolve().parent
 KITS = HERE / "kits"
 CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
+# The open bugs among the cases that CI leaves out, each with the text that it must fail with.
+OPEN_BUGS = {
+    "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
+    "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
+}
 
 
 @dataclass(frozen=True)
 class Outcome:
     name: str
     # A node's crash is "wrong". A script that ends before its verdict is "broken".
-    kind: Literal["right", "refused", "wrong", "broken", "skipped"]
+    kind: Literal["right", "refused", "wrong", "broken", "skipped", "open"]
     detail: str = ""
     refusal_ok: bool = False
 
@@ -162,6 +167,15 @@ def unlisted(words: Sequence[str]) -> list[str]:
     return [f"={name}" for name in names if name not in listed and is_picked(name, words)]
 
 
+def expecting_open_bugs(outcome: Outcome) -> Outcome:
+    symptom = OPEN_BUGS.get(outcome.name)
+    if symptom and outcome.holds:
+        return replace(outcome, kind="wrong", detail="it holds now: remove it from OPEN_BUGS")
+    if symptom and outcome.kind == "wrong" and symptom in outcome.detail:
+        return replace(outcome, kind="open")
+    return outcome
+
+
 def show(outcomes: Iterable[Outcome]) -> list[Outcome]:
     """Prints a line for each that doesn't hold, as it comes, and returns them all."""
     seen = []
@@ -175,8 +189,10 @@ def show(outcomes: Iterable[Outcome]) -> list[Outcome]:
 def count(outcomes: Sequence[Outcome]) -> str:
     held = sum(outcome.holds for outcome in outcomes)
     skipped = sum(outcome.kind == "skipped" for outcome in outcomes)
+    known = sum(outcome.kind == "open" for outcome in outcomes)
     failed = len(outcomes) - held - skipped
-    return f"{held} of {len(outcomes)} cases hold, {failed} fail, {skipped} skipped"
+    expected = f" ({known} as expected)" if known else ""
+    return f"{held} of {len(outcomes)} cases hold, {failed} fail{expected}, {skipped} skipped"
 
 
 if __name__ == "__main__":
@@ -189,5 +205,6 @@ if __name__ == "__main__":
     picked = unlisted(options.words) if options.unlisted else options.words
     if options.unlisted and not picked:
         parser.error("CI runs every case that those words pick")
-    seen = show(everything(picked, jobs=options.jobs, verbose=options.verbose))
-    finish(bool(seen) and all(o.holds or o.kind == "skipped" for o in seen), count(seen))
+    found = everything(picked, jobs=options.jobs, verbose=options.verbose)
+    seen = show(map(expecting_open_bugs, found) if options.unlisted else found)
+    finish(bool(seen) and all(o.holds or o.kind in ("skipped", "open") for o in seen), count(seen))

@@ -26,11 +26,15 @@ CREATE INDEX databases_by_app ON databases (app, name) WHERE state != 'deleted';
 CREATE TABLE forks (
     source INTEGER NOT NULL,
     copy INTEGER NOT NULL,
+    -- The source's version, and the releases that its rows then went through, as JSON.
+    path TEXT,
     PRIMARY KEY (source, copy)
 ) STRICT, WITHOUT ROWID;
 
+CREATE INDEX forks_by_copy ON forks (copy);
+
 -- Until now only the audit trail knew of forks, and by names alone. Any database that had the name may be the source.
-INSERT OR IGNORE INTO forks
+INSERT OR IGNORE INTO forks (source, copy)
 SELECT source.id, made.id FROM audit
 JOIN databases made ON made.name = audit.copy AND made.id = coalesce(audit.entry->>'$.details.id', made.id)
 JOIN databases source ON source.name = audit.db AND source.id < made.id
@@ -41,3 +45,29 @@ CREATE TABLE sync_generations (
     db INTEGER PRIMARY KEY,
     last INTEGER NOT NULL
 ) STRICT;
+
+-- The database that each file of Turso's sync clients has pushed to, even once that is erased.
+CREATE TABLE sync_files (
+    id INTEGER PRIMARY KEY,
+    -- A digest of the client's random id.
+    file INTEGER NOT NULL UNIQUE,
+    db INTEGER NOT NULL
+) STRICT;
+
+CREATE INDEX sync_files_by_db ON sync_files (db);
+
+-- A copy of the caps that homes have logged, from which a database that is recovered gets its own again.
+CREATE TABLE caps (
+    db INTEGER PRIMARY KEY,
+    max_bytes_at INTEGER NOT NULL DEFAULT 0,
+    max_bytes INTEGER,
+    suspended_at INTEGER NOT NULL DEFAULT 0,
+    suspended INTEGER NOT NULL DEFAULT 0,
+    -- Since when the home may have lacked them.
+    unsent_since INTEGER
+) STRICT;
+
+CREATE INDEX caps_unsent ON caps (unsent_since) WHERE unsent_since NOTNULL;
+
+-- Each row is deleted by the transaction that inserts it. Analysts read it from the lake's history.
+CREATE TABLE usage (app_and_hour INTEGER PRIMARY KEY, batch BLOB NOT NULL) STRICT;

@@ -71,11 +71,13 @@ async fn scripted(script: impl Into<VecDeque<Answer>>) -> Scripted {
                     epoch: Epoch(epoch),
                 }),
                 Answer::Wrote => Ok(GroupReply::Sql(SqlReply {
+                    used: None,
                     results: vec![Ok(Output::Execute(Rows { affected: 1, ..Rows::default() }))],
                     session: <_>::default(),
                     position: <_>::default(),
                 })),
                 Answer::Reply => Ok(GroupReply::Sql(SqlReply {
+                    used: None,
                     results: Vec::new(),
                     session: <_>::default(),
                     position: <_>::default(),

@@ -57,8 +57,10 @@ impl Changes {
 }
 
 fn follow(remote: &Remote, path: &str, after: Option<String>) -> Result<()> {
-    let listen = |after: &Option<String>| remote.client.listen(path, after.as_deref());
-    let mut events = remote.waiting_for_history(|| listen(&after))?;
+    let mut events = remote.waiting_for_history(|| remote.client.listen(path, after.as_deref()))?;
+    let of_database = events.db_id.as_ref().map(|id| format!("?db_id={id}")).unwrap_or_default();
+    let path = format!("{path}{of_database}");
+    let listen = |after: &Option<String>| remote.client.listen(&path, after.as_deref());
     let may_pass =
         |it: &Failure| it.is_transient() || it.is(Code::OutcomeUnknown) || it.status > 500;
     loop {

@@ -20,6 +20,8 @@ pub enum Command {
         #[arg(value_parser = name)]
         db: String,
     },
+    /// Give a database a largest size, or suspend its writes
+    Set(crate::caps::Set),
     /// Move a database to another region. Its clients notice only a short wait
     Move {
         #[arg(value_parser = name)]
@@ -95,6 +97,7 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
         Command::Verify(verify) => return verify.run(remote),
         Command::Erase(erase) => return erase.run(remote),
         Command::Show { db } => return crate::erase::show(remote, &db),
+        Command::Set(set) => set.send(remote)?,
         Command::Move { db, region } => {
             remote.post(&(path(&db) + "/move"), json!({"region": region}))?
         }
@@ -132,6 +135,8 @@ pub fn describe(database: &Value) -> String {
         ("LSN", "lsn"),
         ("Schema version", "schema_version"),
         ("Size", "size_bytes"),
+        ("Largest size", "max_bytes"),
+        ("Suspended", "suspended"),
         ("URL", "url"),
     ];
     table::properties(&lines, database)

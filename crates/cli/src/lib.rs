@@ -4,6 +4,7 @@
 //! standard error, so that they never mix with results in a pipe.
 
 mod audit;
+mod caps;
 mod changes;
 mod cluster;
 mod db;

@@ -52,7 +52,7 @@ pub struct Create {
     /// For an app's server: opening and creating its databases, and making their tokens
     #[arg(long, group = "scope", value_parser = name)]
     app: Option<String>,
-    /// With --app: also list, size, move, export and delete them, and revoke the tokens that it made
+    /// With --app: also list, size, cap, suspend, move, export and delete them, and revoke the tokens that it made
     #[arg(long, conflicts_with_all = ["db", "lake", "support", "metrics", "admin"])]
     manage: bool,
     /// For SQL across an app's databases, and its Iceberg tables

@@ -32,6 +32,8 @@ pub struct Events {
     heard: Instant,
     /// Where to resume.
     pub last_id: Option<String>,
+    /// The database that those ids are of, in a stream of one.
+    pub db_id: Option<String>,
 }
 
 impl Client {
@@ -40,18 +42,32 @@ impl Client {
         let request = last_id.iter().fold(request, |it, id| it.header("last-event-id", *id));
         let (sender, blocks) = sync_channel(EVENTS_AHEAD);
         std::thread::spawn(move || match send(request) {
-            Ok(reply) => read_blocks(BufReader::with_capacity(64 << 10, reply), &sender),
+            Ok(reply) => {
+                let db_id = reply.headers().get("tidewater-db-id").and_then(|it| it.to_str().ok());
+                let first = Event { id: db_id.map(String::from), ..Event::default() };
+                read_blocks(first, BufReader::with_capacity(64 << 10, reply), &sender)
+            }
             Err(refusal) => sender.send(Err(refusal)).ok(),
         });
         let patience = self.timeout.map_or(LONGEST_SILENCE, |it| it.min(LONGEST_SILENCE));
-        blocks.recv_timeout(patience).map_err(|_| broken("the node did not answer"))??;
-        Ok(Events { blocks, heard: Instant::now(), last_id: last_id.map(String::from) })
+        let first =
+            blocks.recv_timeout(patience).map_err(|_| broken("the node did not answer"))??;
+        Ok(Events {
+            blocks,
+            heard: Instant::now(),
+            last_id: last_id.map(String::from),
+            db_id: first.id,
+        })
     }
 }
 
-/// The first block is empty, and says that the stream has begun. One that is cut short is dropped.
-fn read_blocks(mut reply: impl BufRead, sender: &SyncSender<Result<Event>>) -> Option<()> {
-    let (mut event, mut line) = (Event::default(), String::from("\n"));
+/// The `first` block has no data, and says that the stream has begun. One that is cut short is dropped.
+fn read_blocks(
+    first: Event,
+    mut reply: impl BufRead,
+    sender: &SyncSender<Result<Event>>,
+) -> Option<()> {
+    let (mut event, mut line) = (first, String::from("\n"));
     loop {
         match line.strip_suffix('\n')?.split_once(": ") {
             Some(("event", kind)) => event.kind = kind.into(),

@@ -158,9 +158,7 @@ impl Client {
 
     /// For a call that is safe to repeat: also repeats it after an unknown outcome, for longer.
     pub fn persistently<T>(&self, call: impl Fn(&Self) -> Result<T>) -> Result<T> {
-        let may_pass =
-            |failure: &Failure| failure.is_transient() || failure.is(Code::OutcomeUnknown);
-        repeat(Duration::from_secs(300), may_pass, || call(self))
+        repeat(Duration::from_secs(300), Failure::may_pass, || call(self))
     }
 }
 
@@ -215,6 +213,11 @@ impl Failure {
     /// Whether nothing was applied, and the same request may succeed later.
     pub fn is_transient(&self) -> bool {
         serde_json::from_value(json!(self.code)).is_ok_and(Code::is_transient)
+    }
+
+    /// Whether a request that is safe to repeat may succeed later.
+    pub fn may_pass(&self) -> bool {
+        self.is_transient() || self.is(Code::OutcomeUnknown)
     }
 }
 

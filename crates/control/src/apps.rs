@@ -380,7 +380,7 @@ pub(crate) fn check_same(version: &StoredVersion, again: &Publication) -> Result
     {
         "without a stage"
     } else {
-        return Ok(());
+        return again.stage.as_ref().map_or(Ok(()), |stage| stage.check_is_granted(version));
     };
     Err(Code::Conflict.error(format!(
         "version {} of {} was already published {difference}, and a version never changes: \

@@ -57,19 +57,19 @@ impl Entry {
 
 /// Deals the new names round each region's open groups, from a random start.
 const TAKE_NAMES: &str = "
-    WITH open AS MATERIALIZED (
-        SELECT id, region, row_number() OVER region - 1 AS place, count(*) OVER region AS places
-        FROM groups WHERE state = 'open' AND {inside} WINDOW region AS (PARTITION BY region)
-    ), wanted AS MATERIALIZED (
+    WITH wanted AS MATERIALIZED (
         SELECT value->>0 AS name, value->>1 AS region, value->>2 AS app,
-            ?4 + row_number() OVER (PARTITION BY value->>1) AS turn
+            ?3 + row_number() OVER (PARTITION BY value->>1) AS turn
         FROM json_each(?1)
+    ), open AS MATERIALIZED (
+        SELECT region, json_group_array(id) AS ids, count(*) AS places FROM groups
+        WHERE state = 'open' AND region IN (SELECT region FROM wanted) AND {inside} GROUP BY region
     )
     INSERT INTO databases (id, name, app, first_home, home, state, hidden, since)
-    SELECT max(?5, (SELECT max(id) FROM databases)) + row_number() OVER (ORDER BY wanted.name),
-        wanted.name, apps.id, open.id, open.id, 'creating', ?2, iif(?2, {clock}, ?3)
+    SELECT max(?4, (SELECT max(id) FROM databases)) + row_number() OVER (ORDER BY wanted.name),
+        wanted.name, apps.id, ids->>(turn % places), ids->>(turn % places), 'creating', ?2, {clock}
     FROM wanted
-    JOIN open ON open.region = wanted.region AND open.place = wanted.turn % open.places
+    JOIN open ON open.region = wanted.region
     LEFT JOIN apps ON apps.name = wanted.app
     WHERE (wanted.app IS NULL OR apps.id IS NOT NULL) AND NOT EXISTS (
         SELECT 1 FROM databases WHERE name = wanted.name AND state != 'deleted')
@@ -160,13 +160,11 @@ impl Control {
         hidden: bool,
     ) -> Result<(BTreeSet<DbId>, HashMap<String, Entry>)> {
         let rows: Vec<_> = wanted.iter().map(|w| (&w.name, &w.region, &w.app)).collect();
-        // A copy's claim goes by the catalog's clock from the start.
+        // By the catalog's clock, so that a call that had to queue there doesn't seem abandoned.
         let take = TAKE_NAMES.replace("{clock}", CATALOG_CLOCK);
-        let take = Sql::new(take.replace("{inside}", HAS_NO_OUTSIDERS))
-            .bind(json(&rows))
-            .bind(hidden)
-            .bind(self.now());
-        let take = take.bind(rand::random::<u16>()).bind(least_database(self.now()));
+        let take = Sql::new(take.replace("{inside}", HAS_NO_OUTSIDERS));
+        let take = take.bind(json(&rows)).bind(hidden).bind(rand::random::<u16>());
+        let take = take.bind(least_database(self.now()));
         let names: Vec<_> = wanted.iter().map(|wanted| &wanted.name).collect();
         let select = Entry::select("d.name IN (SELECT value FROM json_each(?))").bind(json(&names));
         // A write's reply is stored for a day with its key, so a large one is read apart.

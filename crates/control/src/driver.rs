@@ -13,10 +13,11 @@ use crate::stages::{Stop, stops_due};
 use crate::survey::Survey;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tidewater_catalog::{Sql, Timeouts};
 use tidewater_model::config::Role;
-use tidewater_model::{GroupId, NodeId, Result};
+use tidewater_model::{DbId, GroupId, NodeId, Result};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -49,6 +50,7 @@ pub(crate) enum Job {
     Balance(String),
     TellOfDead(NodeId),
     FinishDatabases(GroupId),
+    FinishCaps(GroupId),
     FinishMoves { source: GroupId, target: GroupId },
     FreeStranded { source: GroupId, target: GroupId },
     Spread(String),
@@ -69,11 +71,20 @@ impl std::fmt::Display for Job {
             Self::FinishMoves { source, target } | Self::FreeStranded { source, target } => {
                 write!(f, "moving from group {source} to group {target}")
             }
+            Self::FinishCaps(group) => write!(f, "setting caps in group {group}"),
             Self::Spread(app) => write!(f, "publishing {app}"),
             Self::Finalize => write!(f, "spreading the cluster's version"),
             Self::StopRollout(stop) => write!(f, "stopping the rollout of app {}", stop.app),
         }
     }
+}
+
+/// What a round has found for its jobs to work on.
+#[derive(Default)]
+struct Material {
+    shifts: BTreeMap<String, Vec<Shift>>,
+    /// The lowest and the highest id of each group's abandoned databases.
+    abandoned: BTreeMap<GroupId, [DbId; 2]>,
 }
 
 /// Since when each of some things has been true without a break.
@@ -146,10 +157,10 @@ impl Driver {
         // Reaped before the catalog is read, so that no job starts again on a view from before it.
         self.reap().await;
         let control = self.control.clone();
-        let (mut layout, mut jobs) =
+        let (mut layout, (mut jobs, material)) =
             futures::try_join!(control.layout(), control.unfinished_jobs())?;
         jobs.extend(jobs_in(&layout));
-        self.start(&jobs, &layout, &BTreeMap::new());
+        self.start(&jobs, &layout, material);
 
         let (survey, profiles, listed) = futures::join!(
             control.survey_all(&layout),
@@ -182,7 +193,7 @@ impl Driver {
         let versions = listed.map(|it| control.versions_seen(it, &layout, &survey, &profiles));
         late.extend(versions.is_ok_and(|it| !it.next_steps().is_empty()).then_some(Job::Finalize));
         late.extend(stops_due(&survey).map(Job::StopRollout));
-        self.start(&late, &layout, &shifts);
+        self.start(&late, &layout, Material { shifts, ..Material::default() });
 
         jobs.append(&mut late);
         self.failed.retain(|job, _| jobs.contains(job));
@@ -268,23 +279,17 @@ impl Driver {
         shifts
     }
 
-    fn start(
-        &mut self,
-        jobs: &BTreeSet<Job>,
-        layout: &Layout,
-        shifts: &BTreeMap<String, Vec<Shift>>,
-    ) {
+    fn start(&mut self, jobs: &BTreeSet<Job>, layout: &Layout, material: Material) {
+        let shared = Arc::new((layout.clone(), material));
         for job in jobs {
             if self.running.contains_key(job) {
                 continue;
             }
             let delay = self.failed.get(job).map_or(Duration::ZERO, |(_, delay)| *delay);
-            let shift = if let Job::Balance(region) = job { shifts.get(region) } else { None };
-            let (control, layout, shift) = (self.control.clone(), layout.clone(), shift.cloned());
-            let work = job.clone();
+            let (control, shared, work) = (self.control.clone(), shared.clone(), job.clone());
             let task = tokio::spawn(async move {
                 tokio::time::sleep(delay).await;
-                let outcome = run_job(&control, work, &layout, &shift.unwrap_or_default()).await;
+                let outcome = run_job(&control, work, &shared.0, &shared.1).await;
                 control.0.driver.wake.notify_one();
                 outcome
             });
@@ -332,17 +337,20 @@ fn jobs_in(layout: &Layout) -> BTreeSet<Job> {
     jobs
 }
 
-async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift]) -> Result<()> {
+async fn run_job(control: &Control, job: Job, layout: &Layout, material: &Material) -> Result<()> {
     match job {
         Job::Found(group) => control.found(&layout.groups[&group].route).await,
         Job::SetMembers(group, members) => control.set_members(group, members).await,
         Job::Empty(group) => control.empty(&layout.groups[&group].route).await,
         Job::FinishEvacuation(region) => control.finish_evacuation(&region, layout).await,
-        Job::Balance(_) => control.shift(shifts).await,
+        Job::Balance(region) => control.shift(&material.shifts[&region]).await,
         Job::TellOfDead(node) => control.tell_of_dead(node, layout).await,
-        Job::FinishDatabases(group) => control.finish_databases(group).await,
+        Job::FinishDatabases(group) => {
+            control.finish_databases(group, material.abandoned[&group]).await
+        }
         Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
+        Job::FinishCaps(group) => control.finish_caps(group).await,
         Job::Spread(app) => control.spread_to_all(&app).await,
         Job::Finalize => control.finish_finalizing().await,
         Job::StopRollout(stop) => control.stop_rollout(stop).await,
@@ -351,28 +359,33 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift])
 
 impl Control {
     /// Calls that began long enough ago that whoever took them has probably died.
-    async fn unfinished_jobs(&self) -> Result<BTreeSet<Job>> {
+    async fn unfinished_jobs(&self) -> Result<(BTreeSet<Job>, Material)> {
         let abandoned = self.now().minus(ABANDONED_AFTER);
-        let [databases, moves, apps] = self
+        let [databases, moves, apps, caps] = self
             .catalog()
             .read_all([
                 Sql::new(
-                    "SELECT DISTINCT home FROM databases INDEXED BY databases_unsettled
-                     WHERE state NOT IN ('live', 'deleted') AND since < ?",
+                    "SELECT home, min(id), max(id) FROM databases INDEXED BY databases_unsettled
+                     WHERE state NOT IN ('live', 'deleted') AND since < ? GROUP BY home",
                 )
                 .bind(abandoned),
                 Sql::new("SELECT DISTINCT source, target FROM moves WHERE since < ?")
                     .bind(abandoned),
                 Sql::new("SELECT name FROM apps WHERE everywhere < newest"),
+                Sql::new(
+                    "SELECT DISTINCT home FROM caps INDEXED BY caps_unsent
+                     CROSS JOIN databases ON id = db WHERE unsent_since NOTNULL AND state != 'deleted'",
+                ),
             ])
             .await?;
-        let databases = databases.into_iter().map(|mut row| Job::FinishDatabases(row.get()));
+        let ranges = databases.into_iter().map(|mut row| (row.get(), [row.get(), row.get()]));
+        let material = Material { abandoned: ranges.collect(), ..Material::default() };
+        let databases = material.abandoned.keys().copied().map(Job::FinishDatabases);
         let moves = moves
             .into_iter()
             .map(|mut row| Job::FinishMoves { source: row.get(), target: row.get() });
-        Ok(databases
-            .chain(moves)
-            .chain(apps.into_iter().map(|mut r| Job::Spread(r.get())))
-            .collect())
+        let caps = caps.into_iter().map(|mut row| Job::FinishCaps(row.get()));
+        let apps = apps.into_iter().map(|mut row| Job::Spread(row.get()));
+        Ok((databases.chain(moves).chain(caps).chain(apps).collect(), material))
     }
 }

@@ -49,12 +49,6 @@ impl Control {
         self.0.spread_erasure.get_or_init(|| Box::new(move |db| Box::pin(spread(db))));
     }
 
-    /// Comes before the copy has any rows.
-    pub async fn note_fork(&self, source: DbId, copy: DbId) -> Result<()> {
-        let sql = Sql::new("INSERT OR IGNORE INTO forks VALUES (?, ?)").bind(source).bind(copy);
-        self.catalog().write([sql]).await.map(drop)
-    }
-
     /// Without an id, the name means the last database that has had it. A copy that failed comes last.
     pub async fn plan_erasure(&self, name: &str, id: Option<DbId>) -> Result<ErasurePlan> {
         check_name("database", name)?;

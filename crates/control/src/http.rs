@@ -1,6 +1,7 @@
 //! The management routes. The gateway checks tokens before a request gets here.
 
 use crate::apps::Publication;
+use crate::caps::Patch;
 use crate::databases::Filter;
 use crate::dry_run::Proposal;
 use crate::repair::Repair;
@@ -38,7 +39,7 @@ impl Control {
             .route("/v1/apps/{app}/versions", get(versions))
             .route("/v1/apps/{app}/versions/{version}", put(publish).get(version))
             .route("/v1/databases", get(list).post(create_many))
-            .route("/v1/databases/{db}", put(create).get(describe).delete(delete))
+            .route("/v1/databases/{db}", put(create).get(describe).patch(set_caps).delete(delete))
             .route("/v1/databases/{db}/mend", post(mend))
             .route("/v1/databases/{db}/move", post(move_database))
             .route("/v1/databases/{db}/erasures", get(erasures))
@@ -278,6 +279,15 @@ async fn describe(
         Err(error) => Err(control.unless_erased(&name, &caller, error).await),
         described => reply(described),
     }
+}
+
+async fn set_caps(
+    State(control): State<Control>,
+    Segments(name): Name,
+    Extension(caller): Extension<Grant>,
+    Body(patch): Body<Patch>,
+) -> Reply {
+    reply(control.set_caps(&name, caller.only_app(), patch).await)
 }
 
 async fn erasures(State(control): State<Control>, Segments(name): Name) -> Reply {

@@ -6,6 +6,7 @@
 
 mod apps;
 mod balance;
+mod caps;
 mod checkup;
 mod clock;
 mod counting;
@@ -18,6 +19,7 @@ mod earlier;
 mod erasure;
 mod evacuation;
 mod finalize;
+mod forks;
 mod gauges;
 mod groups;
 mod http;
@@ -48,11 +50,13 @@ mod status;
 mod stopping;
 mod survey;
 mod targets;
+mod usage;
 mod vouching;
 mod write_off;
 
 pub use create::Wanted;
 pub use databases::Described;
+pub use forks::{ForkPath, ForkSource};
 pub use http::{Body, Segments};
 pub use leases::LeaseNote;
 pub use loading::Reservation;

@@ -32,6 +32,36 @@ pub(crate) struct WantedStage {
     percent: Option<f64>,
 }
 
+impl WantedStage {
+    fn read(&self) -> Result<Stage> {
+        let databases = self.databases.clone().unwrap_or_default();
+        if databases.is_empty() && self.percent.is_none() {
+            return Err(Code::BadRequest.error("a stage needs some databases, or a percent"));
+        }
+        let share = Stage::of_percent(self.percent.unwrap_or_default());
+        let share = share.ok_or_else(|| Code::BadRequest.error("a percent is from 0 to 100"))?;
+        check_named(&databases).map(|()| Stage { databases, ..share })
+    }
+
+    /// Publishing again changes no stage. It may be repeated after the stage has been widened.
+    pub(crate) fn check_is_granted(&self, version: &StoredVersion) -> Result<()> {
+        let (wanted, rollout) = (self.read()?, rollout_of(version)?);
+        let stage = rollout.stage.unwrap_or_default();
+        let is_within =
+            wanted.millionths <= stage.millionths && wanted.databases.is_subset(&stage.databases);
+        let has_changed = rollout.changed_at != version.published_at;
+        if wanted == stage || has_changed && (is_within || stage.is_whole()) {
+            return Ok(());
+        }
+        Err(Code::Conflict.error(format!(
+            "version {} of {name} already has another stage, which publishing doesn't change: use \
+             `tidewater schema rollout {name} --to`",
+            version.version,
+            name = version.app_name
+        )))
+    }
+}
+
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Steering {
@@ -85,20 +115,14 @@ impl Control {
 
     /// A name that is mistyped would stage nothing, and the release would seem harmless.
     async fn stage(&self, name: &str, app: &App, wanted: &WantedStage) -> Result<Stage> {
-        let databases = wanted.databases.clone().unwrap_or_default();
-        if databases.is_empty() && wanted.percent.is_none() {
-            return Err(Code::BadRequest.error("a stage needs some databases, or a percent"));
-        }
-        let share = Stage::of_percent(wanted.percent.unwrap_or_default());
-        let share = share.ok_or_else(|| Code::BadRequest.error("a percent is from 0 to 100"))?;
-        check_named(&databases)?;
+        let stage = wanted.read()?;
         let strangers = Sql::new(
             "SELECT value FROM json_each(?) WHERE NOT EXISTS (
                 SELECT 1 FROM databases WHERE name = value AND app = ? AND state != 'deleted')",
         );
-        let strangers = strangers.bind(serde_json::json!(databases).to_string()).bind(app.id);
+        let strangers = strangers.bind(serde_json::json!(stage.databases).to_string()).bind(app.id);
         match self.catalog().read(strangers, |row| row.get::<String>()).await?.first() {
-            None => Ok(Stage { databases, ..share }),
+            None => Ok(stage),
             Some(stranger) => Err(Code::NotFound.error(format!(
                 "{name} has no database called {stranger}: `tidewater db list --app {name}` lists them"
             ))),

@@ -188,7 +188,8 @@ fn brief(config: &ClusterConfig, node: &NodeConfig, up: &BTreeSet<NodeId>) -> Js
 
 /// Rounded up to a tenth, so that a trickle of requests doesn't read as none.
 fn shown_rate(per_second: f32) -> f64 {
-    (f64::from(per_second) * 10.0).ceil() / 10.0
+    // A sum of no rates is -0.
+    (f64::from(per_second).abs() * 10.0).ceil() / 10.0
 }
 
 impl Findings<'_> {

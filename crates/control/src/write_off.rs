@@ -7,9 +7,7 @@ use futures::future::{join_all, try_join_all};
 use std::collections::BTreeSet;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
-use tidewater_model::home::{
-    DatabaseInfo, GroupCall, GroupReply, GroupRoute, NewDatabase, NodeCall, Verdict,
-};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, NodeCall, Verdict};
 use tidewater_model::planted::planted;
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
 
@@ -165,14 +163,15 @@ impl Control {
             sealed.into_iter().partition(|it| revoked.iter().any(|(db, _)| *db == it.db));
         let mut verdicts = decide(living.clone()).await?;
         let is_back = |db| verdicts.iter().any(|it| it.db == db && it.given_back.is_some());
-        let back = living.iter().map(|it| it.db).filter(|db| is_back(*db)).collect();
+        let back: Vec<_> = living.iter().map(|it| it.db).filter(|db| is_back(*db)).collect();
         verdicts.extend(deleted.iter().map(|it| Verdict {
             db: it.db,
             sealed_in: it.position.epoch,
             given_back: None,
         }));
         let call = GroupCall::Unseal { verdicts, revoked };
-        self.router().call_group(source, call, Timeouts::COMMIT).await.map(|_| back)
+        self.router().call_group(source, call, Timeouts::COMMIT).await?;
+        self.resend_caps(&back).await.map(|()| back)
     }
 
     /// The databases that may be in a lost group. Deleted ones are there too, as the lake may never
@@ -181,16 +180,6 @@ impl Control {
         let condition = "home IN (SELECT value FROM json_each(?1))
             OR id IN (SELECT db FROM moves WHERE target IN (SELECT value FROM json_each(?1)))";
         self.listings_where(condition, &json(&lost)).await
-    }
-
-    /// Makes a database afresh, under its own id.
-    pub async fn create_again(&self, listing: &Listing, group: GroupId) -> Result<()> {
-        let Listing { db, app, tokens_revoked_before: before, .. } = *listing;
-        let new = NewDatabase { db, name: listing.name.clone(), app, hidden: false };
-        for call in [GroupCall::Create(vec![new]), GroupCall::RevokeTokens { db, before }] {
-            self.router().call_group(group, call, Timeouts::COMMIT).await?;
-        }
-        Ok(())
     }
 
     /// Frees the names of the databases that have `ended`, and points at those that got away.

@@ -49,6 +49,16 @@ impl Cluster {
         Ok(())
     }
 
+    /// Starts a cluster that is stopped, and kills every node after `time`, ready or not.
+    pub fn run_for(&mut self, time: std::time::Duration) -> Result<()> {
+        self.command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
+        let supervisor = self.command.spawn()?;
+        std::thread::sleep(time);
+        let ended = supervisor.wait_with_output()?;
+        ensure!(ended.status.success(), "{}", String::from_utf8_lossy(&ended.stderr).trim());
+        Ok(())
+    }
+
     /// Kills every node at once.
     pub fn stop(&mut self) {
         if let Some(mut supervisor) = self.supervisor.take() {

@@ -15,4 +15,4 @@ pub use ending::{END_WITH_PARENT, parent_ended, stop_signal};
 pub use handle::Cluster;
 pub use layout::{Options, StoreOptions, make_keys, parse_latency};
 pub use manifest::{Manifest, Node};
-pub use tidewater_client::{Client, Failure, Reply, hrana, repeat, send};
+pub use tidewater_client::{Client, Failure, Reply, events, hrana, repeat, send};

@@ -11,13 +11,13 @@ use std::time::Duration;
 use tidewater_engine::Client;
 use tidewater_model::home::GroupReply;
 use tidewater_model::sql::TransactionId;
-use tidewater_model::{Code, Error};
+use tidewater_model::{Code, Error, GroupId};
 
 #[derive(Default)]
 pub(crate) struct Callers {
     gone: FxHashSet<CallId>,
     /// For calls that have run on another thread, and may be running now.
-    slow: FxHashMap<CallId, Arc<Client>>,
+    slow: FxHashMap<CallId, (GroupId, Arc<Client>)>,
     /// When each ends, on the steady clock. A call that has none may commit at any time.
     leases: FxHashMap<CallId, Duration>,
 }
@@ -44,16 +44,21 @@ impl Callers {
     }
 
     /// The client is told if the caller leaves.
-    pub fn follow(&mut self, call: CallId, client: Arc<Client>) {
+    pub fn follow(&mut self, call: CallId, group: GroupId, client: Arc<Client>) {
         if self.has_left(call) {
             client.leave();
         }
-        self.slow.insert(call, client);
+        self.slow.insert(call, (group, client));
+    }
+
+    /// For a term that has ended. The next leader runs these calls again, in what is left of their time.
+    pub fn stop_work_of(&self, group: GroupId) {
+        self.slow.values().filter(|it| it.0 == group).for_each(|(_, client)| client.leave());
     }
 
     /// For a call whose write of this size has begun to be logged, and so counts as the log's.
     pub fn pass_on_memory(&self, call: CallId, bytes: usize) {
-        self.slow.get(&call).inspect(|client| client.pass_on_memory(staged::COPIES * bytes));
+        self.slow.get(&call).inspect(|(_, client)| client.pass_on_memory(staged::COPIES * bytes));
     }
 
     /// For a call that has had its reply.
@@ -81,7 +86,7 @@ impl Core {
         let callers = &mut self.env.callers;
         if callers.gone.insert(call) {
             metrics::counter!("tidewater_abandoned_requests_total").increment(1);
-            callers.slow.get(&call).inspect(|client| client.leave());
+            callers.slow.get(&call).inspect(|(_, client)| client.leave());
         }
     }
 

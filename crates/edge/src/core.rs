@@ -51,6 +51,8 @@ pub struct Core {
     local: LocalGroups,
     reliability: Reliability,
     holds_syncs: bool,
+    /// When it was told to stop.
+    pub(crate) stopping_since: Option<Duration>,
     next_upkeep: Duration,
     next_sweep: Duration,
     /// `None` while the disk's free space is being measured.
@@ -83,11 +85,13 @@ impl Core {
             sending_groups: 0,
             callers: Default::default(),
             loans: None,
+            usage: Default::default(),
             cold: Default::default(),
             applied_bytes: 0,
             large_bytes: 0,
             upgrade_memory: UpgradeMemory::new(&config),
             wants_checkpoint: false,
+            expects_surge: false,
             outputs: Vec::new(),
             serial: 0,
             started_at: now.wall,
@@ -106,6 +110,7 @@ impl Core {
             local: LocalGroups::default(),
             reliability: Reliability::default(),
             holds_syncs: false,
+            stopping_since: None,
             next_upkeep: now.steady,
             next_sweep: now.steady + SWEEP_EVERY,
             next_measure: Some(now.steady),
@@ -245,7 +250,7 @@ impl Core {
                 status.unvouched.retain(|(_, of)| region.as_ref().is_none_or(|it| it == of));
                 for (group, _) in &status.unvouched {
                     tracing::warn!(%group, "an operator has vouched for the group");
-                    self.env.raft.take_operators_word(*group);
+                    self.env.raft.vouch(*group);
                 }
                 // A written-off group that waits for a member may have applied nothing yet.
                 let here = &self.env.config.region;
@@ -308,7 +313,7 @@ impl Core {
         self.handle_events();
     }
 
-    /// Hands over every group that this node leads, for a clean stop.
+    /// Hands over every group that this node leads, at once.
     pub fn abdicate(&mut self) {
         // What has begun on other threads is finished first.
         for (id, _) in self.groups.iter().filter(|_| self.env.slow_requests > 0) {
@@ -347,6 +352,7 @@ impl Core {
         self.env.room.buffered = self.groups.values().map(Group::buffered_bytes).sum();
         self.shrink_caches();
         self.env.start_recalls();
+        self.admit_cold_requests();
         self.start_cold_jobs();
         self.groups.values_mut().for_each(|group| group.show(&self.env, &self.local));
         self.take_ready_outputs()
@@ -409,6 +415,7 @@ impl Core {
         let mut homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
         self.env.may_be_on_old_folder = homes.any(|(_, group)| group.may_be_old_copy(&self.env));
         self.groups.values_mut().for_each(|group| group.upkeep(&mut self.env));
+        self.prepare_heirs();
         self.tend_purge();
         self.tend_checkpoint();
         self.env.bound_held_log();

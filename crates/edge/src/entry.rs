@@ -10,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::{ops::Range, sync::Arc};
 use tidewater_engine::Commit;
 use tidewater_formats::{Unreadable, codec, earlier, stored::ENTRY};
+use tidewater_model::caps::DatedCaps;
 use tidewater_model::home::{GroupRoute, NewDatabase, WholeCopy};
 use tidewater_model::lineage::{Heard, Rift, Standing};
 use tidewater_model::mend::{Fix, Piece, Rejoin};
@@ -176,6 +177,7 @@ pub enum Item<'a> {
     Finalize(ClusterVersion),
     /// This member has become the leader.
     Leads(Since<2, NodeId>),
+    SetCaps(DbId, DatedCaps),
 }
 
 /// Bytes that are written from a buffer of their own, and read as a part of their entry.

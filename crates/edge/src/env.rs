@@ -103,6 +103,7 @@ pub(crate) struct Env {
     /// How many of the node's groups had databases leaving at the last upkeep.
     pub sending_groups: usize,
     pub callers: Callers,
+    pub usage: crate::usage::Noted,
     /// While [`Core::lend`] is gathering them.
     pub loans: Option<Vec<Loan>>,
     pub cold: ColdRequests,
@@ -114,6 +115,8 @@ pub(crate) struct Env {
     pub upgrade_memory: UpgradeMemory,
     /// Whether something is waiting for a checkpoint.
     pub wants_checkpoint: bool,
+    /// Whether this node has just begun to lead a group that was busy under its last leader.
+    pub expects_surge: bool,
     pub outputs: Vec<Output>,
     pub serial: u64,
 }
@@ -138,11 +141,12 @@ impl Env {
         self.serial
     }
 
-    pub fn reply(&mut self, call: CallId, reply: Reply) {
+    pub fn reply(&mut self, call: CallId, mut reply: Reply) {
         if let Some(until) = self.clock.holds_until {
             return self.clock.hold(until, call, reply);
         }
         self.callers.forget(call);
+        self.usage.take_from(&mut reply);
         self.outputs.push(Output::Reply(call, reply));
     }
 

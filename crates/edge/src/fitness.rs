@@ -40,7 +40,7 @@ impl Core {
         self.env.raft.note_lost_packets();
     }
 
-    /// Says that a serving thread is full, which makes the node late without making it unfit.
+    /// Says that the node gets much work done, which may make it late without making it unfit.
     pub fn note_busy(&mut self) {
         self.env.raft.note_busy();
     }

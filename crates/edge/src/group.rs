@@ -9,6 +9,7 @@ use crate::peer::{Body, PeerMessage};
 use crate::repair::Repairs;
 use crate::replica::{GroupKey, Replica};
 use crate::scrub::Scrub;
+use crate::succession::Succession;
 use crate::testimony::Inquiry;
 use bytes::Bytes;
 use std::time::Duration;
@@ -18,6 +19,8 @@ use tidewater_replication::LogId;
 
 /// How long after a start a group with no leader is expected to get one.
 const AWAIT_LEADER: Duration = Duration::from_secs(15);
+/// A leader that has left this many hints had many requests.
+const BUSY_HINTS: usize = 64;
 
 pub struct Group {
     pub replica: Replica,
@@ -26,6 +29,7 @@ pub struct Group {
     pub scrub: Scrub,
     pub audit: Option<Audit>,
     pub inquiry: Inquiry,
+    pub succession: Succession,
     /// The region given when this node founded the group, if it did since it started.
     pub founded_in: Option<String>,
     leader: Option<Box<Leader>>,
@@ -47,6 +51,7 @@ impl Group {
             scrub,
             audit: None,
             inquiry: Inquiry::default(),
+            succession: Succession::default(),
             founded_in: None,
             leader: None,
             orphans,
@@ -154,6 +159,9 @@ impl Group {
         tracing::info!(group = %self.replica.id, %term, "leading");
         let leader = self.leader.insert(Box::new(Leader::new(term, &self.replica, env)));
         leader.warming.wanted = self.hints.take();
+        leader.cache.inherited = self.succession.begin_term(env.now.steady);
+        env.expects_surge |=
+            leader.warming.wanted.len() + leader.cache.inherited.len() >= BUSY_HINTS;
         let region = self.founded_in.clone().unwrap_or_else(|| env.config.region.clone());
         self.home(env).expect("it has just begun to lead").begin(region);
     }
@@ -173,7 +181,7 @@ impl Group {
         self.step_down(env);
         self.orphans.give_up(env);
         env.discard(std::mem::replace(&mut self.replica, replica));
-        (self.repairs, self.scrub) = Default::default();
+        (self.repairs, self.scrub, self.succession) = Default::default();
         self.tell_raft_of_rift(env);
     }
 
@@ -191,6 +199,8 @@ impl Group {
             Body::ShortOfMemory => env.room.report_memory(id, env.now.steady),
             Body::Behind(is_behind) => env.room.report_behind(id, from, is_behind, env.now.steady),
             Body::Hints(hints) => self.hints.add(hints),
+            Body::Prepare(hints) => self.prepare_to_lead(env, from, &hints),
+            Body::Prepared => self.succession.note_prepared(from),
             Body::Copy(chunk) => self.receive_chunk(env, from, chunk),
             Body::Copied { copy, chunk, wanted } => {
                 self.chunk_received(env, from, copy, chunk, &wanted)
@@ -240,6 +250,7 @@ impl Group {
         self.orphans.upkeep(env, self.replica.id);
         self.inquiry.upkeep(env, self.replica.id);
         self.tend_copies(env);
+        self.drop_unused_inheritance(env);
         self.audit_successors(env);
         self.repairs.ask(env, &self.replica);
         self.report_room_left(env);

@@ -25,6 +25,7 @@ mod creation;
 mod earlier;
 mod entry;
 mod env;
+mod fair_queue;
 mod files;
 mod fitness;
 #[cfg(test)]
@@ -54,10 +55,12 @@ mod sealed;
 mod shell;
 mod staged;
 mod state;
+mod succession;
 mod testimony;
 mod tracked;
 mod upgrade_memory;
 mod upgraded_rows;
+mod usage;
 mod versions;
 
 pub use crate::core::Core;

@@ -52,7 +52,7 @@ impl Replica {
         new.last_heard = self.state.time;
         let count = new.stored.extent.pages + pages.numbers().len() as u32;
         self.pages.commit(db, &mut new.stored, PageChange::Whole { count, pages });
-        let Some(Rebuilt { database, version, tokens_revoked_before, follows }) = last else {
+        let Some(Rebuilt { database, version, tokens_revoked_before, follows, caps }) = last else {
             return;
         };
         let NewDatabase { name, app, .. } = database;
@@ -65,6 +65,7 @@ impl Replica {
             failed_upgrade: None,
             written_at: follows.time,
             changed_at: follows.time,
+            caps,
         };
         let (stored, position) = (new.stored, Position { epoch, ..follows.position });
         self.state.arriving.remove(&db);

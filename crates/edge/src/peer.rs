@@ -44,6 +44,9 @@ pub(crate) enum Body {
     Behind(bool),
     /// From a leader: pages that its successor should fetch.
     Hints(Vec<crate::pages::Hint>),
+    /// From a leader that is about to hand over: pages to fetch now, the most wanted first.
+    Prepare(Vec<crate::pages::Hint>),
+    Prepared,
 }
 
 impl PeerMessage {
@@ -58,8 +61,9 @@ impl PeerMessage {
             Body::Copied { .. } | Body::Installing(_) | Body::Headroom(_) | Body::Behind(_) => {
                 false
             }
+            Body::Prepared => false,
             Body::Offer(offer) => !offer.is_urgent(),
-            Body::Copy(_) | Body::Repair { .. } | Body::Hints(_) => true,
+            Body::Copy(_) | Body::Repair { .. } | Body::Hints(_) | Body::Prepare(_) => true,
         }
     }
 
@@ -74,7 +78,7 @@ impl PeerMessage {
             Body::Copy(_) | Body::Copied { .. } | Body::Installing(_) => "copy",
             Body::Repair { .. } => "repair",
             Body::Audit(_) => "audit",
-            Body::Hints(_) => "hints",
+            Body::Hints(_) | Body::Prepare(_) | Body::Prepared => "hints",
         }
     }
 }

@@ -222,6 +222,7 @@ impl Replica {
             Item::RevokeTokens { db, before } => self.amend(db, |identity| {
                 identity.tokens_revoked_before = identity.tokens_revoked_before.max(before);
             }),
+            Item::SetCaps(db, caps) => self.amend(db, |identity| identity.merge_caps(caps)),
             Item::UpgradeFailure { db, failure } => {
                 self.amend(db, |identity| identity.failed_upgrade = failure.map(Box::new));
             }
@@ -362,6 +363,7 @@ impl Replica {
             failed_upgrade: None,
             written_at: Timestamp(0),
             changed_at: Timestamp(0),
+            caps: None,
         };
         let position = Position { epoch: Epoch(1), lsn: Lsn(0) };
         let stored = self.state.new_file();

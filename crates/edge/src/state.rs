@@ -11,6 +11,7 @@ use crate::upgraded_rows::UpgradedRows;
 use crate::versions::Logged;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use tidewater_model::caps::DatedCaps;
 use tidewater_model::home::{GroupRoute, Leaders};
 use tidewater_model::mend::Stub;
 use tidewater_model::updates::ClusterVersion;
@@ -78,6 +79,8 @@ pub struct Identity {
     pub written_at: Timestamp,
     /// That of the last one that [counts as a write](tidewater_engine::is_write).
     pub changed_at: Timestamp,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caps: Option<Box<DatedCaps>>,
 }
 
 impl Identity {

@@ -4,6 +4,7 @@
 
 use crate::shape::Shape;
 use crate::sqlite::RowChange;
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
 use tidewater_model::planted::planted;
@@ -62,6 +63,8 @@ pub struct Mark {
     pub shape: Arc<Shape>,
     /// Whether something has changed that a connection remembers, so the fingerprint is stale.
     pub reshaped: bool,
+    /// Whether a statement has done more than [remove](crate::caps::only_removes).
+    pub may_add: bool,
     /// The first write that a locked app refuses.
     pub breach: Option<Error>,
     /// Rows that FTS5 wrote into in place. Their new bytes were not reported.
@@ -77,7 +80,15 @@ impl Default for Mark {
 
 impl Mark {
     fn at_start(shape: Arc<Shape>) -> Self {
-        Self { bytes: 0, fates: 0, shape, reshaped: false, breach: None, overwritten: Vec::new() }
+        Self {
+            bytes: 0,
+            fates: 0,
+            shape,
+            reshaped: false,
+            may_add: false,
+            breach: None,
+            overwritten: Vec::new(),
+        }
     }
 }
 
@@ -177,6 +188,14 @@ impl Capture {
     pub fn table(&self, id: TableId) -> Option<Captured> {
         let of_app = self.lens.iter().flat_map(|lens| lens.tables()).find(|table| table.id == id);
         of_app.cloned().or_else(|| self.now.shape.own.followed.schema.table(id).map(Captured::from))
+    }
+
+    /// Whether the transaction has inserted or updated rows, other than those of a full-text index.
+    pub fn has_new_rows(&self) -> bool {
+        let written = Change::all_in(&self.uncommitted).filter(|change| change.op != Op::Delete);
+        let tables = BTreeSet::from_iter(written.map(|change| change.table));
+        let is_index = |table: Captured| table.shadow && !table.name.ends_with("_content");
+        !tables.into_iter().all(|id| self.table(id).is_some_and(is_index))
     }
 
     pub fn committed_shape(&self) -> &Arc<Shape> {

@@ -204,6 +204,8 @@ pub struct Statement {
     pub kind: Kind,
     pub writes: bool,
     pub inserts: bool,
+    /// It writes, and does more than [remove](crate::caps::only_removes).
+    pub may_add: bool,
     pub reads_remnants: bool,
     pub index_use: IndexUse,
     pub parameters: Vec<Option<String>>,

@@ -3,6 +3,7 @@
 use crate::{App, Client, Pages};
 use std::cell::Cell;
 use std::sync::Arc;
+use tidewater_model::caps::Caps;
 use tidewater_model::{DbId, Error, Position, Timestamp};
 
 /// All that a call may depend on, beside its request.
@@ -22,6 +23,8 @@ pub struct Context<'a> {
     /// Where a commit will go in the database's log. It is kept with an idempotency key.
     pub next: Position,
     pub writes: Writes,
+    /// They bind clients' requests alone.
+    pub caps: Caps,
     /// The pages show an upgrade that has not committed. A statement that would read what this
     /// writes ends its request.
     pub unsettled: Option<&'a Arc<PutOff>>,
@@ -45,6 +48,7 @@ impl<'a> Context<'a> {
             seed: 0,
             next: Position::default(),
             writes,
+            caps: Caps::default(),
             unsettled: None,
             budget,
             client: None,

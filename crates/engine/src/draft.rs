@@ -126,6 +126,14 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
+    /// The main file's first page, as the open transaction found it.
+    pub fn committed_first_page(&mut self) -> Result<Page, PageFault> {
+        let (mut page, uncommitted) = ([0; PAGE_BYTES], std::mem::take(&mut self.uncommitted));
+        let read = self.read(File::Main, 0, &mut page);
+        self.uncommitted = uncommitted;
+        read.map(|()| page)
+    }
+
     /// Makes `sqlite_schema` look empty until the next rollback.
     pub fn hide_schema(&mut self) -> Result<(), PageFault> {
         let mut page = [0; PAGE_BYTES];

@@ -20,6 +20,7 @@ use tidewater_model::changes::Changes;
 use tidewater_model::record::Cause;
 use tidewater_model::schema::Schema;
 use tidewater_model::sql::{Output, Session, SqlError, SqlRequest, TransactionId};
+use tidewater_model::usage::Used;
 use tidewater_model::{Error, Position, Result, Version};
 
 /// A bounded pool of connections. Clones share it, and may be used on any thread.
@@ -65,6 +66,7 @@ pub struct Done {
     pub transaction: Option<Transaction>,
     /// For a repeat under an idempotency key, where the first request committed.
     pub repeats: Option<Position>,
+    pub used: Option<Used>,
 }
 
 /// All that one call committed, which makes one record.

@@ -1,5 +1,6 @@
 //! One call's database, as SQLite's callbacks see it: each goes to the part that answers it.
 
+use crate::caps::Capped;
 use crate::capture::Capture;
 use crate::draft::Draft;
 use crate::guard::Guard;
@@ -14,18 +15,22 @@ use rusqlite::hooks::{AuthContext, Authorization};
 use std::cell::{Cell, OnceCell, RefCell};
 use std::io;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use tidewater_model::{Code, DbId, Position, Timestamp, limits};
+use tidewater_model::{AppId, Code, DbId, Position, Timestamp, limits};
 
 pub struct Host<'a> {
     pub draft: RefCell<Draft<'a>>,
     pub capture: RefCell<Capture>,
     pub guard: Guard,
     pub meter: Meter,
+    pub capped: Capped,
     /// How much the call may change, and how large it may make the database.
     pub most_change_bytes: Cell<usize>,
     pub most_database_bytes: Cell<u64>,
     pub overflow: OnceCell<Arc<Overflow>>,
     pub db: DbId,
+    pub app: Option<AppId>,
+    /// How many rows the client's statements have yielded.
+    pub rows_read: Cell<u64>,
     /// Where a commit will go.
     pub next: Position,
     now: Timestamp,
@@ -61,10 +66,13 @@ impl<'a> Host<'a> {
             capture: RefCell::default(),
             guard,
             meter: Meter::new(context.budget, context.client.cloned()),
+            capped: Capped::default(),
             most_change_bytes: limits::TRANSACTION_BYTES.into(),
             most_database_bytes: limits::DATABASE_BYTES.into(),
             overflow: OnceCell::new(),
             db: context.db,
+            app: context.app.and_then(|app| Some(app.last()?.app)),
+            rows_read: 0.into(),
             next: context.next,
             now: context.now,
             seed: context.seed,
@@ -116,6 +124,9 @@ impl sqlite::Host for Host<'_> {
             let gib = most >> 30;
             let advice = "delete rows, or split it";
             return Err(self.meter.exceed(format!("the database would pass {gib} GiB: {advice}")));
+        }
+        if (file, number) == (File::Main, 0) {
+            self.check_cap(page)?;
         }
         let written = self.draft.borrow_mut().write(file, number, page);
         written.map_err(|error| self.scratch_failed(error))?;
@@ -233,11 +244,13 @@ impl sqlite::Host for Host<'_> {
     }
 
     fn may_commit(&self) -> bool {
+        self.capped.is_committing.set(true);
         let breach = self.capture.borrow().breach_of_lock().cloned();
         breach.map(|error| self.guard.refuse(error)).is_none() && self.meter.may_commit()
     }
 
     fn rolled_back(&self) {
+        self.capped.is_committing.set(false);
         self.rolled_back_to(None);
         self.draft.borrow_mut().roll_back();
     }

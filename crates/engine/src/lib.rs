@@ -5,6 +5,7 @@
 //! therefore a perfect rollback. The same pages, request, time and seed give the same bytes.
 
 mod arguments;
+mod caps;
 mod capture;
 mod client;
 mod codes;
@@ -46,6 +47,7 @@ mod syntax;
 mod trail;
 mod unreported;
 mod upgrade;
+mod usage;
 mod warm_up;
 
 pub use client::Client;

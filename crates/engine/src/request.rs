@@ -32,7 +32,9 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
     let (app, newest) = (context.app, version_to_reach(&context));
     let mut rules = rules(request, &context);
     let may_examine = !context.failed_upgrade && !matches!(context.writes, Writes::Refused(_));
+    let caps = context.caps;
     Host::serve(context, |host| {
+        host.capped.caps.set(caps);
         commands::admit(&host.meter, request)?;
         if let Some(first) = shared.side.recall(host, request)? {
             return Ok(first);
@@ -85,8 +87,9 @@ pub fn resume(
     let mut rules = Rules { on_snapshot, ..rules(request, &context) };
     refuse_writes_if_retired(context.app, request.version, &mut rules);
     rules.locked &= !planted("skip-lock-check");
-    let newest = version_to_reach(&context);
+    let (newest, caps) = (version_to_reach(&context), context.caps);
     let resumed = Host::serve(context, |host| {
+        host.capped.caps.set(caps);
         rules.later_upgrade = newest.filter(|newest| *newest > host.draft.borrow().header.version);
         host.meter.footprint.resume(memory);
         commands::admit(&host.meter, request)?;
@@ -325,13 +328,15 @@ fn serve(
     };
     let mut results = results?;
     session.transaction = open.as_ref().map(|(id, _)| *id);
+    let may_keep = host.may_keep_reply(request)? && keeps_reply(request);
     shared.side.mark_commit(host, request, first_wrote != Some(false))?;
     // A `COMMIT` runs even while writes are refused, and may find room by the time that it is logged.
-    let may_keep = keeps_reply(request) && !matches!(rules.writes, Writes::Refused(_));
+    let may_keep = may_keep && !matches!(rules.writes, Writes::Refused(_));
     if may_keep || host.draft.borrow().is_written() {
         shared.side.remember(host, request, &results, &session)?;
     }
     let commit = collect(shared, host, &shape_before, request.access.cause())?;
+    let used = host.used(request, commit.as_ref());
     let transaction = open.map(|(id, connection)| {
         let uncommitted = std::mem::take(&mut host.draft.borrow_mut().uncommitted);
         let capture = host.capture.take();
@@ -348,7 +353,7 @@ fn serve(
         (Some(commit), Some(rows)) => (None, Some(Rewrite::new(host, commit, rows).into())),
         (commit, _) => (commit, None),
     };
-    Ok(Done { results, session, commit, rewrite, transaction, repeats: None })
+    Ok(Done { results, session, commit, rewrite, transaction, repeats: None, used })
 }
 
 fn run_commands(runner: &mut Runner, request: &SqlRequest) -> Result<Results, Stop> {

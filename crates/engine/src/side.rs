@@ -115,6 +115,7 @@ impl Side {
             rewrite: None,
             transaction: None,
             repeats: Some(position),
+            used: host.used(request, None),
         }))
     }
 

@@ -7,6 +7,7 @@
 
 use crate::meter::Stop;
 use crate::{App, Budget, Context, Done, Engine, Pages, Transaction, Writes, request};
+use tidewater_model::caps::Caps;
 use tidewater_model::sql::SqlRequest;
 use tidewater_model::{Code, DbId, Position, Result, Timestamp};
 
@@ -37,6 +38,7 @@ struct Inputs {
     now: Timestamp,
     seed: u128,
     writes: Writes,
+    caps: Caps,
 }
 
 impl Trail {
@@ -47,8 +49,9 @@ impl Trail {
         context: Context<'_>,
         run: impl FnOnce(Context<'_>) -> Result<Done, Stop>,
     ) -> Result<Done, (Stop, Self)> {
-        let Context { app, budget, db, failed_upgrade, next, now, seed, .. } = context;
-        let inputs = Inputs { db, failed_upgrade, next, now, seed, writes: context.writes.clone() };
+        let Context { app, budget, db, failed_upgrade, next, now, seed, caps, .. } = context;
+        let inputs =
+            Inputs { db, failed_upgrade, next, now, seed, caps, writes: context.writes.clone() };
         let mut done = match run(context) {
             Ok(done) => done,
             Err(stop) => return Err((stop, self)),
@@ -102,7 +105,7 @@ impl Engine {
         let lost = || Code::Conflict.error("the transaction was rolled back: run it again");
         let mut open = None;
         for Earlier { app, inputs, request, reply } in trail.requests {
-            let Inputs { db, failed_upgrade, next, now, seed, writes } = inputs;
+            let Inputs { db, failed_upgrade, next, now, seed, writes, caps } = inputs;
             let context = Context {
                 db,
                 failed_upgrade,
@@ -110,6 +113,7 @@ impl Engine {
                 now,
                 seed,
                 writes,
+                caps,
                 ..Context::new(pages, app.as_ref())
             };
             let request = postcard::from_bytes(&request).expect("this process encoded it");

@@ -155,8 +155,8 @@ impl Engine {
         )
     }
 
-    /// As [`Engine::upgrade_within`] at a home, if the release only changes text, adds tables and indexes,
-    /// and runs plain writes. Any other upgrade is over budget, and so is one that fails.
+    /// As [`Engine::upgrade_within`] at a home, if the release only changes text, adds or drops tables,
+    /// columns and indexes, and runs plain writes. Any other upgrade is over budget, and so is one that fails.
     pub fn upgrade_by_shortcut(
         &self,
         context: Context<'_>,

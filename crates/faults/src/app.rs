@@ -35,6 +35,9 @@ pub fn oldest_live(version: u32) -> u32 {
     version.saturating_sub(2).max(1)
 }
 
+/// How a pull is refused at another version than its file's, since each version drops a column.
+pub const NEEDS_A_NEW_FILE: &str = "columns have been dropped or moved";
+
 fn holds_text(version: u32) -> bool {
     version % 2 == 1
 }

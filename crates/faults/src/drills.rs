@@ -203,14 +203,16 @@ impl DrillRun<'_> {
     }
 
     fn put_back_edges(&self, regions: &[&str]) -> Result<()> {
-        // A catalog that is not put back has marks that rightly stop some groups at once: the one
-        // that the mover left, and any for which the lake was late.
+        // A catalog that is not put back has a mark that rightly stops the group that the mover left.
         let keeps_marks = !regions.contains(&self.elsewhere.as_str());
         let has_stopped = |failure: &Failure| {
             keeps_marks && failure.message.contains("it lacks writes that it took")
         };
         let create = |name| self.create_in_serving_group(name, has_stopped);
         self.create_mover(&self.region)?;
+        if keeps_marks {
+            self.set_mover_apart()?;
+        }
         self.cluster.back_up(regions)?;
         self.release_and_move(&self.elsewhere)?;
         let lost_id = create("lost")?;
@@ -228,13 +230,13 @@ impl DrillRun<'_> {
         };
         wait_for(RECOVERY_TIME, serves).context("the groups can't be vouched for")?;
         ensure!(create("later")? > lost_id, "a database's id was given out twice");
-        let rows = self.write_to_old_copy(has_stopped)?;
+        self.mark(3).context("an old copy that nothing has marked takes no write")?;
         self.cluster.heal()?;
         self.await_problem("has stopped")?;
         wait_for(RECOVERY_TIME / 4, || self.client.sql(&self.db, ROWS).is_err())
             .context("a home that is behind serves on")?;
         self.reseed()?;
-        ensure!(rows.contains(&self.agree()?["rows"]), "the home's rows didn't win");
+        ensure!(self.agree()?["rows"] == json!([[1], [3]]), "the home's rows didn't win");
         let again = self.client.query(&self.db, &self.in_lake(), held["snapshot"].clone())?;
         ensure!(again["rows"] == held["rows"], "a snapshot changed its answer");
         self.check_mover()
@@ -256,21 +258,19 @@ impl DrillRun<'_> {
         Ok(made["id"].as_u64())
     }
 
-    /// Gives the rows that the home may have afterwards.
-    fn write_to_old_copy(&self, has_stopped: impl Fn(&Failure) -> bool) -> Result<Vec<Value>> {
-        let (without, with, is_in_doubt) = (json!([[1]]), json!([[1], [3]]), Cell::new(false));
-        Ok(self.client.persistently(|client| {
-            let reply = client.sql(&self.db, "INSERT OR IGNORE INTO marks(n) VALUES (3)");
-            if reply.as_ref().is_err_and(|failure| !failure.is_transient()) {
-                is_in_doubt.set(true);
+    /// Makes the mover again until it has another group than the drill's own database.
+    fn set_mover_apart(&self) -> Result<()> {
+        let [own, mover] = [&self.db, &self.mover()].map(|db| format!("/v1/databases/{db}"));
+        let group =
+            |path| self.client.persistently(|it| it.get(path)).map(|mut it| it["group"].take());
+        for _ in 0..50 {
+            if group(&own)? != group(&mover)? {
+                return Ok(());
             }
-            match reply {
-                Ok(_) => Ok(vec![with.clone()]),
-                Err(failure) if !has_stopped(&failure) => Err(failure),
-                Err(_) if is_in_doubt.get() => Ok(vec![without.clone(), with.clone()]),
-                Err(_) => Ok(vec![without.clone()]),
-            }
-        })?)
+            self.client.persistently(|it| it.delete(&mover))?;
+            self.create_mover(&self.region)?;
+        }
+        bail!("it needs two groups in {}", self.region)
     }
 
     fn put_back_store(&self) -> Result<()> {

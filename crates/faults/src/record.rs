@@ -7,6 +7,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, LineWriter, Write as _};
 use std::path::Path;
@@ -295,8 +296,10 @@ pub enum Via {
     Postgres,
     /// The present is the catalog's snapshot, and a snapshot is a table that was loaded earlier.
     Iceberg,
-    /// A file that earlier pulls have built, after one more.
-    Sync,
+    /// A file that earlier pulls have built, after one more. `held` is its version before, unless it is new.
+    Sync {
+        held: Option<u32>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -338,6 +341,14 @@ pub enum Note {
     BulkFilled(i64),
     /// How many databases were erased without a trace, or how that promise broke.
     Erased(Result<usize, String>),
+    /// The regions of each.
+    Jurisdictions(Vec<BTreeSet<String>>),
+    /// A jurisdiction kept a fork from a region. Its source had this home just afterwards.
+    ForkRefused {
+        fork: String,
+        home: String,
+        to: String,
+    },
     /// How often the edges outside a jurisdiction were searched in vain, or how that promise broke.
     Resided(Result<usize, String>),
     /// The lake has had time to take every write, and has been read to its end.

@@ -14,8 +14,20 @@ use std::time::Duration;
 use tidewater_dev::{Client, Cluster};
 use tidewater_model::config::{ClusterConfig, Role};
 
+pub const REFUSAL: &str = "must stay in jurisdiction";
 const DB: &str = "resident";
 const FORK: &str = "resident-copy";
+
+/// The regions of each, by the cluster's own file.
+pub fn jurisdictions(cluster: &Cluster) -> Result<Vec<BTreeSet<String>>> {
+    let file = std::fs::read_to_string(cluster.dir().join("cluster.toml"))?;
+    Ok(ClusterConfig::parse(&file)?
+        .jurisdictions
+        .0
+        .into_iter()
+        .map(|(_, regions)| regions)
+        .collect())
+}
 
 /// A database with a random value, in the cluster's first jurisdiction.
 pub struct Resident<'a> {
@@ -27,10 +39,7 @@ pub struct Resident<'a> {
 impl<'a> Resident<'a> {
     /// `None` if the cluster has no jurisdiction.
     pub fn create(cluster: &'a Cluster) -> Result<Option<Self>> {
-        let file = std::fs::read_to_string(cluster.dir().join("cluster.toml"))?;
-        let Some((_, regions)) = ClusterConfig::parse(&file)?.jurisdictions.0.pop_first() else {
-            return Ok(None);
-        };
+        let Some(regions) = jurisdictions(cluster)?.into_iter().next() else { return Ok(None) };
         let (client, secret) = (cluster.client(), Alphanumeric.sample_string(&mut rand::rng(), 24));
         let region = regions.first().context("the jurisdiction has no regions")?;
         client.persistently(|it| it.create(DB, region, None))?;

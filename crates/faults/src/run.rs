@@ -4,7 +4,7 @@ use crate::drills::Drill;
 use crate::minio::{self, Minio};
 use crate::nemesis::{Fault, Nemesis};
 use crate::record::{Header, Micros, Note, Recorder, SECOND};
-use crate::residency::Resident;
+use crate::residency::{Resident, jurisdictions};
 use crate::update::Update;
 use crate::workload::{Load, SOAK_KEY_LIFE, Tools, Workload};
 use crate::{Report, check, erasures, resources};
@@ -111,6 +111,7 @@ impl RunOptions {
         let mut workload = self.prepare(&cluster.client(), LOCAL_SKEW)?;
         workload.tools = (!self.plain).then(|| tools(program, &cluster)).transpose()?;
         let faults = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
+        workload.recorder.note(Note::Jurisdictions(jurisdictions(&cluster)?));
         let resident = Resident::create(&cluster)?;
         std::thread::scope(|scope| {
             scope.spawn(|| {

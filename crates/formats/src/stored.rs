@@ -29,6 +29,8 @@ pub const SPOOL: Format = Format::new(b"TWSPOL\0", 2).after(edge::spool);
 pub const OWN: Format = Format::new(b"TWOW", 1).after_bare(engine::own);
 /// The reply that an idempotency key keeps: `Remembered` in `engine/src/side.rs`.
 pub const REPLY: Format = Format::new(b"TWRE", 1).after_bare(engine::reply);
+/// A row of the catalog's `usage`: `Batch` in `model/src/usage.rs`.
+pub const USAGE: Format = Format::new(b"TWUS", 1);
 
 // With clients.
 

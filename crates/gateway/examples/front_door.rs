@@ -238,7 +238,8 @@ fn stand_in_for_a_home(net: &Net) {
     let rows =
         Rows { columns: columns.into_iter().collect(), values: values.into(), ..Rows::default() };
     let results = vec![Ok(Output::Execute(rows))];
-    let reply = SqlReply { results, session: Default::default(), position: Default::default() };
+    let reply =
+        SqlReply { results, session: Default::default(), position: Default::default(), used: None };
     let reply = Ok::<_, Refusal>(GroupReply::Sql(reply));
     let mut calls = net.serve(Service::Group);
     tokio::spawn(async move {

@@ -54,7 +54,7 @@ fn is_for_managers(method: &Method, path: &str) -> bool {
     matches!(
         (method.as_str(), &Vec::from_iter(rest.split('/'))[..]),
         ("GET", ["databases"] | ["history", _, "export"])
-            | ("GET" | "DELETE", ["databases", _])
+            | ("GET" | "PATCH" | "DELETE", ["databases", _])
             | ("POST", ["databases", _, "move"] | ["tokens", "revoke"])
     )
 }

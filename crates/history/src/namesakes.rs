@@ -34,7 +34,8 @@ impl Namesake {
             return Ok(Vec::new());
         };
         let is_passed_over = |it: &Version| *it > since && app.is_withdrawn(*it);
-        if [last.version, version].iter().any(is_passed_over) {
+        // A withdrawal makes nothing: what it brings back has kept its own values.
+        if app.withdraws(version) || is_passed_over(&version) {
             return Ok(Vec::new());
         }
         let uses_rows = app.changing_rows(last.version).next() == Some(version);

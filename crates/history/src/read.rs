@@ -95,7 +95,7 @@ fn read(
     let mut done = run(shared, client, database, now, &request)?;
     done.results.drain(..usize::from(resumes));
     done.session.transaction = done.transaction.map(|_| TransactionId(0));
-    Ok(SqlReply { results: done.results, session: done.session, position })
+    Ok(SqlReply { results: done.results, session: done.session, position, used: None })
 }
 
 /// Runs the request again each time that it reaches rows which aren't loaded yet.

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_engine::{Context, PAGE_BYTES, is_write};
 use tidewater_lake::Database;
+use tidewater_model::caps::DatedCaps;
 use tidewater_model::home::{GroupReply, NewDatabase};
 use tidewater_model::mend::{Mend, Mended, PAGES_AT_ONCE, Piece, Rebuilt, Recovered};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
@@ -105,6 +106,13 @@ struct Waiting {
 fn recover_batch(shared: &Shared, batch: &[Recovery], updated_at: Timestamp) -> Unrecovered {
     let (mut unrecovered, mut sent) = (Unrecovered::default(), Vec::new());
     let mut waiting = Waiting::default();
+    let caps = match caps_of(shared, batch) {
+        Ok(caps) => caps,
+        Err(error) => {
+            unrecovered.add(&Vec::from_iter(batch), &error);
+            return unrecovered;
+        }
+    };
     let mut rest = batch.iter();
     let outcome = rest.try_for_each(|recovery| {
         let Recovery { database, epoch, .. } = recovery;
@@ -112,7 +120,8 @@ fn recover_batch(shared: &Shared, batch: &[Recovery], updated_at: Timestamp) -> 
         match rebuilt.and_then(|copy| Ok((copy, last_write(shared, database)?))) {
             Ok((copy, last_write)) => {
                 sent.push(recovery);
-                hand_over(shared, recovery, &copy, last_write, &mut waiting)?;
+                let caps = caps.get(&database.db).copied();
+                hand_over(shared, recovery, &copy, last_write, caps, &mut waiting)?;
             }
             Err(error) => unrecovered.add(&[recovery], &error),
         }
@@ -125,12 +134,20 @@ fn recover_batch(shared: &Shared, batch: &[Recovery], updated_at: Timestamp) -> 
     unrecovered
 }
 
+fn caps_of(shared: &Shared, batch: &[Recovery]) -> Result<BTreeMap<DbId, DatedCaps>> {
+    match &Vec::from_iter(batch.iter().map(|it| it.database.db))[..] {
+        [DbId::CATALOG] => Ok(BTreeMap::new()),
+        databases => wait(shared.control.caps_of(databases)),
+    }
+}
+
 /// Adds a copy's pages to those that are `waiting`, and sends these whenever they fill a call.
 fn hand_over(
     shared: &Shared,
     Recovery { database, target, epoch, tokens_revoked_before }: &Recovery,
     copy: &Copy,
     last_write: Timestamp,
+    caps: Option<DatedCaps>,
     waiting: &mut Waiting,
 ) -> Result<()> {
     let Database { db, app, version, .. } = *database;
@@ -139,6 +156,7 @@ fn hand_over(
         version,
         tokens_revoked_before: *tokens_revoked_before,
         follows: database.last.link(),
+        caps: caps.map(Box::new),
     };
     let (count, mut after) = (copy.store.count(), None);
     for first in (0..count).step_by(PAGES_AT_ONCE as usize) {

@@ -41,7 +41,8 @@ fn write(shared: &Shared, subject: &Subject, database: &Database) -> Result<Expo
     let schemas = || seen.iter().map(|it| &it.schema).chain([&*own_schema]);
     let tables = schemas().flat_map(|it| &it.tables).map(|it| it.id).chain([TableId::SEQUENCE]);
     wait(shared.fetch_ahead(database, None, &Vec::from_iter(tables)));
-    let (mut shape, loading) = (Shape::new(subject.features), Cell::new(TableId::SEQUENCE));
+    let mut shape = Shape::new(subject.features, seen.as_ref().map(|it| &it.schema), &own_schema);
+    let loading = Cell::new(TableId::SEQUENCE);
     let file = loop {
         let schemas = Vec::from_iter(schemas().map(|it| shape.of(it)));
         let written = export::write_to_sync(shared, &schemas, retyped.clone(), &|out, table| {

@@ -13,6 +13,8 @@ use tokio::sync::mpsc;
 
 pub const MEDIA_TYPE: &str = "text/event-stream";
 pub const LAST_EVENT_ID: &str = "last-event-id";
+/// The header that gives a listener the `db_id` to resume with.
+pub const DATABASE_ID: &str = "tidewater-db-id";
 /// Has a browser come back sooner than it would by itself.
 const RETRY: &str = "retry: 500";
 const PACE: Pace =

@@ -11,6 +11,7 @@
 pub mod events;
 mod follower;
 mod inbox;
+mod namesakes;
 mod outlet;
 mod own_schema;
 mod pages;
@@ -24,13 +25,14 @@ pub use transaction::{RowChange, Transaction};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
 use tidewater_catalog::{Home, Router, Timeouts};
-use tidewater_model::follow::{Follow, Followed};
+use tidewater_model::follow::{Follow, Followed, Standing};
 use tidewater_model::home::{GroupCall, GroupReply};
 use tidewater_model::schema::Schema;
-use tidewater_model::{AppId, Result, Version};
+use tidewater_model::{AppId, Code, DbId, Lsn, Result, Version};
 use tokio::runtime::{Builder, Handle};
 
 const CACHED_SCHEMAS: usize = 128;
+const CACHED_NAMESAKES: usize = 65_536;
 /// Events are made here, so that serving threads have only to write them out.
 const THREADS: usize = 2;
 
@@ -45,6 +47,8 @@ struct Shared {
     pages: pages::Pages,
     /// By a digest too, since a reseed may give a version's number out again.
     schemas: Cache<(AppId, Version, u64), Arc<Schema>>,
+    /// The highest LSN of the earlier databases that had each one's name.
+    namesakes: Cache<DbId, Lsn>,
 }
 
 impl Live {
@@ -53,12 +57,22 @@ impl Live {
         let runtime = runtime.worker_threads(THREADS).thread_name("live").enable_all().build()?;
         let runtime = Box::leak(Box::new(runtime)).handle().clone();
         let ((watches, pages), schemas) = (Default::default(), Cache::new(CACHED_SCHEMAS));
-        Ok(Self(Arc::new(Shared { router, runtime, watches, pages, schemas })))
+        let namesakes = Cache::new(CACHED_NAMESAKES);
+        Ok(Self(Arc::new(Shared { router, runtime, watches, pages, schemas, namesakes })))
     }
 
     async fn ask(&self, home: &Home, call: Follow) -> Result<Followed> {
         let (mut home, call) = (home.clone(), GroupCall::Follow(call));
         Ok(followed(self.0.router.call_home(&mut home, call, Timeouts::SQL).await?.0))
+    }
+
+    /// One version of the database's app, even a retired one.
+    pub async fn app_schema(&self, name: &str, db: DbId, version: Version) -> Result<Arc<Schema>> {
+        let wanted = Wanted { name: name.into(), db: Some(db), ..Wanted::default() };
+        let (home, Standing { app, newest, .. }) = self.stand(&wanted).await?;
+        let unknown = || Code::NotFound.error(format!("{name} has no schema version {version}"));
+        let app = app.filter(|_| version <= newest.0).ok_or_else(unknown)?;
+        self.schema(&home, (app, version, newest.1)).await
     }
 
     async fn schema(&self, home: &Home, key: (AppId, Version, u64)) -> Result<Arc<Schema>> {

@@ -59,7 +59,12 @@ pub struct Change<'a> {
     pub row: Row<'a>,
 }
 
-impl Change<'_> {
+impl<'a> Change<'a> {
+    /// Those in the bytes of a [`Changes`] that is being built.
+    pub fn all_in(bytes: &'a [u8]) -> impl Iterator<Item = Self> {
+        sequence(bytes)
+    }
+
     /// Adds this change to the bytes of a [`Changes`] that is being built.
     pub fn encode(&self, out: &mut Vec<u8>) {
         append(out, self);

@@ -88,6 +88,8 @@ pub struct EdgeConfig {
     pub idempotency_key_seconds: u32,
     /// How long a member may stay down before a spare replaces it.
     pub replace_after_seconds: u64,
+    /// How often an edge hands over its counts of usage, and so how much of them a crash can lose.
+    pub usage_seconds: std::num::NonZeroU32,
     /// The most threads that may serve requests, or one for each core. They wake as the load needs.
     pub threads: Option<u16>,
 }
@@ -107,6 +109,7 @@ impl Default for EdgeConfig {
             query_memory: ByteSize::gib(1),
             idempotency_key_seconds: limits::IDEMPOTENCY_KEY_LIFE.as_secs() as u32,
             replace_after_seconds: 60,
+            usage_seconds: 300.try_into().expect("not zero"),
             threads: None,
         }
     }

@@ -56,6 +56,7 @@ pub enum Followed {
     News(Vec<News>),
     /// The leader has no such watch.
     Lost,
+    Last(Lsn),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,6 +95,8 @@ pub enum Recall {
     Read { db: DbId, after: Lsn },
     /// Replies `OwnSchema`.
     OwnSchema(DbId, Lsn),
+    /// Replies `Last`, with the last record of a deleted database, even an erased one.
+    Last(DbId),
 }
 
 impl Followed {

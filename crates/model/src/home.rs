@@ -2,6 +2,7 @@
 //!
 //! Every call but [`GroupCall::Sql`] is safe to repeat.
 
+use crate::caps::DatedCaps;
 use crate::changes::Changes;
 use crate::erasure::{Purge, Purged};
 use crate::follow::{Follow, Followed};
@@ -107,6 +108,8 @@ pub enum GroupCall {
     Finalize(ClusterVersion),
     /// Replies `Followed`.
     Follow(Follow),
+    /// Replies `Done` once the database has these caps, or later ones.
+    SetCaps(DbId, DatedCaps),
 }
 
 /// What a database's new token must say.
@@ -234,6 +237,8 @@ pub struct DatabaseInfo {
     /// The time of its last record, or zero if that is unknown.
     pub written_at: Timestamp,
     pub is_hidden: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caps: Option<Box<DatedCaps>>,
 }
 
 impl DatabaseInfo {

@@ -2,6 +2,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+pub mod caps;
 pub mod changes;
 pub mod clock;
 pub mod config;
@@ -27,6 +28,7 @@ pub mod sql;
 pub mod time;
 pub mod typed_moment;
 pub mod updates;
+pub mod usage;
 pub mod value;
 pub mod versions;
 pub mod voters;

@@ -2,6 +2,7 @@
 //!
 //! Each call is safe to repeat.
 
+use crate::caps::DatedCaps;
 use crate::changes::Changes;
 use crate::home::{GroupRoute, NewDatabase};
 use crate::lineage::{Heard, Link};
@@ -172,6 +173,8 @@ pub struct Rebuilt {
     pub tokens_revoked_before: Timestamp,
     /// The lake's last record of it.
     pub follows: Link,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caps: Option<Box<DatedCaps>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -25,6 +25,9 @@ pub struct SqlRequest {
     /// How long other leaders have had it, which counts towards its time limits.
     #[serde(default)]
     pub ran_for_ms: u64,
+    /// No client sent it, so it is not counted as usage.
+    #[serde(default)]
+    pub is_internal: bool,
 }
 
 /// Refuses an app's token at a database that isn't that app's.
@@ -46,6 +49,11 @@ impl SqlRequest {
     /// One statement in a session of its own.
     pub fn single(statement: Statement) -> Self {
         Self { commands: vec![Command::Execute(statement)], close: true, ..Self::default() }
+    }
+
+    /// The same, for a read that Tidewater makes for itself.
+    pub fn internal(statement: Statement) -> Self {
+        Self { is_internal: true, ..Self::single(statement) }
     }
 }
 
@@ -152,6 +160,9 @@ pub struct SqlReply {
     pub results: Vec<Result<Output, SqlError>>,
     pub session: Session,
     pub position: Position,
+    /// The home takes it out, and counts it, as the reply leaves.
+    #[serde(skip)]
+    pub used: Option<crate::usage::Used>,
 }
 
 impl SqlReply {

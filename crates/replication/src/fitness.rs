@@ -4,12 +4,15 @@
 //! link was late, and tells its peers. The one at fault has no good link, while the others have each
 //! other. When all are equally slow, none stands out.
 //!
+//! Being busy is not being sick: work follows a group to its next leader. So lateness counts against a
+//! node only while it gets little done, and it stands aside only while two others can share its work.
+//!
 //! Disks are compared too. One that is stuck counts as hung only in a group whose other members
 //! are a majority, have far quicker disks, and can take its clients. So the member with the
 //! quickest disk always stays, and so does a leader that no other could be elected to follow.
 
 use crate::disk_wait::DiskWait;
-use crate::peers::{Condition, Peers};
+use crate::peers::{Condition, Lateness, Peers};
 use crate::steps::count;
 use crate::{Members, timing};
 use std::time::Duration;
@@ -41,14 +44,22 @@ pub(crate) enum Standing {
     Level,
 }
 
+/// Whether two of a group's other voters would take clients, so that neither is left with them all.
+pub(crate) fn can_be_spared(members: &Members, peers: &Peers) -> bool {
+    let others = members.voters.iter().filter_map(|voter| peers.condition(*voter));
+    others.filter(|it| it.is_fit && it.disk_wait() < timing::STUCK_DISK).count() >= 2
+}
+
 #[derive(Default)]
 pub(crate) struct Fitness {
     is_warm: bool,
     behind_at: Duration,
     led_at: Duration,
-    /// The node's own work has filled a thread in this window, which explains any lateness.
-    pub was_busy: bool,
+    /// Until then, the node's own work explains any lateness.
+    pub busy_until: Duration,
     window_ends: Duration,
+    /// When it was last seen to be at fault.
+    faulted_at: Duration,
     slow_until: Duration,
     /// How long it must keep up before it is trusted again. A relapse doubles it.
     probation: Duration,
@@ -89,8 +100,7 @@ impl Fitness {
     /// Whether this node's disk is stuck, and a group with these members would do better without it.
     pub fn is_hung_among(&self, members: &Members, peers: &Peers) -> bool {
         let limit = self.disk.longest() / HUNG_FACTOR;
-        let is_quick = |it: &Condition| Duration::from_millis(it.disk_wait_ms.into()) < limit;
-        let quick = |node| peers.condition(node).filter(is_quick);
+        let quick = |node| peers.condition(node).filter(|it| it.disk_wait() < limit);
         self.disk.is_stuck()
             && members.is_majority(|voter| quick(voter).is_some())
             && members.voters.iter().any(|voter| quick(*voter).is_some_and(|it| it.is_fit))
@@ -127,18 +137,23 @@ impl Fitness {
             count("slow");
             tracing::warn!("this node is slower than its peers, so it hands over its groups");
         }
-        self.slow_until = now + self.probation;
+        (self.faulted_at, self.slow_until) = (now, now + self.probation);
     }
 
-    pub fn review_links(&mut self, peers: &mut Peers, now: Duration) {
+    pub fn review_links(&mut self, peers: &mut Peers, can_be_spared: bool, now: Duration) {
+        if self.is_slow(now) && !can_be_spared && now >= self.faulted_at + timing::FRESH_FAULT {
+            tracing::info!("this node serves again, as its peers can't spare it");
+            self.slow_until = now;
+        }
         if now < self.window_ends {
             return;
         }
         self.window_ends = now + timing::LATENESS_WINDOW;
-        let is_excused = std::mem::take(&mut self.was_busy) || !self.is_warm;
-        let (own, theirs) = peers.end_window(is_excused);
+        let is_excused = now < self.busy_until || !self.is_warm;
+        let Lateness { own, unexcused, theirs } = peers.end_window(is_excused);
         let punctual = theirs.iter().filter(|late| **late <= PUNCTUAL_WINDOWS).count();
-        if own >= SLOW_WINDOWS && punctual >= 2 && punctual > theirs.len() / 2 {
+        let stands_out = unexcused >= SLOW_WINDOWS && punctual >= 2 && punctual > theirs.len() / 2;
+        if stands_out && can_be_spared {
             self.stand_aside(now);
         }
         // While one is set aside, no other in a group of three finds two punctual peers.

@@ -9,7 +9,7 @@
 //! any Raft group. If both have, they are different histories. The group's is the one that is
 //! serving, or else the only one that has begun again since the fork and been vouched for. If both
 //! have, nothing in the two logs says which came later, since the clocks of either time may have been
-//! wrong. They are then in dispute, and both stay as they are until the lake has been asked.
+//! wrong. They are then in dispute, and both stay as they are unless the lake has heard of each.
 //!
 //! A member that has restarted can't tell which of its last entries were committed. An incarnation
 //! that nobody has vouched for may be an old copy's, so it never makes a member drop such entries.
@@ -40,9 +40,6 @@ pub struct Incarnation {
     settled: LogId,
     /// Until it is vouched for: the last entry of the nearest ancestor that was.
     served_to: Option<LogId>,
-    /// An operator vouched for it, so it may have served for long without the lake's hearing of it.
-    #[serde(default)]
-    pub(crate) is_unwitnessed: bool,
 }
 
 impl Incarnation {
@@ -85,22 +82,9 @@ pub(crate) struct History {
     /// How much of `served` a member that has restarted upholds against one that has served nothing.
     #[serde(default)]
     pub held: LogId,
+    /// In a dispute: the last incarnations that shipped, the oldest first, as the lake has just said.
     #[serde(default)]
-    pub testimony: Option<Testimony>,
-}
-
-/// What the lake has told a member that is in dispute.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Testimony {
-    /// The last incarnations that shipped to it, the oldest first.
     pub shipped: Vec<IncarnationId>,
-    /// Something else speaks for this log too. That is needed against a history that the lake has
-    /// not heard of, which may have begun during an outage, or after the store was copied.
-    pub is_backed: bool,
-    /// That decides even if the lake has heard of neither history. Members that lag don't count for
-    /// this, as their logs may be part of both. Nor does a majority that only an operator vouched for.
-    #[serde(default)]
-    pub is_firmly_backed: bool,
 }
 
 /// What a member must do about another's log.
@@ -153,7 +137,7 @@ impl History {
             is_refuted,
             is_serving: false,
             held: LogId::default(),
-            testimony: None,
+            shipped: Vec::new(),
         }
     }
 
@@ -167,11 +151,6 @@ impl History {
 
     pub fn has(&self, incarnation: IncarnationId) -> bool {
         self.end_of(incarnation).is_some()
-    }
-
-    /// Whether this is the incarnation that was last vouched for, or comes after it.
-    pub fn has_lately_had(&self, incarnation: IncarnationId) -> bool {
-        self.end_of(incarnation).is_some_and(|end| end >= self.settled)
     }
 
     /// Whether an entry that is committed somewhere comes before this log's end, or in its incarnation.
@@ -210,20 +189,11 @@ impl History {
         !self.settled.is_within(fork) && !other.has(self.settled.incarnation)
     }
 
-    fn is_named_by_the_lake(&self, other: &Self) -> bool {
-        self.testimony.as_ref().is_some_and(|Testimony { shipped, is_backed, .. }| {
-            shipped.last().is_some_and(|last| self.has(*last) && !other.has(*last))
-                && (*is_backed || shipped.contains(&other.settled.incarnation))
-        })
-    }
-
-    /// Whether nothing has shipped since the fork, and the other says that it lacks this one's backing.
-    fn is_alone_in_being_backed(&self, other: &Self) -> bool {
-        let (Some(own), Some(others)) = (&self.testimony, &other.testimony) else { return false };
-        let is_shared = |id: &IncarnationId| self.has(*id) && other.has(*id);
-        [own, others].iter().all(|it| it.shipped.last().is_none_or(is_shared))
-            && own.is_firmly_backed
-            && !others.is_firmly_backed
+    /// The lake must have heard of both. A history that it has not may be the later, and have taken
+    /// writes during an outage. A majority shows nothing, as any number of members may be put back.
+    fn has_shipped_after(&self, other: &Self) -> bool {
+        self.shipped.last().is_some_and(|last| self.has(*last) && !other.has(*last))
+            && self.shipped.contains(&other.settled.incarnation)
     }
 
     /// Whether this history has replaced the other, if anything shows which of them has.
@@ -233,8 +203,7 @@ impl History {
         alone(self.is_serving, other.is_serving).or_else(|| match begun {
             (true, false) | (false, true) => Some(begun.0),
             (true, true) if !planted("guess-the-later-history") => {
-                let wins = |a: &Self, b| a.is_named_by_the_lake(b) || a.is_alone_in_being_backed(b);
-                alone(wins(self, other), wins(other, self))
+                alone(self.has_shipped_after(other), other.has_shipped_after(self))
             }
             _ => Some((self.served, self.last()) > (other.served, other.last())),
         })

@@ -35,6 +35,22 @@ pub(crate) struct Condition {
     pub is_fit: bool,
 }
 
+impl Condition {
+    pub fn disk_wait(&self) -> Duration {
+        Duration::from_millis(self.disk_wait_ms.into())
+    }
+}
+
+/// In how many recent windows a node's best link was late.
+pub(crate) struct Lateness {
+    /// This node's, whatever the cause. Peers are told it, or they would blame themselves.
+    pub own: u8,
+    /// Without the windows that its own work explains.
+    pub unexcused: u8,
+    /// What each peer says of itself.
+    pub theirs: Vec<u8>,
+}
+
 #[derive(Default)]
 struct Peer {
     batch: Vec<u8>,
@@ -60,6 +76,8 @@ pub(crate) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// Those with a batch.
     addressed: Vec<NodeId>,
+    /// A bit for each window in which this node had cause to be late.
+    excused_windows: u32,
     /// What they are told of this node.
     pub own_lateness: u8,
     pub own_condition: Condition,
@@ -73,6 +91,7 @@ impl Peers {
             origin,
             peers: BTreeMap::new(),
             addressed: Vec::new(),
+            excused_windows: 0,
             own_lateness: 0,
             own_condition: Condition::default(),
             quickest: None,
@@ -174,22 +193,23 @@ impl Peers {
         }
     }
 
-    /// Returns in how many recent windows this node's best link was late, and what each peer says
-    /// of its own.
-    pub fn end_window(&mut self, is_excused: bool) -> (u8, Vec<u8>) {
-        let (mut own, mut theirs) = (Vec::new(), Vec::new());
+    pub fn end_window(&mut self, is_excused: bool) -> Lateness {
+        let (mut links, mut theirs) = (Vec::new(), Vec::new());
+        let excused = self.excused_windows | u32::from(is_excused);
+        self.excused_windows = excused << 1;
         for peer in self.peers.values_mut() {
             let Some(best) = &mut peer.best_round_trip else { continue };
             *best += timing::BEST_ROUND_TRIP_DRIFT;
-            peer.late_windows &= (1 << timing::LATENESS_WINDOWS) - 1 - u32::from(is_excused);
+            peer.late_windows &= (1 << timing::LATENESS_WINDOWS) - 1;
             if peer.silent_windows < timing::SILENT_WINDOWS {
                 peer.silent_windows += 1;
-                own.push(peer.late_windows.count_ones() as u8);
+                links.push(peer.late_windows);
                 theirs.push(peer.lateness);
             }
             peer.late_windows <<= 1;
         }
-        (own.into_iter().min().unwrap_or(0), theirs)
+        let best = |of: u32| links.iter().map(|it| (it & of).count_ones() as u8).min().unwrap_or(0);
+        Lateness { own: best(u32::MAX), unexcused: best(!excused), theirs }
     }
 
     /// If this node's clock has been set, no peer is taken to agree with it until one is seen to.

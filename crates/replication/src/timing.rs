@@ -33,6 +33,8 @@ pub const ROUND_WIDENING: Duration = ms(2);
 pub const LAG: Duration = ms(500);
 /// How long the preferred member must have been healthy before it is handed the group.
 pub const HANDOVER_HEALTH: Duration = ms(1000);
+/// For this long after a leader has stopped, whoever won the election hands over without that.
+pub const FRESH_LEADER: Duration = ms(700);
 pub const HANDOVER: Duration = ms(300);
 pub const HANDOVER_RETRY: Duration = ms(5000);
 /// In place of those two for a slow leader, which needs longer for each step and must not stay.
@@ -59,6 +61,10 @@ pub const LATENESS_WINDOWS: u32 = 20;
 pub const SILENT_WINDOWS: u32 = 5;
 /// What a link's best round trip gains in each window, so that a longer route becomes the norm.
 pub const BEST_ROUND_TRIP_DRIFT: Duration = Duration::from_micros(50);
+/// Work excuses lateness for this long, as the queues that it has made take time to drain.
+pub const AFTER_WORK: Duration = ms(500);
+/// A node that was at fault this recently stands aside even if its peers can't spare it.
+pub const FRESH_FAULT: Duration = ms(1000);
 pub const PROBATION: Duration = ms(30_000);
 pub const LONGEST_PROBATION: Duration = ms(60_000);
 /// A node that turns slow again within this has relapsed.

@@ -13,7 +13,7 @@ use crate::sim::Sim;
 use crate::waits::within;
 use crate::world::{OUTSIDE, World};
 use rand::seq::SliceRandom;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, NodeCall};
 use tidewater_model::mend::{Mend, Rejoin};
@@ -32,6 +32,8 @@ struct Story<'a> {
     /// The rows that were acknowledged in the history that lasts, and those sent to the other.
     kept: BTreeSet<i64>,
     lost: BTreeSet<i64>,
+    /// How many of each edge's backups are from before the histories parted.
+    common: BTreeMap<NodeId, usize>,
 }
 
 impl World {
@@ -146,8 +148,8 @@ pub async fn return_to_copies_that_wait(sim: &Sim, db: DbId) {
 
 impl<'a> Story<'a> {
     fn new(sim: &'a Sim, db: DbId) -> Self {
-        let (kept, lost) = Default::default();
-        Self { sim, db, group: home_of(sim, db), kept, lost }
+        let (kept, lost, common) = Default::default();
+        Self { sim, db, group: home_of(sim, db), kept, lost, common }
     }
 
     async fn members(&self) -> Vec<NodeId> {
@@ -174,6 +176,8 @@ impl<'a> Story<'a> {
     /// Restarts, changes of members and writes, with images along the way. Returns a write's time.
     async fn live_a_lost_history(&mut self) -> Timestamp {
         let (sim, group) = (self.sim, self.group);
+        self.common =
+            sim.world().edges.iter().map(|(node, it)| (*node, it.backups.len())).collect();
         for _ in 0..sim.pick(&[0, 1, 3, 6]) {
             if sim.chance(0.3) {
                 self.restart_on(sim.with(|world| world.images())).await;
@@ -239,15 +243,16 @@ impl<'a> Story<'a> {
 
     async fn put_back_any_image(&mut self) {
         let sim = self.sim;
-        let mut images = if sim.chance(0.3) { sim.world().images() } else { Vec::new() };
-        let (node, image) = sim.with(|world| {
+        let all_restart = sim.chance(0.3);
+        let mut images = if all_restart { sim.world().images() } else { Vec::new() };
+        let (node, place) = sim.with(|world| {
             let edges = world.live_edges();
             let node = pick(&mut world.rng, &edges);
-            let backups = &world.edges[&node].backups;
-            let latest = &backups[backups.len() - 1..];
-            let among = pick(&mut world.rng, &[latest, backups]);
-            (node, pick(&mut world.rng, among).copy())
+            let all = Vec::from_iter(0..world.edges[&node].backups.len());
+            let among = pick(&mut world.rng, &[&all[all.len() - 1..], &all[..]]);
+            (node, pick(&mut world.rng, among))
         });
+        let image = sim.world().edges[&node].backups[place].copy();
         images.retain(|it| it.0 != node);
         images.push((node, image));
         reached("ending: a member put back from any image");
@@ -260,7 +265,23 @@ impl<'a> Story<'a> {
                 world.start(node);
             });
         }
+        // An image that is merely old must rejoin with no operator.
+        if all_restart && place >= self.common[&node] {
+            self.empty_if_disputed(node).await;
+        }
         self.check().await;
+    }
+
+    /// The lake never heard of the lost history, so if no member serves, only an operator can place it.
+    async fn empty_if_disputed(&self, node: NodeId) {
+        self.sim.sleep(ms(10_000)).await;
+        for edge in self.sim.with(|world| world.live_edges()) {
+            let status = self.sim.node_call(edge, NodeCall::Status).await;
+            if status.is_some_and(|it| it.disputes.iter().any(|it| it.rivals.contains(&node))) {
+                reached("ending: an operator settled a dispute");
+                return self.restart_on(vec![(node, SimDisk::default())]).await;
+            }
+        }
     }
 
     async fn check(&mut self) {

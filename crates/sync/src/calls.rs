@@ -1,6 +1,7 @@
 //! What the node that a client talks to asks of the lake node that keeps the copy.
 
 use crate::Features;
+use crate::layout::Layout;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use serde::{Deserialize, Serialize};
@@ -64,6 +65,8 @@ pub(crate) struct Delta {
     pub page_count: u32,
     /// They are numbered from zero.
     pub pages: Vec<u32>,
+    /// That of the database's own tables, in that revision.
+    pub own_layout: Arc<Layout>,
 }
 
 /// A database that the home has just let a client read.

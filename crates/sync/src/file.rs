@@ -1,8 +1,10 @@
 //! A copy's SQLite file, which takes a database's records. All of this blocks.
 
 use crate::calls::PAGES_AT_ONCE;
+use crate::cursor::{TRAIL_PREFIX, is_trail};
+use crate::layout::Layout;
 use crate::pages::{Pages, file_in};
-use crate::{Export, Shape, failed};
+use crate::{Export, Shape, failed, notes};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, params_from_iter};
 use std::collections::HashMap;
@@ -13,7 +15,7 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use tidewater_live::{RowChange, Transaction};
 use tidewater_model::changes::{Key, Op};
-use tidewater_model::schema::{Schema, Table};
+use tidewater_model::schema::{SYNC_CURSORS, Schema, Table};
 use tidewater_model::{Result, TableId, Value, ValueRef, Version};
 use tidewater_schema::sql::quote;
 use tidewater_schema::to_sqlite;
@@ -34,6 +36,7 @@ struct Contents {
     /// The database's, which may be later than the copy's.
     version: Version,
     own_schema: Schema,
+    own_layout: Arc<Layout>,
     tables: HashMap<TableId, TableSql>,
 }
 
@@ -42,9 +45,10 @@ impl CopyFile {
         let Export { file, shape, version, own_schema, .. } = export;
         let folder = TempDir::new_in(within).map_err(failed)?;
         file.persist(file_in(&folder)).map_err(failed)?;
-        finish(&Connection::open(file_in(&folder)).map_err(failed)?).map_err(failed)?;
+        finish(&Connection::open(file_in(&folder)).map_err(failed)?, &shape).map_err(failed)?;
         let own_schema = shape.of(&own_schema);
-        Self::open(folder, 0, Contents { shape, version, own_schema, tables: HashMap::new() })
+        let (own_layout, tables) = (Layout::of(&own_schema).into(), HashMap::new());
+        Self::open(folder, 0, Contents { shape, version, own_schema, own_layout, tables })
     }
 
     fn open(folder: TempDir, writes: u64, contents: Contents) -> Result<Self> {
@@ -52,6 +56,10 @@ impl CopyFile {
         let page_count = page_count(&connection)?;
         let pages = Arc::new(Pages::open(folder, writes).map_err(failed)?);
         Ok(Self { connection, pages, page_count, contents })
+    }
+
+    pub fn own_layout(&self) -> Arc<Layout> {
+        self.contents.own_layout.clone()
     }
 
     /// How many times a page has been written since the copy was made.
@@ -107,8 +115,9 @@ impl CopyFile {
         }
         for table in new.tables.iter().filter(|it| old.table(it.id).is_none()) {
             self.connection.execute_batch(&table.sql).map_err(failed)?;
+            notes::add_to_table(&self.connection, &contents.shape, &table.name).map_err(failed)?;
         }
-        contents.own_schema = new;
+        (contents.own_layout, contents.own_schema) = (Layout::of(&new).into(), new);
         Ok(())
     }
 
@@ -132,7 +141,7 @@ impl CopyFile {
             connection.prepare_cached(&sql).and_then(|mut it| it.execute(values)).map_err(failed)
         };
         let key = sql.key_of(&row);
-        if change.op == Op::Delete {
+        if change.op == Op::Delete || is_trail(&table.name, row.get(1).copied()) {
             return run(sql.delete(), &key).map(drop);
         }
         let owned_key = Vec::from_iter(key.iter().map(|it| it.to_value()));
@@ -154,8 +163,9 @@ impl CopyFile {
     }
 }
 
-/// Takes out of an export the counters and views of tables that it lacks.
-fn finish(file: &Connection) -> rusqlite::Result<()> {
+/// Takes out of an export the trails of pushes, and the counters and views of tables that it lacks.
+/// It then has it take notes.
+fn finish(file: &Connection, shape: &Shape) -> rusqlite::Result<()> {
     // A client notices another copy's schema by this number.
     let cookie = rand::random_range(1..1 << 30);
     file.execute_batch(&format!(
@@ -165,6 +175,11 @@ fn finish(file: &Connection) -> rusqlite::Result<()> {
         let of_others = "name NOT IN (SELECT name FROM sqlite_schema)";
         file.execute_batch(&format!("DELETE FROM sqlite_sequence WHERE {of_others}"))?;
     }
+    if file.table_exists(None, SYNC_CURSORS)? {
+        file.execute_batch(&format!(
+            "DELETE FROM {SYNC_CURSORS} WHERE client_id GLOB '{TRAIL_PREFIX}*'"
+        ))?;
+    }
     let mut views = file.prepare("SELECT name FROM sqlite_schema WHERE type = 'view'")?;
     let views: Vec<String> = views.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
     for view in views.iter().map(|name| quote(name)) {
@@ -172,6 +187,7 @@ fn finish(file: &Connection) -> rusqlite::Result<()> {
             file.execute_batch(&format!("DROP VIEW {view}"))?;
         }
     }
+    notes::add_to_copy(file, shape)?;
     file.execute_batch("PRAGMA journal_mode = WAL")
 }
 

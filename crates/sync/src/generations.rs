@@ -136,7 +136,7 @@ mod tests {
                     deltas += usize::from(from.is_some());
                     let count = from.map_or(6, |it| (revision.writes - it.writes).min(6) as u32);
                     let (lsn, pages) = (Default::default(), (0..count).collect());
-                    Delta { revision, lsn, page_count: 6, pages }
+                    Delta { revision, lsn, page_count: 6, pages, own_layout: Default::default() }
                 };
                 let (generation, frame) = client.place;
                 match generations.next(client.place, now, since) {

@@ -3,6 +3,7 @@
 use crate::calls::{Delta, Revision};
 use crate::copies::Sources;
 use crate::file::CopyFile;
+use crate::layout::Layout;
 use crate::pages::Pages;
 use crate::{PAGE_BYTES, Subject, blocking};
 use futures::FutureExt;
@@ -25,6 +26,7 @@ const MOST_BEHIND: u64 = 50_000;
 pub struct Current {
     pub revision: Revision,
     pub lsn: Lsn,
+    own_layout: Arc<Layout>,
     /// For each page, the first revision that has it as it is.
     written_at: Vec<u64>,
     pages: Arc<Pages>,
@@ -45,7 +47,8 @@ impl Current {
         let pages = (0..).zip(&self.written_at);
         let pages = pages.filter(|(_, at)| held.is_none_or(|held| **at > held.writes));
         let page_count = self.written_at.len() as u32;
-        Delta { revision, lsn, page_count, pages: pages.map(|it| it.0).collect() }
+        let (pages, own_layout) = (pages.map(|it| it.0).collect(), self.own_layout.clone());
+        Delta { revision, lsn, page_count, pages, own_layout }
     }
 
     pub fn pages_at(&self, wanted: Revision) -> Option<Arc<Pages>> {
@@ -68,6 +71,7 @@ impl Current {
             self.former = Some((self.revision, former));
         }
         (self.revision.writes, self.lsn) = (file.writes(), lsn);
+        self.own_layout = file.own_layout();
         self.written_at.resize(file.page_count as usize, self.revision.writes);
         written.iter().for_each(|page| self.written_at[*page as usize] = self.revision.writes);
     }
@@ -107,6 +111,7 @@ impl Keeper {
             *state = Some(Ok(Current {
                 revision: Revision { copy: rand::random(), writes: 0 },
                 lsn,
+                own_layout: file.own_layout(),
                 written_at: vec![0; file.page_count as usize],
                 pages: file.pages.clone(),
                 former: state.take().and_then(Result::ok).map(|it| (it.revision, it.pages)),

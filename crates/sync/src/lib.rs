@@ -12,17 +12,22 @@
 
 mod calls;
 mod copies;
+mod cursor;
 mod file;
 mod generations;
 mod keeper;
+mod layout;
 pub mod libsql;
+mod notes;
 mod pages;
 mod push;
 mod shape;
+mod trail;
 pub mod turso;
 
 pub use calls::{Download, Subject, Synced};
 pub use copies::{Export, Exporter, start};
+pub use cursor::{Cursor, CursorRead, Stored};
 pub use push::Push;
 pub use shape::{Features, Shape};
 
@@ -34,6 +39,28 @@ pub const PAGE_BYTES: usize = 4096;
 /// For a fault of this node's disk, or of SQLite on a copy.
 fn failed(cause: impl std::fmt::Display) -> Error {
     Code::Unavailable.error(format!("this lake node could not keep a copy to sync from: {cause}"))
+}
+
+fn of_another_database() -> Error {
+    Code::Conflict.error(
+        "the local file was synced with another database, which may have had this name: \
+         sync to a new file",
+    )
+}
+
+/// Adds what to do with a file of Turso's whose version is retired or withdrawn.
+pub fn advise(mut error: Error) -> Error {
+    if error.code == Code::VersionRetired {
+        error.message += ". The local file keeps its unpushed changes: open it with such a version \
+                          in the URL, and push. If that lacks a table or column of theirs, publish \
+                          a version that has it again, and push there";
+    }
+    error
+}
+
+/// Databases and clients store these.
+fn digest(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("it has 32 bytes"))
 }
 
 /// Runs work that reads or writes files.

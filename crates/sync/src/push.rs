@@ -1,20 +1,15 @@
-//! Makes a push by one of Turso's clients apply wholly and once.
+//! Makes a push by one of Turso's clients apply wholly.
 //!
 //! The client sends `BEGIN`, its changes, its cursor and `COMMIT` as one batch, whose steps run whether or
 //! not earlier ones failed. So a change that broke a constraint would be lost while the others, and the
-//! cursor, committed. Here each step comes to depend on the one before, and a first step fails if the
-//! cursor shows that the push has been applied.
+//! cursor, committed. Here each step comes to depend on the one before.
 
+use crate::notes;
 use tidewater_model::schema::{CREATE_SYNC_CURSORS, SYNC_CURSORS};
 use tidewater_model::sql::{
     Command, Condition, Output, Rows, SqlError, SqlRequest, Statement, Step,
 };
 use tidewater_schema::sql::{Tokens, quote};
-
-/// A client pushes all that follows the cursor which this gives. So it waits for the write lock, behind
-/// any earlier push that the client has given up on.
-const READ_CURSOR: &str =
-    "SELECT pull_gen, change_id FROM turso_sync_last_change_id WHERE client_id = ?";
 
 type StepResult = Option<Result<Rows, SqlError>>;
 
@@ -23,8 +18,6 @@ type StepResult = Option<Result<Rows, SqlError>>;
 pub struct Push {
     /// For each of the client's steps, the one that says whether it worked.
     verdicts: Vec<u32>,
-    /// The step that breaks a constraint if the push has been applied.
-    repeat_check: Option<u32>,
 }
 
 /// A batch in which nothing runs after a failure.
@@ -70,32 +63,22 @@ impl Push {
     /// Leaves any other request as it is.
     pub fn rewrite(request: &mut SqlRequest) -> Option<Self> {
         let [Command::Batch(steps)] = &mut request.commands[..] else { return None };
-        if let [Step { statement, .. }] = &steps[..]
-            && statement.sql == READ_CURSOR
-        {
-            let mut chain = Chain::default();
-            chain.need(bare("BEGIN IMMEDIATE".into()));
-            // A batch waits for the lock only at its first write. This one needs no table, and changes nothing.
-            chain.attempt(bare("PRAGMA incremental_vacuum".into()));
-            let verdicts = vec![chain.need(statement.clone())];
-            *steps = chain.finish();
-            return Some(Self { verdicts, repeat_check: None });
-        }
         let [begin, create, changes @ .., commit] = &steps[..] else { return None };
         let frame = [begin, create, commit].map(|step| step.statement.sql.as_str());
         if frame != ["BEGIN IMMEDIATE", CREATE_SYNC_CURSORS, "COMMIT"] {
             return None;
         }
         let is_empty = changes.is_empty();
-        let mut check = changes.last().and_then(|last| repeat_check(&last.statement));
         let (mut push, mut chain) = (Self::default(), Chain::default());
+        notes::mend(steps);
         for (place, Step { statement, .. }) in steps.drain(..).enumerate() {
             if place == 1 && is_empty {
                 // So that a client with a read-only token may push nothing.
                 push.verdicts.push(0);
             } else if place == 1 {
                 push.verdicts.push(chain.need_cursors(statement));
-                push.repeat_check = check.take().map(|check| chain.need(check));
+            } else if statement.sql.is_empty() {
+                push.verdicts.push(0);
             } else if let Some(look) = look_for_added_column(&statement.sql) {
                 chain.attempt(statement);
                 push.verdicts.push(chain.need(look));
@@ -111,30 +94,15 @@ impl Push {
         let [Ok(Output::Batch(ran))] = results else { return };
         let failure = |step: &StepResult| step.as_ref()?.as_ref().err().cloned();
         let result = |step: u32| ran.get(step as usize).cloned().flatten();
-        let check = self.repeat_check.and_then(|step| failure(&result(step)));
         let mut steps = Vec::from_iter(self.verdicts.iter().copied().map(result));
-        if check.as_ref().is_some_and(|error| error.code.starts_with("SQLITE_CONSTRAINT")) {
-            steps.fill(Some(Ok(Rows::default())));
-        } else if let Some(None) = steps.last() {
+        if let Some(None) = steps.last() {
             // The client takes a skipped `COMMIT` for success, and ignores some steps' errors.
-            let cause = steps.iter().find_map(failure).or(check);
+            let cause = steps.iter().find_map(failure);
             let cause = cause.or_else(|| ran.iter().rev().find_map(failure));
             *steps.last_mut().expect("it was just seen") = cause.map(Err);
         }
-        *ran = steps;
+        *ran = steps.into_iter().map(|step| Some(step?.map_err(notes::explain))).collect();
     }
-}
-
-/// For the statement that moves a client's cursor, one that fails if the cursor is that far already.
-fn repeat_check(moving: &Statement) -> Option<Statement> {
-    let table = moving.sql.strip_prefix("INSERT INTO ")?;
-    (table.starts_with(SYNC_CURSORS) && moving.args.len() == 3).then(|| {
-        let sql = format!(
-            "INSERT INTO {SYNC_CURSORS} SELECT * FROM {SYNC_CURSORS}
-             WHERE client_id = ? AND (pull_gen, change_id) >= (?, ?)"
-        );
-        Statement::new(sql, moving.args.clone())
-    })
 }
 
 /// Two clients may add the same column, so it is enough that the column is there afterwards.

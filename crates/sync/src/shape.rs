@@ -1,9 +1,10 @@
 //! What a client's file has of a database's schema.
 //!
-//! It has no triggers or foreign keys. A client pushes every row that it changes, so what those did
+//! It has none of the triggers or foreign keys. A client pushes every row that it changes, so what those did
 //! there would be done again at the home.
 
 use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
 use tidewater_model::schema::{ObjectKind, Schema, Table};
 use tidewater_model::{Code, Error, Result, TableId};
 use tidewater_schema::PutAside;
@@ -26,17 +27,37 @@ impl Features {
     pub fn of_libsql(may_read_all_history: bool) -> Self {
         Self { virtual_tables: may_read_all_history, generated_columns: true }
     }
+
+    /// Whether the client writes to its file, and pushes that.
+    pub(crate) fn pushes(self) -> bool {
+        self == Self::OF_TURSO
+    }
 }
 
 pub struct Shape {
     pub(crate) features: Features,
     /// The kinds of constraint that a table goes without.
     loosened: Vec<(TableId, ClauseKind)>,
+    /// The tables and columns that triggers' updates set, in lower case.
+    set_by_triggers: HashSet<[String; 2]>,
+    app_tables: HashSet<String>,
 }
 
 impl Shape {
-    pub fn new(features: Features) -> Self {
-        Self { features, loosened: Vec::new() }
+    pub fn new(features: Features, app: Option<&Schema>, own: &Schema) -> Self {
+        let objects = app.into_iter().chain([own]).flat_map(|it| &it.objects);
+        let triggers = objects.filter(|it| it.kind == ObjectKind::Trigger);
+        let set_by_triggers = triggers.flat_map(|it| columns_set_by(&it.sql)).collect();
+        let app_tables = app.iter().flat_map(|it| &it.tables).map(|it| it.name.clone()).collect();
+        Self { features, loosened: Vec::new(), set_by_triggers, app_tables }
+    }
+
+    pub(crate) fn is_of_app(&self, table: &str) -> bool {
+        self.app_tables.contains(table)
+    }
+
+    pub(crate) fn is_set_by_trigger(&self, table: &str, column: &str) -> bool {
+        self.set_by_triggers.contains(&[table, column].map(str::to_ascii_lowercase))
     }
 
     /// A later version may have dropped a constraint, and stored rows that break it. This takes such
@@ -95,10 +116,20 @@ impl Shape {
         };
         let text = |(_, clause): &(ClauseKind, Span)| tokens.text(clause.clone());
         let mut parts = Vec::new();
+        // Turso can't write to a table without rowids, so there it gets some, apart from its key.
+        let gains_rowids = table.without_rowid && self.features.pushes();
         for column in &definition.columns {
             if self.features.generated_columns || column.clause(ClauseKind::Generated).is_none() {
                 let end = column.clauses.first().map_or(column.span.end, |it| it.1.start);
                 let mut words = vec![tokens.text(column.span.start..end)];
+                let mut key = table.columns.iter().filter(|it| table.primary_key.contains(&it.id));
+                let of_key =
+                    key.find(|it| gains_rowids && tokens.names(column.span.start, &it.name));
+                if of_key.is_some_and(|it| it.declared_type.eq_ignore_ascii_case("INTEGER")) {
+                    words = vec![tokens.word(column.span.start), "INT"];
+                }
+                let is_implied = of_key.is_some() && column.clause(ClauseKind::NotNull).is_none();
+                words.extend(is_implied.then_some("NOT NULL"));
                 words.extend(column.clauses.iter().filter(stays).map(text));
                 parts.push(words.join(" "));
             }
@@ -106,8 +137,29 @@ impl Shape {
         parts.extend(definition.constraints.iter().filter(stays).map(text).map(String::from));
         let open = tokens.all().find(|at| tokens.is(*at, "(")).unwrap_or_default();
         edits.replace(tokens.inside(open), parts.join(", "));
+        if gains_rowids {
+            let options = tokens.after(open)..tokens.all().end;
+            edits.replace(options, if definition.strict { "STRICT" } else { "" });
+        }
         edits.apply(tokens.all())
     }
+}
+
+fn columns_set_by(trigger: &str) -> Vec<[String; 2]> {
+    let (tokens, mut found) = (Tokens::new(trigger), Vec::new());
+    for update in tokens.all().filter(|at| tokens.is(*at, "UPDATE")) {
+        let mut at = update + if tokens.is(update + 1, "OR") { 3 } else { 1 };
+        let table = tokens.eat_name(&mut at);
+        if tokens.eat(&mut at, &["SET"]) {
+            let sets = tokens.list(tokens.until(at, |it| tokens.is(it, "WHERE")));
+            let names = sets.into_iter().flat_map(|set| match tokens.is(set.start, "(") {
+                true => tokens.names_in(set.start),
+                false => vec![tokens.name(set.start)],
+            });
+            found.extend(names.map(|name| [&table, &name].map(|it| it.to_ascii_lowercase())));
+        }
+    }
+    found
 }
 
 #[cfg(test)]
@@ -122,6 +174,9 @@ mod tests {
                    CONSTRAINT l FOREIGN KEY (b) REFERENCES p) STRICT";
         let table = Table { sql: sql.into(), ..tidewater_schema::sequence_table() };
         let left = "CREATE TABLE t(a NOT NULL, b DEFAULT 1, UNIQUE (a)) STRICT";
-        assert_eq!(Shape::new(Features::OF_TURSO).definition(&table), left);
+        assert_eq!(
+            Shape::new(Features::OF_TURSO, None, &Schema::default()).definition(&table),
+            left
+        );
     }
 }

@@ -50,6 +50,7 @@ struct Shared {
     window: AtomicU32,
     /// Deals connections out to the awake threads in turn.
     dealt: AtomicUsize,
+    expects_surge: AtomicBool,
 }
 
 /// Each is written mostly by its own thread, and so has its own lines of the CPU's cache.
@@ -61,7 +62,6 @@ struct Thread {
     early_tasks: Mutex<Vec<Task>>,
     woken: Notify,
     /// Its [`Usage`](meter::Usage) in the last window, in thousandths.
-    cpu: AtomicU32,
     load: AtomicU32,
     is_starved: AtomicBool,
     /// How many movable tasks have run on it in this window.
@@ -110,6 +110,7 @@ impl Threads {
             awake: 1.into(),
             window: 0.into(),
             dealt: 0.into(),
+            expects_surge: false.into(),
         }))
     }
 
@@ -134,9 +135,9 @@ impl Threads {
         self.0.awake.load(Ordering::Acquire)
     }
 
-    /// The share of a core that a thread has used lately.
-    pub fn cpu(&self, index: usize) -> f32 {
-        self.0.threads[index].cpu.load(Ordering::Relaxed) as f32 / 1000.0
+    /// Wakes threads for work that is about to come, which the load would call for only one by one.
+    pub fn expect_surge(&self) {
+        self.0.expects_surge.store(true, Ordering::Relaxed);
     }
 
     /// Runs a task on one thread for good, from when that thread first wakes.

@@ -27,8 +27,6 @@ pub struct Reading {
 
 #[derive(Debug, PartialEq)]
 pub struct Usage {
-    /// The share of a core that the thread used.
-    pub cpu: f32,
     /// The share that it used of the time that it could have used.
     pub load: f32,
     /// It hardly idled, and yet spent much of the time waiting.
@@ -45,7 +43,7 @@ impl Reading {
         let (used, idle) = (self.used - before.used, self.idle - before.idle);
         let cpu = used.div_duration_f32(self.at - before.at);
         let (busy, most) = (used.div_duration_f32(used + idle), MOST_STRETCH * cpu);
-        Usage { cpu, load: busy.min(most), is_starved: busy > most.max(crate::plan::FULL) }
+        Usage { load: busy.min(most), is_starved: busy > most.max(crate::plan::FULL) }
     }
 }
 
@@ -70,11 +68,11 @@ mod tests {
         let of_eight_seconds = |used, idle| {
             let [time, used, idle] = [8, used, idle].map(Duration::from_secs);
             let usage = Reading { at: before.at + time, used, idle }.since(&before);
-            (usage.cpu, usage.load, usage.is_starved)
+            (usage.load, usage.is_starved)
         };
-        assert_eq!(of_eight_seconds(6, 2), (0.75, 0.75, false));
-        assert_eq!(of_eight_seconds(6, 0), (0.75, 1.0, false));
-        assert_eq!(of_eight_seconds(2, 0), (0.25, 0.375, true));
-        assert_eq!(of_eight_seconds(0, 0), (0.0, 0.0, false));
+        assert_eq!(of_eight_seconds(6, 2), (0.75, false));
+        assert_eq!(of_eight_seconds(6, 0), (1.0, false));
+        assert_eq!(of_eight_seconds(2, 0), (0.375, true));
+        assert_eq!(of_eight_seconds(0, 0), (0.0, false));
     }
 }

@@ -3,8 +3,8 @@
 //!
 //! Nothing waits while the threads have time to spare. A full thread is relieved by a longer beat,
 //! which costs clients time, or by another thread, which costs a core. So beats stay short until half
-//! the cores are taken. Clients that wait for each reply need no rule of their own: a beat that holds
-//! them back leaves the thread idle, and so is shortened.
+//! the cores are taken, and the longest is kept for when all are. Clients that wait for each reply
+//! need no rule of their own: a beat that holds them back leaves the thread idle, and so is shortened.
 
 use crate::pace::{LONGEST_BEAT, SHORTEST_BEAT};
 use std::time::Duration;
@@ -25,6 +25,9 @@ const SAVED_BY_BEATS: f32 = 0.24;
 const OVERHEAD: f32 = 0.3;
 /// A beat this short costs a request about as much time as crossing to another thread would.
 const HARMLESS_BEAT: Duration = Duration::from_micros(500);
+/// Between threads a request waits for a batch at each crossing, so a longer beat costs it several
+/// times the difference.
+const LONGEST_BEAT_BESIDE_IDLE_CORES: Duration = Duration::from_millis(1);
 /// How many measurements in a row must say that a thread can sleep.
 const CALM_WINDOWS: u32 = 20;
 /// How many must say that one thread is full and can give nothing to the others.
@@ -78,16 +81,24 @@ impl Planner {
         self.measure(threads);
         let (awake, longer) = (threads.len(), (self.beat * 2).max(SHORTEST_BEAT));
         let pressure = self.highest + SAVED_BY_BEATS * self.beat.div_duration_f32(LONGEST_BEAT);
+        let is_too_long = self.beat > self.longest_beat(awake).max(LONGEST_BEAT_BESIDE_IDLE_CORES);
         if threads.iter().all(|it| it.is_starved) {
             // No core is spare, so only batching can help.
             self.beat = longer.min(LONGEST_BEAT);
         } else if pressure > FULL && longer <= self.longest_beat(awake) {
             self.beat = longer;
             return Plan { awake, beat: self.beat };
-        } else if pressure < ROOMY && !self.frees_a_thread(awake) {
+        } else if is_too_long || pressure < ROOMY && !self.frees_a_thread(awake) {
             self.beat = Some(self.beat / 2).filter(|it| *it >= SHORTEST_BEAT).unwrap_or_default();
         }
         Plan { awake: self.threads_needed(threads).min(self.most_threads), beat: self.beat }
+    }
+
+    /// Those that it turns out not to need go back to sleep as usual.
+    pub fn plan_for_surge(&mut self, awake: usize) -> Plan {
+        self.calm_windows = 0;
+        let wanted = (2 * awake).max(self.most_threads.div_ceil(2));
+        Plan { awake: wanted.min(self.most_threads), beat: self.beat }
     }
 
     fn measure(&mut self, threads: &[Work]) {
@@ -103,7 +114,13 @@ impl Planner {
     }
 
     fn longest_beat(&self, awake: usize) -> Duration {
-        if 2 * awake >= self.most_threads { LONGEST_BEAT } else { HARMLESS_BEAT }
+        if 2 * awake < self.most_threads {
+            HARMLESS_BEAT
+        } else if (2..self.most_threads).contains(&awake) {
+            LONGEST_BEAT_BESIDE_IDLE_CORES
+        } else {
+            LONGEST_BEAT
+        }
     }
 
     /// With a shorter beat the threads would fill their time with waking, and none could sleep.
@@ -225,8 +242,17 @@ mod tests {
         let light = edge.settled(1.0);
         assert!(light.awake == 2 && light.beat <= HARMLESS_BEAT, "{light:?}");
         let surge = edge.after(20, 4.0);
-        assert!((6..=7).contains(&surge.awake) && surge.beat == LONGEST_BEAT, "{surge:?}");
+        assert!((6..=7).contains(&surge.awake) && surge.beat == LONGEST_BEAT / 2, "{surge:?}");
         assert_eq!(edge.settled(4.0), surge);
+        assert_eq!(edge.settled(5.5), Plan { awake: 8, beat: LONGEST_BEAT });
+    }
+
+    #[test]
+    fn the_longest_beat_ends_with_the_surge_that_took_every_thread() {
+        let (mut edge, usual) = (Edge::with_cores(3), Plan { awake: 2, beat: LONGEST_BEAT / 2 });
+        assert_eq!(edge.settled(1.1), usual);
+        assert_eq!(edge.settled(2.2), Plan { awake: 3, beat: LONGEST_BEAT });
+        assert_eq!(edge.settled(1.1), usual);
     }
 
     #[test]
@@ -268,6 +294,14 @@ mod tests {
             assert_eq!(edge.after(10, 1.0).awake, 2);
             assert_eq!(edge.after(30, usual).awake, 1, "at {usual}");
         }
+    }
+
+    #[test]
+    fn threads_that_wake_for_a_surge_wait_for_it_and_then_sleep_again() {
+        let mut edge = Edge::with_cores(8);
+        edge.1 = edge.0.plan_for_surge(1);
+        assert_eq!(edge.after(10, 0.1).awake, 4);
+        assert_eq!(edge.after(100, 0.1), AT_ONCE);
     }
 
     #[test]

@@ -19,7 +19,6 @@ async fn report_window(last: &mut Reading, threads: &Threads, index: usize) {
     tokio::time::sleep(WINDOW).await;
     let before = std::mem::replace(last, Reading::now());
     let (usage, thread) = (last.since(&before), &threads.0.threads[index]);
-    thread.cpu.store((usage.cpu * 1000.0) as u32, Relaxed);
     thread.load.store((usage.load * 1000.0) as u32, Relaxed);
     thread.is_starved.store(usage.is_starved, Relaxed);
 }
@@ -33,7 +32,6 @@ pub async fn measure(threads: &Threads, index: usize) {
         while index < threads.awake() {
             report_window(&mut last, threads, index).await;
         }
-        thread.cpu.store(0, Relaxed);
         thread.load.store(0, Relaxed);
     }
 }
@@ -46,7 +44,11 @@ pub async fn govern(threads: Threads) {
         report_window(&mut last, &threads, 0).await;
         let awake = &threads.0.threads[..threads.awake()];
         let mut work: Vec<_> = awake.iter().map(take_work).collect();
-        let plan = if is_restless { random_plan(threads.most()) } else { planner.plan(&work) };
+        let plan = match threads.0.expects_surge.swap(false, Relaxed) {
+            _ if is_restless => random_plan(threads.most()),
+            true => planner.plan_for_surge(awake.len()),
+            false => planner.plan(&work),
+        };
         threads.pace().set_beat(plan.beat);
         metrics::gauge!("tidewater_beat_seconds").set(plan.beat);
         if plan.awake != awake.len() {

@@ -11,6 +11,7 @@ mod memory;
 mod node;
 mod revoked_in_store;
 mod stop;
+mod usage;
 
 use clap::{CommandFactory, Parser};
 use std::process::ExitCode;

@@ -1,6 +1,7 @@
 //! `tidewater node`: one process, made of the parts that its role needs.
 
 use crate::stop::Running;
+use crate::usage::Usage;
 use anyhow::{Context, Result};
 use std::fs::File;
 use std::path::PathBuf;
@@ -114,6 +115,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
         control.watch_for_lost_packets(move || lossy.note_lost_packets());
         crate::leases::start_on_edge(net.clone(), edge, control.clone(), revocations.clone());
     }
+    let usage = edge.clone().map(|edge| Usage::start(edge, control.clone())).transpose()?;
     let queries = tidewater_analytics::PostgresQueries::default();
     control.report_crashes(crashes);
     let mut routes = control.routes().merge(tidewater_console::routes());
@@ -167,7 +169,7 @@ async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
     control.become_ready(had_homes, move || checked.as_ref().map_or(Ok(()), Edge::check_fitness));
     let pace = threads.pace().clone();
     let seats = tidewater_gateway::serve(net.clone(), router, revocations, routes, pace).await?;
-    Ok(Some(Running { net, control, seats, queries, edge }))
+    Ok(Some(Running { net, control, seats, queries, edge, usage }))
 }
 
 fn runtime(config: &ClusterConfig, me: &NodeConfig) -> Result<(Threads, Runtime)> {

@@ -13,6 +13,8 @@ use tokio::time::{sleep, timeout};
 
 /// An edge that waits for a spare takes requests for this long, which leaves the last time to end.
 const SERVING_WHILE_NEEDED: Duration = Duration::from_secs(25);
+/// The longest that writing its usage may hold up an edge's handover.
+const USAGE_BEFORE_HANDOVER: Duration = Duration::from_secs(1);
 
 /// The parts of an edge or a lake node that owe anyone an answer.
 pub struct Running {
@@ -21,6 +23,7 @@ pub struct Running {
     pub seats: Arc<Seats>,
     pub queries: PostgresQueries,
     pub edge: Option<Edge>,
+    pub usage: Option<crate::usage::Usage>,
 }
 
 impl Running {
@@ -41,7 +44,14 @@ impl Running {
             let _ = tokio::join!(sleep(notice), timeout(SERVING_WHILE_NEEDED, relieved.notified()));
             tokio::join!(self.seats.empty(), self.queries.finish());
         };
+        let write_usage = async || {
+            if let Some(usage) = &self.usage {
+                usage.write_now().await;
+            }
+        };
         let groups = async {
+            // If all edges are stopping, the catalog has no leader once its members have handed over.
+            let _ = timeout(USAGE_BEFORE_HANDOVER, write_usage()).await;
             if let Some(edge) = &self.edge {
                 edge.hand_over().await;
             }
@@ -50,6 +60,7 @@ impl Running {
         if timeout(notice + STATEMENT_TIME, all).await.is_err() {
             tracing::warn!("stopping, as the last requests or the spares take too long");
         }
+        write_usage().await;
         self.net.close().await;
     }
 }

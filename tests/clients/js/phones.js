@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
@@ -37,7 +38,8 @@ const inPython =
       if (error) throw new Error(error);
       return rows;
     };
-    return { sql: ask, sync: () => ask(null), close: () => child.kill() };
+    const ended = once(child, "exit");
+    return { sql: ask, sync: () => ask(null), close: () => child.kill() && ended };
   };
 
 /** @type {Record<string, (remote: Remote, path?: string) => Promise<Phone>>} */
@@ -45,7 +47,10 @@ const CLIENTS = {
   "@tursodatabase/sync": async ({ url, authToken }, path = newPath()) => {
     const db = await connect({ path, url, authToken });
     return {
-      sql: async (sql) => (await db.prepare(sql)).raw(true).all(),
+      sql: async (sql) =>
+        sql === "push" || sql === "pull"
+          ? db[sql]().then(() => [])
+          : (await db.prepare(sql)).raw(true).all(),
       sync: () => db.push().then(() => db.pull()),
       close: () => db.close(),
     };
@@ -70,6 +75,16 @@ export async function phoneOf(t, client, remote, path) {
   t.after(phone.close);
   await phone.sync();
   return phone;
+}
+
+/**
+ * One of Turso's clients, which has not pushed.
+ * @type {(t: import("node:test").TestContext, client: string, remote: Remote, path?: string) => Promise<Phone & Record<"push" | "pull", Phone["sync"]>>}
+ */
+export async function openFile(t, client, remote, path) {
+  const phone = await CLIENTS[client](remote, path);
+  t.after(phone.close);
+  return { ...phone, push: () => phone.sql("push"), pull: () => phone.sql("pull") };
 }
 
 /**

@@ -24,7 +24,7 @@ const FIELD = `
   CREATE TRIGGER added AFTER INSERT ON jobs BEGIN INSERT INTO log (what) VALUES (new.title); END;
   CREATE TRIGGER freed AFTER DELETE ON parts BEGIN INSERT INTO log (what) VALUES ('freed'); END`;
 const TABLES = ["jobs", "parts", "log"];
-const CURSORS = "SELECT * FROM turso_sync_last_change_id";
+const CURSORS = "SELECT * FROM turso_sync_last_change_id WHERE client_id NOT LIKE 'tidewater/%'";
 
 /** @type {(count: number, cost: string) => string} */
 const manyJobs = (count, cost) => `
@@ -131,8 +131,8 @@ describe("on a healthy cluster", { concurrency: true }, () => {
 
     await manage("POST", `/v1/apps/${db.app}/rollout`, { withdraw: true });
     await assert.rejects(staged.sync(), /VERSION_RETIRED/);
-    await newest.sync();
-    assert.deepEqual(await newest.sql("SELECT * FROM jobs"), [[1, "pump", "5"]]);
+    await assert.rejects(newest.sync(), /columns have been dropped.*new file/);
+    assert.deepEqual(await (await sync(db)).sql("SELECT * FROM jobs"), [[1, "pump", "5"]]);
   });
 
   test("a push that is sent again applies once, also after a restore", async () => {

@@ -1,6 +1,7 @@
 """`phone.py CLIENT PATH URL TOKEN` runs one of Python's sync clients for `js/sync.test.js`.
 
-Each line of its input is a statement or `null`, which syncs. Each gets a line of JSON in reply.
+Each line of its input is a statement, `push`, `pull`, or `null`, which syncs. Each gets a line of
+JSON in reply.
 """
 
 import json
@@ -19,6 +20,8 @@ connection: Any = (
 
 
 def run(sql: str | None) -> object:
+    if sql in ("push", "pull"):
+        return connection.push() if sql == "push" else connection.pull()
     if sql is not None:
         rows = connection.execute(sql).fetchall()
         connection.commit()

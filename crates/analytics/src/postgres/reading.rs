@@ -110,6 +110,7 @@ impl ClientStatement {
 
 fn is_apps(app: &AppAt, name: &str) -> bool {
     app.app.version.schema.table_named(name).is_some()
+        || name == crate::tables::USAGE
         || app.relations().any(|it| it.2.name.eq_ignore_ascii_case(name))
         || app.views.iter().any(|view| view.name.eq_ignore_ascii_case(name))
 }

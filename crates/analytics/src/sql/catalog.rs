@@ -3,7 +3,8 @@
 use super::statement::Words;
 use crate::computed::{AppView, describe_views, virtual_columns};
 use crate::tables::{
-    Column, Erased, Kind, LakeTable, Reader, Typing, columns_of, deleted_databases, every_shred,
+    Column, Erased, Kind, LakeTable, Reader, Typing, USAGE, UsageTable, columns_of,
+    deleted_databases, every_shred,
 };
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{CatalogProvider, MemorySchemaProvider, SchemaProvider, TableProvider};
@@ -157,6 +158,11 @@ impl AppAt {
                 columns.iter_mut().for_each(|column| column.name.make_ascii_lowercase());
                 let provider = self.provider(table, kind, columns);
                 schema.register_table(table.name.to_ascii_lowercase(), Arc::new(provider))?;
+            }
+            if schema_name == LIVE_SCHEMA && named(USAGE) && !schema.table_exist(USAGE) {
+                let (lake, app) = (self.reader.lake.clone(), self.app.version.app);
+                let usage = UsageTable::new(lake, app, self.view, self.erased);
+                schema.register_table(USAGE.into(), Arc::new(usage))?;
             }
             catalog.register_schema(schema_name, Arc::new(schema))?;
         }

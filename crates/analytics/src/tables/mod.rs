@@ -10,6 +10,7 @@ mod rekeyed;
 mod remade;
 mod scan;
 mod slices;
+mod usage;
 mod written;
 
 pub use columns::{Column, Source, columns_of, deleted_databases, every_shred};
@@ -22,4 +23,5 @@ pub use remade::{Since, Unseen};
 pub use scan::{LakeScan, SMALL_BATCH_ROWS, ScanSpec};
 pub(crate) use slices::leaf_methods;
 pub use slices::{MOST_ROWS, Slice, leaf_properties};
+pub use usage::{USAGE, UsageTable};
 pub use written::{Written, stored};

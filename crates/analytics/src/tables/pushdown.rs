@@ -97,7 +97,7 @@ fn database_id(value: &ScalarValue) -> Option<DbId> {
 }
 
 /// A number that the column is no greater than in any row that passes.
-fn at_most(filter: &Expr, column: &str) -> Option<i64> {
+pub fn at_most(filter: &Expr, column: &str) -> Option<i64> {
     match filter {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
             Some(at_most(left, column)?.max(at_most(right, column)?))
@@ -122,7 +122,7 @@ fn at_most(filter: &Expr, column: &str) -> Option<i64> {
 }
 
 /// A number that the column is greater than in every row that passes.
-fn exceeds(filter: &Expr, column: &str) -> Option<i64> {
+pub fn exceeds(filter: &Expr, column: &str) -> Option<i64> {
     match filter {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
             Some(exceeds(left, column)?.min(exceeds(right, column)?))
@@ -178,7 +178,7 @@ fn is_column(expr: &Expr, name: &str) -> bool {
     match expr {
         Expr::Column(column) => column.name == name,
         // Comparing `_time` with a finer time casts it, which changes no instant.
-        Expr::Cast(cast) if name == "_time" => {
+        Expr::Cast(cast) if ["_time", "hour"].contains(&name) => {
             matches!(cast.field.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _))
                 && is_column(&cast.expr, name)
         }

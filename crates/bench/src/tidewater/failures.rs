@@ -106,7 +106,7 @@ impl Script<'_> {
     fn kill(&mut self) -> Result<()> {
         self.machines.end(&self.url(VICTIM), Signal::KILL)?;
         self.note("replaced_after_ms", "a failover", Self::is_replaced)?;
-        // A group whose third member won the election is handed on a second later.
+        // A group whose third member won the election is handed on soon after.
         self.stage.pause(self.quarter)?;
         self.figures.insert("homes_led", self.homes_led()?);
         Ok(())

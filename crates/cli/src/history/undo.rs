@@ -24,15 +24,20 @@ pub fn all(remote: &Remote, app: &str, body: &Value) -> Result<()> {
     let names = Vec::from_iter(List::of_app(app).fetch(remote)?.iter().map(|it| field(it, "name")));
     let mut reports = crate::fleet::for_each(remote, &names, DATABASES_AT_ONCE, |db| {
         match undo(remote, db, body) {
+            Ok(reply) if reply["inherited_from"].is_string() => {
+                json!({"db": db, "inherited_from": reply["inherited_from"]})
+            }
             Ok(reply) if reply["upgraded"].is_null() => Value::Null,
             Ok(reply) => in_brief(db, reply),
             Err(error) => json!({"db": db, "error": format!("{error:#}")}),
         }
     });
     reports.retain(|it| !it.is_null());
+    let forks = Vec::from_iter(reports.extract_if(.., |it| it["inherited_from"].is_string()));
     let (failed, done): (Vec<_>, Vec<_>) =
         reports.into_iter().partition(|it| it["error"].is_string());
-    let reply = json!({"preview": body["preview"], "databases": done, "failed": failed});
+    let reply =
+        json!({"preview": body["preview"], "databases": done, "forks": forks, "failed": failed});
     remote.show(&reply, |reply| describe_all(version, reply))?;
     let failed_on = count(failed.len(), "database");
     ensure!(
@@ -73,6 +78,7 @@ fn describe_all(version: &Value, reply: &Value) -> String {
     if !list(&reply["failed"]).is_empty() {
         lines.push(table::records(&[("Failed", "db"), ("Cause", "error")], &reply["failed"]));
     }
+    lines.extend(list(&reply["forks"]).iter().map(|it| inherited(&field(it, "db"), version, it)));
     let [undone, left] = ["rows_undone", "rows_left"].map(|key| count(total(all, &[key]), "row"));
     let took = format!("{} took version {version}", count(list(all).len(), "database"));
     lines.push(match reply["preview"] == true {
@@ -84,7 +90,18 @@ fn describe_all(version: &Value, reply: &Value) -> String {
     lines.join("\n")
 }
 
+fn inherited(fork: &str, version: &Value, reply: &Value) -> String {
+    let source = field(reply, "inherited_from");
+    format!(
+        "{fork} was forked from {source} with rows that had been through version {version}, which can't \
+         be undone in a fork. Unless it copied a moment after {source} was mended, fork that again."
+    )
+}
+
 fn describe(db: &str, version: &Value, reply: &Value) -> String {
+    if reply["inherited_from"].is_string() {
+        return inherited(db, version, reply);
+    }
     if reply["upgraded"].is_null() {
         return format!(
             "{db} has never upgraded to version {version}, so there is nothing to undo."

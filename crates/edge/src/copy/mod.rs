@@ -109,6 +109,8 @@ struct Sending {
     /// Away while it reads.
     reader: Option<Reader>,
     unanswered: Option<Chunk>,
+    /// The number of a chunk that gives way to clients until the next upkeep.
+    put_off: Option<u64>,
     sent: Duration,
     progressed: Duration,
 }
@@ -176,7 +178,14 @@ impl Group {
     fn send_copy(&mut self, env: &mut Env, member: NodeId) {
         let (id, copy, now) = (self.replica.id, env.random.random(), env.now.steady);
         tracing::info!(group = %id, %member, "sending a copy");
-        let sending = Sending { copy, reader: None, unanswered: None, sent: now, progressed: now };
+        let sending = Sending {
+            copy,
+            reader: None,
+            unanswered: None,
+            put_off: None,
+            sent: now,
+            progressed: now,
+        };
         self.copies.sending.insert(member, sending);
         env.raft.set_being_sent(id, true);
         let strict = self.copies.failures < STRICT_ATTEMPTS;
@@ -243,7 +252,11 @@ impl Group {
                 let offer =
                     |it: &Want| Some((chunk.offers.get(it.place as usize)?.clone(), it.held));
                 reader.want(wanted.iter().filter_map(offer));
-                self.send_chunk(env, member, copy, number + 1, reader);
+                if env.cold.is_crowded(env.now.steady) {
+                    (sending.reader, sending.put_off) = (Some(reader), Some(number + 1));
+                } else {
+                    self.send_chunk(env, member, copy, number + 1, reader);
+                }
             }
             // Lingering gives Raft time to hear from the member before it asks for another copy.
             _ => {
@@ -254,7 +267,19 @@ impl Group {
         }
     }
 
+    /// A copy never stops for clients, since only its end relieves the members that serve them.
+    fn send_put_off_chunks(&mut self, env: &mut Env) {
+        let due = |(member, it): (&NodeId, &mut Sending)| {
+            Some((*member, it.copy, it.put_off.take()?, it.reader.take()?))
+        };
+        let chunks = Vec::from_iter(self.copies.sending.iter_mut().filter_map(due));
+        for (member, copy, number, reader) in chunks {
+            self.send_chunk(env, member, copy, number, reader);
+        }
+    }
+
     pub fn tend_copies(&mut self, env: &mut Env) {
+        self.send_put_off_chunks(env);
         if !self.copies.waiting.is_empty() {
             self.start_checked_copies(env);
         }

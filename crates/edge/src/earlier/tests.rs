@@ -22,6 +22,7 @@ fn database(db: DbId) -> Database {
         failed_upgrade: None,
         written_at: Timestamp(0),
         changed_at: Timestamp(0),
+        caps: None,
     };
     let stored = Stored { born: db.0, extent: Extent { revision: 1, pages: PAGES } };
     Database { identity, position: Position::default(), stored, sealed_for: None }

@@ -129,8 +129,14 @@ impl Home<'_> {
     }
 
     fn basis(&self, setting: &Setting, writes: &Writes) -> Basis {
-        let Setting { next, failed_upgrade, .. } = *setting;
-        Basis { next, failed_upgrade, apps: self.leader.apps.changed_by(), writes: writes.clone() }
+        let Setting { next, failed_upgrade, caps, .. } = *setting;
+        Basis {
+            next,
+            failed_upgrade,
+            caps,
+            apps: self.leader.apps.changed_by(),
+            writes: writes.clone(),
+        }
     }
 
     fn settle(&mut self, loan: Loan) {

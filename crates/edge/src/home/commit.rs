@@ -102,6 +102,7 @@ impl Home<'_> {
             at: self.env.now.steady,
             newest: newest.unwrap_or_default(),
             locked: locked == Some(true),
+            caps: self.caps_of(db),
         }
     }
 
@@ -193,6 +194,7 @@ impl Home<'_> {
     ) -> Result<(), Error> {
         call.map_or(Ok(()), |call| self.env.callers.check_lease(call, self.env.now.steady))?;
         self.admit(db, weight)?;
+        self.check_caps(db, began.caps)?;
         let app = self.app_of(db).filter(|app| app.newest() != began.newest);
         let Some(app) = app.filter(|_| !planted("skip-lock-check")) else { return Ok(()) };
         if writer < app.oldest_live() {

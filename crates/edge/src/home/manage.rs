@@ -96,6 +96,9 @@ impl Home<'_> {
                 (identity.tokens_revoked_before < before)
                     .then_some(Item::RevokeTokens { db, before })
             }),
+            &GroupCall::SetCaps(db, caps) => self.amend(db, |identity| {
+                (!identity.has_caps(caps)).then_some(Item::SetCaps(db, caps))
+            }),
             GroupCall::TokenTerms(db) => self.token_terms(*db),
             GroupCall::SetClosed(closed) => self.set_closed(*closed),
             GroupCall::SetMembers(members, turn) => self.set_members(members, *turn),

@@ -8,6 +8,7 @@
 //! through those parts.
 
 mod beside;
+mod caps;
 mod cold;
 mod commit;
 mod compare;
@@ -140,6 +141,7 @@ impl Leader {
 
     /// Sends every waiting caller elsewhere, but for those whose writes may still commit.
     pub fn end(self, env: &mut Env, group: GroupId, orphans: &mut Orphans) {
+        env.callers.stop_work_of(group);
         let mut calls = Vec::new();
         for held in self.held.end(self.log.proposed()) {
             match held {

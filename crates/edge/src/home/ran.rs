@@ -49,8 +49,8 @@ impl Ran {
 }
 
 /// The reply to a request that ended with its database at `position`.
-pub fn sql_reply(Done { results, session, repeats, .. }: Done, position: Position) -> Reply {
-    Ok(GroupReply::Sql(SqlReply { results, session, position: repeats.unwrap_or(position) }))
+pub fn sql_reply(Done { results, session, repeats, used, .. }: Done, position: Position) -> Reply {
+    Ok(GroupReply::Sql(SqlReply { results, session, position: repeats.unwrap_or(position), used }))
 }
 
 pub fn rolled_back(fault: &Fault) -> Error {

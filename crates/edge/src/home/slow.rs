@@ -68,7 +68,7 @@ impl Home<'_> {
     pub(super) fn follow_client(&mut self, call: &Call, age: Duration) -> Arc<Client> {
         let name = self.find(call.db()).map_or("", |database| &database.identity.name);
         let client = Arc::new(Client::new(name, age).continuing(call.sql().1));
-        self.env.callers.follow(call.id, client.clone());
+        self.env.callers.follow(call.id, self.replica.id, client.clone());
         client
     }
 

@@ -12,6 +12,7 @@ use rand::Rng;
 use std::borrow::Cow;
 use std::cell::Cell;
 use tidewater_engine::{App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes};
+use tidewater_model::caps::Caps;
 use tidewater_model::home::Refusal;
 use tidewater_model::planted::planted;
 use tidewater_model::{DbId, Error, Position, Timestamp};
@@ -30,6 +31,7 @@ pub struct Setting {
     seed: u128,
     pub next: Position,
     pub failed_upgrade: bool,
+    pub caps: Caps,
 }
 
 impl Setting {
@@ -39,7 +41,7 @@ impl Setting {
         writes: Writes,
         budget: Budget,
     ) -> Context<'a> {
-        let Self { db, now, seed, next, failed_upgrade, .. } = *self;
+        let Self { db, now, seed, next, failed_upgrade, caps, .. } = *self;
         Context {
             db,
             now,
@@ -47,6 +49,7 @@ impl Setting {
             next,
             failed_upgrade,
             writes,
+            caps,
             budget,
             ..Context::new(pages, self.app.as_ref())
         }
@@ -82,6 +85,7 @@ impl Home<'_> {
             seed: self.env.random.random(),
             next: self.next_place(db, false).position,
             failed_upgrade: self.latest(db).failed_upgrade || self.is_being_filled(db),
+            caps: self.caps_of(db),
         }
     }
 

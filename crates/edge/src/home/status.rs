@@ -26,6 +26,7 @@ impl Home<'_> {
             failed_upgrade: identity.failed_upgrade.as_deref().cloned(),
             written_at: identity.written_at,
             is_hidden: identity.hidden != crate::state::Hidden::No,
+            caps: identity.caps.clone(),
             upgrade_failed_at: identity.failed_upgrade.as_ref().and(self.upgrade_failed_at(db)),
         })
     }

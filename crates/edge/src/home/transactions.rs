@@ -115,12 +115,12 @@ impl Home<'_> {
                 let has_file =
                     home.replica.state.stored(db).is_some_and(|it| it.file(db) == view.file);
                 let reply = match ran {
-                    Ran::Done(Done { results, session, transaction, repeats, .. }, None) => {
+                    Ran::Done(Done { results, session, transaction, repeats, used, .. }, None) => {
                         if let Some(open) = transaction {
                             home.keep_snapshot(db, (open, began), view, position);
                         }
                         let position = repeats.unwrap_or(position);
-                        Ok(GroupReply::Sql(SqlReply { results, session, position }))
+                        Ok(GroupReply::Sql(SqlReply { results, session, position, used }))
                     }
                     Ran::NotDone(Outcome::Refused(error)) => Err(Refusal::Failed(error)),
                     Ran::Faulted(fault) if has_file => Err(Refusal::Failed(rolled_back(&fault))),

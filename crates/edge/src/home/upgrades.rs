@@ -8,7 +8,7 @@
 use super::Home;
 use super::commit::{Place, Prepared};
 use crate::entry::Item;
-use crate::env::CallId;
+use crate::env::{CallId, JobKind};
 use crate::leader::{
     Call, NextTry, PUT_OFF, SWEEP_QUOTA, UpgradeFailure, UpgradeTry, Want, is_put_off,
 };
@@ -255,9 +255,9 @@ impl Home<'_> {
         then: impl FnOnce(&mut Home<'_>, SlowUpgrade, Option<Share>) + Send + 'static,
     ) {
         let id = upgrade.call_id();
-        self.leader.sweep.note_started(id);
+        self.leader.sweep.note_started();
         self.in_turn(want, id, move |home, turn| {
-            home.leader.sweep.note_ended(id);
+            home.leader.sweep.note_ended();
             match turn {
                 Ok(share) => then(home, upgrade, share),
                 Err(error) => home.upgrade_later(upgrade, error),
@@ -318,9 +318,10 @@ impl Home<'_> {
             Ok(Some((prepared, Verdict { failure, newest })))
         };
         let id = upgrade.call_id();
-        self.leader.sweep.note_started(id);
-        self.spawn(id, work, move |home, upgraded| {
-            home.leader.sweep.note_ended(id);
+        self.leader.sweep.note_started();
+        // A release starts dozens at once, which must leave the cores to the serving threads.
+        self.spawn_in(JobKind::Slow, id, work, move |home, upgraded| {
+            home.leader.sweep.note_ended();
             if id.is_none() {
                 let prepared = upgraded.as_ref().ok().and_then(|it| it.as_ref()?.0.as_ref());
                 home.leader

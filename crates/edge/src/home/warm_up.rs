@@ -10,7 +10,7 @@ use crate::versions::{Apps, add_version};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tidewater_engine::{Allowance, App, Budget, Context, Writes};
-use tidewater_model::versions::StoredVersion;
+use tidewater_model::versions::{Revision, StoredVersion};
 use tidewater_model::{AppId, DbId, Version};
 use tidewater_replication::Disk;
 
@@ -32,6 +32,7 @@ pub struct WarmUps(BTreeMap<AppId, WarmUp>);
 struct WarmUp {
     /// As it will be. While this is held, the group's own copy comes to share its lenses.
     app: App,
+    revision: Revision,
     /// The busiest comes last.
     databases: Vec<DbId>,
     is_running: bool,
@@ -42,7 +43,7 @@ struct WarmUp {
 impl WarmUps {
     /// For a version that has been logged.
     pub fn end(&mut self, version: &StoredVersion) {
-        self.0.retain(|app, it| *app != version.app || it.app.newest() > version.version);
+        self.0.retain(|app, it| *app != version.app || it.revision > version.revision());
     }
 }
 
@@ -51,12 +52,17 @@ impl Home<'_> {
     pub(super) fn is_warming_up_for(&mut self, versions: &[Arc<StoredVersion>]) -> bool {
         let Some(version) = versions.last() else { return false };
         let (id, now) = (version.app, self.env.now.steady);
-        // A pause or a withdrawal is urgent, and a stage must not run on the databases outside it.
-        let is_plain = version.rollout.is_none() && !version.withdraws;
-        if !is_plain || !self.leader.apps.get(id).is_some_and(|app| app.is_followed_by(version)) {
+        // A pause or a withdrawal is urgent.
+        let is_urgent =
+            version.withdraws || version.rollout.as_ref().is_some_and(|it| it.halt.is_some());
+        let is_next = |app: &App| {
+            app.is_followed_by(version)
+                || app.last().is_some_and(|it| version.has_later_rollout_than(it))
+        };
+        if is_urgent || !self.leader.apps.get(id).is_some_and(is_next) {
             return false;
         }
-        if !self.leader.warm_ups.0.contains_key(&id)
+        if self.leader.warm_ups.0.get(&id).is_none_or(|it| it.revision < version.revision())
             && let Some(warm_up) = self.plan_warm_up(version)
         {
             self.leader.warm_ups.0.insert(id, warm_up);
@@ -76,9 +82,17 @@ impl Home<'_> {
         }
         let mut apps = Apps::from([(id, self.leader.apps.get(id)?.clone())]);
         add_version(&mut apps, version);
-        let databases = rates.into_iter().map(|it| it.0).collect();
+        let app = apps.remove(&id)?;
+        // A stage must not run on the databases outside it.
+        let is_due = |db: &DbId| {
+            let identity = &self.replica.state.databases[db].identity;
+            let open = app.open_to(&identity.name, identity.version, false);
+            identity.version < open && open == version.version
+        };
+        let databases = rates.into_iter().map(|it| it.0).filter(is_due).collect();
         Some(WarmUp {
-            app: apps.remove(&id)?,
+            app,
+            revision: version.revision(),
             databases,
             is_running: false,
             costly_tries: 0,
@@ -104,7 +118,7 @@ impl Home<'_> {
         let memory_bytes = self.env.upgrade_memory.first_try();
         let (share, mut view) = (self.env.upgrade_memory.take(memory_bytes)?, self.view(db).ok()?);
         let allowance = Allowance { memory_bytes, least_time: LEAST_TIME, ..self.allowance() };
-        let (clients, version) = (self.likely_clients(id, &app), app.newest());
+        let (clients, revision) = (self.likely_clients(id, &app), app.last()?.revision());
         let work = move |disk: &dyn Disk| {
             let mut pages = view.reader(disk);
             let context = setting.context(&mut pages, Writes::Allowed, Budget::Full);
@@ -115,14 +129,14 @@ impl Home<'_> {
         };
         self.spawn_in(JobKind::Slow, None, work, move |home, (fetched, is_cheap)| {
             home.leader.cache.adopt(fetched);
-            home.end_try(id, version, is_cheap);
+            home.end_try(id, revision, is_cheap);
         });
         Some(())
     }
 
-    fn end_try(&mut self, id: AppId, version: Version, was_cheap: bool) {
+    fn end_try(&mut self, id: AppId, revision: Revision, was_cheap: bool) {
         let warm_up = self.leader.warm_ups.0.get_mut(&id);
-        let Some(warm_up) = warm_up.filter(|it| it.app.newest() == version) else { return };
+        let Some(warm_up) = warm_up.filter(|it| it.revision == revision) else { return };
         warm_up.costly_tries = if was_cheap { 0 } else { warm_up.costly_tries + 1 };
         if warm_up.costly_tries == COSTLY_TRIES {
             warm_up.databases.clear();

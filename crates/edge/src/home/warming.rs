@@ -3,7 +3,6 @@
 //! Followers keep only the hints, since keeping the pages would take two thirds of every cache.
 
 use super::Home;
-use crate::packs::BLOCK_PAGES;
 use crate::pages::{Fetched, Hint, View};
 use crate::peer::{Body, PeerMessage};
 use rand::Rng;
@@ -72,12 +71,6 @@ impl Home<'_> {
 }
 
 fn fetch(disk: &dyn Disk, hint: Hint, mut view: View) -> Fetched {
-    let first = hint.block * BLOCK_PAGES;
-    let numbers = first..view.head.pages.min(first + BLOCK_PAGES);
-    let mut reader = view.reader(disk);
-    for number in numbers.filter(|number| hint.pages >> (number - first) & 1 == 1) {
-        // A page that fails is left for the request that needs it to report.
-        _ = reader.bring(number);
-    }
+    hint.fetch(disk, &mut view);
     view.take_fetched()
 }

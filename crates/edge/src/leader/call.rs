@@ -8,6 +8,7 @@ use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
 use std::time::Duration;
 use tidewater_engine::{Outcome, Writes};
+use tidewater_model::caps::Caps;
 use tidewater_model::home::GroupCall;
 use tidewater_model::sql::{Command, SqlRequest};
 use tidewater_model::{Code, DbId, Error, Position};
@@ -99,6 +100,7 @@ pub struct Basis {
     /// The proposal that last changed the apps' versions.
     pub apps: Ticket,
     pub writes: Writes,
+    pub caps: Caps,
 }
 
 /// When some work began, and under which of its app's versions.
@@ -107,4 +109,5 @@ pub struct Began {
     pub at: Duration,
     pub newest: tidewater_model::Version,
     pub locked: bool,
+    pub caps: Caps,
 }

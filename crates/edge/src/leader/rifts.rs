@@ -97,11 +97,7 @@ impl Rifts {
         // No witness can have heard of a group's last writes, so none can vouch for a known copy.
         if is_due && self.vouching.upkeep(env, replica) && !env.raft.rests_on_copies(group) {
             tracing::info!(%group, "the group has been vouched for");
-            match self.vouching.has_reached_the_store {
-                true => env.raft.vouch(group),
-                // As on an operator's word, it may now serve for long and leave no trace in `head`.
-                false => env.raft.take_operators_word(group),
-            }
+            env.raft.vouch(group);
         }
     }
 

@@ -1,6 +1,5 @@
 //! The pace of the sweep, which passes over a group's databases to upgrade those that are idle.
 
-use crate::env::CallId;
 use crate::state::{Database, State};
 use std::time::Duration;
 use tidewater_model::DbId;
@@ -81,12 +80,12 @@ impl Sweep {
         self.quota -= 1;
     }
 
-    /// It counts any upgrade that no call waits for.
-    pub fn note_started(&mut self, call: Option<CallId>) {
-        self.running += u32::from(call.is_none());
+    /// It counts the upgrades that calls wait for too, so the sweep gives way while there are several.
+    pub fn note_started(&mut self) {
+        self.running += 1;
     }
 
-    pub fn note_ended(&mut self, call: Option<CallId>) {
-        self.running -= u32::from(call.is_none());
+    pub fn note_ended(&mut self) {
+        self.running -= 1;
     }
 }

@@ -29,8 +29,6 @@ pub struct Vouching {
     witnessed: Option<Duration>,
     /// A witness that may be out of date had no objection in the last round.
     is_half_witnessed: bool,
-    /// A lake node that had just read `head` found nothing amiss, so the group will soon have shipped.
-    pub has_reached_the_store: bool,
 }
 
 struct Round {
@@ -90,7 +88,6 @@ impl Vouching {
         round.heard = round.heard.max(receipt.heard.snapshot);
         round.judged_by = round.judged_by.max(receipt.judged_by);
         if receipt.judged_by.is_some() {
-            self.has_reached_the_store |= receipt.has_read_head;
             let speaks_for = if receipt.has_read_head { usize::MAX } else { 1 };
             round.unconvinced = round.unconvinced.saturating_sub(speaks_for);
         }

@@ -263,6 +263,44 @@ fn a_cache_and_its_snapshots_read_right_through_evictions_and_checkpoints() {
 }
 
 #[test]
+fn a_missed_page_joins_the_cache_unless_it_has_changed_meanwhile() {
+    let (disk, mut model) = (SimDisk::default(), Model::new(1));
+    let (mut stored, mut store) = (Stored::new(1), PageStore::new(Packs::empty("here".into(), 1)));
+    store.commit(DB, &mut stored, model.change());
+    let (mut page, mut kept) = ([0; PAGE_BYTES], 0);
+    for round in 0..200 {
+        checkpoint(&disk, &mut store, 50_000, |_| {});
+        (0..5).for_each(|_| store.commit(DB, &mut stored, model.change()));
+        let view = View::load(store.packs.clone(), &store.backlog(DB, &stored));
+        let miss = |number| {
+            let mut view = view.clone();
+            let mut reader = view.inline_reader(&disk);
+            reader.read(number, &mut page).err().and(reader.miss)
+        };
+        let misses = Vec::from_iter((0..stored.extent.pages).filter_map(miss));
+        (0..round % 8).for_each(|_| store.commit(DB, &mut stored, model.change()));
+        if round % 3 == 0 {
+            checkpoint(&disk, &mut store, 50_000, |_| {});
+        }
+        let found = Vec::from_iter(misses.iter().filter_map(|miss| miss.try_again(&disk)));
+        (0..round % 5).for_each(|_| store.commit(DB, &mut stored, model.change()));
+        if round % 7 == 0 {
+            checkpoint(&disk, &mut store, 50_000, |_| {});
+        }
+        let mut cache = Cache::default();
+        cache.put(View::load(store.packs.clone(), &store.backlog(DB, &stored)));
+        let before = cache.bytes();
+        found.into_iter().for_each(|page| cache.adopt(page));
+        kept += u32::from(cache.bytes() > before);
+        let mut view = cache.get(DB).unwrap().clone();
+        for (number, right) in (0..).zip(&model.pages.0) {
+            assert!(view.reader(&disk).read(number, &mut page).is_ok() && page == *right);
+        }
+    }
+    assert!(kept > 100, "{kept}");
+}
+
+#[test]
 fn a_page_needs_only_the_part_of_its_chain_that_edits_it() {
     let (disk, mut model) = (SimDisk::default(), Model::new(1));
     let (mut stored, mut store) = (Stored::new(1), PageStore::new(Packs::empty("here".into(), 1)));

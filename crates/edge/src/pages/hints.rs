@@ -1,8 +1,11 @@
 //! Which pages a leader keeps using. It tells its followers, so that its successor can fetch them at once.
 
+use super::View;
+use crate::packs::BLOCK_PAGES;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tidewater_model::DbId;
+use tidewater_replication::Disk;
 
 /// How many blocks a follower remembers for a group, at about 50 bytes each.
 const KEPT_BLOCKS: usize = 4096;
@@ -13,6 +16,18 @@ pub struct Hint {
     pub block: u32,
     /// A bit for each page that was used again after it was fetched.
     pub pages: u64,
+}
+
+impl Hint {
+    /// Has `view` fetch these pages. One that fails is left for the request that needs it to report.
+    pub fn fetch(&self, disk: &dyn Disk, view: &mut View) {
+        let first = self.block * BLOCK_PAGES;
+        let numbers = first..view.head.pages.min(first + BLOCK_PAGES);
+        let mut reader = view.reader(disk);
+        for number in numbers.filter(|number| self.pages >> (number - first) & 1 == 1) {
+            _ = reader.bring(number);
+        }
+    }
 }
 
 /// Each block's pages, and how often it has been named lately.

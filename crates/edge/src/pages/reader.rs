@@ -3,7 +3,7 @@
 
 use super::kept::Kept;
 use super::pattern::Pattern;
-use super::{FileId, View};
+use super::{Fetched, FileId, View};
 use crate::packs::{Packs, Pin, Reach, Slot, Slots, Source};
 use std::{io, ops::Range, sync::Arc};
 use tidewater_engine::{PAGE_BYTES, Page, PageFault, Pages};
@@ -42,17 +42,33 @@ pub struct Miss {
     file: FileId,
     number: u32,
     run: Range<u32>,
+    /// The view's revision, and what it had of the page.
+    revision: u64,
+    part: Option<Kept>,
     /// How many pages the reader had been asked for.
     pub pages_read: u32,
 }
 
 impl Miss {
-    /// Whether the fetch would now end at once, well or badly. If not, its next part is under way.
-    pub fn has_come(&self, disk: &dyn Disk) -> bool {
+    /// `None` while a part of the fetch is under way. It gives no page if the fetch has failed, which
+    /// the request will find for itself, or if it was of a run, which only a reader can hold.
+    pub fn try_again(&self, disk: &dyn Disk) -> Option<Fetched> {
         let mut source = Source::scattered(Reach::Cached(disk), self.packs.clone(), None);
-        let fetched = source.run_with(self.file, self.number, self.run.clone());
-        !fetched.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        let (number, part) = (self.number, self.part.as_ref());
+        let slot = match source.run_with(self.file, number, self.run.clone()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return None,
+            Ok(run) if self.run.len() == 1 => page_in(&run, number, part),
+            _ => None,
+        };
+        let slot = slot.filter(|slot| slot.revision <= self.revision);
+        let pages = slot.iter().map(|slot| (number, Kept::fetched(slot, part))).collect();
+        Some(Fetched { file: self.file, revision: self.revision, pages })
     }
+}
+
+/// A page from the packs, completed with the part that they lack, if there is one.
+fn page_in(run: &Slots, number: u32, part: Option<&Kept>) -> Option<Slot> {
+    part.map_or_else(|| run.slot(number), |part| part.complete(run, number))
 }
 
 /// Reads a [`View`], keeping its packs open meanwhile.
@@ -128,8 +144,7 @@ impl Reader<'_> {
         }
         self.pattern.note_read(number);
         let (numbers, part) = (self.pattern.next_fetch(), self.view.table.get(number));
-        let slot =
-            |run: &Slots| part.map_or_else(|| run.slot(number), |it| it.complete(run, number));
+        let slot = |run: &Slots| page_in(run, number, part);
         if let Some(slot) = self.run.as_ref().and_then(slot) {
             return Ok(slot);
         }
@@ -138,7 +153,8 @@ impl Reader<'_> {
         let run = source.run_with(file, number, numbers.clone()).map_err(Fault::from);
         if let Err(Fault::Loading) = run {
             let (packs, pages_read) = (self.view.packs.clone(), self.pages_read);
-            let miss = || Box::new(Miss { packs, file, number, run: numbers, pages_read });
+            let (revision, part, run) = (self.view.head.revision, part.cloned(), numbers);
+            let miss = || Box::new(Miss { packs, file, number, run, revision, part, pages_read });
             self.miss.get_or_insert_with(miss);
         }
         slot(self.run.insert(run?)).ok_or_else(|| Fault::Damaged(vec![number]))

@@ -43,8 +43,8 @@ pub struct Replaced {
 #[derive(Default)]
 pub struct Fetched {
     pub file: FileId,
-    revision: u64,
-    pages: FxHashMap<u32, Kept>,
+    pub(super) revision: u64,
+    pub(super) pages: FxHashMap<u32, Kept>,
 }
 
 impl Fetched {

@@ -4,7 +4,7 @@
 //! crosses no thread unless it waits for the disk. While several do, each runs its own requests' SQL
 //! outside the lock, and the first alone makes entries and speaks for Raft.
 
-mod fair_queue;
+mod effort;
 mod founding;
 mod jobs;
 mod lease;
@@ -27,6 +27,7 @@ use syncs::Syncs;
 use tidewater_model::config::Role;
 use tidewater_model::home::{GroupCall, LocalGroups, NodeCall};
 use tidewater_model::shipping::Receipt;
+use tidewater_model::usage::Used;
 use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
 use tidewater_net::{Net, Responder, Service};
 use tidewater_replication::{Now, RealDisk};
@@ -36,8 +37,6 @@ use tokio::time::Instant;
 
 /// A burst, or a write to the log, that takes longer than this is counted.
 const STALL: Duration = Duration::from_millis(15);
-/// A serving thread that uses this share of a core is late through its own work.
-const FULL_LOAD: f32 = 0.85;
 
 /// For the log's thread to say why the node stops. The core stays locked meanwhile.
 const LAST_WORDS_TIME: Duration = Duration::from_millis(200);
@@ -63,6 +62,20 @@ impl Edge {
         let (done, handed_over) = oneshot::channel();
         let _ = self.node.inboxes[0].send(Input::HandOver(done));
         let _ = handed_over.await;
+    }
+
+    /// See [`Core::take_usage`].
+    pub fn take_usage(&self, empty: Vec<Used>) -> Vec<Used> {
+        self.node.state.lock().core.take_usage(empty)
+    }
+
+    pub fn groups_led(&self) -> Vec<GroupId> {
+        self.node.state.lock().core.groups_led()
+    }
+
+    /// See [`Core::sizes`].
+    pub fn sizes(&self, group: GroupId, after: DbId) -> (Vec<Used>, Option<DbId>) {
+        self.node.state.lock().core.sizes(group, after)
     }
 
     /// See [`Core::take_revocations`].

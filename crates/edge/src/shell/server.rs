@@ -3,8 +3,9 @@
 //! A call is answered on the thread that took it. The first thread also brings the core its peers'
 //! messages, the ends of its syncs and the passing of time.
 
-use super::fair_queue::FairQueue;
-use super::{AfterLock, FULL_LOAD, Input, Node, STALL, State, lakes, syncs};
+use super::effort::Effort;
+use super::{AfterLock, Input, Node, STALL, State, lakes, syncs};
+use crate::fair_queue::FairQueue;
 use crate::leader::count_shed;
 use crate::{CallId, Core, Reply};
 use parking_lot::MutexGuard;
@@ -56,6 +57,7 @@ pub struct Server {
     /// Has the first thread look for the pages that requests wait for, and when it is set to ring.
     page_timer: Timer,
     page_alarm: Option<Duration>,
+    effort: Effort,
 }
 
 impl Server {
@@ -73,11 +75,12 @@ impl Server {
             inputs,
             messages,
             calls,
-            queue: FairQueue::new(),
+            queue: FairQueue::default(),
             leases,
             after_lock,
             page_timer,
             page_alarm: None,
+            effort: Effort::at(Instant::now()),
         }
     }
 
@@ -181,9 +184,10 @@ impl Server {
         let (node, began) = (self.node.clone(), Instant::now());
         let (gone, leases) = self.count_callers(began);
         self.read_leases();
+        let is_busy = self.index == 0 && self.effort.has_been_busy(began);
         let mut state = node.lock();
         syncs::space_if_busy(&node, &mut state);
-        if node.threads.cpu(self.index) >= FULL_LOAD {
+        if is_busy {
             state.core.note_busy();
         }
         if self.index == 0 && began >= due {
@@ -253,6 +257,9 @@ impl Server {
         let outputs = state.core.take_outputs();
         self.node.carry_out(state, outputs, &mut self.after_lock);
         state.syncs.is_unreported = false;
+        if state.core.take_surge() {
+            self.node.threads.expect_surge();
+        }
         state.alarm = state.core.coarse_deadline();
         if self.node.threads.pace().is_on_beats() && state.alarm > self.node.started.elapsed() {
             state.alarm = state.alarm.max(began + SOONEST_ALARM_ON_BEATS);
@@ -342,7 +349,7 @@ fn feed_input(state: &mut State, input: Input) {
         Input::LakeIsBusy(id) => state.core.lake_is_busy(id),
         Input::PeerStopped(node) => state.core.peer_stopped(node),
         Input::HandOver(done) => {
-            state.core.abdicate();
+            state.core.begin_to_stop();
             state.handed_over = Some(done);
         }
         Input::Reply(..) | Input::Call(..) | Input::Wake => {}

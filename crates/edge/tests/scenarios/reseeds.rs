@@ -299,9 +299,9 @@ fn check_disputed(fleet: &mut Fleet) {
 
 #[test]
 fn the_lake_and_no_clock_chooses_between_two_histories_of_which_neither_serves() {
-    for (is_lost_heard_of, put_back) in [(false, 1), (true, 1), (true, 2)] {
+    for put_back in [1, 2] {
         let mut fleet = fleet();
-        let lost = two_histories(&mut fleet, [is_lost_heard_of, true]);
+        let lost = two_histories(&mut fleet, [true, true]);
         let expected = fleet.contents(A, DB);
         restart_with(&mut fleet, &lost[..put_back]);
         fleet.lake.down = true;
@@ -314,10 +314,10 @@ fn the_lake_and_no_clock_chooses_between_two_histories_of_which_neither_serves()
 }
 
 #[test]
-fn a_lake_that_missed_the_later_history_leaves_the_choice_to_an_operator() {
-    for is_lost_heard_of in [false, true] {
+fn a_lake_that_missed_either_history_leaves_the_choice_to_an_operator() {
+    for are_heard_of in [[false, false], [true, false], [false, true]] {
         let mut fleet = fleet();
-        let lost = two_histories(&mut fleet, [is_lost_heard_of, false]);
+        let lost = two_histories(&mut fleet, are_heard_of);
         let expected = fleet.contents(A, DB);
         restart_with(&mut fleet, &lost[..1]);
         check_disputed(&mut fleet);
@@ -328,22 +328,39 @@ fn a_lake_that_missed_the_later_history_leaves_the_choice_to_an_operator() {
     }
 }
 
-#[test]
-fn a_history_that_the_lake_has_just_vouched_for_outlasts_one_stranger() {
+/// The earlier history has the lake's word and a majority, whether or not its first shipment arrived.
+fn put_back_two_beside_the_newest(has_shipped: bool) {
     let mut fleet = fleet();
     let (backup, shipped) = (images(&fleet, 3), fleet.lake.incarnations.clone());
-    fleet.lake.is_out_of_reach = true;
     fleet.restart_group(A);
-    vouch_and_write(&mut fleet);
-    let lost = images(&fleet, 1);
-    restart_with(&mut fleet, &backup);
     write(&mut fleet, 1);
+    fleet.wait(2.0);
+    let earlier = images(&fleet, 2);
+    restart_with(&mut fleet, &backup);
+    fleet.lake.is_out_of_reach = true;
+    if !has_shipped {
+        fleet.lake.incarnations = shipped;
+    }
+    vouch_and_write(&mut fleet);
+    write(&mut fleet, 2);
+    fleet.wait(1.0);
     let expected = fleet.contents(A, DB);
-    // Its first shipment was still on its way.
-    fleet.lake.incarnations = shipped;
-    restart_with(&mut fleet, &lost);
+    restart_with(&mut fleet, &earlier);
+    check_disputed(&mut fleet);
+    earlier.iter().for_each(|(node, _)| put_in(&mut fleet, *node, SimDisk::default()));
+    fleet.wait(10.0);
     assert!(fleet.contents(A, DB) == expected, "the group has other rows");
     fleet.check_members(A, DB);
+}
+
+#[test]
+fn two_members_from_before_a_first_shipment_do_not_oust_the_newest() {
+    put_back_two_beside_the_newest(false);
+}
+
+#[test]
+fn two_members_that_shipped_last_do_not_oust_one_of_which_the_lake_has_not_heard() {
+    put_back_two_beside_the_newest(true);
 }
 
 /// Puts the group back while the lake is away. Returns the newest images, of which that of

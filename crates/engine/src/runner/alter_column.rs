@@ -86,6 +86,7 @@ impl Runner<'_, '_> {
 
         let counters = (self.session.changes, self.session.total_changes);
         self.as_client("SAVEPOINT tidewater_alter")?;
+        self.host.capture.borrow_mut().now.may_add = true;
         self.connection.altered = true;
         // As in a copy of the table, writing its rows again sets nothing off.
         let reactions = [SQLITE_DBCONFIG_ENABLE_TRIGGER, SQLITE_DBCONFIG_ENABLE_FKEY];

@@ -4,6 +4,7 @@ use super::{Failure, Runner};
 use crate::crashes::{self, Work};
 use crate::meter::Stop;
 use tidewater_model::Code;
+use tidewater_model::caps::is_over_cap;
 use tidewater_schema::sql::without_values;
 
 impl Runner<'_, '_> {
@@ -33,7 +34,7 @@ impl Runner<'_, '_> {
             Ok(_) => None,
             Err(Failure::Statement(error)) => {
                 let is_limit = error.is(Code::TooLarge) || error.code == "SQLITE_TOOBIG";
-                is_limit.then(|| error.message.clone())
+                (is_limit && !is_over_cap(&error.message)).then(|| error.message.clone())
             }
             Err(Failure::Request(_)) => meter.refusal().map(|error| error.message),
         };

@@ -282,7 +282,10 @@ impl Runner<'_, '_> {
         // A load stops at its first error, so it has no use for undoing one statement.
         let journals = statement.writes && !self.connection.key.settings.loading;
         let ran = host.guard.watching(statement.kind, || {
-            let on_row = |row: Row<'_>| !wanted || keep(host, row, &mut values, room);
+            let on_row = |row: Row<'_>| {
+                host.rows_read.update(|rows| rows + 1);
+                !wanted || keep(host, row, &mut values, room)
+            };
             let run = || statement.prepared.run(arguments, on_row, || handle.last_error());
             if journals { tidewater_sqlite::journaling(handle, run) } else { run() }
         });

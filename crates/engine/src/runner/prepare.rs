@@ -73,8 +73,9 @@ impl Runner<'_, '_> {
             _ => (kind, !prepared.is_read_only()),
         };
         let changes_rows = kind == Kind::Rows && writes;
-        let inserts =
-            changes_rows && syntax::inserts(text::tokens(&sql).map(|(_, bytes)| &sql[bytes]));
+        let words = || text::tokens(&sql).map(|(_, bytes)| &sql[bytes]);
+        let inserts = changes_rows && syntax::inserts(words());
+        let may_add = writes && !crate::caps::only_removes(kind, inserts, &sql, words());
         let remnants = &self.shape().remnants;
         let reads_remnants = matches!(kind, Kind::Rows | Kind::Ddl)
             && !remnants.is_empty()
@@ -96,6 +97,7 @@ impl Runner<'_, '_> {
             kind,
             writes,
             inserts,
+            may_add,
             reads_remnants,
             index_use,
             parameters,

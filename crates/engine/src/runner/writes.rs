@@ -48,6 +48,7 @@ impl Runner<'_, '_> {
             self.own_sql(&["SAVEPOINT tidewater"])?;
         }
         let mut capture = self.host.capture.borrow_mut();
+        capture.now.may_add |= statement.may_add;
         capture.mode = if statement.kind == Kind::Ddl { Mode::KnownTables } else { Mode::On };
         capture.checks = match (self.rules.locked, in_transaction) {
             (true, _) => Checks::Enforce,
@@ -74,6 +75,7 @@ impl Runner<'_, '_> {
             let message = "this transaction or session was declared read-only: write in another";
             return Err(Code::ReadOnly.error(message).into());
         }
+        self.host.refuse_if_suspended()?;
         match (&self.rules.writes, self.rules.upgrade) {
             (Writes::Refused(error), _) => Err(error.clone().into()),
             (Writes::Locked, _) => Err(Stop::MustWait.into()),

@@ -115,3 +115,16 @@ fn a_backfill_of_a_wide_app_stores_about_its_own_text_and_no_create_runs_it() {
         Engine::new().create(Context::new(&mut MemoryPages::default(), Some(&app))).unwrap();
     assert_eq!(created.delta.0.as_ptr(), app.image(Version(2)).unwrap().pages.as_ptr());
 }
+
+#[test]
+fn copying_an_empty_table_to_another_storage_gives_it_no_counter() {
+    let first = "CREATE TABLE t (id INTEGER PRIMARY KEY AUTOINCREMENT, n REAL UNIQUE, old)";
+    for file in ["ALTER TABLE t ALTER n TO n TEXT UNIQUE", "ALTER TABLE t DROP old"] {
+        let first = with(&App::default(), first, 1);
+        let (second, engine) = (with(&first, file, 1), Engine::new());
+        assert_same_as_a_replay(&second);
+        let mut upgraded = Home::new(&engine, Some(first));
+        upgraded.app = Some(second);
+        assert_eq!(upgraded.value("SELECT count(*) FROM sqlite_sequence"), 0.into());
+    }
+}

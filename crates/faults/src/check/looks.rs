@@ -52,7 +52,9 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
     let lacks_extra = !table.columns.contains(&format!("extra_{}", table.version()));
     let outcome = match &event.call {
         // Only Iceberg may leave the column out, until compaction has written its default.
-        Call::Look(Look { via: Via::Sql | Via::Export | Via::Postgres | Via::Sync, .. })
+        Call::Look(Look {
+            via: Via::Sql | Via::Export | Via::Postgres | Via::Sync { .. }, ..
+        })
         | Call::Feed { .. }
         | Call::Fork { step: ForkStep::Peek | ForkStep::Read, .. }
             if lacks_extra =>

@@ -39,7 +39,7 @@ pub fn check(path: &Path) -> Result<Report> {
     let mut rollouts = rollouts::Rollouts::default();
     let mut bulk = bulk::Bulk::default();
     let mut tokens = tokens::Tokens::default();
-    let mut has_jurisdiction = false;
+    let mut residency = residency::Residency::default();
     for event in events {
         let (line, mut event) = event?;
         event.leave_out_forks();
@@ -50,14 +50,13 @@ pub fn check(path: &Path) -> Result<Report> {
         names.check(line, &event, &mut report);
         tokens.check(line, &event, &mut report);
         erasures::check(line, &event, &mut report);
-        has_jurisdiction |= matches!(event.call, record::Call::Note(record::Note::Resided(_)));
-        residency::check(line, &event, &mut report);
+        residency.take(line, &event, &mut report);
         rollouts.check(line, &event, &mut report);
         bulk.take(line, &event, &mut report);
         order.take(line, &event);
         health.take(line, &event, &mut report);
     }
-    let facts = Facts { header, ledger, writes, releases, health, has_jurisdiction };
+    let facts = Facts { header, ledger, writes, releases, health, residency };
     facts.ledger.check_upgrades(&facts.releases, &mut report);
     writes::check(&facts, &mut report);
     bulk.check(facts.header.skew, &mut report);
@@ -85,5 +84,5 @@ struct Facts {
     writes: writes::Writes,
     releases: releases::Releases,
     health: health::Health,
-    has_jurisdiction: bool,
+    residency: residency::Residency,
 }

@@ -106,6 +106,12 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         ) if ENDED.iter().any(|words| failure.message.contains(words)) => {
             return;
         }
+        ("CONFLICT", Call::Look(Look { via: Via::Sync { held: Some(held) }, version, .. }))
+            if failure.message.contains(app::NEEDS_A_NEW_FILE) =>
+        {
+            let names_its_version = failure.message.contains(&format!("/schema/{held}/"));
+            (Promise::HonestErrors, *version != Some(*held) && names_its_version)
+        }
         // A large upgrade is put off while the lake is out of reach or a buffer is nearly full.
         ("CONFLICT", Call::Bulk(BulkStep::Read(_)))
             if failure.message.contains("could not upgrade past") =>
@@ -117,10 +123,10 @@ pub fn check(line: usize, event: &Event, facts: &Facts, report: &mut Report) {
         {
             (Promise::HonestErrors, in_force.count() > 1)
         }
-        ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
-            if failure.message.contains("must stay in jurisdiction") =>
+        ("CONFLICT", Call::Fork { step: ForkStep::Make, fork })
+            if failure.message.contains(crate::residency::REFUSAL) =>
         {
-            (Promise::HonestErrors, facts.has_jurisdiction)
+            (Promise::HonestErrors, facts.residency.would_leave(fork))
         }
         ("CONFLICT", Call::Fork { step: ForkStep::Make, .. })
             if failure.message.contains("closed by an evacuation") =>

@@ -82,7 +82,7 @@ impl Report {
             Call::Read { .. } => "read",
             Call::Rollout { .. } => "rollout",
             Call::Look(look) if look.via == Via::Export => "export",
-            Call::Look(look) if look.via == Via::Sync => "sync",
+            Call::Look(look) if matches!(look.via, Via::Sync { .. }) => "sync",
             Call::Look(look) if look.via == Via::Postgres => "postgres",
             Call::Look(look) if look.via == Via::Iceberg => "iceberg",
             Call::Look(look) if look.db.is_none() => "lake query",

@@ -6,7 +6,7 @@
 use super::Workload;
 use super::hrana::Stream;
 use crate::app;
-use crate::record::{Answer, Call, Fork, ForkStep, Micros, Moment, Outcome, show_time};
+use crate::record::{Answer, Call, Fork, ForkStep, Micros, Moment, Note, Outcome, show_time};
 use rand::prelude::*;
 use serde_json::json;
 use std::time::Duration;
@@ -83,10 +83,30 @@ impl Workload {
     fn take_fork_step(&self, rng: &mut StdRng, fork: &Fork, step: ForkStep) -> Outcome {
         let region = self.regions.choose(rng).expect("there are regions");
         let call = Call::Fork { fork: fork.clone(), step };
-        self.ask_any(rng, TIMEOUT_SECONDS, call, |client| match (step, fork.import) {
-            (ForkStep::Make, Some(_)) => self.import(client, fork, region).map(|()| Answer::Done),
-            _ => send(client, &self.header.app, fork, step, region),
-        })
+        let outcome =
+            self.ask_any(rng, TIMEOUT_SECONDS, call, |client| match (step, fork.import) {
+                (ForkStep::Make, Some(_)) => {
+                    self.import(client, fork, region).map(|()| Answer::Done)
+                }
+                _ => send(client, &self.header.app, fork, step, region),
+            });
+        if outcome.as_ref().is_err_and(|it| it.message.contains(crate::residency::REFUSAL)) {
+            self.note_refusal(rng, fork, region);
+        }
+        outcome
+    }
+
+    /// No database leaves a jurisdiction, so a source that was in one at the refusal still is.
+    fn note_refusal(&self, rng: &mut StdRng, fork: &Fork, to: &str) {
+        self.persist(|| {
+            let (_, client) = self.nodes.choose(rng).expect("a cluster has nodes");
+            let client = client.with_timeout(Duration::from_secs(5));
+            let source = client.get(&format!("/v1/databases/{}", fork.source)).unwrap_or_default();
+            let Some(home) = source["region"].as_str() else { return false };
+            let (fork, home, to) = (fork.name.clone(), home.into(), to.into());
+            self.recorder.note(Note::ForkRefused { fork, home, to });
+            true
+        });
     }
 }
 

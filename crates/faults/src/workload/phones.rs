@@ -1,7 +1,9 @@
 //! Phones that sync a file as Turso's clients do, each time at another node. The file is then judged as a
 //! read at the home is, so it must be whole, and have every write that was acknowledged.
+//! A phone whose app has changed version tries its old file, and starts a new one when it is told to.
 
 use super::{Workload, files};
+use crate::app;
 use crate::record::{Answer, Call, Look, Moment, Table, Via, failure};
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -40,6 +42,7 @@ struct Page {
 struct Phone {
     pull: Pull,
     file: Vec<u8>,
+    version: Option<u32>,
 }
 
 impl Workload {
@@ -49,21 +52,25 @@ impl Workload {
         for _ in (0..PULLS).take_while(|_| self.goes_on()) {
             let number = self.newest_version().saturating_sub(behind).max(1);
             let (path, version) = (format!("/db/{db}/schema/{number}/pull-updates"), Some(number));
-            let look = Look { db: Some(db.clone()), at: Moment::Now, version, via: Via::Sync };
-            let _ = self.ask_any(rng, TIMEOUT_SECONDS, Call::Look(look), |client| {
+            let via = Via::Sync { held: phone.version };
+            let look = Look { db: Some(db.clone()), at: Moment::Now, version, via };
+            let outcome = self.ask_any(rng, TIMEOUT_SECONDS, Call::Look(look), |client| {
                 let request = client.prepare(Method::POST, &path).body(phone.pull.encode_to_vec());
-                let rows = phone.take(send(request)?.bytes()?).map(Answer::Rows);
+                let rows = phone.take(number, send(request)?.bytes()?).map(Answer::Rows);
                 rows.map_err(|error| failure("UNREADABLE", format!("{error:#}")))
             });
+            if outcome.is_err_and(|it| it.message.contains(app::NEEDS_A_NEW_FILE)) {
+                phone = Phone::default();
+            }
             self.rest(rng, 600);
         }
     }
 }
 
 impl Phone {
-    fn take(&mut self, mut reply: Bytes) -> Result<Table> {
+    fn take(&mut self, version: u32, mut reply: Bytes) -> Result<Table> {
         let Header { revision, page_count } = Header::decode_length_delimited(&mut reply)?;
-        self.pull.revision = revision;
+        (self.pull.revision, self.version) = (revision, Some(version));
         self.file.resize(page_count as usize * PAGE_BYTES, 0);
         while !reply.is_empty() {
             let Page { number, bytes } = Page::decode_length_delimited(&mut reply)?;

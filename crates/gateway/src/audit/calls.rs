@@ -13,6 +13,8 @@ use tidewater_model::{Code, Error, Result};
 const NEVER_KEPT: [&str; 3] = ["token", "sql", "key"];
 /// The parts of a restore's reply that name the two states.
 const STATES: [&str; 2] = ["restored", "current"];
+/// These are kept even when they are null or false, which is how they are lifted.
+const CAPS: [&str; 2] = ["max_bytes", "suspended"];
 const MOST_DETAILS: usize = 32;
 const DETAIL_BYTES: usize = 512;
 /// How deep a detail's JSON may go. A state is an object in an object.
@@ -41,6 +43,7 @@ impl Audited {
                 (*it, &[("db", db)])
             }
             ("PUT", ["v1", "history", db, "import", _]) => ("import", &[("db", db)]),
+            ("PATCH", ["v1", "databases", db]) => ("set", &[("db", db)]),
             ("DELETE", ["v1", "databases", db]) => ("delete", &[("db", db)]),
             ("POST", ["v1", "databases", db, it @ ("move" | "mend" | "erase")]) => {
                 (*it, &[("db", db)])
@@ -190,7 +193,7 @@ fn kept(
     let is_kept = |(key, value): &(String, Value)| {
         let is_simple = |value: &Value| !value.is_object() && !value.is_array();
         let is_small = match value {
-            Value::Null | Value::Bool(false) => false,
+            Value::Null | Value::Bool(false) => CAPS.contains(&&**key),
             Value::Object(_) => STATES.contains(&&**key) && is_shallow(value),
             Value::Array(items) => items.len() <= MOST_DETAILS && items.iter().all(is_simple),
             _ => true,

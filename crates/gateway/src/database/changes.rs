@@ -13,13 +13,16 @@ use hyper::http::request::Parts;
 use serde::Deserialize;
 use std::sync::Arc;
 use tidewater_live::Wanted;
-use tidewater_live::events::LAST_EVENT_ID;
-use tidewater_model::{Code, Error, Lsn, Result};
+use tidewater_live::events::{DATABASE_ID, LAST_EVENT_ID};
+use tidewater_model::follow::reload;
+use tidewater_model::{Code, DbId, Error, Lsn, Result};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Options {
     after: Option<String>,
+    /// The database that the cursor is of.
+    db_id: Option<DbId>,
     /// An `EventSource` can send no headers.
     #[serde(alias = "access_token", alias = "authToken")]
     token: Option<String>,
@@ -53,7 +56,14 @@ impl Databases {
             token_app: rights.app,
         };
         let follower = self.live.follow(wanted).await?;
-        let position = follower.standing().position;
+        let (db, position) = (follower.db(), follower.standing().position);
+        match (options.db_id.or(rights.db), after) {
+            (Some(meant), _) if meant != db => {
+                return Err(reload(format_args!("{} is not database {meant}", target.name)));
+            }
+            (None, Some(after)) => self.live.check_unambiguous(&target.name, db, after).await?,
+            _ => {}
+        }
         let mut pieces = follower.into_events(after.is_none()).await?;
         if let Some(after) = after.filter(|after| *after < position.lsn) {
             let mut entry = Entry::new("watch", &grant);
@@ -65,6 +75,7 @@ impl Databases {
         let mut response = place.serve(Body::from_stream(pieces.map(Ok::<_, Error>)));
         let position = position.to_string().try_into().expect("it has only digits and a dot");
         response.headers_mut().insert("tidewater-position", position);
+        response.headers_mut().insert(DATABASE_ID, db.0.into());
         Ok(response)
     }
 }

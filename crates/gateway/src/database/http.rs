@@ -19,7 +19,6 @@ use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
 use tidewater_hrana::refuse_stray;
 use tidewater_model::sql::{Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, NodeId, Position, Result};
-use tidewater_sync::Push;
 
 const POSITION: HeaderName = HeaderName::from_static("tidewater-position");
 const LEADER: HeaderName = HeaderName::from_static("tidewater-leader");
@@ -115,12 +114,8 @@ impl Call<'_> {
         let results = if exchange.needs_no_database() {
             Vec::new()
         } else {
-            let push = Push::rewrite(&mut request);
-            match databases.run(&admitted, self.target, &self.rights, self.forward, request).await {
-                Ok(Answer { mut reply, db, ran_on }) => {
-                    if let Some(push) = push {
-                        push.restore(&mut reply.results);
-                    }
+            match self.run(databases, &admitted, request).await {
+                Ok(Answer { reply, db, ran_on }) => {
                     (position, leader) = (Some(reply.position), ran_on);
                     exchange.answered(db, reply.results, reply.session)
                 }

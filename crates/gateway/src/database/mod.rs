@@ -5,6 +5,7 @@ mod changes;
 mod home;
 mod http;
 mod past;
+mod pushes;
 mod rollback;
 mod root;
 mod sync;

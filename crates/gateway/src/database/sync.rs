@@ -19,11 +19,11 @@ use serde_json::json;
 use std::sync::Arc;
 use tidewater_catalog::Forward;
 use tidewater_live::Wanted;
-use tidewater_model::sql::{SqlRequest, Statement};
+use tidewater_model::sql::{Access, SqlRequest, Statement};
 use tidewater_model::{Code, Lsn, Result};
 use tidewater_sync::libsql::{self, Frames};
 use tidewater_sync::turso::Pull;
-use tidewater_sync::{Download, Features, Subject, Synced};
+use tidewater_sync::{Download, Features, Subject, Synced, advise};
 use tokio::time::{Instant, sleep_until};
 
 struct Call<'a> {
@@ -49,7 +49,7 @@ impl Databases {
                 let message = "the past can't be synced: leave /at/ out of the URL, or export it";
                 return Err(Code::BadRequest.error(message));
             }
-            (SyncPath::Pull, &Method::POST) => call.pull(body, seat).await?,
+            (SyncPath::Pull, &Method::POST) => call.pull(body, seat).await.map_err(advise)?,
             (SyncPath::Frames { .. }, &Method::POST) => return Err(libsql::no_raw_pages()),
             (SyncPath::Frames { generation, first }, &Method::GET) => {
                 match libsql::frames(call.admit().await?, generation, first).await? {
@@ -80,7 +80,7 @@ impl Call<'_> {
     async fn admit(&self) -> Result<Synced> {
         let (Self { databases, target, .. }, rights) = (self, self.rights()?);
         let admitted = databases.admission.admit(&target.name)?;
-        let read = SqlRequest::single(Statement::new("SELECT 1", Vec::new()));
+        let read = SqlRequest::internal(Statement::new("SELECT 1", Vec::new()));
         let mut answer = databases.send(&admitted, target, &rights, Forward::Allowed, read).await?;
         answer.reply.results.remove(0)?;
         let (name, db) = (Arc::from(&*target.name), answer.db.expect("it ran at a home"));
@@ -117,7 +117,9 @@ impl Call<'_> {
                     () = seat.closing() => {}
                 }
             }
-            self.rights()?;
+            if self.rights()?.access != Access::ReadOnly {
+                updates.check_layout(&self.databases.live, &synced.subject).await?;
+            }
             return Ok(self.send(updates.download(synced)));
         }
     }

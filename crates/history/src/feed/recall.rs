@@ -50,8 +50,9 @@ impl Unread {
 
 impl History {
     pub(crate) async fn recall(self, call: Recall) -> Result<Followed> {
-        let (Recall::Read { db, .. } | Recall::OwnSchema(db, _)) = call;
-        if self.0.lake.is_erased(db).await? {
+        if let Recall::Read { db, .. } | Recall::OwnSchema(db, _) = call
+            && self.0.lake.is_erased(db).await?
+        {
             return Err(was_erased("the database"));
         }
         match call {
@@ -71,6 +72,14 @@ impl History {
             Recall::OwnSchema(db, lsn) => {
                 let state = state_at(&self.0, db, lsn, lsn).await?;
                 Ok(Followed::OwnSchema(lsn, state.own_schema.unwrap_or_default()))
+            }
+            Recall::Last(db) => {
+                let lake = &self.0.lake;
+                let last = match lake.database(db, None).await?.filter(Database::is_deleted) {
+                    None => lake.database(db, Some(Moment::Time(lake.now()))).await?,
+                    deleted => deleted,
+                };
+                Ok(Followed::Last(last.map(|it| it.position().lsn).unwrap_or_default()))
             }
         }
     }

@@ -1,7 +1,8 @@
-//! Starts a lost database again that the lake never had, in an epoch past all that it has had.
+//! Starts a lost database again that the lake never had, past every epoch and LSN that it has had.
 //!
-//! A home makes a database only in the first epoch, which the groups that it has left would refuse.
-//! So the lake is given a new one's rows, and it is then recovered like any other.
+//! A home makes a database only at the first of each. Groups that it has left would refuse that epoch, and
+//! listeners would resume among new records. So the lake is given a new database's rows, and it is then
+//! recovered like any other.
 
 use super::home::HomeCopy;
 use super::rows::Sides;
@@ -9,12 +10,13 @@ use crate::pages::Store;
 use crate::{Shared, failed, wait};
 use tidewater_control::Listing;
 use tidewater_engine::{Context, MemoryPages};
-use tidewater_lake::{Database, Standing};
+use tidewater_lake::Standing;
 use tidewater_model::home::DatabaseInfo;
-use tidewater_model::{Code, GroupId, Position, Result, Version};
+use tidewater_model::record::Record;
+use tidewater_model::{GroupId, Position, Result, Version};
 
 /// Until it is adopted, the lake has the database in the `lost` group.
-pub(crate) fn start_in_lake(shared: &Shared, listing: &Listing, lost: GroupId) -> Result<Database> {
+pub(crate) fn first_record(shared: &Shared, listing: &Listing, lost: GroupId) -> Result<Record> {
     let (lake, now) = (&shared.lake, shared.lake.now());
     let newest = wait(lake.newest_versions())?.into_iter().find(|it| Some(it.0) == listing.app);
     let version = match newest {
@@ -41,7 +43,5 @@ pub(crate) fn start_in_lake(shared: &Shared, listing: &Listing, lost: GroupId) -
     let home = &HomeCopy::of(shared, lost, &info, &store)?;
     let region = wait(shared.control.listed_route(lost)).map(|it| it.region).unwrap_or_default();
     let sides = Sides { shared, lake, app, home, in_lake: None };
-    wait(lake.add_records(&[sides.record(&region, listing.epoch, lost_after, now)?.0]))?;
-    let started = wait(lake.database(listing.db, None))?;
-    started.ok_or_else(|| Code::Unavailable.error("the lake has lost it again: try again"))
+    Ok(sides.record(&region, listing.epoch, lost_after, now)?.0)
 }

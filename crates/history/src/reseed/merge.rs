@@ -1,4 +1,4 @@
-//! Keeps what only the replaced catalog has: audit entries, deleted databases and revocations.
+//! Keeps what only the replaced catalog has: audit entries, deleted databases, revocations and caps.
 //!
 //! Of two catalogs, one goes on to describe the cluster. If the other is the lake's, it stays in the
 //! lake's past, just before the reseed's record. The catalog notes each such record once it has
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_control::{AuditRow, Control, DeletedDatabase};
 use tidewater_lake::Database;
+use tidewater_model::caps::DatedCaps;
 use tidewater_model::home::DatabaseInfo;
 use tidewater_model::{AppId, Code, DbId, Error, GroupId, Result, Timestamp};
 
@@ -36,6 +37,7 @@ enum Batch {
     Deleted(Vec<DeletedDatabase>),
     Revoked(Revoked),
     Updated(Option<Timestamp>),
+    Caps(Vec<(DbId, DatedCaps)>),
 }
 
 /// What is left of a merge for when the catalog has relearnt the live databases.
@@ -148,7 +150,9 @@ impl Reseeding {
 
 fn rebuild(shared: &Shared, catalog: Database) -> Result<OpenFile> {
     let mut copy = Copy::new(shared, Arc::new(catalog))?;
-    copy.load(shared, |_, table| ["audit", "databases", "updates"].contains(&&*table.name))?;
+    copy.load(shared, |_, table| {
+        ["audit", "caps", "databases", "updates"].contains(&&*table.name)
+    })?;
     OpenFile::new(shared, &copy.store)
 }
 
@@ -159,6 +163,7 @@ async fn merge(control: &Control, batch: Batch, revoked: &mut Revoked) -> Result
         // These may be of databases that the catalog has yet to relearn.
         Batch::Revoked(more) => revoked.extend(more),
         Batch::Updated(at) => control.merge_update(at).await?,
+        Batch::Caps(caps) => control.merge_caps(&caps).await?,
     }
     Ok(())
 }
@@ -178,6 +183,10 @@ fn each_batch(catalog: &OpenFile, mut take: impl FnMut(Batch) -> Result<()>) -> 
         let sql = "SELECT id, tokens_revoked_before FROM databases WHERE tokens_revoked_before > 0";
         let revocation = |row: &Row<'_>| Ok((id_in(row)?, Timestamp(row.get(1)?)));
         in_pages(other, sql, revocation, |page| take(Batch::Revoked(page)))?;
+    }
+    if has("caps")? {
+        let sql = "SELECT db, max_bytes_at, max_bytes, suspended_at, suspended FROM caps";
+        in_pages(other, sql, caps_row, |page| take(Batch::Caps(page)))?;
     }
     if has("updates")? {
         let at = |row: &Row<'_>| row.get(0).map(Timestamp);
@@ -215,6 +224,11 @@ fn in_pages<T>(
 
 fn id_in(row: &Row<'_>) -> rusqlite::Result<DbId> {
     Ok(DbId(row.get::<_, i64>(0)? as u64))
+}
+
+fn caps_row(row: &Row<'_>) -> rusqlite::Result<(DbId, DatedCaps)> {
+    let max_bytes = (Timestamp(row.get(1)?), row.get::<_, Option<i64>>(2)?.map(|it| it as u64));
+    Ok((id_in(row)?, DatedCaps { max_bytes, suspended: (Timestamp(row.get(3)?), row.get(4)?) }))
 }
 
 fn audit_row(row: &Row<'_>) -> rusqlite::Result<AuditRow> {

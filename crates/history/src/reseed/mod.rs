@@ -483,6 +483,9 @@ impl Reseeding {
         let held = holdings.iter().flat_map(|(at, held)| held.iter().map(|it| (at.group, it)));
         self.find_namesakes(held.collect())?;
         for (route, held) in holdings.into_iter().filter(|_| relearn) {
+            let caps =
+                held.iter().map(|it| (it.db, it.caps.as_deref().copied().unwrap_or_default()));
+            control.merge_caps(&Vec::from_iter(caps)).await?;
             control.relearn_group(route).await?;
             let is_news = |it: &&DatabaseInfo| {
                 let listed = self.listings.get(&it.db).map(|it| (it.epoch, it.home));

@@ -31,7 +31,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
-use tidewater_control::{Body, Control, Described, Reservation, Segments, Wanted};
+use tidewater_control::{Body, Control, Described, ForkPath, Reservation, Segments, Wanted};
 use tidewater_engine::App;
 use tidewater_model::home::WholeCopy;
 use tidewater_model::schema::AppVersion;
@@ -148,7 +148,10 @@ pub(super) async fn fork(
             &shared.live_release(source.app, version)?.new_database(shared)?,
         )?;
         let mut copy = wait(shared.control.reserve(Wanted { name, region, app }, version))?;
-        let noted = wait(shared.control.note_fork(source.db, copy.db()));
+        let ran =
+            versions.path(source.version, version).filter(|it| !without_releases.contains(it));
+        let path = ForkPath { from: source.version, ran: ran.collect() };
+        let noted = wait(shared.control.note_fork(source.db, copy.db(), &path));
         let filled = noted
             .and_then(|()| fill(&file, &made, &mut copy))
             .and_then(|()| complete(shared, &mut copy));

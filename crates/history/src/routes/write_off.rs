@@ -12,10 +12,11 @@
 
 use crate::History;
 use crate::recover::{Recovery, Unrecovered};
-use crate::reseed::afresh::start_in_lake;
+use crate::reseed::afresh::first_record;
 use crate::reseed::skip::skip_lost_records;
 use axum::Json;
 use axum::extract::State;
+use futures::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -25,9 +26,11 @@ use tidewater_lake::Database;
 use tidewater_model::lease::{in_words, wait_after_fence};
 use tidewater_model::record::Event;
 use tidewater_model::shipping::GroupNews;
-use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Error, GroupId, Result, Timestamp};
 
 const PAGE: usize = 1000;
+/// The first record of each has all the rows that its app starts with.
+const STARTED_TOGETHER: usize = 128;
 /// A call doesn't wait for longer leases, as it would go on to its end long after its caller had gone.
 const LONGEST_WAIT: Duration = Duration::from_secs(45);
 
@@ -242,23 +245,10 @@ impl WriteOff<'_> {
         let targets = self.deal(candidates).await?;
         let (mut recoveries, mut homes) = (Vec::new(), Vec::new());
         let mut unrecovered = Unrecovered::default();
+        let mut started = self.start_again(candidates, &mut unrecovered).await?;
         for Candidate { listing, database, .. } in candidates {
+            let Some(database) = database.clone().or(started.remove(&listing.db)) else { continue };
             let target = targets[&listing.db];
-            let found = match database {
-                None => self.start_again(listing, target).await,
-                held => Ok(held.clone()),
-            };
-            let database = match found {
-                Ok(Some(database)) => database,
-                Ok(None) => {
-                    homes.push((listing.db, target, Epoch(1)));
-                    continue;
-                }
-                Err(error) => {
-                    unrecovered.add_one(listing.db, &listing.name, error);
-                    continue;
-                }
-            };
             let epoch = database.position().epoch.max(listing.epoch).outranking();
             let tokens_revoked_before = listing.tokens_revoked_before;
             homes.push((listing.db, target, epoch));
@@ -273,14 +263,35 @@ impl WriteOff<'_> {
         control.forget_lost(self.lost, &[], &homes).await.map(|()| unrecovered)
     }
 
-    /// Makes a database afresh in `target`. One that has moved is made in the lake, and returned.
-    async fn start_again(&self, listing: &Listing, target: GroupId) -> Result<Option<Database>> {
-        if listing.epoch <= Epoch(1) {
-            return self.history.0.control.create_again(listing, target).await.map(|()| None);
+    /// Makes afresh in the lake those that it lacks. Each is then in the result, or `unrecovered`.
+    async fn start_again(
+        &self,
+        candidates: &[&Candidate],
+        unrecovered: &mut Unrecovered,
+    ) -> Result<BTreeMap<DbId, Database>> {
+        let (lake, mut ids) = (&self.history.0.lake, Vec::new());
+        let make = |candidate: &&Candidate| {
+            let listing = candidate.listing.clone();
+            let lost = *self.lost.iter().find(|id| **id == listing.home).unwrap_or(&self.lost[0]);
+            self.history.on_thread(move |shared| first_record(shared, &listing, lost))
+        };
+        let lacking = Vec::from_iter(candidates.iter().copied().filter(|it| it.database.is_none()));
+        for batch in lacking.chunks(STARTED_TOGETHER) {
+            let (made, mut records) = (join_all(batch.iter().map(make)).await, Vec::new());
+            for (Candidate { listing, .. }, record) in batch.iter().zip(made) {
+                match record {
+                    Ok(record) => records.push(record),
+                    Err(error) => unrecovered.add_one(listing.db, &listing.name, error),
+                }
+            }
+            lake.add_records(&records).await?;
+            ids.extend(records.iter().map(|record| record.db));
         }
-        let lost = *self.lost.iter().find(|id| **id == listing.home).unwrap_or(&self.lost[0]);
-        let listing = listing.clone();
-        self.history.on_thread(move |shared| start_in_lake(shared, &listing, lost)).await.map(Some)
+        let started = lake.newest_of(&ids).await?;
+        match started.len() == ids.len() {
+            true => Ok(started),
+            false => Err(Code::Unavailable.error("the lake has lost a database again: try again")),
+        }
     }
 
     /// Those that got away are only pointed at.

@@ -43,7 +43,7 @@ fn echo(request: &SqlRequest) -> SqlReply {
             is_readonly: true,
         })),
     });
-    SqlReply { results: results.collect(), session, position: Default::default() }
+    SqlReply { results: results.collect(), session, position: Default::default(), used: None }
 }
 
 fn text(message: impl Encode) -> String {

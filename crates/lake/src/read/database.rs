@@ -250,7 +250,7 @@ impl Lake {
         self.stored_in(database, Some(table), rows, None)
     }
 
-    fn stored_in(
+    pub(super) fn stored_in(
         &self,
         database: &Database,
         table: Option<TableId>,

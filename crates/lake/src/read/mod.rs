@@ -18,6 +18,7 @@ pub(crate) mod scan;
 pub(crate) mod source;
 mod superseded;
 mod types;
+mod usage;
 mod value_range;
 mod versions;
 pub(crate) mod view;

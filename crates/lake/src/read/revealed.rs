@@ -4,6 +4,9 @@
 //! then passed over what the stage's databases hold in the new columns and tables. So the snapshot that
 //! ends the rollout has an update of each such row. Like [restatements](super::restated), these are made
 //! as they are read. They count as the last changes of their database's last record before that snapshot.
+//!
+//! Withdrawing a version that analysts have had reveals what it dropped, in every database. A window
+//! has updates for that too. A scan has none, as a query that would need them is refused.
 
 use super::database::stored_rows;
 use super::plan::Target;
@@ -54,7 +57,10 @@ impl Lake {
     ) -> Outcome<Vec<Batches>> {
         let rows = Rows::Changes { after_snapshot: Some(window.after), after_time: None };
         let mut sources = Vec::new();
-        for (version, end) in self.ends_within(app.version.app, rows, Cut::at(window.to)).await? {
+        let mut ends = self.ends_within(app.version.app, rows, Cut::at(window.to)).await?;
+        ends.extend(self.withdrawals_within(app.version.app, window).await?);
+        for (version, end) in ends {
+            let reached = self.first_to_store(app.version.app, version).await?;
             for shard in head.shard_ids() {
                 let mut records = None;
                 for table in &app.version.schema.tables {
@@ -62,7 +68,7 @@ impl Lake {
                     if self.oldest_with_hidden_values(&scan, version).await?.is_some() {
                         let rows = self.revealed_by(&scan, version, end).await?;
                         sources.push(rows.map_ok(|batch| shred::unshred(&batch)).boxed());
-                        records.get_or_insert_with(|| self.last_records(&scan, version, end));
+                        records.get_or_insert_with(|| self.last_records(&scan, reached, end));
                     }
                 }
                 sources.extend(records);
@@ -84,6 +90,27 @@ impl Lake {
         Ok(staged
             .filter_map(|(version, end)| Some((*version, end.filter(is_within)?.snapshot)))
             .collect())
+    }
+
+    /// The versions that withdrew the one that analysts had, each with the snapshot that brought it.
+    async fn withdrawals_within(
+        &self,
+        app: AppId,
+        window: Window,
+    ) -> Outcome<Vec<(Version, SnapshotId)>> {
+        let apps = self.app_index(window.to).await?;
+        let Some(index) = apps.0.get(&app) else { return Ok(Vec::new()) };
+        let withdrawal = |withdrawn: &Version| {
+            let end = index.versions.get(withdrawn.0 as usize)?.snapshot;
+            let was_shown = || index.version_at(Cut::at(SnapshotId(end.0 - 1))) == Some(*withdrawn);
+            (window.after < end && end <= window.to && was_shown()).then(|| (withdrawn.next(), end))
+        };
+        Ok(index.withdrawn.iter().filter_map(withdrawal).collect())
+    }
+
+    /// The first version at which a database may store what `version` shows, and the one before doesn't.
+    async fn first_to_store(&self, app: AppId, version: Version) -> Outcome<Version> {
+        Ok(if self.version(app, version).await?.withdraws { Version(0) } else { version })
     }
 
     async fn revealed_by(
@@ -109,7 +136,8 @@ impl Lake {
         if !want.envelope.contains(&Envelope::Version) {
             want.envelope.push(Envelope::Version);
         }
-        let (mut batches, mut records) = (self.last_records(scan, version, end), BTreeMap::new());
+        let reached = self.first_to_store(scan.app, version).await?;
+        let (mut batches, mut records) = (self.last_records(scan, reached, end), BTreeMap::new());
         while let Some(batch) = batches.try_next().await? {
             let found = Restatement::all_in(&batch);
             records.extend(
@@ -148,7 +176,8 @@ impl Lake {
         let old = shown.schema.table(scan.table).map_or(&[][..], |table| &table.columns);
         let has_more =
             |new: &&Table| new.columns.iter().any(|it| old.iter().all(|old| old.id != it.id));
-        Ok(staged.schema.table(scan.table).filter(has_more).map(|_| version))
+        let first = self.first_to_store(scan.app, version).await?;
+        Ok(staged.schema.table(scan.table).filter(has_more).map(|_| first))
     }
 
     /// From the log, the last record before `end` of each database that had reached `version`, as if

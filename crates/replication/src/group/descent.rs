@@ -27,7 +27,7 @@ const INSIST_AFTER: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(super) struct Descent {
     /// The incarnation that each peer last spoke from.
-    pub peers: BTreeMap<NodeId, IncarnationId>,
+    peers: BTreeMap<NodeId, IncarnationId>,
     is_old_copy: bool,
     led_at: Duration,
     is_in_touch: bool,
@@ -63,7 +63,7 @@ impl RaftGroup {
             let insists = needed.is_some_and(|it| *it.end() >= *it.start() + INSIST_AFTER);
             history.held = if insists { history.served } else { self.held_by_most(history.served) };
         }
-        history.testimony.clone_from(&self.rivals.testimony);
+        history.shipped.clone_from(&self.rivals.shipped);
         history
     }
 
@@ -210,7 +210,6 @@ impl RaftGroup {
         if matches!(self.role, Role::Leader(_)) && !members.incarnation.is_vouched() {
             let mut members = Members::clone(members);
             members.incarnation.vouch(now, self.committed_id());
-            members.incarnation.is_unwitnessed = self.vouching.is_from_operator;
             self.append(Payload::Members(Box::new(members)), cx);
         }
     }

@@ -4,11 +4,10 @@
 //! therefore asks the lake which incarnations shipped last, and the answer goes with the member's
 //! history. If it settles nothing, both logs stay whole until an operator takes one away.
 
+use super::RaftGroup;
 use super::descent::FRESH_FOR;
-use super::{RaftGroup, Word};
 use crate::IncarnationId;
 use crate::context::Context;
-use crate::incarnation::Testimony;
 use crate::steps::count;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,7 +18,7 @@ use tidewater_model::home::Dispute;
 pub(super) struct Rivals {
     /// When each last spoke.
     heard: BTreeMap<NodeId, Duration>,
-    pub testimony: Option<Testimony>,
+    pub shipped: Vec<IncarnationId>,
 }
 
 impl Rivals {
@@ -32,7 +31,9 @@ impl Rivals {
     /// What the lake said in one dispute may be out of date by the next.
     pub fn forget_the_silent(&mut self, cx: &Context) {
         self.heard.retain(|_, heard_at| cx.now < *heard_at + FRESH_FOR);
-        self.testimony.take_if(|_| self.heard.is_empty());
+        if self.heard.is_empty() {
+            self.shipped.clear();
+        }
     }
 }
 
@@ -43,22 +44,7 @@ impl RaftGroup {
         (!rivals.is_empty()).then_some(Dispute { group: self.id, rivals, vouched_at })
     }
 
-    pub fn take_testimony(&mut self, shipped: Vec<IncarnationId>, cx: &Context) {
-        let (history, has_word) = (self.history(), self.word() != Word::None);
-        let is_backed = has_word || self.most_speak_from(|id| history.has(id), cx);
-        let is_witnessed = !self.log.members().incarnation.is_unwitnessed;
-        let is_firmly_backed =
-            has_word || is_witnessed && self.most_speak_from(|id| history.has_lately_had(id), cx);
-        self.rivals.testimony = Some(Testimony { shipped, is_backed, is_firmly_backed });
-    }
-
-    /// An empty member speaks from incarnation zero, and is on neither side.
-    fn most_speak_from(&self, counts: impl Fn(IncarnationId) -> bool, cx: &Context) -> bool {
-        let is_own = |id: &IncarnationId| *id != IncarnationId::default() && counts(*id);
-        self.log.members().is_majority(|voter| {
-            voter == cx.config.me
-                || !self.rivals.heard.contains_key(&voter)
-                    && self.descent.peers.get(&voter).is_some_and(is_own)
-        })
+    pub fn take_testimony(&mut self, shipped: Vec<IncarnationId>) {
+        self.rivals.shipped = shipped;
     }
 }

@@ -109,8 +109,7 @@ impl RaftGroup {
             (leader.handover, leader.next_handover_at) = (None, cx.now + retry);
         }
         let may_try = leader.ready && cx.now >= leader.next_handover_at;
-        let is_willing = self.is_willing_to_lead(cx);
-        let successor = may_try.then(|| self.successor(is_willing, cx)).flatten();
+        let successor = may_try.then(|| self.ready_successor(cx)).flatten();
         if self.wind_down(successor.is_some(), cx) {
             return;
         }
@@ -140,10 +139,18 @@ impl RaftGroup {
         leader.winding_down.is_some()
     }
 
-    fn successor(&self, is_fit: bool, cx: &Context) -> Option<NodeId> {
+    fn ready_successor(&self, cx: &Context) -> Option<NodeId> {
+        let is_willing = self.is_willing_to_lead(cx);
+        if !is_willing || cx.now < self.fresh_until {
+            return self.successor(is_willing, Duration::ZERO, cx);
+        }
+        self.successor(true, timing::HANDOVER_HEALTH, cx).filter(|_| !self.awaits_heir)
+    }
+
+    /// Who should lead instead, of those that have been healthy for as long as `proof`.
+    pub fn successor(&self, is_fit: bool, proof: Duration, cx: &Context) -> Option<NodeId> {
         let Role::Leader(leader) = &self.role else { return None };
         let members = self.log.members();
-        let proof = if is_fit { timing::HANDOVER_HEALTH } else { Duration::ZERO };
         let is_able = |node: &NodeId| {
             members.voters.contains(node)
                 && leader.member(*node).is_some_and(|member| {

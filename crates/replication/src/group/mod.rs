@@ -76,6 +76,10 @@ pub(crate) struct RaftGroup {
     pub whole: Vec<NodeId>,
     /// Whether the owner has work that would be lost with the term.
     pub has_unfinished: bool,
+    /// Whether a handover that isn't urgent should wait, while the owner prepares the successor.
+    pub awaits_heir: bool,
+    /// Until then, a leader has only just replaced one that stopped, and has no cache to lose.
+    fresh_until: Duration,
     /// Whether the owner has a part of a copy, which would be lost if this node left.
     pub is_being_copied: bool,
     /// The owner is sending a copy of it.
@@ -118,6 +122,8 @@ impl RaftGroup {
             called_from: LogId::default(),
             whole: Vec::new(),
             has_unfinished: false,
+            awaits_heir: false,
+            fresh_until: Duration::ZERO,
             is_being_copied: false,
             is_being_sent: false,
             is_avoided: false,

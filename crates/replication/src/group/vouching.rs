@@ -58,8 +58,6 @@ pub(super) struct Vouching {
     /// This member was, or one from which it may have got a doubted word.
     was_paused: bool,
     woke_at: Duration,
-    /// Where this member got the word, if it has it.
-    pub is_from_operator: bool,
 }
 
 impl Vouching {
@@ -70,7 +68,7 @@ impl Vouching {
 
     pub fn take(&mut self, word: Word) {
         if word == Word::Vouched && self.word != word {
-            (self.was_paused, self.is_from_operator) = (false, false);
+            self.was_paused = false;
         }
         self.word = self.word.max(word);
         if self.word == Word::Vouched {
@@ -106,11 +104,6 @@ impl Vouching {
 impl RaftGroup {
     pub fn vouch(&mut self) {
         self.vouching.take(Word::Vouched);
-    }
-
-    pub fn take_operators_word(&mut self) {
-        self.vouch();
-        self.vouching.is_from_operator = true;
     }
 
     pub fn word(&self) -> Word {

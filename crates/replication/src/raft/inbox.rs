@@ -3,7 +3,7 @@
 use super::Raft;
 use crate::codec::Reader;
 use crate::group::{Admission, floor_after_leaving};
-use crate::incarnation::{History, Testimony, Verdict};
+use crate::incarnation::{History, Verdict};
 use crate::log::{Entry, Log};
 use crate::message::{Message, Sender, VERSION};
 use crate::shared_log::Record;
@@ -50,12 +50,7 @@ impl Raft {
         let Some(base) = self.left.get(&id).filter(|it| !it.members.voters.is_empty()) else {
             return Admission::Deliver;
         };
-        // Nothing speaks for the history of a node that has left, and it asks no lake.
-        let then = || {
-            let mut history = History::of(&Log::after(base.clone()), base.id, false);
-            history.testimony = Some(Testimony::default());
-            history
-        };
+        let then = || History::of(&Log::after(base.clone()), base.id, false);
         let (is_out, parted) = (!self.groups.contains_key(&id), Message::Parted { run: None });
         match sender.history.as_ref().map(|history| then().judge(history)) {
             Some(Verdict::GiveUp) => self.forget_leaving(id),

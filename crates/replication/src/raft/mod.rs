@@ -6,7 +6,7 @@ mod purge;
 mod storage;
 
 use crate::context::Context;
-use crate::fitness::{Fitness, Unfit};
+use crate::fitness::{Fitness, Unfit, can_be_spared};
 use crate::group::{RaftGroup, Word};
 use crate::log::{Log, Payload};
 use crate::peers::Peers;
@@ -207,9 +207,12 @@ impl Raft {
     /// The catalog's group is left out: it spans regions, and edges serve without it.
     fn review_fitness(&mut self) {
         let homes = self.groups.iter().filter(|(id, _)| **id != GroupId::CATALOG);
-        let standings: Vec<_> = homes.map(|(_, slot)| slot.group.standing(&self.cx)).collect();
+        let standings: Vec<_> =
+            homes.clone().map(|(_, slot)| slot.group.standing(&self.cx)).collect();
+        let spares_it = |slot: &Slot| can_be_spared(slot.group.log.members(), &self.cx.peers);
+        let is_spared = standings.is_empty() || homes.map(|(_, slot)| slot).any(spares_it);
         self.cx.fitness.review_groups(&standings, self.cx.now);
-        self.cx.fitness.review_links(&mut self.cx.peers, self.cx.now);
+        self.cx.fitness.review_links(&mut self.cx.peers, is_spared, self.cx.now);
         self.review_disk();
     }
 
@@ -228,7 +231,7 @@ impl Raft {
 
     /// The longest that a call to a peer's disk has lately waited, if the peer is heard.
     pub fn disk_wait_of(&self, peer: NodeId) -> Duration {
-        Duration::from_millis(self.cx.peers.condition(peer).map_or(0, |it| it.disk_wait_ms.into()))
+        self.cx.peers.condition(peer).unwrap_or_default().disk_wait()
     }
 
     /// Why clients would do better at another node, if they would.
@@ -236,10 +239,10 @@ impl Raft {
         self.cx.fitness.verdict(self.cx.now)
     }
 
-    /// Says that the node's own work fills a thread just now. It is not called slow for that, since
+    /// Says that the node gets much work done just now. It is not called slow meanwhile, since
     /// the work would follow its groups to their next leader.
     pub fn note_busy(&mut self) {
-        self.cx.fitness.was_busy = true;
+        self.cx.fitness.busy_until = self.cx.now + timing::AFTER_WORK;
     }
 
     /// Says that this node alone loses packets, which its round trips hardly show.
@@ -252,6 +255,18 @@ impl Raft {
     pub fn set_unfinished(&mut self, group: GroupId, has_unfinished: bool) {
         if let Some(slot) = self.groups.get_mut(&group) {
             slot.group.has_unfinished = has_unfinished;
+        }
+    }
+
+    /// The member that this leader will soon hand the group to, or would if it were to stop.
+    pub fn heir(&self, group: GroupId, is_stopping: bool) -> Option<NodeId> {
+        self.group(group)?.successor(!is_stopping, Duration::ZERO, &self.cx)
+    }
+
+    /// While set, a leader that could as well go on doesn't hand over.
+    pub fn set_awaits_heir(&mut self, group: GroupId, awaits_heir: bool) {
+        if let Some(slot) = self.groups.get_mut(&group) {
+            slot.group.awaits_heir = awaits_heir;
         }
     }
 
@@ -375,7 +390,7 @@ impl Raft {
     /// Takes the group's last incarnations that shipped to the lake, the oldest first, from a `head`
     /// that was read during the dispute.
     pub fn take_testimony(&mut self, group: GroupId, shipped: Vec<IncarnationId>) {
-        self.with(group, |group, cx| group.take_testimony(shipped, cx));
+        self.with(group, |group, _| group.take_testimony(shipped));
     }
 
     /// Whether the log has no such record at all, as in a group that has just been founded.
@@ -492,11 +507,6 @@ impl Raft {
     /// member. It is doubted if two of them restart together, and lost if all do.
     pub fn vouch(&mut self, group: GroupId) {
         self.with(group, |group, _| group.vouch());
-    }
-
-    /// As [`vouch`](Self::vouch), where no witness could be asked.
-    pub fn take_operators_word(&mut self, group: GroupId) {
-        self.with(group, |group, _| group.take_operators_word());
     }
 
     pub fn is_vouched(&self, group: GroupId) -> bool {

@@ -108,6 +108,48 @@ fn a_leader_that_its_own_work_makes_late_keeps_that_work() {
 }
 
 #[test]
+fn a_node_does_not_blame_itself_for_two_busy_peers() {
+    for seed in 0..10 {
+        let mut cluster = region(seed);
+        starve(&mut cluster, &NODES[1..], 20, |cluster| {
+            NODES[1..].iter().for_each(|node| cluster.raft(*node).unwrap().note_busy());
+            assert_eq!(NODES.map(|node| unfit(cluster, node)), [None; 3], "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_late_node_stays_while_a_peer_is_stopping() {
+    let mut cluster = region(5);
+    cluster.raft(NODES[2]).unwrap().abdicate();
+    starve(&mut cluster, &[A], 10, |cluster| {
+        assert_eq!((unfit(cluster, A), cluster.leader(GROUPS[0])), (None, Some(A)));
+    });
+}
+
+#[test]
+fn a_probation_ends_once_one_peer_would_be_left_with_everything() {
+    let mut cluster = region(6);
+    starve(&mut cluster, &[A], 5, |_| {});
+    cluster.run_for(ms(5000));
+    assert_eq!(unfit(&mut cluster, A), Some(Unfit::Slow));
+    cluster.crash(NODES[2]);
+    cluster.run_until(ms(3000), |cluster| cluster.leader(GROUPS[0]) == Some(A)).unwrap();
+    assert_eq!(unfit(&mut cluster, A), None);
+}
+
+#[test]
+fn a_node_that_still_loses_packets_stays_aside_while_a_peer_is_stopping() {
+    let mut cluster = region(7);
+    cluster.raft(NODES[2]).unwrap().abdicate();
+    for _ in 0..50 {
+        cluster.raft(A).unwrap().note_lost_packets();
+        cluster.run_for(ms(200));
+        assert_eq!(unfit(&mut cluster, A), Some(Unfit::Slow));
+    }
+}
+
+#[test]
 fn a_node_that_comes_back_leads_only_once_it_has_caught_up() {
     let mut cluster = region(2);
     cluster.crash(A);
@@ -125,6 +167,19 @@ fn a_node_that_comes_back_leads_only_once_it_has_caught_up() {
     }
     assert!(cluster.raft(A).unwrap().status(GROUPS[2]).unwrap().committed >= missed);
     cluster.run_until(ms(2000), |cluster| cluster.leader(GROUPS[0]) == Some(A)).unwrap();
+}
+
+#[test]
+fn a_member_that_wins_out_of_turn_after_a_kill_hands_over_before_it_has_warmed_up() {
+    let mut cluster = region(8);
+    cluster.cuts.insert((A, NODES[1]));
+    cluster.write(A, GROUPS[0]);
+    cluster.run_for(ms(20));
+    cluster.crash(A);
+    NODES[1..].iter().for_each(|node| cluster.raft(*node).unwrap().peer_stopped(A));
+    for leader in [NODES[2], NODES[1]] {
+        cluster.run_until(ms(250), |it| it.leader(GROUPS[0]) == Some(leader)).unwrap();
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use super::NamedStorage;
 use super::rebuild::NEW;
-use crate::plan::Merge;
+use super::reshape::ReshapeOptions;
 use rusqlite::Connection;
 use std::collections::BTreeMap;
 
@@ -16,19 +16,26 @@ impl Counters {
         connection: &Connection,
         from: &NamedStorage,
         to: &NamedStorage,
-        merge: Option<&Merge>,
+        way: ReshapeOptions<'_>,
     ) -> rusqlite::Result<Self> {
         let mut counters = Self::default();
         let select = "SELECT max(CAST(seq AS INTEGER)) FROM sqlite_sequence WHERE name = ?";
+        let counter_of = |name: &str| connection.query_row(select, [name], |row| row.get(0));
         for old in &from.storage.tables {
             let new = to.storage.table(old.id).map_or(&[][..], |table| &table.counters);
-            let copy = (!new.is_empty()).then(|| format!("{NEW}{}", to.names.table(old.id)));
-            let mut highest = None;
-            let merged = merge.filter(|merge| merge.table == old.id);
+            let mut highest: Option<i64> = None;
+            if !new.is_empty() {
+                let copy = format!("{NEW}{}", to.names.table(old.id));
+                highest = counter_of(&copy)?;
+                counters.0.insert(copy, None);
+            }
+            // SQLite counts even a copy of no rows. Whether there was one depends on the database's path.
+            highest = highest.filter(|it| *it != 0 || way.counts_empty_copies);
+            let merged = way.merge.filter(|merge| merge.table == old.id);
             let replacement = merged.and_then(|merge| from.storage.table(merge.replacement));
             let inherited = replacement.into_iter().flat_map(|table| &table.counters);
-            for name in old.counters.iter().chain(&copy).chain(inherited) {
-                highest = highest.max(connection.query_row(select, [name], |row| row.get(0))?);
+            for name in old.counters.iter().chain(inherited) {
+                highest = highest.max(counter_of(name)?);
                 counters.0.entry(name.clone()).or_default();
             }
             for name in new {

@@ -339,6 +339,7 @@ impl<'a> Upgrader<'a> {
             () => Numbering::Dense,
         };
         let missed = &app.flaws().missed_defaults;
+        let is_converted = |it| app.stored(it).is_some_and(|it| it.is_converted());
         let way = ReshapeOptions {
             merge: None,
             checks_keys: true,
@@ -347,6 +348,7 @@ impl<'a> Upgrader<'a> {
             read: None,
             missed,
             numbering,
+            counts_empty_copies: is_converted(to),
         };
         if spares && from > Version(0) && from < to {
             own_names::check(&crate::text::read(self.connection)?, app, &shape.lens, [from, to])?;
@@ -409,7 +411,11 @@ impl<'a> Upgrader<'a> {
                     let before = Version(version.0 - 1);
                     older = app.version(before).filter(|_| guards && self.has_older_readers());
                 }
-                let way = ReshapeOptions { read: older.as_ref().map(|it| &it.schema), ..way };
+                let way = ReshapeOptions {
+                    read: older.as_ref().map(|it| &it.schema),
+                    counts_empty_copies: is_converted(version),
+                    ..way
+                };
                 for stage in stages {
                     shape = self.stage(shape, stage, way, change_counters)?;
                 }

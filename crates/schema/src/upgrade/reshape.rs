@@ -31,6 +31,8 @@ pub struct ReshapeOptions<'a> {
     pub read: Option<&'a Schema>,
     pub missed: &'a [MissedDefault],
     pub numbering: Numbering,
+    /// Up to 0.3.1, copying an empty table gave it a counter of 0, which a replay must find again.
+    pub counts_empty_copies: bool,
 }
 
 /// Which rowids the rows of `sqlite_schema` get.
@@ -104,7 +106,7 @@ pub fn reshape(
             copied.push(table.id);
         }
     }
-    let counters = Counters::read(connection, from, to, merge)?;
+    let counters = Counters::read(connection, from, to, way)?;
     let kept = |index| to.storage.indexes.contains(index);
     for index in from.storage.indexes.iter().filter(|index| !kept(index)) {
         connection.execute(&format!("DROP INDEX {}", quote(&index.name)), [])?;

@@ -1,16 +1,18 @@
 //! `tidewater demo`: a day at Fernroute in under a minute, with every answer checked.
 
+mod board;
 mod workspace;
 
 use anyhow::{Result, ensure};
+use board::Board;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 use tidewater_cli::table;
 use tidewater_dev::{Client, Cluster};
-use tidewater_model::{Timestamp, config::Role};
+use tidewater_model::{Code, Timestamp, config::Role};
 use workspace::{STATUSES, VERSION_1, VERSION_2, Workspace, at_any};
 
 const APP: &str = "fernroute";
@@ -20,9 +22,9 @@ const CUSTOMERS: [&str; 12] = [
     "kestrel", "larch",
 ];
 const A_WHILE: Duration = Duration::from_millis(1500);
-/// Each write gives its job a new price. The upgrade shows older jobs once more, with their priority.
-const WRITES_AND_REPEATS: &str = "SELECT count(*), sum(changes - records) FROM (
-    SELECT count(*) AS changes, count(DISTINCT _lsn) AS records FROM history.jobs
+/// Each write gives its job a new price.
+const WRITES_AND_REPEATS: &str = "SELECT count(*), sum(changes - 1) FROM (
+    SELECT count(*) AS changes FROM history.jobs WHERE _cause = 'write'
     GROUP BY _db, id, price) AS writes";
 const BY_STATUS: &str = "SELECT status, count(*) AS jobs, sum(price) AS total FROM jobs GROUP BY status ORDER BY status";
 
@@ -31,7 +33,6 @@ struct Demo {
     edges: Vec<Client>,
     /// Acme is the first. A workspace is locked while one of its requests is out.
     workspaces: Vec<Mutex<Workspace>>,
-    newest_version: AtomicU32,
 }
 
 pub fn run() -> Result<()> {
@@ -68,7 +69,6 @@ impl Demo {
         Ok(Self {
             edges: edges.map(|node| client.at(&node.url)).collect(),
             workspaces: CUSTOMERS.map(|name| Workspace::new(name.into()).into()).into(),
-            newest_version: 1.into(),
             cluster,
         })
     }
@@ -78,8 +78,7 @@ impl Demo {
         let open = AtomicBool::new(true);
         let users = |workspace: &Mutex<Workspace>| {
             while open.load(Relaxed) {
-                let version = rand::random_range(1..=self.newest_version.load(Relaxed));
-                workspace.lock().work(&self.edges, version)?;
+                workspace.lock().work(&self.edges)?;
                 sleep(Duration::from_millis(5));
             }
             anyhow::Ok(())
@@ -104,10 +103,8 @@ impl Demo {
             (Timestamp::now().to_string(), acme.clone())
         };
 
-        step("Shipping version 2, which renames a column and adds one. Version 1 keeps writing");
-        timed("published", || self.call(|edge| edge.publish(APP, 2, VERSION_2)))?;
-        self.newest_version.store(2, Relaxed);
-        sleep(A_WHILE);
+        let mut board = self.show_a_live_change()?;
+        self.ship_in_stages()?;
 
         step(&format!("Moving acme from {} to {} while it takes writes", REGIONS[0], REGIONS[1]));
         let moved = timed("moved", || self.call(|edge| edge.move_to("acme", REGIONS[1])))?;
@@ -120,7 +117,47 @@ impl Demo {
         let next = timed("a new leader was found", || self.cluster.leader_of("acme"))?;
         ensure!(next.name != leader, "{leader} still answers");
         sleep(A_WHILE);
+
+        step("Checking the board, which listened through the release, the move and the kill");
+        let acme = self.workspaces[0].lock().clone();
+        board.catch_up(&self.edges, &acme)?;
+        println!("    it was told of all {} writes, and equals acme's home", acme.writes);
         Ok(then)
+    }
+
+    fn show_a_live_change(&self) -> Result<Board> {
+        step("A dispatcher's board listens to acme, and a technician saves a job");
+        let (mut board, mut acme) = (Board::default(), self.workspaces[0].lock());
+        board.catch_up(&self.edges, &acme)?;
+        acme.work(&self.edges)?;
+        board.catch_up(&self.edges, &acme)?;
+        println!("    the board was told {}", board.last_change()?);
+        Ok(board)
+    }
+
+    fn ship_in_stages(&self) -> Result<()> {
+        step("Staging version 2 for acme alone. It renames a column and adds one");
+        let release = json!({"sql": VERSION_2, "stage": {"databases": ["acme"]}});
+        let path = format!("/v1/apps/{APP}/versions/2");
+        timed("staged", || self.call(|edge| edge.put(&path, release.clone())))?;
+        self.workspaces[0].lock().newest_version = 2;
+        sleep(A_WHILE);
+        let other = format!("{}/schema/2", CUSTOMERS[1]);
+        let answer = self.call(|edge| match edge.sql(&other, "SELECT summary FROM jobs") {
+            Err(refusal) if refusal.is(Code::NotYet) => Ok(refusal.code.into()),
+            answer => answer,
+        })?;
+        expect(&other, &answer, &Code::NotYet.name().into())?;
+        println!("    acme takes writes of both versions, and {} answers NOT_YET", CUSTOMERS[1]);
+
+        step("Rolling it out to every workspace. Clients of version 1 keep writing");
+        let path = format!("/v1/apps/{APP}/rollout");
+        timed("rolled out", || self.call(|edge| edge.post(&path, json!({"percent": 100}))))?;
+        for workspace in &self.workspaces {
+            workspace.lock().newest_version = 2;
+        }
+        sleep(A_WHILE);
+        Ok(())
     }
 
     fn check_homes(&self) -> Result<()> {

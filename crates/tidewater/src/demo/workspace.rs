@@ -31,11 +31,13 @@ pub struct Workspace {
     /// A job's id is its place here, from 1.
     pub jobs: Vec<Job>,
     pub writes: u64,
+    /// Its clients speak this version and the ones before.
+    pub newest_version: u32,
 }
 
 impl Workspace {
     pub fn new(name: String) -> Self {
-        Self { name, jobs: Vec::new(), writes: 0 }
+        Self { name, jobs: Vec::new(), writes: 0, newest_version: 1 }
     }
 
     /// What `SELECT * FROM jobs` must give a client of `version`.
@@ -43,8 +45,9 @@ impl Workspace {
         (1..).zip(&self.jobs).map(|(id, job)| job.row(id, version)).collect()
     }
 
-    /// A client of `version` makes one write and reads it back.
-    pub fn work(&mut self, nodes: &[Client], version: u32) -> Result<()> {
+    /// A client of any version makes one write and reads it back.
+    pub fn work(&mut self, nodes: &[Client]) -> Result<()> {
+        let version = rand::random_range(1..=self.newest_version);
         let random = &mut rand::rng();
         let is_new = self.jobs.len() < 3 || rand::random_bool(0.2);
         let at = if is_new { self.jobs.len() } else { rand::random_range(0..self.jobs.len()) };

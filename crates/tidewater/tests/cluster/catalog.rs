@@ -1,6 +1,6 @@
 //! Names, and the route from a name to its home.
 
-use crate::support::{REGIONS, cluster, eventually, now, rows_at};
+use crate::support::{REGIONS, cluster, counted, eventually, now, rows_at};
 use crate::tallies::{Tallies, status};
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering::Relaxed;
@@ -54,6 +54,28 @@ fn management_calls_repeat_safely_and_refuse_bad_input_with_its_cause() {
     assert_eq!([&page["databases"][0]["name"], &page["next"]], ["w-1403", "w-1405"]);
     let counts = status(&client)["regions"].as_array().cloned().unwrap();
     assert_eq!(counts.iter().map(|region| &region["databases"]).collect::<Vec<_>>(), [751, 750]);
+}
+
+#[test]
+fn a_batch_is_dealt_evenly_and_a_small_region_is_listed_without_a_pass_over_all_names() {
+    let cluster = cluster(2);
+    let client = cluster.client();
+    let region = |n: usize| REGIONS[usize::from(n % 2000 == 1999)];
+    let wanted = (0..6000).map(|n| json!({"name": format!("w-{n:04}"), "region": region(n)}));
+    let made =
+        client.post("/v1/databases", json!({"databases": Value::from_iter(wanted)})).unwrap();
+    let made = made["databases"].as_array().unwrap();
+    let beside_the_first = made.iter().filter(|it| it["group"] == made[0]["group"]).count();
+    // Each thousand is dealt from a start of its own.
+    assert!((6 * 166..=6 * 167).contains(&beside_the_first), "{beside_the_first}");
+
+    let page = eventually("a page fits the small budget", || {
+        let slow = || counted(&cluster, "tidewater_slow_requests_total");
+        let before = slow();
+        let page = client.get("/v1/databases?region=eu-west&after=w-0000&limit=3").unwrap();
+        (slow() == before).then_some(page)
+    });
+    assert_eq!([&page["databases"][0]["name"], &page["next"]], ["w-1999", "w-5999"]);
 }
 
 #[test]

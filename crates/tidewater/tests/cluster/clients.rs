@@ -21,7 +21,7 @@ pub fn tests(language: &str, command: &[&str]) -> Command {
     tests
 }
 
-fn run(language: &str, command: &[&str]) {
+pub fn run(language: &str, command: &[&str]) {
     let mut tests = tests(language, command);
     let cluster = cluster_with(&["--regions", "2", "--latency", "0", "--auth"]);
     let manifest = cluster.manifest();
@@ -137,9 +137,21 @@ fn the_manual_s_live_board_works_in_a_browser() {
 }
 
 #[test]
+fn a_synced_file_belongs_to_its_database_and_its_tables() {
+    succeed(Command::new("bash").args(["install", "python"]));
+    run("js", &["node", "--test", "js/sync-files.test.js"]);
+}
+
+#[test]
 fn the_four_sync_clients_end_equal_to_the_home() {
     succeed(Command::new("bash").args(["install", "python"]));
     run("js", &["node", "--test", "js/sync.test.js"]);
+}
+
+#[test]
+fn a_push_does_at_the_home_what_it_did_on_the_phone() {
+    succeed(Command::new("bash").args(["install", "python"]));
+    run("js", &["node", "--test", "js/pushes.test.js"]);
 }
 
 #[test]

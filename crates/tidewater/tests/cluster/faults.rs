@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tempfile::TempDir;
 use tidewater_faults::record::{
-    self, Answer, BulkStep, Call, Event, ForkStep, Look, Moment, SECOND, Table, TokenStep, Via,
+    self, Answer, BulkStep, Call, Event, Fork, ForkStep, Look, Moment, Note, SECOND, Table,
+    TokenStep, Via,
 };
 use tidewater_faults::{Drill, Promise, Report, RunOptions};
 
@@ -100,16 +101,31 @@ fn refuse(event: &mut Event, code: &str) {
     event.outcome = Err(tidewater_dev::Failure::new(200, &json!({"code": code})));
 }
 
+fn ask_for_a_new_file(event: &mut Event, held_at: fn(u32) -> Option<u32>) -> bool {
+    let Call::Look(Look { via: Via::Sync { held }, version: Some(version), .. }) = &mut event.call
+    else {
+        return false;
+    };
+    *held = held_at(*version);
+    let message = format!("columns have been dropped or moved: go on with /schema/{version}/");
+    event.outcome = Err(record::failure("CONFLICT", message));
+    true
+}
+
 fn is_plain_ack(event: &Event) -> bool {
     matches!(&event.call, Call::Write(write) if !write.keyed && !write.misfit)
         && event.outcome.is_ok()
 }
 
 /// Each is applied to the last event that it can change.
-const LIES: [(Promise, Doctor); 24] = [
+const LIES: [(Promise, Doctor); 26] = [
     (Promise::WholePrefixes, |event| {
-        rows_via(event, Via::Sync).map(|it| it.rows.extend_from_within(..1)).is_some()
+        let Call::Look(Look { via: via @ Via::Sync { .. }, .. }) = event.call else { return false };
+        rows_via(event, via).map(|it| it.rows.extend_from_within(..1)).is_some()
     }),
+    // A new file has no columns to move, and nor has one that keeps its version.
+    (Promise::HonestErrors, |event| ask_for_a_new_file(event, |_| None)),
+    (Promise::HonestErrors, |event| ask_for_a_new_file(event, Some)),
     // An upgrade lacks one of its updates, or has another value in one.
     (Promise::WholePrefixes, |event| {
         fed_updates(event).map(|(table, row)| table.rows.remove(row)).is_some()
@@ -338,6 +354,26 @@ fn every_promise_holds_in_a_cluster_with_a_jurisdiction() {
     let record = run_on(&mut folder, "kill,pause,isolate,cut-region,empty", &["--plain"], &cluster);
     let report = tidewater_faults::check(&record).unwrap();
     assert!(report.figures["searches outside the jurisdiction"] > 0, "{report}");
+    let events = events_of(&record);
+    for (home, to, would_leave) in [
+        ("eu-west", "us-east", true),
+        ("eu-west", "ap-south", false),
+        ("us-east", "eu-west", false),
+    ] {
+        let refusal = refused_fork(events.last().unwrap(), home, to);
+        let report = check_doctored(&record, &[&events[..], &refusal].concat());
+        assert_eq!(report.breaks(Promise::HonestErrors), !would_leave, "{home} to {to}: {report}");
+    }
+}
+
+fn refused_fork(like: &Event, home: &str, to: &str) -> [Event; 2] {
+    let fork = Fork { name: "copy".into(), source: "acme".into(), at: Moment::Now, import: None };
+    let note = Note::ForkRefused { fork: fork.name.clone(), home: home.into(), to: to.into() };
+    let outcome = Err(record::failure("CONFLICT", format!("{home} must stay in jurisdiction eu")));
+    [
+        Event { call: Call::Fork { fork, step: ForkStep::Make }, outcome, ..like.clone() },
+        Event { call: Call::Note(note), outcome: Ok(Answer::Done), ..like.clone() },
+    ]
 }
 
 #[test]

@@ -88,18 +88,41 @@ fn write_fixture() {
     tar(cluster.dir(), "-czf", &archive, &rest);
 }
 
-#[test]
-fn every_earlier_version_s_data_opens_whole() {
+/// Runs `test` on each version's fixture at once, with no node running yet.
+fn with_every_version(test: fn(Cluster)) {
     let paths = std::fs::read_dir(folder()).unwrap().map(|e| e.unwrap().path());
     let archives: Vec<_> = paths.filter(|path| path.is_file()).collect();
     assert!(!archives.is_empty());
-    for archive in archives {
-        let mut cluster = Cluster::prepare(PROGRAM, &OPTIONS, &[]).unwrap();
-        tar(cluster.dir(), "-xzf", &archive, &[]);
+    std::thread::scope(|threads| {
+        for archive in archives {
+            let cluster = Cluster::prepare(PROGRAM, &OPTIONS, &[]).unwrap();
+            tar(cluster.dir(), "-xzf", &archive, &[]);
+            let thread = std::thread::Builder::new().name(archive.display().to_string());
+            thread.spawn_scoped(threads, move || test(cluster)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn every_earlier_version_s_data_opens_whole() {
+    with_every_version(|mut cluster| {
         cluster.start_again().unwrap();
         check(&cluster);
         printed(&cluster, &["db", "verify", "--all"]);
-    }
+    });
+}
+
+/// The edge's scenarios stop its conversion at every write. This adds the catalog, the lake and the store.
+#[test]
+fn every_earlier_version_s_data_opens_whole_after_kills_in_its_first_starts() {
+    with_every_version(|mut cluster| {
+        for step in 0..12 {
+            cluster.run_for(Duration::from_millis(30).mul_f64(1.5_f64.powi(step))).unwrap();
+        }
+        cluster.start_again().unwrap();
+        check(&cluster);
+        printed(&cluster, &["db", "verify", "--all"]);
+    });
 }
 
 #[test]
@@ -152,19 +175,26 @@ fn what_a_killed_0_3_1_left_in_its_log_spool_and_ledger_opens_whole() {
     }
 }
 
+/// The buckets of 0.1.0 and 0.2.0 name no cluster.
 #[test]
-fn a_bucket_that_names_no_cluster_is_enough_to_rebuild_one() {
-    let mut cluster = Cluster::prepare(PROGRAM, &OPTIONS, &[]).unwrap();
-    tar(cluster.dir(), "-xzf", &folder().join("0.2.0.tar.gz"), &[]);
-    let store = cluster.dir().join("store");
-    tidewater_dev::copy_folder(&store, &store.with_extension("old")).unwrap();
-    cluster.start_again().unwrap();
-    cluster.put_back(&["store", "lake", REGIONS[0], REGIONS[1]]).unwrap();
-    eventually("it is reseeded", || {
-        tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+fn every_earlier_version_s_bucket_is_enough_to_rebuild_its_cluster() {
+    with_every_version(|mut cluster| {
+        let store = cluster.dir().join("store");
+        tidewater_dev::copy_folder(&store, &store.with_extension("old")).unwrap();
+        cluster.start_again().unwrap();
+        cluster.put_back(&["store", "lake", REGIONS[0], REGIONS[1]]).unwrap();
+        let config = cluster.dir().join("cluster.toml");
+        printed(&cluster, &["check-backup", "--config", config.to_str().unwrap()]);
+        eventually("it is reseeded", || {
+            tidewater(&cluster, &["lake", "reseed", "--yes"]).status.success().then_some(())
+        });
+        let sql = |db, sql| cluster.client().patiently(|it| it.sql(db, sql));
+        assert_eq!(sql("acme", "SELECT id, cost FROM jobs").unwrap(), json!([[1, 31], [2, 2.5]]));
+        assert_eq!(sql("notes", "SELECT * FROM doc('kite')").unwrap(), json!([["red kite"]]));
+        assert_eq!(sql("gone", "SELECT 1").unwrap_err().code, "NOT_FOUND");
+        check_past(&cluster);
+        printed(&cluster, &["db", "verify", "--all"]);
     });
-    let costs = cluster.client().patiently(|it| it.sql("acme", "SELECT id, cost FROM jobs"));
-    assert_eq!(costs.unwrap(), json!([[1, 31], [2, 2.5]]));
 }
 
 /// In this fixture a planted bug gave the lake three wrong rows of `acme`, and none of `sound`.
@@ -432,6 +462,21 @@ fn check(cluster: &Cluster) {
     assert_eq!(client.get("/v1/databases/acme").unwrap()["epoch"], 2);
     assert_eq!(client.get("/v1/databases/gone").unwrap_err().code, "NOT_FOUND");
 
+    check_past(cluster);
+
+    // What the lake had not confirmed reaches it now, once, and the cluster takes more.
+    assert_eq!(sql("acme", RAISE_COST), json!([[32]]));
+    assert_eq!(rows_at(&client, "acme", &now(), "SELECT count(*) FROM jobs"), json!([[4]]));
+    let inserts = "SELECT id FROM history.jobs WHERE _db = 'acme' AND _op = 'insert' ORDER BY id";
+    assert_eq!(query_now(&client, "field", inserts), json!([[1], [2], [3], [4]]));
+    assert_eq!(rows_at(&client, "acme", &now(), sevens), json!([[1], [3]]));
+
+    client.publish("field", 3, "CREATE INDEX by_code ON jobs(code)").unwrap();
+    assert_eq!(sql("acme/schema/3", sevens), json!([[1], [3]]));
+}
+
+fn check_past(cluster: &Cluster) {
+    let (client, blob) = (cluster.client(), json!({"base64": "/w=="}));
     let moments = std::fs::read_to_string(cluster.dir().join(MOMENTS)).unwrap();
     for moment in serde_json::from_str::<Vec<Value>>(&moments).unwrap() {
         let at = moment.to_string().replace('"', "");
@@ -445,14 +490,4 @@ fn check(cluster: &Cluster) {
         let across = client.query("field", "SELECT count(*) FROM jobs", moment).unwrap();
         assert_eq!(across["rows"], json!([[3]]));
     }
-
-    // What the lake had not confirmed reaches it now, once, and the cluster takes more.
-    assert_eq!(sql("acme", RAISE_COST), json!([[32]]));
-    assert_eq!(rows_at(&client, "acme", &now(), "SELECT count(*) FROM jobs"), json!([[4]]));
-    let inserts = "SELECT id FROM history.jobs WHERE _db = 'acme' AND _op = 'insert' ORDER BY id";
-    assert_eq!(query_now(&client, "field", inserts), json!([[1], [2], [3], [4]]));
-    assert_eq!(rows_at(&client, "acme", &now(), sevens), json!([[1], [3]]));
-
-    client.publish("field", 3, "CREATE INDEX by_code ON jobs(code)").unwrap();
-    assert_eq!(sql("acme/schema/3", sevens), json!([[1], [3]]));
 }

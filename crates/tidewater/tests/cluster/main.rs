@@ -3,6 +3,7 @@
 mod analysts;
 mod audit;
 mod balancer;
+mod caps;
 mod capture;
 mod cases;
 mod catalog;
@@ -55,6 +56,7 @@ mod top;
 mod twice;
 mod undo;
 mod updates;
+mod usage;
 mod verify;
 mod vouching;
 mod websocket;

@@ -85,6 +85,29 @@ fn it_lists_sizes_moves_exports_and_deletes_its_apps_databases() {
 }
 
 #[test]
+fn it_sets_caps_which_no_lesser_token_can_lift() {
+    let (_cluster, admin, server) = start("1");
+    let suspend =
+        |by: &Client, on: bool| call(by, "PATCH /v1/databases/acme", &json!({"suspended": on}));
+    suspend(&server, true).unwrap();
+    for scope in [
+        json!({"db": "acme"}),
+        json!({"app": "crm"}),
+        json!({"lake": "crm"}),
+        json!({"support": true}),
+    ] {
+        let lesser = holder(&admin, &admin.post("/v1/tokens", scope).unwrap());
+        assert_eq!(suspend(&lesser, false).unwrap_err().code, "FORBIDDEN");
+    }
+    assert_eq!(server.sql("acme", "INSERT INTO t VALUES (1)").unwrap_err().code, "READ_ONLY");
+    suspend(&server, false).unwrap();
+    server.sql("acme", "INSERT INTO t VALUES (1)").unwrap();
+    let trail = admin.get("/v1/audit?db=acme&action=set").unwrap();
+    let set = trail["entries"].as_array().unwrap().iter().map(|it| &it["details"]["suspended"]);
+    assert_eq!(Vec::from_iter(set), [false, true]);
+}
+
+#[test]
 fn another_apps_database_is_to_it_one_that_never_existed() {
     let (cluster, admin, server) = start("1");
     for db in ["deleted", "erased"] {
@@ -97,6 +120,7 @@ fn another_apps_database_is_to_it_one_that_never_existed() {
         let server = server.at(&cluster.client_of(node).unwrap().url);
         for (route, body) in [
             ("GET /v1/databases/NAME", json!({})),
+            ("PATCH /v1/databases/NAME", json!({"suspended": true})),
             ("DELETE /v1/databases/NAME", json!({})),
             ("POST /v1/databases/NAME/move", json!({"region": "us-east"})),
             ("GET /v1/history/NAME/export", json!({})),
@@ -130,6 +154,7 @@ fn every_other_route_is_shut_to_it() {
         "POST /v1/databases",
         "GET /v1/databases/acme",
         "PUT /v1/databases/acme",
+        "PATCH /v1/databases/acme",
         "DELETE /v1/databases/acme",
         "POST /v1/databases/acme/move",
         "GET /v1/history/acme/export",

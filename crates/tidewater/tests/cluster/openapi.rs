@@ -63,7 +63,7 @@ fn every_route_is_described_and_every_description_is_served() {
         let path = known.iter().fold(template.clone(), fill);
         // A stream must end, for its reply to be read.
         let path = path.replace("/changes", "/changes?until=now");
-        for method in ["GET", "PUT", "POST"] {
+        for method in ["GET", "PUT", "POST", "PATCH"] {
             // No call takes this body, so nothing changes.
             let body = (method != "GET").then(|| json!({"unknown": true}));
             let reply = client.request(method.parse().unwrap(), &path, body.as_ref());

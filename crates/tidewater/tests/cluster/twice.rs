@@ -28,6 +28,7 @@ fn calls_about_apps_and_databases_can_be_repeated() {
     let jobs = |db| client.sql(db, "SELECT title FROM jobs").unwrap();
     again("PUT /v1/apps/field/versions/1", json!({"sql": "CREATE TABLE jobs (title TEXT)"}));
     again("PUT /v1/databases/acme", json!({"region": "us-east", "app": "field"}));
+    again("PATCH /v1/databases/acme", json!({"max_bytes": 1 << 30, "suspended": false}));
     again("POST /v1/databases", json!({"databases": [{"name": "bare", "region": "eu-west"}]}));
     client.sql("acme", "INSERT INTO jobs VALUES ('first')").unwrap();
     let then = now();

@@ -67,7 +67,8 @@ fn withdrawn(schema: &str, rows: &str, file: &str, later: &str) -> Option<(Pair,
 #[test]
 fn seeded_files_are_withdrawn_and_can_then_be_published_again() {
     let (seeds, mut returns) = (seeds(200), 0);
-    for seed in seeds.clone() {
+    // In these two, the withdrawal copies an empty table that has a counter.
+    for seed in seeds.clone().chain([1869, 3163]) {
         let mut author = Author::new(seed);
         let (schema, rows, file) = (author.schema(), author.rows(), author.file());
         let _story = Story(format!("{schema};\n{rows};\n-- withdrawn\n{file};\n"), seed);

@@ -27,6 +27,7 @@
 //! upgrade and `upgraded` the one after it, or both are null if the database never took it. `left` has
 //! `{"table", "count", "key_columns", "rows"}` for what doesn't go back, with `{"key", "reason", "columns",
 //! "before", "upgraded", "now"}` for each listed row. `notes` says in sentences what else stays.
+//! `inherited_from` names the source of a fork whose rows had been through the version when it was made.
 //!
 //! Writers are held back only once the statements are made. Those run while the lake catches up with
 //! the last writes, which are then made up for. A restore that doesn't fit in the home's memory goes
@@ -55,10 +56,12 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use since::{check_rows_can_be_paired, since};
 use std::collections::BTreeSet;
+use std::ops::ControlFlow;
 use std::time::Instant;
 use tidewater_catalog::Forward;
 use tidewater_control::{Body, Segments};
 use tidewater_lake::{Database, LoggedRecord};
+use tidewater_model::caps::is_over_cap;
 use tidewater_model::record::Event;
 use tidewater_model::sql::{Access, SqlRequest};
 use tidewater_model::{Code, Error, Lsn, Moment, Result, Version, limits};
@@ -105,15 +108,15 @@ pub(super) async fn post(
         let (past, upgrade) = match (options.at, options.undo_upgrade) {
             (Some(at), None) => (state_at(&history, &name, at).await?, None),
             (None, Some(version)) => match upgrade_to(&history, &name, version, &options).await? {
-                (Some(upgrade), _) => (upgrade.before.clone(), Some(upgrade)),
-                (None, current) => return Ok(reply::never_upgraded(&current, options.preview)),
+                ControlFlow::Continue(upgrade) => (upgrade.before.clone(), Some(upgrade)),
+                ControlFlow::Break(reply) => return Ok(reply),
             },
             _ => {
                 return Err(Code::BadRequest.error("a restore takes either `at` or `undo_upgrade`"));
             }
         };
         // Any request brings the database to its app's newest version, which the rows must be for.
-        let read = SqlRequest::single(bare("SELECT 1"));
+        let read = SqlRequest::internal(bare("SELECT 1"));
         let read = control.router().sql(&name, Some(past.db), read, Forward::Allowed).await?;
         let restore = move |shared: &Shared| {
             let without_releases = &options.without_releases;
@@ -124,7 +127,7 @@ pub(super) async fn post(
                 Source { shared, past: &past, without_releases, running: &running, scope, undo };
             let job = Job { source, options: &options, scope, id: &id, unsure: Mutex::default() };
             job.run(read.reply.position.lsn).map_err(|error| match error.code {
-                Code::TooLarge => too_large(&past, &error),
+                Code::TooLarge if !is_over_cap(&error.message) => too_large(&past, &error),
                 _ => error,
             })
         };
@@ -160,13 +163,13 @@ async fn state_at(history: &History, name: &str, at: At) -> Result<Database> {
     Ok(past)
 }
 
-/// The upgrade that is to be undone, and the database's newest state.
+/// The upgrade that is to be undone, or the whole reply if there is none.
 async fn upgrade_to(
     history: &History,
     name: &str,
     version: Version,
     options: &Options,
-) -> Result<(Option<Upgrade>, Database)> {
+) -> Result<ControlFlow<Value, Upgrade>> {
     if options.only_deleted || options.without_releases.len() + options.with_releases.len() > 0 {
         let message =
             "`undo_upgrade` can't go with `only_deleted`, `with_releases` or `without_releases`";
@@ -185,11 +188,15 @@ async fn upgrade_to(
         return Err(Code::NotFound.error(format!("{app} has no version {version}")));
     }
     let current = at_least(lake, home.id, home.lsn).await?;
-    let upgrade = Upgrade::find(lake, &current, version).await?;
-    // A record that goes past a withdrawn version has not run it.
-    let is_skipped = upgrade.as_ref().is_some_and(|it| it.after.version > version)
-        && control.versions(app).await?.is_withdrawn(version);
-    Ok((upgrade.filter(|_| !is_skipped), current))
+    if let Some(upgrade) = Upgrade::that_ran(&history.0, &current, app, version).await? {
+        return Ok(ControlFlow::Continue(upgrade));
+    }
+    let mut reply = reply::never_upgraded(&current, options.preview);
+    if current.version >= version {
+        reply["inherited_from"] =
+            json!(undo::inherited_from(&history.0, home.id, app, version).await?);
+    }
+    Ok(ControlFlow::Break(reply))
 }
 
 struct Job<'a> {
@@ -329,7 +336,7 @@ impl Job<'_> {
         if summary.least_bytes <= edge.rewrite_above_bytes() as u64 {
             match self.write(files, (script, summary), Access::Load) {
                 // How many pages it changes is for the home to find.
-                Err(error) if error.code == Code::TooLarge => {}
+                Err(error) if error.code == Code::TooLarge && !is_over_cap(&error.message) => {}
                 written => return written,
             }
             (script, summary) = self.script(files, None)?;

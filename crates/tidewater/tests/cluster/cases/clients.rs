@@ -14,7 +14,7 @@ cases! {
     stop_python_connection_is_tied_to_an_evacuated_region,
     stop_retry_module_hangs_on_a_stalled_edge,
     wrong_committed_transaction_is_called_rolled_back_after_an_outage,
-    wrong_listener_resumes_in_a_new_database_of_the_same_name fails with "has [1, 3] where the home has [2, 3]",
+    wrong_listener_resumes_in_a_new_database_of_the_same_name,
     wrong_python_commits_half_a_block_whose_rollback_got_a_502 fails with "the balances total 70",
     wrong_python_transaction_after_a_failed_script_is_not_atomic,
     wrong_last_inserted_id_is_zero_after_an_update,

@@ -88,6 +88,25 @@ fn a_cursor_past_retention_is_refused_but_an_idle_database_s_last_is_not() {
     assert_eq!(next(&mut events)["lsn"], 3);
 }
 
+#[test]
+fn a_cursor_that_an_erased_namesake_reached_needs_its_database_s_id() {
+    let cluster = cluster(1);
+    let client = workspace(&cluster, JOBS);
+    add_job(&client, 1);
+    let id = || listen(&client, "/db/acme/changes").db_id.unwrap();
+    let (old, after_2) = (id(), |id: &str| format!("/db/acme/changes?after=2&db_id={id}"));
+    client.persistently(|it| it.post("/v1/databases/acme/erase", json!({"yes": true}))).unwrap();
+    workspace(&cluster, JOBS);
+    (1..6).for_each(|id| add_job(&client, id));
+    must_reload(&client, 2);
+    assert_eq!(refusal(&client, &after_2(&old)), json!([410, "PAST_RETENTION"]));
+    assert_eq!(next(&mut listen(&client, &after_2(&id())))["lsn"], 3);
+    for after in [0, 5] {
+        let mut events = listen(&client, &format!("/db/acme/changes?after={after}"));
+        assert_eq!(next(&mut events)["lsn"], after + 1);
+    }
+}
+
 fn check_cursors_after_putting_back(nodes: &[&str]) -> (Cluster, Value) {
     let cluster = cluster(1);
     let client = workspace(&cluster, JOBS);

@@ -6,6 +6,7 @@
 //! The work is done in a copy that has just the tables which it depends on. It stands for as long as
 //! none of those is written.
 
+mod forks;
 mod indexes;
 mod later;
 mod references;
@@ -13,6 +14,7 @@ mod revert;
 mod table;
 mod upgrade;
 
+pub use forks::inherited_from;
 pub use upgrade::Upgrade;
 
 use super::files::Source;

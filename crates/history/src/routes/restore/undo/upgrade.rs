@@ -28,8 +28,21 @@ pub struct Sides {
 }
 
 impl Upgrade {
+    /// A record that goes past a withdrawn version has not run it.
+    pub async fn that_ran(
+        shared: &Shared,
+        current: &Database,
+        app: &str,
+        version: Version,
+    ) -> Result<Option<Self>> {
+        let upgrade = Self::find(&shared.lake, current, version).await?;
+        let is_skipped = upgrade.as_ref().is_some_and(|it| it.after.version > version)
+            && shared.control.versions(app).await?.is_withdrawn(version);
+        Ok(upgrade.filter(|_| !is_skipped))
+    }
+
     /// `None` if the database has not reached the version, or was made with it.
-    pub async fn find(lake: &Lake, current: &Database, version: Version) -> Result<Option<Self>> {
+    async fn find(lake: &Lake, current: &Database, version: Version) -> Result<Option<Self>> {
         if current.version < version {
             return Ok(None);
         }

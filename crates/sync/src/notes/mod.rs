@@ -1,0 +1,125 @@
+//! Has Turso's clients say what their pushes leave out.
+//!
+//! Such a client pushes each changed row as a statement of its own making, which may lack the row's old
+//! key, or name it by a rowid that means another row at the home. But it runs its file's triggers, and
+//! pushes their writes too. So a copy has [`triggers`] that write the missing facts to tables of *notes*,
+//! and [`mend`] uses those to correct a push. No note reaches the home.
+//!
+//! A pull replays unpushed changes, notes included, on the new pages. If that fails, the client is left
+//! broken, so no trigger may refuse a change that it has let through before.
+
+mod changes;
+mod keyless;
+mod keys;
+mod layout;
+mod pushed;
+mod replaces;
+mod triggers;
+
+pub use changes::explain;
+pub use triggers::{add_to_copy, add_to_table};
+
+use changes::Changes;
+use tidewater_model::sql::Step;
+use tidewater_schema::sql::quote;
+
+/// Every name that this module gives starts with it.
+const PREFIX: &str = "__tw_sync_";
+/// Before an insert, for each row that has one of its unique keys: the table, and the start of that
+/// row's primary key, or else its rowid.
+const CLASHES: &str = "__tw_sync_clashes";
+const NOTED_KEY_COLUMNS: usize = 4;
+/// With a table's name. After a change of primary key, each column's old and new values.
+const KEYS: &str = "__tw_sync_keys_";
+/// With the name of a table that has no primary key. Before an update or a delete: the rowid, whether
+/// it is a delete, and each column's old and new values.
+const ROWS: &str = "__tw_sync_rows_";
+
+/// A note's columns are named by one of these and the table's column.
+const OLD: &str = "old ";
+const NEW: &str = "new ";
+/// In place of [`OLD`], for a column that the row need not be found by, as one that triggers set.
+const UNSURE: &str = "was ";
+
+/// Each step keeps its place, and one that is not to run is left with no text.
+pub fn mend(steps: &mut [Step]) {
+    // The client sends the renaming of a column once for each of its file's triggers and indexes.
+    for same in steps.chunk_by_mut(|one, other| one.statement.sql == other.statement.sql) {
+        if same[0]
+            .statement
+            .sql
+            .trim_start()
+            .get(..5)
+            .is_some_and(|it| it.eq_ignore_ascii_case("ALTER"))
+        {
+            same[1..].iter_mut().for_each(|repeat| repeat.statement.sql.clear());
+        }
+    }
+    // A table that the client makes in a dropped one's place takes no notes.
+    for steps in steps.split_mut(|it| it.statement.sql.starts_with("DROP table ")) {
+        let mut changes = Changes::new(steps);
+        replaces::mend(&mut changes);
+        keys::mend(&mut changes);
+        keyless::mend(&mut changes);
+        for at in changes.places() {
+            if changes.is_note(at) {
+                changes.take(at);
+            }
+        }
+        keys::match_nulls(&mut changes);
+    }
+}
+
+/// How to find a row of a table with no primary key. Rows with equal values are as good as each other.
+struct Likeness<'a> {
+    table: &'a str,
+    rowid: &'a str,
+    /// Each column, SQL for the value that it had, and whether that is [`UNSURE`].
+    values: Vec<(&'a str, String, bool)>,
+}
+
+impl Likeness<'_> {
+    /// SQL for whether `row` has those values.
+    fn test(&self, row: &str, with_unsure: bool) -> String {
+        let values = self.values.iter().filter(|it| with_unsure || !it.2);
+        all(values.map(|(name, value, _)| is_exactly(&format!("{row}.{}", quote(name)), value)))
+    }
+
+    /// SQL for the rowid of such a row, which is `likely` if that will do, or else for `otherwise`.
+    fn find(&self, likely: &str, otherwise: &str) -> String {
+        let (table, rowid) = (quote(self.table), self.rowid);
+        let mut tries = Vec::from([true, false].map(|with_unsure| {
+            let select =
+                format!("SELECT r.{rowid} FROM {table} r WHERE {}", self.test("r", with_unsure));
+            format!("({select} AND r.{rowid} = {likely}), ({select} ORDER BY 1 DESC LIMIT 1)")
+        }));
+        tries.dedup();
+        format!("coalesce({}, {otherwise})", tries.join(", "))
+    }
+}
+
+/// The first test lets an index of any collation serve.
+fn is_exactly(column: &str, value: &str) -> String {
+    format!("({column} IS {value} AND {column} IS {value} COLLATE BINARY)")
+}
+
+fn all(tests: impl IntoIterator<Item = String>) -> String {
+    joined(&Vec::from_iter(tests), "AND", "1")
+}
+
+fn any(tests: impl IntoIterator<Item = String>) -> String {
+    joined(&Vec::from_iter(tests), "OR", "0")
+}
+
+/// In halves, since the depth of an expression is limited.
+fn joined(tests: &[String], operator: &str, if_none: &str) -> String {
+    match tests {
+        [] => if_none.into(),
+        [only] => only.clone(),
+        _ => {
+            let (left, right) = tests.split_at(tests.len() / 2);
+            let [left, right] = [left, right].map(|half| joined(half, operator, if_none));
+            format!("({left} {operator} {right})")
+        }
+    }
+}

@@ -1,0 +1,306 @@
+// What the statements of a push by Turso's clients do at the home.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { createClient } from "@libsql/client";
+import { connect } from "@tursodatabase/sync";
+import { createDatabase } from "./cluster.js";
+import { WRITING_OFFLINE, newPath, phoneOf, workspace } from "./phones.js";
+
+/** @typedef {import("node:test").TestContext} Context */
+
+const TICKS = "CREATE TABLE ticks (id INTEGER PRIMARY KEY)";
+const GONE = "the bug is gone: expect the right result, and rename this test";
+
+/** A database of no app. */
+async function withOwnTables(/** @type {string} */ script) {
+  const remote = await createDatabase();
+  const client = createClient(remote);
+  await client.executeMultiple(script);
+  const sql = async (/** @type {string} */ sql) =>
+    (await client.execute(sql)).rows.map((row) => Array.from(row));
+  return { sql, publish: assert.fail, at: () => ({ ...remote, sql }) };
+}
+
+/**
+ * A phone at version 1 of a database whose table `t` has these rows. Before each push it pulls `pulls`
+ * times, which replays its changes.
+ * @type {(client: string, pulls: number, make?: typeof workspace | typeof withOwnTables) =>
+ *   (t: Context, table: string, rows: string) => Promise<any>}
+ */
+const starting =
+  (client, pulls, make = workspace) =>
+  async (t, table, rows) => {
+    const db = await make(`${TICKS}; CREATE TABLE t ${table}`);
+    await db.sql(`INSERT INTO t VALUES ${rows}`);
+    const phone = await phoneOf(t, client, db.at(1));
+    const all = "SELECT * FROM t ORDER BY 1, 2";
+    const home = async () => (await db.sql(all)).map((row) => row.join(" ").trim());
+    const push = async (/** @type {string[]} */ ...statements) => {
+      for (const sql of statements) await phone.sql(sql);
+      for (let pull = 0; pull < pulls; pull++) {
+        await db.sql("INSERT INTO ticks VALUES (NULL)");
+        await phone.sql("pull");
+      }
+      await phone.sync();
+      assert.deepEqual(await phone.sql(all), await db.at(1).sql(all));
+      assert.deepEqual(await phone.sql("PRAGMA integrity_check"), [["ok"]]);
+      return home();
+    };
+    /** @type {(sql: string, why: RegExp) => Promise<void>} */
+    const refuses = async (sql, why) => {
+      await assert.rejects(phone.sql(sql), why);
+      await phone.sql("SELECT 1"); // Python then ends its transaction.
+    };
+    return { db, phone, home, push, refuses };
+  };
+
+for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
+  [0, 2].map((pulls) => /** @type {const} */ ([it, pulls])),
+)) {
+  const start = starting(client, pulls);
+
+  describe(`${client}, after ${pulls} pulls`, { concurrency: true }, () => {
+    test("with no primary key, changes to new rows spare another's that took their rowids", async (t) => {
+      const { db, push } = await start(t, "(who TEXT, n INTEGER)", "('twin', 1), ('twin', 1)");
+      await db.sql("INSERT INTO t VALUES ('home', 1), ('home', 2)");
+      const rows = await push(
+        "INSERT INTO t VALUES ('a', 1), ('b', 2), ('c', 3)",
+        "UPDATE t SET n = n + 10",
+        "DELETE FROM t WHERE who IN ('a', 'c') OR rowid = 1",
+      );
+      assert.deepEqual(rows, ["b 12", "home 1", "home 2", "twin 11"]);
+    });
+
+    test("with no primary key, a change to a row that was replaced is refused whole", async (t) => {
+      const { db, home, push } = await start(t, "(who TEXT, n INTEGER)", "('old', 1)");
+      await db.sql("DELETE FROM t");
+      await db.sql("INSERT INTO t VALUES ('other', 1)");
+      const pushed = push("UPDATE t SET n = 2", "INSERT INTO t VALUES ('new', 3)");
+      await assert.rejects(pushed, /"nothing was pushed, since .* row of t .*CONFLICT/);
+      assert.deepEqual(await home(), ["other 1"]);
+      await db.sql("INSERT INTO t VALUES ('old', 1)");
+      assert.deepEqual(await push(), ["new 3", "old 2", "other 1"]);
+    });
+
+    test("with no primary key, a row is found after a trigger and a retype", async (t) => {
+      const table = `(who TEXT, cost TEXT, edits INTEGER); CREATE TRIGGER counts AFTER UPDATE OF who ON t
+        BEGIN UPDATE t SET edits = edits + 1 WHERE rowid = new.rowid; END`;
+      const { db, push } = await start(t, table, "('a', '007', 0)");
+      await db.publish("ALTER TABLE t ALTER COLUMN cost TO cost INTEGER");
+      await push("UPDATE t SET who = 'b'", "UPDATE t SET who = 'c'");
+      assert.deepEqual(await db.sql("SELECT who, edits FROM t"), [["c", 2]]);
+    });
+
+    test("with no primary key, conflicts on a unique column end as on the phone", async (t) => {
+      const { push } = await start(t, "(who TEXT UNIQUE, n INTEGER)", "('a', 1), ('b', 2)");
+      const upsert = "INSERT INTO t VALUES ('b', 6) ON CONFLICT DO UPDATE SET n = 6";
+      assert.deepEqual(await push(upsert), ["a 1", "b 6"]);
+      const rows = await push("REPLACE INTO t VALUES ('a', 5)", "UPDATE OR IGNORE t SET who = 'a'");
+      assert.deepEqual(rows, ["a 5", "b 6"]);
+    });
+
+    test("a change of key keeps the row's later columns", async (t) => {
+      const table = "(job INTEGER, who TEXT, role TEXT, PRIMARY KEY (who, job))";
+      const { db, push } = await start(t, table, "(1, 'a', 'x'), (2, 'b', 'y'), (3, 'b', 'z')");
+      await db.publish("ALTER TABLE t ADD COLUMN due TEXT");
+      await db.sql("UPDATE t SET due = 'd' || job");
+      const rows = await push(
+        "UPDATE t SET who = 'b', role = 'lead' WHERE job = 1",
+        "UPDATE t SET job = job - 1, role = upper(role)",
+        "UPDATE t SET role = role || '!' WHERE job = 2",
+      );
+      assert.deepEqual(rows, ["0 b LEAD d1", "1 b Y d2", "2 b Z! d3"]);
+    });
+
+    test("a replaced row keeps its later columns, and one that is made anew does not", async (t) => {
+      const table = "(id INTEGER PRIMARY KEY, title TEXT UNIQUE)";
+      const five = "(1, 'a'), (2, 'b'), (3, 'c'), (4, 'd'), (5, 'e')";
+      const { db, push } = await start(t, table, five);
+      await db.publish("ALTER TABLE t ADD COLUMN due TEXT");
+      await db.sql("UPDATE t SET due = 'd' || id");
+      const rows = await push(
+        "REPLACE INTO t VALUES (6, 'F'), (1, 'A'), (2, 'B')",
+        "INSERT INTO t VALUES (3, 'C') ON CONFLICT DO UPDATE SET title = excluded.title",
+        "DELETE FROM t WHERE id = 4",
+        "INSERT INTO t VALUES (4, 'anew')",
+        "REPLACE INTO t VALUES (4, 'D')",
+        "REPLACE INTO t VALUES (7, 'e')",
+      );
+      assert.deepEqual(rows, ["1 A d1", "2 B d2", "3 C d3", "4 D", "6 F", "7 e d5"]);
+    });
+
+    test("only an UPDATE OR REPLACE displaces a row", async (t) => {
+      const table = "(id TEXT PRIMARY KEY, n INTEGER UNIQUE)";
+      const { push, refuses } = await start(t, table, "('a', 1), ('b', 2), ('c', 3), ('d', 4)");
+      await refuses("UPDATE t SET n = 4 WHERE id = 'a'", /UNIQUE constraint failed: t.n/);
+      const rows = await push(
+        "UPDATE OR IGNORE t SET n = 4 WHERE id = 'a'",
+        "UPDATE OR REPLACE t SET n = 2 WHERE id = 'a'",
+        "UPDATE OR REPLACE t SET id = 'c' WHERE id = 'a'",
+      );
+      assert.deepEqual(rows, ["c 2", "d 4"]);
+    });
+
+    test("a key's columns may be in any order", async (t) => {
+      const { db, push } = await start(t, "(B, c, a, PRIMARY KEY (c, B))", "(3, 5, 1), (7, 8, 2)");
+      await db.publish("ALTER TABLE t ADD COLUMN due");
+      await db.sql("UPDATE t SET due = 'd' || a");
+      const rows = await push("UPDATE t SET c = 3 WHERE B = 3", "REPLACE INTO t VALUES (7, 8, 9)");
+      assert.deepEqual(rows, ["3 3 1 d1", "7 8 9 d2"]);
+    });
+
+    test("a key's note is not taken for that of the next update", async (t) => {
+      const { push } = await start(t, "(a, b, n, PRIMARY KEY (a, b))", "(1, 1, 1), (1, 2, 2)");
+      const rows = await push("UPDATE OR REPLACE t SET b = 1", "UPDATE t SET a = a, n = n + 5");
+      assert.deepEqual(rows, ["1 1 7"]);
+    });
+
+    test("a write that could never be pushed fails at once, and later ones sync", async (t) => {
+      const { phone, push, refuses } = await start(t, "(id INTEGER PRIMARY KEY, x REAL)", "(1, 1)");
+      await refuses("UPDATE t SET id = 9", /can't sync an update that sets t.id/);
+      await refuses("UPDATE t SET id = 1, x = 2", /leave that column out/);
+      await push("INSERT INTO t VALUES (4, 4)");
+      await phone.sql("INSERT OR IGNORE INTO t VALUES (4, 4)");
+      await refuses("UPDATE t SET id = 1 WHERE id = 1", /leave that column out/);
+      await refuses("UPDATE t SET x = 9e999", /infinite number/);
+      await refuses("INSERT INTO t VALUES (2, 2), (3, -9e999)", /infinite number/);
+      assert.deepEqual(await push("UPDATE t SET x = 5"), ["1 5", "4 5"]);
+    });
+
+    test("an insert still overwrites a row that took its integer key", async (t) => {
+      const { db, push } = await start(t, "(id INTEGER PRIMARY KEY, who TEXT)", "(1, 'a')");
+      await db.sql("INSERT INTO t VALUES (2, 'home')");
+      assert.deepEqual(await push("INSERT INTO t (who) VALUES ('phone')"), ["1 a", "2 phone"]);
+    });
+
+    test("a table without rowids takes writes", async (t) => {
+      const table = "(id INTEGER PRIMARY KEY, email TEXT UNIQUE) WITHOUT ROWID, STRICT";
+      const { push, refuses } = await start(t, table, "(1, 'a'), (2, 'b')");
+      await refuses("INSERT INTO t VALUES (NULL, 'z')", /NOT NULL/);
+      const rows = await push(
+        "INSERT INTO t VALUES (3, 'c')",
+        "UPDATE t SET id = 9 WHERE id = 1",
+        "DELETE FROM t WHERE id = 2",
+      );
+      assert.deepEqual(rows, ["3 c", "9 a"]);
+    });
+  });
+}
+
+for (const client of WRITING_OFFLINE) {
+  const [start, startOwn] = [starting(client, 0), starting(client, 0, withOwnTables)];
+  const NULLABLE = "(n INTEGER, id TEXT PRIMARY KEY)";
+  const withNulls = ["UPDATE t SET n = 2", "INSERT INTO t VALUES (3, NULL)"];
+
+  describe(client, { concurrency: true }, () => {
+    test("a key with a NULL finds its row, unless several share it", async (t) => {
+      const { push } = await start(t, NULLABLE, "(1, NULL)");
+      assert.deepEqual(await push(...withNulls), ["2", "3"]);
+      await assert.rejects(push("DELETE FROM t WHERE n = 2"), /several rows of t .* NULL/);
+    });
+
+    test("an own table's columns are renamed and dropped", async (t) => {
+      const { db, phone, home, push } = await startOwn(
+        t,
+        "(id TEXT PRIMARY KEY, a, b)",
+        "('k', 1, 2)",
+      );
+      await push("ALTER TABLE t RENAME COLUMN a TO c");
+      assert.deepEqual(await db.sql("SELECT c FROM t"), [[1]]);
+      await phone.sql("ALTER TABLE t DROP COLUMN b");
+      await phone.sql("push");
+      assert.deepEqual(await home(), ["k 1"]);
+    });
+
+    test("expected to fail: a pull replays the renaming of a column", async (t) => {
+      const { push } = await starting(client, 1, withOwnTables)(t, NULLABLE, "(1, 'k')");
+      await assert.rejects(push("ALTER TABLE t RENAME COLUMN n TO m"), /failed to replay/, GONE);
+    });
+
+    test("expected to fail: a pull keeps the changes to keys with a NULL", async (t) => {
+      const { push } = await starting(client, 1)(t, NULLABLE, "(1, NULL)");
+      assert.deepEqual(await push(...withNulls), client === "pyturso" ? ["3"] : ["1", "3"], GONE);
+    });
+
+    test("expected to fail: a phone's trigger, view and name for a table reach the home", async (t) => {
+      const { db, push } = await startOwn(t, "(id INTEGER PRIMARY KEY, n)", "(1, 1)");
+      await push(
+        "CREATE TRIGGER mine AFTER INSERT ON t BEGIN SELECT 1; END",
+        "CREATE VIEW mine_too AS SELECT 1",
+        "ALTER TABLE ticks RENAME TO mine_now",
+      );
+      assert.deepEqual(
+        await db.sql("SELECT 1 FROM sqlite_schema WHERE name LIKE 'mine%'"),
+        [],
+        GONE,
+      );
+    });
+
+    test("expected to fail: a table that a phone made takes notes before its next pull", async (t) => {
+      const { db, push } = await startOwn(t, "(id INTEGER PRIMARY KEY, n)", "(1, 1)");
+      await db.sql("CREATE TABLE visits AS SELECT 'home' AS who");
+      await push(
+        "CREATE TABLE visits (who)",
+        "INSERT INTO visits VALUES (1)",
+        "DELETE FROM visits",
+      );
+      assert.deepEqual(await db.sql("SELECT who FROM visits"), [[1]], GONE);
+    });
+
+    test("expected to fail: setting an integer key is refused after an ignored insert of it", async (t) => {
+      const { push } = await start(t, "(id INTEGER PRIMARY KEY, n INTEGER)", "(1, 1)");
+      const pushed = push("INSERT OR IGNORE INTO t VALUES (1, 2)", "UPDATE t SET id = 1, n = 2");
+      await assert.rejects(pushed, /cdc_mode must be/, GONE);
+    });
+
+    test("expected to fail: a row is made anew after an ignored insert of it", async (t) => {
+      const { db, push } = await start(t, "(id TEXT PRIMARY KEY, n INTEGER)", "('a', 1)");
+      await db.publish("ALTER TABLE t ADD COLUMN due TEXT");
+      await db.sql("UPDATE t SET due = 'old'");
+      const rows = await push(
+        "INSERT OR IGNORE INTO t VALUES ('a', 2)",
+        "DELETE FROM t",
+        "INSERT INTO t VALUES ('a', 3)",
+      );
+      assert.deepEqual(rows, ["a 3 old"], GONE);
+    });
+
+    test("expected to fail: an infinite number in an own table stops no push", async (t) => {
+      const { push } = await startOwn(t, "(id INTEGER PRIMARY KEY, n)", "(1, 1)");
+      await assert.rejects(push("UPDATE t SET n = 9e999"), /must be a number/, GONE);
+    });
+  });
+}
+
+test("a push in the smallest batches keeps each note with its change", async (t) => {
+  const db = await workspace(
+    "CREATE TABLE t (id TEXT PRIMARY KEY, n UNIQUE); CREATE TABLE visits (who)",
+  );
+  await db.sql("INSERT INTO t VALUES ('a', 1), ('b', 2)");
+  const { url, authToken } = db.at(1);
+  const phone = await connect({ path: newPath(), url, authToken, pushOperationsThreshold: 1 });
+  t.after(() => phone.close());
+  await db.publish("ALTER TABLE t ADD COLUMN due TEXT");
+  await db.sql("UPDATE t SET due = 'd' || n");
+  await db.sql("INSERT INTO visits VALUES ('home')");
+  await phone.exec("REPLACE INTO t VALUES ('a', 3), ('b', 4)");
+  await phone.exec("INSERT INTO visits VALUES ('phone'); DELETE FROM visits");
+  await phone.push();
+  assert.deepEqual((await db.sql("SELECT n || due FROM t ORDER BY id")).flat(), ["3d1", "4d2"]);
+  assert.deepEqual(await db.sql("SELECT who FROM visits"), [["home"]]);
+});
+
+test("expected to fail: in JavaScript, a statement's second conflict is pushed", async (t) => {
+  const start = starting(WRITING_OFFLINE[0], 0);
+  const rows = "(1, 1), (2, 2), (3, 3), (4, 4)";
+  const keyed = await start(t, "(id INTEGER PRIMARY KEY, n INTEGER UNIQUE)", rows);
+  await assert.rejects(
+    keyed.push("UPDATE OR REPLACE t SET n = n + 2 WHERE id < 3"),
+    /UNIQUE/,
+    GONE,
+  );
+  const keyless = await start(t, "(id INTEGER UNIQUE, n INTEGER)", rows);
+  const upsert = "INSERT INTO t VALUES (1, 0), (2, 0) ON CONFLICT DO UPDATE SET n = 0";
+  await assert.rejects(keyless.push(upsert), /UNIQUE/, GONE);
+});
