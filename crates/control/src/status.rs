@@ -562,6 +562,15 @@ impl Findings<'_> {
             found
                 .push((what, "see that two of its members are up and can reach each other".into()));
         }
+        for region in BTreeSet::from_iter(self.layout.active_edges().map(|edge| &edge.region)) {
+            if self.layout.is_open(region)
+                && !self.layout.lacks_room_inside(region)
+                && self.layout.groups_in(region).all(|group| group.state == GroupState::Closed)
+            {
+                let what = format!("{region} has no group that takes databases");
+                found.push((what, "wait for it, and see that its edges are up".into()));
+            }
+        }
         for (id, group) in &self.layout.groups {
             let name = self.group_name(*id);
             let Some(led) = self.survey.groups.get(id) else {

@@ -1,7 +1,7 @@
 //! Orders of answers that a real cluster rarely gives.
 
 use super::*;
-use crate::layout::GroupState;
+use crate::layout::{GroupState, Node, Region, RegionState};
 use tidewater_model::home::{GroupRoute, GroupStatus, NodeStatus};
 
 const GROUP: GroupId = GroupId(2);
@@ -27,6 +27,22 @@ fn a_group_that_began_to_wait_after_its_edge_had_answered_is_named() {
     let status = GroupStatus { awaits_witness: true, ..GroupStatus::default() };
     let said = problems(layout, [(GROUP, LeaderReport { leader: EDGE, status })].into());
     assert!(said.contains("1 of the groups in oslo has restarted"), "{said}");
+}
+
+#[test]
+fn an_open_region_whose_groups_have_yet_to_be_placed_is_named() {
+    let config = json!({"id": EDGE, "name": "oslo-1", "role": "edge", "region": "oslo",
+        "host": "a", "port": 0, "peer_port": 0, "dir": ""});
+    let config = serde_json::from_value(config).unwrap();
+    let mut layout = Layout {
+        regions: [("oslo".into(), Region::default())].into(),
+        nodes: [(EDGE, Node { config, state: NodeState::Active })].into(),
+        ..Layout::default()
+    };
+    let said = problems(layout.clone(), BTreeMap::new());
+    assert!(said.contains("oslo has no group that takes databases"), "{said}");
+    layout.regions.get_mut("oslo").unwrap().state = RegionState::Evacuated;
+    assert_eq!(problems(layout, BTreeMap::new()), "");
 }
 
 #[test]

@@ -14,6 +14,7 @@ cases! {
     promise_lake_node_out_of_edges_reach_keeps_its_shards,
     promise_lake_node_that_cannot_write_keeps_its_shards,
     promise_leader_cut_from_lake_keeps_leading,
+    promise_new_cluster_is_healthy_before_it_has_groups,
     promise_nothing_says_that_a_stop_is_unsafe,
     promise_resharding_keeps_every_answer,
     promise_sigterm_drops_a_short_postgres_query,
