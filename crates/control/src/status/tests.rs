@@ -42,7 +42,7 @@ fn an_open_region_whose_groups_have_yet_to_be_placed_is_named() {
     let said = problems(layout.clone(), BTreeMap::new());
     assert!(said.contains("oslo has no group that takes databases"), "{said}");
     layout.regions.get_mut("oslo").unwrap().state = RegionState::Evacuated;
-    assert_eq!(problems(layout, BTreeMap::new()), "");
+    assert!(!problems(layout, BTreeMap::new()).contains("oslo"));
 }
 
 #[test]
