@@ -4,11 +4,12 @@ SQLite's Git mirror has 448 commits from 3.55.0 (`65ceee7c97`) to `8e7abfd06f`, 
 they change, read the start of the message of the 255 that touch the library, and read the changes of about 70. For most of those it wrote
 SQL, and ran it on the amalgamation with our options, in defensive mode, under the address sanitizer. None of SQLite's tests was read or run.
 
-A fault got a patch only once SQL had shown it. **Failing to show one doesn't rule it out**, so those are listed as not settled.
+A second model read the changes of the 77 that this left unsettled or open. Failing to show a fault doesn't rule it out, so each that SQL may
+reach has a patch. That includes those which need damaged shadow tables, since a session that is loading writes them as given.
 
-## Closed (31 commits)
+## Closed (67 commits)
 
-The patches are in `crates/sqlite/c/faults`. See [the bug](bugs/sqlite-damages-memory-and-answers-wrongly.md).
+The patches are in `crates/sqlite/c/faults`. See the bugs for [the first](bugs/sqlite-damages-memory-and-answers-wrongly.md) and [the rest](bugs/sqlite-loops-repeats-rows-and-skips-the-guard.md).
 
 | Commits | Patch | Without it |
 | --- | --- | --- |
@@ -40,45 +41,84 @@ The patches are in `crates/sqlite/c/faults`. See [the bug](bugs/sqlite-damages-m
 | `78f6968331` `d702588c9c` | `window-grouped-constant` | A right query is refused |
 | `38a4bb5154` | `time-zone-alone` | A wrong time |
 | `eb562fa8a7` | `weekday-exponent` | A wrong date |
+| `bdb37f7f08` | `authorizer-left-off` | Adding a column to a STRICT table left the authorizer off if memory ran out |
+| `7dbbf7021b` `7113a0429a` | `created-numeric` | CREATE TABLE AS declared a compound's column NUM, but didn't store its values so |
+| `b3b5265ebf` | `explained-address` | EXPLAIN gave a virtual table's address in memory |
+| `aaf3117a06` | `explained-temp-pragma` | EXPLAIN of a pragma used the temporary database without opening it |
+| `d829805113` `f06e0df037` | `fts3-damaged-positions` | FTS3 overran its buffers when it merged damaged lists of positions |
+| `a5414f962f` | `fts3-last-level` | Merging a damaged FTS3 index went on past its last level |
+| `f2fdd38300` `2845f9e77b` | `fts3-truncated-segment` | Merging a damaged FTS3 segment could go round in circles, or past the end of its root |
+| `a15b130777` | `fts5-cut-column` | FTS5 read past a damaged list that ends within a column's number |
+| `50213e0d8d` | `fts5-endless-tokens` | With tokendata, FTS5 never got past a term of a damaged index |
+| `028c36f0c9` `ba0c2b9d4a` `932afe8238` | `fts5-forged-cursor` | Any number could stand for an FTS5 cursor |
+| `755bcffdef` | `fts5-in` | A search by IN ran once for each value, and repeated rows |
+| `7e4e637d65` | `fts5-rank-function` | ORDER BY rank ran any function that the rank named |
+| `42c971b623` | `fts5-returning` | RETURNING ran before a virtual table had chosen the rowid |
+| `9191c5ff86` | `fts5-unordered-terms` | FTS5 read past a term when it merged a damaged segment whose terms were out of order |
+| `7956863473` `ded758b759` | `full-join-in`, `full-join-in-list` | A list after IN, or a column behind an outer join or a grouping, took the USING column of a FULL JOIN for text |
+| `31a332e001` | `huge-exponent` | A very long exponent wrapped around |
+| `6aa7b4d277` | `indexed-subtype`, `indexed-virtual-subtype` | An index took a virtual column that had been computed while the new values were still JSON, which the stored ones don't show |
+| `0b2dd115a6` `a1b17323b4` | `jsonb-escapes` | JSONB with a broken escape passed for valid, and became text that isn't JSON |
+| `59a3e7b626` | `kept-index-entry` | An UPDATE kept an index's entry while its row was away, where the check of a foreign key found it |
+| `b0034c7a2a` | `matchinfo-near` | matchinfo() counted the rows of a NEAR by the whole search, whose other parts stood on other rows |
+| `9aabaa0b51` `108dfc9535` | `nested-using` | In a join in parentheses, the column that USING merges came after one of its parts, if their tables weren't neighbours |
+| `9c488afe63` | `rounded-twice` | printf() rounded a real twice when it gave 15 or 16 digits |
+| `75a566552a` | `rtree-shared-nodes` | Checking a damaged R*Tree followed each of the many paths to a node |
+| `b95bb0a82c` `1f7aae0fce` | `using-unauthorized` | The authorizer wasn't asked about the columns that USING and NATURAL compare |
+| `78835f8ea1` | `view-returning` | RETURNING saw a view's new values before their affinity |
+| `68e375825d` `7222639ba0` | `window-aggregate-subtype` | Beside a window function, an aggregate's JSON became text |
 
-## Closed in part (2 commits)
+## Patched, though no SQL of ours showed the fault (22 commits)
 
-| Commits | Patch | What is left |
+**No test fails without these.** Some were tried by a few written queries, and some only read. About 650 generated scripts of FTS4 searches, FTS5
+transactions and joins gave the same answers with and without them, under the sanitizer and SQLite's assertions.
+
+| Commits | Patch | What SQLite's change says |
 | --- | --- | --- |
-| `6aa7b4d277` | `indexed-subtype` | JSON no longer damages an index on an expression, or a partial one. It still damages one on a virtual column (`open/indexed-virtual-subtype.sql`). SQLite's fix also changes stored columns, whose values our upgrades keep |
-| `7956863473` | `full-join-in` | The half about a column behind an outer join's subquery was not tried |
+| `1be711c5ad` | `json-each-argument` | json_each() went on reading an argument that had been freed |
+| `7d7f091dde` | `json-each-path` | json_each() went on with a path for which memory had run out |
+| `6b6d055621` | `snippet-freed-list` | snippet() kept a list of positions that a later phrase had freed |
+| `775866a8b0` | `fts5-nested-flush` | A statement that FTS5 ran to flush its index could start another flush |
+| `106755d116` | `fts5-ranked-flush` | A search by rank kept reading segments that a flush had merged away |
+| `ef6e3bae4e` | `fts5-own-content` | FTS5 could be entered again through its own content, by a statement that was already prepared |
+| `56383a8608` | `or-before-right-join` | An OR of the WHERE clause narrowed a table on the left of a RIGHT JOIN |
+| `49141bf22b` | `subquery-under-or` | A subquery went unnoticed under COLLATE or in a view's column, and was copied into each arm of an OR |
+| `bb8de29007` | `reversed-window` | PRAGMA reverse_unordered_selects reversed the rows that a window had sorted |
+| `be3b193003` | `real-of-detached-blob` | Reading a blob as a real crashed if the value had no connection |
+| `2e21a28e8d` | `fts5-scanned-pending` | FTS5 added to a pending list that a scan had closed, and then read past its end |
+| `b9551f9346` | `fts4-ended-phrase` | FTS4 merged deferred tokens into a phrase that had no more rows |
+| `16f67c7617` | `fts5-ended-token` | With tokendata, FTS5 merged the positions of a token that had no more rows |
+| `762f91df87` | `revisited-row` | A cursor kept an earlier order to stay in place after it had written, and so met a row twice |
+| `8bbdd9195a` | `released-twice` | A virtual table was told to release or roll back a savepoint that it no longer had |
+| `75f378385c` | `put-off-reset` | A schema stayed half made if a virtual table's constructor put off its reset |
+| `152da2a612` `8a7ca3df4f` | `fts-huge-lists` | The size of a merged full-text list overflowed at 2 GiB |
+| `d49f9d696e` | `rtree-deepest-root` | A damaged R*Tree could grow deeper than its cursors have room for |
+| `624cd843d5` | `fts5-cut-size` | FTS5 read past a damaged record of a row's sizes |
+| `3273491cf1` | `fts5-unindexed-token` | With tokendata, FTS5 crashed on a word that its content had and its index lacked |
+| `81b41808b8` | `matchinfo-cut-totals` | matchinfo() read past a damaged record of totals |
 
-## Shown, and still open (8 commits)
+## Taken in part, or not at all (4 commits)
 
-Each has a script in `crates/sqlite/tests/sqlite_faults/open`, which is expected to fail. No fix was tried.
-
-| Commits | Script | What happens |
-| --- | --- | --- |
-| `002a9ab0b6` | `negative-zero` | -0.0 stays a real in an integer column, and a `STRICT` one refuses it. `schema/src/sql/affinity.rs` follows the same rule |
-| `7dbbf7021b` `7113a0429a` | `created-numeric` | `CREATE TABLE AS` of a compound declares `NUM`, and doesn't convert as `NUM` does |
-| `9aabaa0b51` `108dfc9535` | `nested-using` | A join of three tables in parentheses has its `USING` column twice |
-| `78835f8ea1` | `view-returning` | `RETURNING` sees a view's new value before its affinity |
-| `42c971b623` | `fts5-returning` | `RETURNING rowid` gives -1 for a virtual table |
-| `755bcffdef` | `fts5-in` | A search by `IN` repeats rows |
-
-## Not settled (67 commits)
-
-| Commits | What is known |
+| Commits | What is left, and why |
 | --- | --- |
-| `1be711c5ad` | **Memory.** `json_each` borrows its argument. Several queries failed to free it |
-| `6b6d055621` | **Memory.** FTS3's `snippet` keeps a freed list. 9,000 generated searches of small tables didn't show it |
-| `775866a8b0` `106755d116` | **Memory.** FTS5 flushes within a flush, or under `ORDER BY rank`. Two tries each didn't show it |
-| `b3b5265ebf` | `EXPLAIN` prints the address of a virtual table. That damages nothing, and was not tried on an edge |
-| `ef6e3bae4e` | FTS5 content that refers to itself. Each try ended in an error |
-| `028c36f0c9` `ba0c2b9d4a` `932afe8238` `7e4e637d65` | A number can name another live FTS5 cursor, and `fts5vocab` over a view did read another table so. No damage was shown. The rank function was not tried |
-| `59a3e7b626` `56383a8608` `49141bf22b` `bb8de29007` `31a332e001` `be3b193003` | Tried without showing the fault: a kept index entry, `OR` before a `RIGHT JOIN`, a subquery under `OR`, reversed scans, huge exponents, and a crash on a blob as a real |
-| `2e21a28e8d` `b9551f9346` `16f67c7617` | **Memory.** Read, and not tried in earnest: FTS5's prefix merge, FTS4's deferred tokens, and `tokendata`, for which two built-in tokenizers made no token with a NUL |
-| `762f91df87` `8bbdd9195a` `6983525cf6` `1a469a8339` `ded758b759` `0b2dd115a6` `a1b17323b4` `9c488afe63` `23f753e3a0` `4662307d73` | Read, and not tried. Mostly wrong answers |
-| `318e80e8f8` `f75ea82a78` | Deep or huge expressions. Our bounds on stack and memory should stop them. Not tried |
-| `bdb37f7f08` `7d7f091dde` | They need a failed allocation, which our bounds can cause. The first leaves the authorizer off. Not tried |
-| `68e375825d` `7222639ba0` `b0034c7a2a` `87c8959469` `36b10ecd20` `29f99a5519` `18732db90e` `57f94885e1` `b95bb0a82c` `1f7aae0fce` `aaf3117a06` `77ede97d6c` | Only the message was read |
-| `6130609221` `24f9179e0f` `416d42edbc` `75f378385c` `9e52a0fed8` | A schema is reset under a running statement. Only the message was read |
-| `a15b130777` `f2fdd38300` `d829805113` `152da2a612` `9191c5ff86` `d49f9d696e` `8a7ca3df4f` `b44d57ea37` `5f020403f0` `624cd843d5` `2845f9e77b` `3273491cf1` `50213e0d8d` `f06e0df037` `81b41808b8` `a5414f962f` `75a566552a` | **Memory, or endless work.** They need damaged shadow tables. The import command checks its file, but a session that is loading writes shadow tables as given, so take them for reachable. Not tried |
+| `002a9ab0b6` | A `STRICT` table takes -0.0 as 0 (`strict-negative-zero`). In any other integer column it stays a real, which equals 0 (`open/negative-zero.sql`). Stored rows and defaults have such values, and a rebuild or a replay would convert them with no record of it. That needs a rule by release, which was not tried |
+| `87c8959469` | FTS5's `categories` can't leave out CJK or Hangul letters (`open/fts5-categories.sql`). SQLite's fix damages each existing index with that option until it is rebuilt |
+| `6983525cf6` `1a469a8339` | An index no longer turns a virtual column's JSON into text (`virtual-column-subtype`). SQLite also makes it text behind a flattened view. That is left out, as it would change answers that programs have now |
+
+## Ruled out by reading the change (15 commits)
+
+| Commits | Why |
+| --- | --- |
+| `318e80e8f8` `f75ea82a78` | They bound deep formulas and copied aliases. Our bounds on stack and memory hold at every allocation. The first has a test |
+| `4662307d73` `29f99a5519` | They need a literal over the limit on a value, and a statement's limit is no higher |
+| `6130609221` `24f9179e0f` | They need a statement or a blob that is paused while another resets the schema. We run each to its end |
+| `416d42edbc` | It needs a module that runs SQL as it disconnects, and ours don't |
+| `9e52a0fed8` `77ede97d6c` | An assertion, and a count of errors that no known input overflows |
+| `57f94885e1` | UTF-16 |
+| `18732db90e` | A padded real in a fixed buffer. SQL's `printf()` uses none |
+| `23f753e3a0` | The first window's unknown base is ignored. Refusing it would keep a stored view from loading |
+| `36b10ecd20` | `integrity_check` can miss a damaged list of free pages, which SQL can't make |
+| `b44d57ea37` `5f020403f0` | They keep a file's author from virtual tables that only its reader may use. Here both are the same tenant |
 
 ## Judged out of reach (75 commits)
 

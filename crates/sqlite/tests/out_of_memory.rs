@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::types::Value;
 use rusqlite::{Connection, ErrorCode, ffi};
 use std::ffi::{c_int, c_void};
@@ -39,6 +40,8 @@ const STATEMENTS: &[&str] = &[
     "UPDATE t SET a = 11 WHERE id = 2 RETURNING a",
     "INSERT INTO g(x, j) VALUES (1, '[2]') RETURNING k",
     "PRAGMA table_info(w)",
+    "SELECT fullkey, path FROM json_tree(json_object(hex(zeroblob(99)), 1), '$.' || hex(zeroblob(99)))",
+    "SELECT json_array(json_group_array(id)), rank() OVER () FROM t",
 ];
 
 /// How many more allocations succeed.
@@ -98,9 +101,29 @@ fn run(sql: &str, allocations: i64) -> (rusqlite::Result<Vec<Vec<Value>>>, bool)
     (rows, ALLOWED.swap(i64::MAX, Relaxed) < 0)
 }
 
+fn the_authorizer_stays_on() {
+    for allocations in 0.. {
+        let mut connection = Connection::open_in_memory().unwrap();
+        connection.execute_batch("CREATE TABLE s(a INT) STRICT; INSERT INTO s VALUES (1)").unwrap();
+        let judge = |context: AuthContext<'_>| match context.action {
+            AuthAction::Attach { .. } => Authorization::Deny,
+            _ => Authorization::Allow,
+        };
+        connection.authorizer(Some(judge)).unwrap();
+        ALLOWED.store(allocations, Relaxed);
+        let added = connection.execute_batch("ALTER TABLE s ADD b INT DEFAULT 1");
+        let has_failed = ALLOWED.swap(i64::MAX, Relaxed) < 0;
+        assert!(connection.prepare("ATTACH '' AS other").is_err(), "after {allocations}");
+        if !has_failed {
+            return added.unwrap();
+        }
+    }
+}
+
 #[test]
 fn the_hooks_survive_a_lack_of_memory_at_any_point() {
     count_allocations();
+    the_authorizer_stays_on();
     for sql in STATEMENTS {
         let expected = run(sql, i64::MAX).0.expect(sql);
         assert!(!expected.is_empty(), "{sql}");

@@ -1,4 +1,4 @@
-CREATE TABLE t(a INT) STRICT;
+CREATE TABLE t(a INT);
 INSERT INTO t VALUES (-0.0);
-SELECT a FROM t;
--- 0
+SELECT typeof(a) FROM t;
+-- integer

@@ -1,3 +1,0 @@
-CREATE VIRTUAL TABLE f USING fts5(a);
-INSERT INTO f VALUES ('ash') RETURNING rowid;
--- 1
