@@ -146,7 +146,8 @@ impl Connection {
     pub fn reload(&mut self, host: &Host<'_>) -> rusqlite::Result<()> {
         self.statements = Statements::default();
         self.reloads += 1;
-        self.handle.prepare_cached("SELECT 1 FROM main.sqlite_schema LIMIT 0")?.execute([])?;
+        // A cached one would have the cookie from before DDL that failed, and find nothing amiss.
+        self.handle.execute("SELECT 1 FROM main.sqlite_schema LIMIT 0", [])?;
         self.fit(host, self.key.settings)
     }
 

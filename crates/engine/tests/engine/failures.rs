@@ -192,3 +192,18 @@ fn an_upgrade_whose_time_runs_out_in_a_pause_starts_again() {
     }
     assert!(pages.1.is_zero());
 }
+
+#[test]
+fn a_transaction_goes_on_after_a_table_that_fails_its_last_check() {
+    let mut home = Home::new(&Engine::new(), None);
+    let statements = [
+        "BEGIN",
+        "CREATE TABLE t(a)",
+        "CREATE TABLE looped(a AS (b), b AS (a), c)",
+        "INSERT INTO t VALUES (1)",
+        "COMMIT",
+    ];
+    let results = home.send(statements.map(execute).into());
+    assert_eq!(Vec::from_iter(results.iter().map(Result::is_ok)), [true, true, false, true, true]);
+    assert_eq!(home.value("SELECT count(*) FROM t"), 1.into());
+}
