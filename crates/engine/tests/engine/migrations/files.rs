@@ -117,6 +117,8 @@ pub struct Licence {
     pub assigns: Vec<i64>,
     /// It has a copy that may leave rows out, or that older versions can't survive.
     pub may_be_refused: bool,
+    /// The last file takes away the rowids that the version before it had.
+    pub drops_rowids: bool,
     pub retypes: bool,
     /// It makes `a` text again after it was a number.
     pub detours: bool,
@@ -198,7 +200,7 @@ impl Author {
     }
 
     pub fn file(&mut self) -> String {
-        let mut script = Vec::new();
+        let (mut script, had_rowids) = (Vec::new(), self.key.1.is_empty());
         script.extend(self.one_in(2).then(|| "PRAGMA foreign_keys = OFF".to_owned()));
         for _ in 0..self.random.random_range(1..3) {
             let (begin, end) = self.pick(&[
@@ -218,6 +220,7 @@ impl Author {
             }
             script.push(end.into());
         }
+        self.licence.drops_rowids = had_rowids && !self.key.1.is_empty();
         script.join(";\n")
     }
 
@@ -307,7 +310,6 @@ impl Author {
             && self.one_in(4)
         {
             self.key = self.pick(&KEYS[3..]);
-            self.licence.may_be_refused |= !self.key.1.is_empty();
         }
         copied
     }

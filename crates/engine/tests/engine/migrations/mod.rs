@@ -257,8 +257,11 @@ fn trial(seed: u64) -> Outcome {
         let file = author.file();
         story.0 += &format!("-- the next version\n{file};\n");
         let mut ours = pair.publish(&file, false);
+        assert!(ours.is_err() || !author.licence.drops_rowids, "a live version lost its rowids");
         if let Some(refusal) = ours.as_ref().err().filter(|it| it.cause.contains("is live")) {
-            assert!(author.licence.may_be_refused, "{refusal}");
+            let Licence { drops_rowids, may_be_refused, .. } = author.licence;
+            let is_for_rowids = refusal.cause.contains("it may use the rowids of t");
+            assert!(if is_for_rowids { drops_rowids } else { may_be_refused }, "{refusal}");
             (ours, outcome) = (pair.publish(&file, true), Outcome::UpgradedOnceRetired);
         }
         if ours.as_ref().is_err_and(|it| it.cause.contains("through two retypes")) {

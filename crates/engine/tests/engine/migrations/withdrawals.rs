@@ -72,6 +72,39 @@ fn withdrawn(schema: &str, rows: &str, file: &str, later: &str) -> Option<(Pair,
     Some((skipper, Some(taker).filter(|_| took && is_back)))
 }
 
+/// As [`withdrawn`], for a file that takes the rowids of `t` away, and so must retire version 1.
+/// Says whether it came back.
+fn withdraw_retiring(schema: &str, rows: &str, file: &str, later: &str) -> bool {
+    let [mut skipper, mut taker] = [(); 2].map(|()| Pair::new(schema, rows));
+    let untouched = skipper.contents(1);
+    let refusal = taker.publish(file, false).unwrap_err();
+    assert!(refusal.cause.contains("is live"), "{refusal}");
+    taker.publish(file, true).unwrap();
+    assert_eq!(taker.upgrade(), Ok(()));
+    taker.read(Version(2), later);
+    // A generated column is gone with the version that had it.
+    if schema.contains(" AS ") {
+        let refusal = taker.home.engine.withdraw(&taker.app, Timestamp::default());
+        assert!(refusal.is_err_and(|it| it.message.contains("it drops t.c and retires")));
+        taker.assert_history_agrees();
+        return false;
+    }
+    let read = "SELECT a, b, c FROM t ORDER BY a";
+    let expected = taker.read(Version(2), read);
+    taker.withdraw();
+    skipper.follow(&taker.app);
+
+    assert_eq!(skipper.upgrade(), Ok(()));
+    assert_eq!(skipper.home.log.last().unwrap().changes.iter().count(), 0);
+    assert_eq!(skipper.contents(3), untouched);
+    assert_eq!(taker.upgrade(), Ok(()));
+    assert_eq!(taker.read(Version(3), read), expected);
+    assert_eq!(taker.read(Version(3), "SELECT count(DISTINCT rowid) FROM t"), [[3.into()]]);
+    assert_eq!(taker.read(Version(3), "PRAGMA integrity_check"), [["ok".into()]]);
+    taker.assert_history_agrees();
+    true
+}
+
 #[test]
 fn seeded_files_are_withdrawn_and_can_then_be_published_again() {
     let (seeds, mut returns) = (seeds(200), 0);
@@ -181,18 +214,7 @@ fn history_follows_a_table_back_to_any_key_or_kind_of_column() {
         let (rows, later) = (insert("(9, '7.5'), (3, 'x')"), insert("(5, 1.50)"));
         let schema = format!("CREATE TABLE t{old}");
         if new.ends_with("ROWID") && !old.ends_with("ROWID") {
-            let mut pair = Pair::new(&schema, &rows);
-            pair.publish(&file, true).unwrap();
-            pair.read(Version(2), &later);
-            // A generated column is gone with the version that had it.
-            if !old.contains(" AS ") {
-                let read = "SELECT a, b, c FROM t ORDER BY a";
-                let expected = pair.read(Version(2), read);
-                pair.withdraw();
-                assert_eq!(pair.read(Version(3), read), expected);
-                pair.assert_history_agrees();
-                returns += 1;
-            }
+            returns += usize::from(withdraw_retiring(&schema, &rows, &file, &later));
             continue;
         }
         let pairs = withdrawn(&schema, &rows, &file, &later);
@@ -239,10 +261,11 @@ fn a_withdrawal_is_checked_and_logged_as_the_same_step_back_in_a_release() {
             writes.as_flattened().iter().for_each(|sql| drop(pair.home.sql(sql)));
             pair
         });
-        let has_retired = withdrawn.app.oldest_live() > Version(1);
-        if has_retired && old.contains("AUTOINCREMENT") && !new.contains("AUTOINCREMENT") {
+        // Only another kind of key needs to retire the one version that kept the counter.
+        if old.contains("AUTOINCREMENT") && !new.contains("INTEGER PRIMARY KEY") {
             let refusal = withdrawn.home.engine.withdraw(&withdrawn.app, Timestamp::default());
             assert!(refusal.is_err_and(|it| it.message.contains("its counter is gone")));
+            withdrawn.assert_history_agrees();
             continue;
         }
         withdrawn.withdraw();
