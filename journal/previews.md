@@ -27,7 +27,7 @@ So is every read beside a new generated column or index on an expression: an old
 **Cost.** A group makes four previews at once, each with up to 8 MiB of changes in memory, and keeps 16 MiB of them. A database that is written all the time
 can use half a core. Each such read goes to another thread.
 
-**Limits.** The manual lists the reads that are still refused. If the real upgrade later fails where the preview didn't, because it runs out of time,
-clients that name no version go back to the stored version, as after any failed upgrade.
+**Limits.** The manual lists the reads that are still refused. Serving them needs the second option above, which is still not built.
+`p9_a_changed_column_is_read_while_its_upgrade_is_put_off` is expected to fail.
 
 **Tests.** The three that were marked, and the edge's scenarios in `previews.rs`.

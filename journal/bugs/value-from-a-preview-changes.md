@@ -13,5 +13,5 @@ in use.
 
 **Cost.** A pause no longer frees the older writers of a database whose preview was read.
 
-**Still open.** An upgrade that runs out of time after its preview was read takes its clients back. It now has a day, if the version
-that was shown is still the newest. That has no test, as nothing makes the real run a minute slower than the preview's.
+**Running out of time** also took a shown version back. An upgrade to such a version now has a day, also after a later release, which
+keeps its usual time. The test is `only_a_version_that_a_preview_has_shown_outlasts_its_time`.

@@ -24,6 +24,9 @@ const UPGRADED_BYTES: u64 = 4 * limits::DATABASE_BYTES;
 /// for this many pages, which is many times what copying and indexing them takes.
 const PAGES_A_SECOND: u32 = 1024;
 
+/// A preview has shown that the upgrade ends, and a slower run must not take its clients back.
+const TIME_ONCE_SHOWN: Duration = Duration::from_hours(24);
+
 /// How often an upgrade starts again whose time ran out while the machine stood still.
 const TRIES_AFTER_STALLS: u32 = 2;
 
@@ -54,6 +57,8 @@ pub struct Allowance {
     pub scratch: Option<Arc<dyn Scratch>>,
     /// How long it may take on an empty database.
     pub least_time: Duration,
+    /// The last version that clients have read from a preview.
+    pub shown: Version,
     /// An earlier try ended as [`Upgraded::TooLarge`], so this one goes straight to the files.
     pub is_large: bool,
     /// When the database was last written. No migration's clock reads an earlier time.
@@ -74,6 +79,7 @@ impl Default for Allowance {
             memory_bytes,
             scratch: None,
             least_time,
+            shown: Version(0),
             is_large: false,
             last_write,
             is_home: false,
@@ -274,7 +280,9 @@ impl Engine {
                 Job::Examine { .. } => from,
             };
             let (memory_bytes, pages) = (allowance.memory_bytes, host.page_count(File::Main));
-            let time = allowance.least_time + Duration::from_secs((pages / PAGES_A_SECOND).into());
+            let is_shown = from < to && to <= allowance.shown;
+            let least_time = if is_shown { TIME_ONCE_SHOWN } else { allowance.least_time };
+            let time = least_time + Duration::from_secs((pages / PAGES_A_SECOND).into());
             host.meter.start_upgrade(time);
             host.most_change_bytes.set(memory_bytes);
             host.most_database_bytes.set(UPGRADED_BYTES);

@@ -30,6 +30,8 @@ const MEMORY_BYTES: usize = 8 << 20;
 /// It gets those only if the disk has this many times the database's size, which leaves room for the
 /// upgrade itself.
 const DISK_FACTOR: u64 = 8;
+/// Beside a transaction, only a database up to this size gets a preview that needs its rows.
+const QUICK_BYTES: u64 = 64 << 20;
 
 impl Home<'_> {
     /// Takes a call that needs an upgrade, which can't commit for the reason in `refusal`.
@@ -51,7 +53,7 @@ impl Home<'_> {
         let db = call.db();
         let is_held_by_client = self.lock(db).client_since().is_some();
         match self.version_to_preview(&call).filter(|_| is_held_by_client) {
-            Some(version) if call.sql().1.version.is_none() && self.upgrade_needs_no_rows(db) => {
+            Some(version) if call.sql().1.version.is_none() && self.is_quick_to_preview(db) => {
                 let refusal = Code::Unavailable.error("the upgrade waits for a transaction");
                 self.want_preview(call, version, refusal, true);
             }
@@ -59,9 +61,13 @@ impl Home<'_> {
         }
     }
 
-    fn upgrade_needs_no_rows(&mut self, db: DbId) -> bool {
+    /// A preview of a large upgrade would take longer than most transactions.
+    fn is_quick_to_preview(&mut self, db: DbId) -> bool {
         let from = self.latest(db).version;
-        self.app_of(db).is_some_and(|app| app.pending(from).is_ok_and(|it| it.tables.is_empty()))
+        self.replica.state.databases[&db].stored.bytes() <= QUICK_BYTES
+            || self
+                .app_of(db)
+                .is_some_and(|app| app.pending(from).is_ok_and(|it| it.tables.is_empty()))
     }
 
     fn want_preview(&mut self, mut call: Call, version: Version, refusal: Error, may_wait: bool) {

@@ -27,9 +27,6 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// An upgrade that takes longer than this to fail doesn't get the lock for its next try.
 const QUICK_FAILURE: Duration = Duration::from_secs(1);
 
-/// A preview has shown that the upgrade ends, and a slower run must not take its clients back.
-const TIME_ONCE_SHOWN: Duration = Duration::from_hours(24);
-
 const HELD_BACK: &str = "this write must come after the database's upgrade, which is large and \
                          waits for its turn, so nothing of the request was applied: try again";
 
@@ -169,12 +166,8 @@ impl Home<'_> {
         let written = self.latest(db).written;
         let proposed = self.leader.log.settle_time(self.env, written);
         let last_write = proposed.unwrap_or(self.replica.state.databases[&db].identity.changed_at);
-        let mut allowance = Allowance { last_write, examines: true, ..self.allowance() };
-        let (latest, newest) = (*self.latest(db), self.begin_work(db).newest);
-        if latest.version < newest && latest.previewed.0 == newest {
-            allowance.least_time = TIME_ONCE_SHOWN;
-        }
-        allowance
+        let shown = self.latest(db).previewed.0;
+        Allowance { last_write, shown, examines: true, ..self.allowance() }
     }
 
     /// Refuses a request for a version that its database will reach once a large upgrade has its turn.

@@ -76,13 +76,16 @@ pub fn release(home: &mut Home, sql: &str, retire: bool) {
     app.push(Arc::new(publish(app, &migration).unwrap()));
 }
 
+fn first_version(sql: &str) -> App {
+    let first = publish(&App::default(), &Migration { sql: sql.into(), ..Migration::default() });
+    App::from_iter([Arc::new(first.unwrap())])
+}
+
 /// About a megabyte in each of two tables.
 fn filled() -> Home {
     let sql = "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, cost REAL, body BLOB); \
                CREATE TABLE tags(name TEXT PRIMARY KEY, body BLOB) WITHOUT ROWID";
-    let first =
-        publish(&App::default(), &Migration { sql: sql.into(), ..Migration::default() }).unwrap();
-    let mut home = Home::new(&Engine::new(), Some(App::from_iter([Arc::new(first)])));
+    let mut home = Home::new(&Engine::new(), Some(first_version(sql)));
     let numbers = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4000)";
     home.sql(&format!("{numbers} INSERT INTO jobs SELECT i, i, randomblob(200) FROM n")).unwrap();
     home.sql("INSERT INTO tags SELECT hex(randomblob(8)), body FROM jobs").unwrap();
@@ -168,6 +171,27 @@ fn an_upgrade_that_would_never_end_fails() {
         panic!("it should stay at version 1");
     };
     assert!(cause.starts_with("the upgrade ran for over"), "{cause}");
+}
+
+#[test]
+fn only_a_version_that_a_preview_has_shown_outlasts_its_time() {
+    for (shown, reached) in [(0, None), (2, Some(Version(2)))] {
+        let mut home = Home::new(&Engine::new(), Some(first_version("CREATE TABLE jobs(cost)")));
+        home.sql("INSERT INTO jobs VALUES (1)").unwrap();
+        for limit in [20_000, -1] {
+            let slow = format!(
+                "UPDATE jobs SET cost = (WITH RECURSIVE n(i) AS \
+                 (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {limit}) SELECT max(i) FROM n)"
+            );
+            release(&mut home, &slow, false);
+        }
+        let allowance =
+            Allowance { least_time: Duration::ZERO, shown: Version(shown), ..Allowance::default() };
+        let Upgraded::Done { commit, failure: Some(_) } = upgrade(&mut home, &allowance) else {
+            panic!("version 3 never ends");
+        };
+        assert_eq!(commit.map(|it| it.version), reached);
+    }
 }
 
 #[test]

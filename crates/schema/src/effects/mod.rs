@@ -5,6 +5,7 @@
 
 mod access;
 mod compiling;
+mod defaults;
 mod flow;
 mod idle;
 mod lineage;
@@ -33,6 +34,9 @@ pub struct Effects {
     statements: Vec<Effect>,
     /// What the constraints, triggers and defaults that it bears on concern.
     rules: Access,
+    /// What decides whether its new columns' defaults meet their rules. [`App::effects`] adds it.
+    #[serde(skip)]
+    defaults: Access,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,7 +56,8 @@ impl Effects {
     ) -> Self {
         let statements = compiling::statements(stages);
         let updates = statements.iter().flat_map(|it| &it.all.updates).copied().collect();
-        Self { rules: rules::at_stake([before, after], schema, &updates), statements }
+        let rules = rules::at_stake([before, after], schema, &updates);
+        Self { rules, statements, ..Self::default() }
     }
 
     /// Whether one of its statements is a `DELETE` from the table.
@@ -163,17 +168,12 @@ impl App {
         let unknown = || Code::NotFound.error(format!("there is no schema version {version}"));
         let published = self.version(version).ok_or_else(unknown)?;
         let plan = Plan::of(&published)?;
-        let effects = Arc::new(match plan.effects {
-            Some(recorded) => recorded,
-            None => {
-                let before = self.version(before).map(|it| Plan::of(&it)).transpose()?;
-                Effects::work_out(
-                    [&before.unwrap_or_default().storage, &plan.storage],
-                    &published.schema,
-                    &plan.stages,
-                )
-            }
-        });
+        let before = self.version(before).map(|it| Plan::storage_of(&it)).transpose()?;
+        let (storages, schema) = ([&before.unwrap_or_default(), &plan.storage], &published.schema);
+        let effects =
+            plan.effects.unwrap_or_else(|| Effects::work_out(storages, schema, &plan.stages));
+        let effects =
+            Arc::new(Effects { defaults: defaults::at_stake(storages, schema), ..effects });
         self.known_effects().insert(version, effects.clone());
         Ok(effects)
     }
@@ -185,6 +185,7 @@ impl App {
             let effects = self.effects(version)?;
             effects.statements.iter().for_each(|it| pending.add(&it.all));
             pending.add(&effects.rules);
+            pending.add(&effects.defaults);
         }
         Ok(pending)
     }

@@ -110,7 +110,7 @@ fn changed_columns(
     new.with_generated_from(changed.map(|it| it.id).collect())
 }
 
-/// A rule on nothing but new columns concerns no write of an older version.
+/// A rule on nothing but new columns is left to [`super::defaults`].
 fn note_rule(
     access: &mut Access,
     before: &Storage,
@@ -126,12 +126,16 @@ fn note_rule(
     }
     let is_computed = tested.any(|it| it.generated.is_some());
     read(access, table, |id| is_computed || is_tested(id));
+    read_parents(access, before, template);
+}
+
+pub fn read_parents(access: &mut Access, before: &Storage, template: &str) {
     for parent in before.tables.iter().filter(|it| template.contains(&table_mark(it.id))) {
-        read(access, parent, |id| names(parent, id) || parent.primary_key.contains(&id));
+        read(access, parent, |id| refers_to(template, parent, id));
     }
 }
 
-fn read(access: &mut Access, table: &StoredTable, is_read: impl Fn(ColumnId) -> bool) {
+pub fn read(access: &mut Access, table: &StoredTable, is_read: impl Fn(ColumnId) -> bool) {
     let columns = table.columns.iter().filter(|it| is_read(it.id));
     access.tables.insert(table.id);
     access.reads.extend(columns.map(|it| (table.id, it.id)));

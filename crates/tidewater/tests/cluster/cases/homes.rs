@@ -4,7 +4,7 @@ cases! {
     loss_mixed_transactions_differ_from_their_replay,
     loss_write_after_a_read_only_transaction_brings_old_pages_back,
     promise_clean_stop_cuts_an_http2_reply_short,
-    promise_reads_wait_for_an_open_transaction_after_a_backfill fails with "held for too long",
+    promise_reads_wait_for_an_open_transaction_after_a_backfill,
     promise_reads_wait_for_an_open_transaction_after_a_release,
     promise_reads_of_a_new_table_wait_for_an_open_transaction fails with "held for too long",
     promise_repeated_commit_is_told_that_its_logged_update_was_not_applied,

@@ -1,0 +1,68 @@
+//! The rules on nothing but new columns that an older client's row may break, by the defaults that the
+//! upgrade gives it.
+
+use super::Access;
+use super::rules::{read, read_parents};
+use crate::names::{Names, column_mark, table_mark};
+use crate::sql::commas;
+use crate::sql::definition::ClauseKind::{Check, Collate, ForeignKey, PrimaryKey, Unique};
+use crate::sql::definition::is_constant;
+use crate::storage::{Storage, StoredColumn, StoredTable};
+use rusqlite::Connection;
+use tidewater_model::schema::Schema;
+
+/// As reads of which rows a table has, and of its parents' keys.
+pub fn at_stake([before, after]: [&Storage; 2], schema: &Schema) -> Access {
+    let mut access = Access::default();
+    for (old, new) in after.tables.iter().filter_map(|new| Some((before.table(new.id)?, new))) {
+        if new.columns.iter().all(|it| old.column(it.id).is_some()) {
+            continue;
+        }
+        let clauses = new.clauses().map(|(beside, it)| (beside, it.kind, &it.template));
+        let indexes = after.unique_indexes(new.id).map(|it| (None, Unique, &it.template));
+        for (beside, kind, template) in clauses.chain(indexes) {
+            let is_tested = |id| beside == Some(id) || template.contains(&column_mark(new.id, id));
+            let tested = Vec::from_iter(new.columns.iter().filter(|it| is_tested(it.id)));
+            let may_break = tested.iter().all(|it| old.column(it.id).is_none())
+                && match kind {
+                    ForeignKey | PrimaryKey | Unique => tested.iter().any(|it| has_value(it)),
+                    Check => !defaults_pass(new, &tested, template, schema),
+                    _ => false,
+                };
+            if may_break {
+                read(&mut access, old, |_| false);
+                read_parents(&mut access, before, template);
+            }
+        }
+    }
+    access
+}
+
+fn has_value(column: &StoredColumn) -> bool {
+    column.default.as_ref().is_some_and(|it| !it.eq_ignore_ascii_case("NULL"))
+}
+
+/// Asks SQLite, with a table of just these columns.
+fn defaults_pass(
+    table: &StoredTable,
+    tested: &[&StoredColumn],
+    check: &str,
+    schema: &Schema,
+) -> bool {
+    let names = Names::of(schema);
+    let columns = tested.iter().map(|it| {
+        let collation = it.clauses.iter().find(|it| it.kind == Collate);
+        format!(
+            "{} {} DEFAULT {} {}",
+            names.render(&column_mark(table.id, it.id)),
+            table.affinity(it, None).declared(),
+            it.default.as_deref().unwrap_or("NULL"),
+            collation.map_or("", |it| &it.template)
+        )
+    });
+    let parts = commas(columns.chain([format!("\"\" {}", names.render(check))]));
+    let name = names.render(&table_mark(table.id));
+    let sql = format!("CREATE TABLE {name}({parts}); INSERT INTO {name} DEFAULT VALUES");
+    tested.iter().all(|it| it.default.as_deref().is_none_or(is_constant))
+        && Connection::open_in_memory().and_then(|it| it.execute_batch(&sql)).is_ok()
+}
