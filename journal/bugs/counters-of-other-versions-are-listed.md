@@ -9,5 +9,8 @@
   An app's views get the same subquery, in the lens only, so no stored text changes.
 - **Second fix:** Triggers and a database's own views get it too. A table's triggers go by the newest names, through hidden copies of their views. A stored
   text still finds a name that it spells out, since one text serves every version (`triggers_and_own_views_find_each_counter_once`).
-- **Left as it was:** A migration sees all the names, as its replay must give the rows that it gave. So does a query with both `*` and `rowid`.
+- **Third fix:** A query with both `*` and `rowid` reads a join in parentheses, which keeps its table's rowid
+  (`wrong_star_and_rowid_list_other_versions_counters`). An export leaves out other versions' names and hidden ones
+  (`wrong_export_has_other_versions_counters`).
+- **Left as it was:** A migration sees all the names, as its replay must give the rows that it gave.
 - **Test:** The case, and `old_clients::each_version_lists_just_its_own_counters`.

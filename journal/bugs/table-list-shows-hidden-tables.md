@@ -4,13 +4,8 @@
 
 **Cause.** A table that a version lacks stays in the loaded schema as `__hidden__tN`, and this pragma lists all of that.
 
-**Still open.** A fix had the pragma leave them out, and was undone. Restores find a file's tables by the same pragma, and failed beside
-any table that a release had dropped. It must leave them out only for a client's own statement.
+**Fix.** In a client's own statement, the pragma leaves out those tables and a newer version's virtual tables, and `ncol` counts no hidden column.
 
-**Other leads of that tester.**
+**What failed.** A first fix left them out for all, and was undone. Restores find a file's tables by the same pragma.
 
-- An older client's `total_changes()` counts the rows that a newer version's trigger writes. The trigger does run, and SQLite counts
-  a trigger's rows, so this was left.
-- "SQLite changed the schema unasked", after three failed `CREATE`s, was not reproduced. 220 such triples were tried before an FTS5
-  insert, in and out of a transaction, with no app, and as an older and a newer client.
-- The generated histories that differed, `UNION ALL` over retyped columns, and hidden names in an export's `sqlite_sequence` were not examined.
+That tester's other leads are [here](generated-histories-differ-from-sqlite.md).

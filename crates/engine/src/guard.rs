@@ -40,7 +40,7 @@ impl Guard {
 
     pub fn watching<T>(&self, kind: Kind, client_sql: impl FnOnce() -> T) -> T {
         self.watched.set(Some(kind));
-        let result = client_sql();
+        let result = tidewater_sqlite::declared::for_client(client_sql);
         self.watched.set(None);
         result
     }

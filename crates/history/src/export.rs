@@ -16,8 +16,8 @@ use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{Error, Result};
 use tidewater_schema::sql::affinity::{Affinity, allowed_classes};
 use tidewater_schema::sql::definition::TableDefinition;
-use tidewater_schema::sql::{Tokens, commas, quote, rowid_name, same_value, target};
-use tidewater_schema::{from_sqlite, sequence_table, to_sqlite};
+use tidewater_schema::sql::{Tokens, commas, literal, quote, rowid_name, same_value, target};
+use tidewater_schema::{HIDDEN, counter_names, from_sqlite, sequence_table, to_sqlite};
 use tidewater_sync::NEW_COLUMNS;
 
 const AS_WRITTEN: &str = "tidewater_as_written";
@@ -36,6 +36,8 @@ struct Export<'a> {
     /// The retyped columns that keep their type.
     typed: Vec<(&'a Table, &'a Column, Affinity)>,
     is_to_sync: bool,
+    /// The names under which any live version counts. The file keeps those of its own tables.
+    counters: Vec<String>,
 }
 
 pub fn write(
@@ -45,9 +47,11 @@ pub fn write(
     fill: Fill<'_>,
 ) -> Result<NamedTempFile> {
     let version = app.and_then(|app| app.version(database.version));
+    let counters = version.as_deref().map(counter_names).transpose()?.unwrap_or_default();
+    let counters = counters.into_iter().flat_map(|(_, names)| names).collect();
     let retyped = version.map(|version| Retyped::of(&version)).transpose()?.unwrap_or_default();
     let schemas = tables::schemas(app, database);
-    Export::new(shared, schemas.iter().collect(), retyped, fill).write()
+    Export { counters, ..Export::new(shared, schemas.iter().collect(), retyped, fill) }.write()
 }
 
 /// The file has [`NEW_COLUMNS`], then these schemas and nothing else, and blank free pages.
@@ -76,7 +80,7 @@ pub fn open(shared: &Shared) -> Result<(NamedTempFile, Connection)> {
 impl<'a> Export<'a> {
     fn new(shared: &'a Shared, schemas: Vec<&'a Schema>, retyped: Retyped, fill: Fill<'a>) -> Self {
         let (all, typed) = (retyped.clone(), Vec::new());
-        Self { shared, schemas, fill, retyped, all, typed, is_to_sync: false }
+        Self { shared, schemas, fill, retyped, all, typed, is_to_sync: false, counters: Vec::new() }
     }
 
     fn write(mut self) -> Result<NamedTempFile> {
@@ -119,6 +123,12 @@ impl<'a> Export<'a> {
         let counters = sequence_table();
         if out.table_exists(None, counters.name.as_str()).map_err(failed)? {
             (self.fill)(&out, &counters)?;
+            let names = commas(self.counters.iter().map(|name| literal(name)));
+            let delete = format!(
+                "DELETE FROM sqlite_sequence WHERE (name IN ({names}) OR name GLOB '{HIDDEN}*')
+                 AND name NOT IN (SELECT name FROM sqlite_schema WHERE type = 'table')"
+            );
+            out.execute_batch(&delete).map_err(failed)?;
         }
         for table in tables.iter().filter(|table| table.id.belongs_to_app()) {
             self.declare_types(&out, table).map_err(failed)?;

@@ -1,4 +1,4 @@
-/* What clients.patch calls, in src/clients.rs and src/client_keys.rs. */
+/* What clients.patch and unlisted.patch call, in src/clients.rs, client_keys.rs and declared.rs. */
 
 _Bool twTakeCollation(Column*, const char*);
 const char *twCollationOf(Parse*, const Expr*, Column*);
@@ -12,3 +12,4 @@ void twCheckNewerKeys(Parse*, Table*, int, const int*, u8, const Upsert*);
 _Bool twFires(Parse*, const Trigger*, u8);
 _Bool twIsHiddenKey(const FKey*);
 _Bool twIsUnlisted(const Index*);
+int twListedColumns(sqlite3*, const Table*);

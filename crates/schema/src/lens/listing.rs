@@ -58,7 +58,9 @@ impl Listing {
         if tokens.all().any(|at| tokens.names(at, "rowid") || tokens.is(at, "DELETE")) {
             return sql.to_owned();
         }
-        replace_sources(&tokens, &["sqlite_master", "sqlite_schema"], &self.0)
+        replace_sources(&tokens, &["sqlite_master", "sqlite_schema"], |alias| {
+            format!("{} AS {alias}", self.0)
+        })
     }
 }
 
@@ -136,14 +138,21 @@ impl OtherCounters {
         let is_star =
             |at| tokens.is(at, "*") && tokens.follows(at, &["SELECT", "DISTINCT", "ALL", ",", "."]);
         let columns = commas(rowids.map(|name| format!("rowid AS {name}")).chain(["*".into()]));
-        if self.0.is_empty() || columns != "*" && tokens.all().any(is_star) {
+        if self.0.is_empty() {
             return sql.to_owned();
         }
-        let query = format!(
-            "(SELECT {columns} FROM main.{COUNTERS} WHERE (name IN ({})) IS NOT TRUE)",
-            commas(self.0.iter().map(|name| literal(name)))
-        );
-        replace_sources(&tokens, &[COUNTERS], &query)
+        let others = commas(self.0.iter().map(|name| literal(name)));
+        // `*` would give that column too. A join in parentheses keeps its table's rowid instead.
+        let joins = columns != "*" && tokens.all().any(is_star);
+        replace_sources(&tokens, &[COUNTERS], |alias| match joins {
+            true => format!(
+                "(main.{COUNTERS} AS {alias} JOIN (SELECT 1 AS {HIDDEN}one) \
+                 ON ({alias}.name IN ({others})) IS NOT TRUE)"
+            ),
+            false => format!(
+                "(SELECT {columns} FROM main.{COUNTERS} WHERE (name IN ({others})) IS NOT TRUE) AS {alias}"
+            ),
+        })
     }
 }
 
@@ -151,8 +160,8 @@ fn reads_counters(kind: &str, sql: &str) -> bool {
     matches!(kind, "view" | "trigger") && mentions(sql, COUNTERS)
 }
 
-/// Has a statement read `query` wherever it reads a table of one of these names.
-fn replace_sources(tokens: &Tokens, names: &[&str], query: &str) -> String {
+/// Has a statement read another source, under the same alias, in place of a table of one of these names.
+fn replace_sources(tokens: &Tokens, names: &[&str], source: impl Fn(&str) -> String) -> String {
     let (mut edits, mut is_replaced) = (Edits::new(tokens), false);
     for start in tokens.all().filter(|at| tokens.follows(*at, &["FROM", "JOIN", ","])) {
         let mut end = start;
@@ -163,8 +172,10 @@ fn replace_sources(tokens: &Tokens, names: &[&str], query: &str) -> String {
             && !tokens.follows(start - 1, &["DELETE"]);
         if is_main && is_source && names.contains(&&*name) {
             let has_alias = tokens.is_alias(end);
-            edits.replace(start..end, format!(" {query} {} ", if has_alias { "" } else { &name }));
             let hint = end + usize::from(has_alias) + usize::from(tokens.is(end, "AS"));
+            let hint = hint.min(tokens.all().end);
+            let alias = if has_alias { tokens.text(hint - 1..hint) } else { &name };
+            edits.replace(start..hint, format!(" {} ", source(alias)));
             if tokens.is(hint, "NOT") && tokens.is(hint + 1, "INDEXED") {
                 edits.replace(hint..hint + 2, " ");
             }
@@ -183,12 +194,15 @@ fn replace_sources(tokens: &Tokens, names: &[&str], query: &str) -> String {
 }
 
 /// What `client` declared of its tables and views.
-pub fn declarations(client: &Schema) -> Declarations {
+pub fn declarations(newest: &Schema, client: &Schema) -> Declarations {
     let of_kind = |kind| {
         client.objects.iter().filter(move |it| it.kind == kind).map(|it| (&it.name, &it.sql))
     };
     let tables = client.tables.iter().filter(|table| !table.shadow).map(|it| (&it.name, &it.sql));
-    Declarations::new(tables.chain(of_kind(ObjectKind::VirtualTable)), of_kind(ObjectKind::View))
+    let is_known = |name: &String| of_modules(client).any(|it| it.0.eq_ignore_ascii_case(name));
+    let unlisted = of_modules(newest).map(|it| it.0.clone()).filter(|it| !is_known(it)).collect();
+    let tables = tables.chain(of_kind(ObjectKind::VirtualTable));
+    Declarations::new(tables, of_kind(ObjectKind::View), unlisted)
 }
 
 /// The names and definitions of virtual tables, and of the tables behind them.

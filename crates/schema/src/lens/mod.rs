@@ -128,7 +128,7 @@ impl Lens {
         }
         lens.listing = Listing::new(lens.stored.as_ref().unwrap_or(&lens.entries), newest, client);
         if lens.listing.is_some() {
-            lens.declarations = Some(listing::declarations(client));
+            lens.declarations = Some(listing::declarations(newest, client));
         }
         lens
     }

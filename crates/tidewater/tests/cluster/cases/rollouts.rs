@@ -25,7 +25,7 @@ cases! {
     wrong_merge_of_two_tables_is_taken_for_a_rename,
     wrong_old_client_loses_its_rowids_to_a_without_rowid_rebuild,
     wrong_staged_retype_splits_analysts_groups,
-    wrong_star_and_rowid_list_other_versions_counters fails with "version 2 finds counters for",
+    wrong_star_and_rowid_list_other_versions_counters,
     wrong_view_across_databases_computes_a_stored_column_again,
     wrong_withdrawal_of_a_retiring_release_restarts_a_counter,
     wrong_withdrawal_restarts_an_autoincrement_counter,
