@@ -156,7 +156,7 @@ fn program(connection: &Connection, sql: &str) -> rusqlite::Result<Vec<Instructi
     instructions.collect()
 }
 
-/// The authorizer hears nothing of the columns that `USING` and `NATURAL` compare.
+/// Only with our patch does the authorizer hear of the columns that `USING` and `NATURAL` compare.
 fn joins_by_name(sql: &str) -> bool {
     mentions(sql, "USING") || mentions(sql, "NATURAL")
 }
