@@ -4,9 +4,9 @@
 use crate::erasures::Scanned;
 use crate::errors::{crashed, for_user, from_lake};
 use crate::memory::{QueryMemory, text_too_large};
-use crate::optimizer::{interruptibly, let_loops_spill, loop_too_large};
+use crate::optimizer::{interruptibly, let_loops_spill, loop_too_large, while_wanted};
 use crate::run_memory::RunMemory;
-use crate::spread::{Workers, survives_encoding};
+use crate::spread::{Workers, suits_workers};
 use crate::sql::{self, AppAt, Planned, Planner, Statement, Words};
 use crate::tables::{Reader, SMALL_BATCH_ROWS, compacted_away};
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions, StringArray};
@@ -31,6 +31,7 @@ use tidewater_net::Net;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
+use tokio_util::sync::DropGuard;
 use tokio_util::task::AbortOnDropHandle;
 
 const RUNNING_QUERIES: usize = 32;
@@ -190,7 +191,7 @@ impl Engine {
         let (engine, (sender, batches)) = (self.clone(), mpsc::channel(2));
         let (snapshot, schema) = (planned.snapshot(), planned.schema.clone());
         let uses = planned.uses.names();
-        let task = self.threads().spawn(async move {
+        let (query, wanted) = while_wanted(async move {
             let started = Instant::now();
             let memory = RunMemory::new(engine.0.memory.clone());
             let producing = engine.produce(&planned, Output { sender, rows_sent: 0, memory });
@@ -206,7 +207,8 @@ impl Engine {
             uses,
             scanned,
             batches,
-            task: Some(AbortOnDropHandle::new(task)),
+            task: Some(AbortOnDropHandle::new(self.threads().spawn(query))),
+            _wanted: wanted,
         }
     }
 
@@ -218,7 +220,7 @@ impl Engine {
         let mut session = planned.session.clone();
         let local = physical_plan(planned, &session).await?;
         if let Some(workers) = &self.0.workers
-            && survives_encoding(&planned.plan)
+            && suits_workers(&planned.plan)
             && let Some(session) = workers.spread(&local, &session).await
         {
             match output.plan_and_stream(planned, &session).await {
@@ -346,7 +348,8 @@ pub struct Answer {
     pub uses: Vec<&'static str>,
     pub(crate) scanned: Arc<Scanned>,
     batches: mpsc::Receiver<RecordBatch>,
-    task: Option<AbortOnDropHandle<Result<()>>>,
+    task: Option<AbortOnDropHandle<Option<Result<()>>>>,
+    _wanted: DropGuard,
 }
 
 impl Stream for Answer {
@@ -357,7 +360,8 @@ impl Stream for Answer {
             return Poll::Ready(Some(Ok(batch)));
         }
         let Some(task) = &mut self.task else { return Poll::Ready(None) };
-        let outcome = ready!(Pin::new(task).poll(cx)).unwrap_or_else(|_| Err(crashed()));
+        let outcome =
+            ready!(Pin::new(task).poll(cx)).ok().flatten().unwrap_or_else(|| Err(crashed()));
         self.task = None;
         Poll::Ready(outcome.err().map(Err))
     }

@@ -1,19 +1,23 @@
 //! Lets planning be given up, and keeps it from holding a thread that other queries run on.
 //!
 //! The optimizers never wait, so dropping their future stops nothing. They run on a thread apart,
-//! where each rule first asks whether the plan is still wanted.
+//! where each rule first asks whether the plan is still wanted. A window doesn't wait within a batch
+//! either, so a function that takes long for each row asks too.
 
 use crate::errors::crashed;
 use datafusion::common::config::ConfigOptions;
+use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::physical_optimizer::{PhysicalOptimizerContext, PhysicalOptimizerRule};
 use datafusion::physical_plan::ExecutionPlan;
+use futures::future::BoxFuture;
+use std::any::Any;
 use std::sync::Arc;
 use tokio::runtime::Handle;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 tokio::task_local! {
     static GIVEN_UP: CancellationToken;
@@ -22,11 +26,40 @@ tokio::task_local! {
 pub async fn interruptibly<T: Send + 'static>(
     planning: impl Future<Output = tidewater_model::Result<T>> + Send + 'static,
 ) -> tidewater_model::Result<T> {
-    let given_up = CancellationToken::new();
-    let _on_drop = given_up.clone().drop_guard();
-    let planning = given_up.clone().run_until_cancelled_owned(GIVEN_UP.scope(given_up, planning));
+    let (planning, _on_drop) = while_wanted(planning);
     let outcome = tokio::task::spawn_blocking(|| Handle::current().block_on(planning)).await;
     outcome.ok().flatten().unwrap_or_else(|| Err(crashed()))
+}
+
+/// Once the guard is dropped, the work ends at its next wait, and [`check_wanted`] fails in it and
+/// in the tasks that DataFusion has started for it.
+pub fn while_wanted<T>(
+    work: impl Future<Output = T>,
+) -> (impl Future<Output = Option<T>>, DropGuard) {
+    // Only the first call sets it.
+    _ = set_join_set_tracer(&HandingDown);
+    let given_up = CancellationToken::new();
+    let work = GIVEN_UP.scope(given_up.clone(), work);
+    (given_up.clone().run_until_cancelled_owned(work), given_up.drop_guard())
+}
+
+struct HandingDown;
+type Erased = Box<dyn Any + Send>;
+
+impl JoinSetTracer for HandingDown {
+    fn trace_future(&self, task: BoxFuture<'static, Erased>) -> BoxFuture<'static, Erased> {
+        match GIVEN_UP.try_with(Clone::clone) {
+            Ok(given_up) => Box::pin(GIVEN_UP.scope(given_up, task)),
+            Err(_) => task,
+        }
+    }
+
+    fn trace_block(
+        &self,
+        task: Box<dyn FnOnce() -> Erased + Send>,
+    ) -> Box<dyn FnOnce() -> Erased + Send> {
+        task
+    }
 }
 
 pub fn check_wanted() -> Result<()> {

@@ -31,6 +31,7 @@ pub use inherited::inherit_order;
 pub use lists::{counts_its_results, settle_lists};
 pub use order::settle_order;
 pub use reals::settle_reals;
+pub use sorted::sorts_its_values;
 pub use windows::{settle_repeated_windows, settle_windows};
 
 use crate::rewrite;

@@ -5,6 +5,7 @@
 
 use super::bits::MovingBits;
 use super::sum;
+use crate::optimizer::check_wanted;
 use datafusion::arrow::array::*;
 use datafusion::arrow::buffer::ScalarBuffer;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Schema};
@@ -16,6 +17,12 @@ use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Sign
 use datafusion::physical_expr::PhysicalExpr;
 use std::collections::VecDeque;
 use std::sync::Arc;
+
+const PREFIX: &str = "sorted_";
+
+pub fn sorts_its_values(function: &str) -> bool {
+    function.starts_with(PREFIX)
+}
 
 pub fn is_statistical(function: &str) -> bool {
     ["stddev", "var", "covar", "corr", "regr_"].iter().any(|family| function.starts_with(family))
@@ -29,7 +36,7 @@ pub fn functions() -> impl Iterator<Item = AggregateUDF> {
 }
 
 pub fn sorted(inner: Arc<AggregateUDF>) -> AggregateUDF {
-    Sorted { name: format!("sorted_{}", inner.name()), inner }.into()
+    Sorted { name: format!("{PREFIX}{}", inner.name()), inner }.into()
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -140,6 +147,7 @@ impl Accumulator for Gathered {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        check_wanted()?;
         let mut rows = Vec::from(self.rows.clone());
         rows.sort_unstable();
         if self.distinct {

@@ -8,7 +8,7 @@ mod tasks;
 mod tunnel;
 
 use crate::joins::ByDatabase;
-use crate::repeatable::counts_its_results;
+use crate::repeatable::{counts_its_results, sorts_its_values};
 use crate::sql;
 use crate::tables::{LakeScan, Reader, Slice};
 use async_trait::async_trait;
@@ -111,25 +111,32 @@ impl Workers {
     }
 }
 
-/// Whether a worker would get all that the plan's window functions say. The call is taken apart in
-/// full, so a clause that a newer DataFusion adds has to be looked at before the program builds.
-pub fn survives_encoding(plan: &LogicalPlan) -> bool {
-    let is_lost = |expr: &Expr| {
+/// Whether a worker would get all that the plan's window functions say, and could stop them if the
+/// query were cancelled. The call is taken apart in full, so a clause that a newer DataFusion adds
+/// has to be looked at before the program builds.
+pub fn suits_workers(plan: &LogicalPlan) -> bool {
+    let is_unsuited = |expr: &Expr| {
         let Expr::WindowFunction(call) = expr else { return Ok(false) };
         let WindowFunctionParams {
             args: _,
             partition_by: _,
             order_by: _,
-            window_frame: _,
+            window_frame,
             distinct: _,
             filter,
             null_treatment,
         } = &call.params;
-        Ok(filter.is_some() || null_treatment.is_some() || counts_its_results(call.fun.name()))
+        let name = call.fun.name();
+        let moves =
+            !window_frame.start_bound.is_unbounded() || !window_frame.end_bound.is_unbounded();
+        Ok(filter.is_some()
+            || null_treatment.is_some()
+            || counts_its_results(name)
+            || moves && sorts_its_values(name))
     };
     let loses = |node: &LogicalPlan| match node {
         LogicalPlan::Window(it) => {
-            Ok(it.window_expr.iter().any(|expr| expr.exists(is_lost).unwrap_or(true)))
+            Ok(it.window_expr.iter().any(|expr| expr.exists(is_unsuited).unwrap_or(true)))
         }
         _ => Ok(false),
     };

@@ -16,7 +16,7 @@ cases! {
     stop_asyncpg_cannot_compute_with_a_wide_integer,
     stop_bits_over_a_long_frame_take_minutes,
     stop_busy_iceberg_client_has_a_renamed_table_under_neither_name,
-    stop_cancelled_statistic_over_a_frame_keeps_a_core_busy fails with "went on computing",
+    stop_cancelled_statistic_over_a_frame_keeps_a_core_busy,
     stop_catalog_query_cannot_sort_by_string_agg,
     stop_catalog_query_with_any_of_a_subquery_is_refused,
     stop_catalog_query_with_isnull_is_refused,
