@@ -32,8 +32,8 @@ longer refuses another number of shards.
 - Nothing is rewritten for the split's sake. Until compaction comes to a file, a scan of all shards reads it once for each heir, and
   Iceberg lists it once for each, with position deletes for the other heirs' rows. A read of one database costs what it did.
 - A round of ingest that is in flight is sent again, every node loads its watermarks again, and running jobs are lost.
-- A file of 0.2.0 has no checksums, and only the count of rows showed a damaged database id in it. If it is inherited before
-  compaction has renewed it, that check is gone.
+- A file of 0.2.0 has no checksums, and only the count of rows showed a damaged database id in it. So a resharding
+  is refused until compaction has renewed it.
 
 1,700 seeds of the simulation pass, a third of them with a resharding. It has no Parquet, so `lake/tests/lake/reshard.rs` compares
 every moment with a replay of the logs.

@@ -21,7 +21,7 @@ use tidewater_lake::manifest::{File, HEAD_PATH, Kind, Lane, ShardManifest, Store
 use tidewater_lake::{Cut, Lake, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
-use tidewater_model::{ColumnId, Moment, Result, ShardId, ValueRef, Version};
+use tidewater_model::{Code, ColumnId, Moment, Result, ShardId, ValueRef, Version};
 
 const SHARD: ShardId = ShardId::WHOLE;
 
@@ -330,10 +330,12 @@ fn files_without_checksums_are_written_again_with_the_same_rows() {
         read_all(&node, &world, &moments).await.unwrap();
 
         world.settle(&node).await;
+        assert_eq!(node.lake.reshard(2).await.unwrap_err().code, Code::Conflict);
         node.lake.maintain().await.unwrap();
         let (new, _) = manifest(&node).await;
         let files = Vec::from_iter(new.lanes.values().flat_map(|lane| lane.files()));
         assert!(files.len() > 10 && files.iter().all(|file| file.tail.checksum.is_some()));
+        node.lake.reshard(2).await.unwrap();
         read_all(&node, &world, &moments).await.unwrap();
     });
 }
