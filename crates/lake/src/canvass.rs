@@ -5,7 +5,7 @@
 //! reading. Other members don't count: one that has just started knows only its checkpoint.
 //!
 //! The edges may have been put back too. So a node that has started also waits for a commit, unless
-//! another has run on meanwhile. If it makes that commit itself, snapshot ids jump.
+//! another has run on meanwhile. Snapshot ids jump in each new committer's first.
 
 use crate::manifest::Head;
 use crate::node::Call;

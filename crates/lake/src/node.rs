@@ -78,7 +78,6 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
         };
         node.stands_aside = lake.stands_aside.load(Relaxed);
         let is_read = matches!(input, Input::Head(_));
-        node.set_must_jump(lake.objects.must_jump());
         let now = Now { wall: lake.options.now(), elapsed: started.elapsed() };
         node.step(input, now, &mut out);
         *lake.offer_time.lock() = node.offer_time(now);
@@ -271,10 +270,9 @@ impl Lake {
     /// Whether a `head` is still the one to put, given what others know.
     async fn may_commit(&self, head: &Head) -> bool {
         let is_sure = self.objects.assure().await.is_ok();
-        let jumps_for_nothing = head.has_jumped() && !self.objects.must_jump();
         let heard = *self.objects.heard.lock();
         let counts_afresh = head.snapshot == SnapshotId(1) && heard == Heard::OF_SOME_LAKE;
-        is_sure && !jumps_for_nothing && !counts_afresh && !head.lacks(heard)
+        is_sure && !counts_afresh && !head.lacks(heard)
     }
 
     /// Whether all of their files are known to be in the store. If not, none is offered, and their

@@ -26,7 +26,7 @@ pub(super) struct Committer<Caller> {
     me: NodeId,
     cluster: ClusterId,
     shards: u32,
-    pub must_jump: bool,
+    has_committed: bool,
     /// The cluster has had a lake, and nobody knows how far its ids went.
     pub replaces_a_lake: bool,
     /// The `head` to build on, while this node is the committer. No tag means an empty lake.
@@ -44,12 +44,12 @@ pub(super) struct Committer<Caller> {
 impl<Caller> Committer<Caller> {
     pub fn new(me: NodeId, cluster: ClusterId, shards: u32) -> Self {
         let (members, waiting, due, next_round, busy_until) = Default::default();
-        let (must_jump, replaces_a_lake, base, putting) = (false, false, None, None);
+        let (has_committed, replaces_a_lake, base, putting) = (false, false, None, None);
         Self {
             me,
             cluster,
             shards,
-            must_jump,
+            has_committed,
             replaces_a_lake,
             base,
             members,
@@ -136,7 +136,7 @@ impl<Caller> Committer<Caller> {
         let bulletin = tag.is_some().then(|| self.bulletin(&state, now));
         out.extend(callers.into_iter().map(|caller| Output::Answer(caller, bulletin.clone())));
         match tag {
-            Some(tag) => self.base = Some((state, Some(tag))),
+            Some(tag) => (self.base, self.has_committed) = (Some((state, Some(tag))), true),
             None => self.stop(out),
         }
     }
@@ -144,8 +144,9 @@ impl<Caller> Committer<Caller> {
     pub fn advance(&mut self, now: Now, rng: &mut impl Rng, out: &mut Vec<Output<Caller>>) {
         self.members.retain(|_, heard| now.elapsed < *heard + MEMBER_TIMEOUT);
         let Some((base, tag)) = &self.base else { return };
-        let jumping = if tag.is_some() { self.must_jump } else { self.replaces_a_lake };
-        let claiming = jumping || tag.is_none() || base.head.committer != self.me;
+        let claiming = tag.is_none() || !self.has_committed || base.head.committer != self.me;
+        // Only the last committer knew how far its ids went, and the store may have been put back.
+        let jumping = if tag.is_some() { claiming } else { self.replaces_a_lake };
         if !claiming && !self.has_gathered(now) {
             return;
         }

@@ -194,11 +194,6 @@ impl<Caller> Node<Caller> {
         self.store_check.is_inherited
     }
 
-    /// While this is set, a commit of this node's first skips the ids that may have been given out.
-    pub fn set_must_jump(&mut self, must_jump: bool) {
-        self.committer.must_jump = must_jump;
-    }
-
     /// What the edges or other nodes have heard of.
     pub fn hear(&mut self, heard: Heard) {
         self.store_check.hear(heard);

@@ -152,7 +152,12 @@ impl Ledger {
         let (before, head) = (&self.newest.head, &state.head);
         let snapshot = head.snapshot;
         assert!(
-            snapshot == before.snapshot.next(),
+            match head.has_jumped() {
+                true => snapshot > before.snapshot,
+                false =>
+                    snapshot == before.snapshot.next()
+                        && (before.shards.is_empty() || head.committer == before.committer),
+            },
             "P5: snapshot {snapshot} follows {}",
             before.snapshot
         );
