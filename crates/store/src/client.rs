@@ -6,7 +6,7 @@
 
 use crate::endpoint::Endpoint;
 use crate::failure::{failed, late, within};
-use crate::probe::{patiently, probe};
+use crate::probe::OwedProbe;
 use crate::stragglers::{Kind, MayRace, Stragglers};
 use crate::tries::{Limit, Tries};
 use crate::uploads::Uploads;
@@ -23,15 +23,15 @@ use tokio_util::task::AbortOnDropHandle;
 /// As many as S3 lists or deletes in one request.
 const PAGE_KEYS: usize = 1000;
 
-/// Waits until the store answers, and refuses it unless it passes the [`probe`](crate::probe).
+/// Waits until the store answers, and refuses it unless it passes the [`probe`](crate::probe). A store
+/// that is too full for that may be read and freed, and takes no put until it has passed.
 pub async fn connect(net: &Net) -> io::Result<Arc<dyn ObjectStore>> {
     let config = net.config();
-    let endpoints = Endpoint::all(&config, Some(net))?;
-    for (url, endpoint) in config.store.endpoints.iter().zip(&endpoints) {
+    let mut endpoints = Endpoint::all(&config, Some(net))?;
+    for (url, endpoint) in config.store.endpoints.iter().zip(&mut endpoints) {
         let alone = under_prefix(&config, vec![endpoint.clone()]);
-        let passed = patiently(|| probe(&alone)).await;
-        passed
-            .map_err(|cause| io::Error::other(format!("can't use the store at {url}: {cause}")))?;
+        let refusal = |cause| io::Error::other(format!("can't use the store at {url}: {cause}"));
+        endpoint.owed_probe = OwedProbe::unless_passed(alone).await.map_err(refusal)?.map(Arc::new);
     }
     Ok(under_prefix(&config, endpoints))
 }
@@ -43,7 +43,7 @@ pub fn open(config: &ClusterConfig) -> io::Result<Arc<dyn ObjectStore>> {
 
 /// The client of a store that is not reached by S3, such as one in memory.
 pub fn client_of(store: Arc<dyn ObjectStore>) -> Arc<dyn ObjectStore> {
-    Arc::new(Client::new(vec![Endpoint { store, link: None }]))
+    Arc::new(Client::new(vec![Endpoint { store, link: None, owed_probe: None }]))
 }
 
 fn under_prefix(config: &ClusterConfig, endpoints: Vec<Endpoint>) -> Arc<dyn ObjectStore> {
@@ -103,6 +103,9 @@ impl Client {
     }
 
     async fn put_whole(self, key: Path, body: PutPayload, opts: PutOptions) -> Result<PutResult> {
+        if let Some(owed) = &self.endpoints[self.place(&key)].owed_probe {
+            owed.pass().await?;
+        }
         let (bytes, mut tries) =
             (body.content_length(), Tries::up_to(opts.extensions.get().copied()));
         let kind = opts.extensions.get::<MayRace>().and(Kind::of_put(bytes));

@@ -4,6 +4,7 @@ use crate::failure::failed;
 use crate::http::Http;
 use crate::keys::Keys;
 use crate::listing;
+use crate::probe::OwedProbe;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredentialProvider, Checksum};
 use object_store::{ObjectStore, Result, RetryConfig};
 use std::{io, sync::Arc, time::Duration};
@@ -21,6 +22,7 @@ pub(crate) struct Endpoint {
     pub store: Arc<dyn ObjectStore>,
     /// This node's network, and the node at the other end.
     pub link: Option<(Net, NodeId)>,
+    pub owed_probe: Option<Arc<OwedProbe>>,
 }
 
 impl Endpoint {
@@ -31,7 +33,7 @@ impl Endpoint {
             let node = config.with_role(Role::Store).find(|node| config.url(node) == *url);
             let store = Arc::new(s3(config, &keys, &http, url, node.is_some())?);
             let node = node.map_or(EXTERNAL_STORE, |node| node.id);
-            Ok(Self { store, link: net.map(|net| (net.clone(), node)) })
+            Ok(Self { store, link: net.map(|net| (net.clone(), node)), owed_probe: None })
         };
         config.store.endpoints.iter().map(endpoint).collect()
     }

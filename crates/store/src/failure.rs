@@ -64,6 +64,11 @@ pub(crate) fn http_status(error: &Error) -> Option<u16> {
     message.split_once("status code: ")?.1.get(..3)?.parse().ok()
 }
 
+/// Whether a put was refused for want of room: on the store's disks, or in a quota of MinIO or Ceph.
+pub(crate) fn is_full(error: &Error) -> bool {
+    http_status(error) == Some(507) || error.to_string().contains("QuotaExceeded<")
+}
+
 pub(crate) fn failed(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Error {
     Error::Generic { store: "S3", source: cause.into() }
 }

@@ -1,12 +1,13 @@
 //! Checks that a store's conditional puts have exactly one winner.
 
-use crate::failure::{Failure, http_status};
+use crate::failure::{Failure, failed, http_status, is_full};
 use crate::tries::Limit;
 use futures::future::join_all;
 use object_store::{
     Error, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion, path::Path,
 };
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::OnceCell;
 
 const ROUNDS: usize = 4;
 const RACERS: usize = 8;
@@ -28,6 +29,44 @@ impl From<Error> for ProbeError {
     }
 }
 
+/// The probe of a store that had no room for it.
+pub(crate) struct OwedProbe {
+    store: Arc<dyn ObjectStore>,
+    /// Why the store is unsafe, if it is. That is final, as another try might pass by luck.
+    verdict: OnceCell<Option<&'static str>>,
+}
+
+impl OwedProbe {
+    pub async fn unless_passed(store: Arc<dyn ObjectStore>) -> Result<Option<Self>, String> {
+        let is_owed = patiently(|| async {
+            match probe(&store).await {
+                Err(ProbeError::Failed(error)) if is_full(&error) => {
+                    tracing::warn!(%error, "the store is full, and will be tested once it has room");
+                    Ok(true)
+                }
+                outcome => outcome.map(|()| false),
+            }
+        });
+        Ok(is_owed.await?.then(|| Self { store, verdict: OnceCell::new() }))
+    }
+
+    pub async fn pass(&self) -> Result<(), Error> {
+        let judge = || async {
+            match probe(&self.store).await {
+                Ok(()) => Ok(None),
+                Err(ProbeError::Unsafe(why)) => Ok(Some(why)),
+                Err(ProbeError::Failed(error)) => Err(error),
+            }
+        };
+        let verdict = self.verdict.get_or_try_init(judge).await?;
+        verdict.map_or(Ok(()), |why| Err(failed(advise_another(why))))
+    }
+}
+
+fn advise_another(why: &str) -> String {
+    format!("{why}. Use a store with conditional puts")
+}
+
 /// Waits for a store that is down, and gives up, with the cause, on one that goes on refusing.
 pub async fn patiently<T, Fault: Into<ProbeError>, Try: Future<Output = Result<T, Fault>>>(
     attempt: impl Fn() -> Try,
@@ -40,9 +79,7 @@ pub async fn patiently<T, Fault: Into<ProbeError>, Try: Future<Output = Result<T
             Err(ProbeError::Failed(error)) => {
                 return Err(format!("{error}. Check its bucket and keys"));
             }
-            Err(ProbeError::Unsafe(why)) => {
-                return Err(format!("{why}. Use a store with conditional puts"));
-            }
+            Err(ProbeError::Unsafe(why)) => return Err(advise_another(why)),
         };
         let status = http_status(&error);
         refusals = if matches!(status, Some(400..=499 | 501)) { refusals + 1 } else { 0 };

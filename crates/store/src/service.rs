@@ -144,7 +144,11 @@ fn sha256(parts: &[Bytes]) -> Option<String> {
 
 fn internal(error: io::Error) -> S3Error {
     tracing::error!(%error, "a store request failed");
-    s3_error!(InternalError, "{error}")
+    let mut failure = s3_error!(InternalError, "{error}");
+    if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+        failure.set_status_code(hyper::StatusCode::INSUFFICIENT_STORAGE);
+    }
+    failure
 }
 
 #[async_trait::async_trait]
