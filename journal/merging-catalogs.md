@@ -27,7 +27,6 @@ their regions, so the last takes only a region that was added later. The old gue
 If it is the home's catalog that is replaced, its rows go to the store before it is dropped, and are deleted there once merged. They were first kept in memory, and a reseed that died
 or failed just then lost them (`loss_interrupted_reseed_forgets_the_homes_catalog`). The lake node's own disk would not do, as the next reseed may run on another.
 
-**Left.** A home's catalog whose pages can't be read in three tries is replaced without being merged.
-The list of an old write-off's losses is not merged.
+A catalog that can't be read, and a write-off's losses, were [seen to later](bugs/reseed-gives-up-a-catalog-and-its-losses.md).
 
 **Cost.** A reseed that replaces the lake's catalog rebuilds two of its tables, and makes one write for each 500 audit entries. One of a store that is behind lists every group's databases once more.

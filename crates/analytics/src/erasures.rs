@@ -1,8 +1,8 @@
 //! Stops a query that is still being read from giving out the rows of a database that was erased meanwhile.
 
 use parking_lot::Mutex;
-use tidewater_lake::{Lake, Scan};
-use tidewater_model::{Code, Result, SnapshotId};
+use tidewater_lake::{Lake, Scan, is_uncommitted};
+use tidewater_model::{Code, Error, Result, SnapshotId};
 
 /// What one run of a query has scanned. It is an extension of that run's session.
 pub struct Scanned {
@@ -23,7 +23,14 @@ impl Scanned {
 
     /// Takes in every erasure that has returned, for a client's new request for rows.
     pub async fn erased_by_now(&self) -> Result<SnapshotId> {
-        self.lake.commit_erasures().await?;
+        let heeded = self.scans.lock().iter().filter_map(|it| it.focus.erased_to).max();
+        match heeded {
+            Some(to) if is_uncommitted(to) => {
+                let is_current = self.lake.erased_to_without_a_commit().await? == to;
+                return if is_current { Ok(to) } else { Err(erased_meanwhile()) };
+            }
+            _ => self.lake.commit_erasures().await?,
+        }
         Ok(self.lake.erased_to())
     }
 
@@ -34,8 +41,7 @@ impl Scanned {
             scan.focus.erased_to = Some(to);
             let checked = self.lake.check_erased(&scan, self.shards, checked_to).await;
             checked.map_err(|error| match error.code {
-                Code::Erased => Code::Unavailable
-                    .error("a database was erased while this was being read: run the query again"),
+                Code::Erased => erased_meanwhile(),
                 _ => error,
             })?;
             self.scans.lock()[place] = scan;
@@ -48,4 +54,8 @@ impl Scanned {
             Some((place, scan.focus.erased_to.filter(|it| *it < to)?, scan.clone()))
         })
     }
+}
+
+fn erased_meanwhile() -> Error {
+    Code::Unavailable.error("a database was erased while this was being read: run the query again")
 }

@@ -17,6 +17,6 @@ mod tokens;
 
 pub use lakes::no_lake_node;
 pub use leader::Timeouts;
-pub use names::{Incarnation, no_such_database};
+pub use names::{Incarnation, LAST_HOLDER_FIRST, no_such_database};
 pub use router::{Forward, Home, Routed, Router};
 pub use sql::{CATALOG_CLOCK, Catalog, Row, Sql, json};

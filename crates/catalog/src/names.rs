@@ -26,6 +26,11 @@ pub struct Incarnation {
     pub tokens_revoked_before: Timestamp,
 }
 
+/// Orders the databases `d` of one name by when they last had it. Ids don't, since a reseed can bring back
+/// a lower one.
+pub const LAST_HOLDER_FIRST: &str =
+    "d.state = 'deleted', iif(d.state = 'deleted', d.since, 0) DESC, d.id DESC";
+
 impl Router {
     /// What the name meant when this node last checked.
     pub async fn resolve(&self, name: &str) -> Result<DbId> {
@@ -39,8 +44,7 @@ impl Router {
         self.0.names.remove(name);
     }
 
-    /// Every database that has had the name, newest first, deleted ones too. Never empty. One that a
-    /// reseed has brought back is newer than any that is deleted, whatever their ids.
+    /// Every database that has had the name, newest first, deleted ones too. Never empty.
     pub async fn incarnations(&self, name: &str) -> Result<Vec<Incarnation>> {
         self.incarnations_within(name, Timeouts::COMMIT).await
     }
@@ -64,11 +68,10 @@ impl Router {
         timeouts: Timeouts,
     ) -> Result<Vec<Incarnation>> {
         check_name("database", name)?;
-        let sql = Sql::new(
-            "SELECT id, tokens_revoked_before, hidden FROM databases
-             WHERE name = ? AND (NOT hidden OR state = 'loading')
-             ORDER BY state = 'deleted', id DESC",
-        );
+        let sql = Sql::new(format!(
+            "SELECT id, tokens_revoked_before, hidden FROM databases d
+             WHERE name = ? AND (NOT hidden OR state = 'loading') ORDER BY {LAST_HOLDER_FIRST}"
+        ));
         let read = |row: &mut Row| {
             (Incarnation { db: row.get(), tokens_revoked_before: row.get() }, row.flag())
         };

@@ -28,11 +28,28 @@ pub const RULES: &[(&str, Rule)] = &[
     ("erasures", Rule::Relearnt),
     ("forks", union("source, copy")),
     ("formats", Rule::Dropped),
-    ("groups", Rule::Relearnt),
+    // Those of finished write-offs, by which their losses are found. The others are relearnt.
+    (
+        "groups",
+        Rule::Added {
+            columns: "id, region, members, state, written_off",
+            ending: "WHERE value->>3 = 'retired' AND value->>4 NOTNULL
+                ON CONFLICT DO UPDATE SET written_off = excluded.written_off
+                WHERE state = 'retired' AND written_off ISNULL",
+        },
+    ),
     ("jurisdictions", Rule::Relearnt),
     ("leases", Rule::Relearnt),
-    // Only a repeat of that catalog's last write-off prints them.
-    ("losses", Rule::Dropped),
+    // A write-off that is unfinished, in either catalog, decides again what becomes of each database.
+    (
+        "losses",
+        Rule::Added {
+            columns: "written_off, db, fate, lost_after, target",
+            ending: "WHERE value->>2 != 'recovering' AND NOT EXISTS (
+                SELECT 1 FROM groups WHERE written_off = value->>0 AND state != 'retired')
+                ON CONFLICT DO NOTHING",
+        },
+    ),
     ("marks", Rule::Relearnt),
     ("merges", Rule::Dropped),
     ("moves", Rule::Dropped),

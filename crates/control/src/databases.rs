@@ -111,12 +111,16 @@ pub(crate) struct Filter {
     limit: Option<u32>,
 }
 
+/// The earliest time that a row of `databases` may be deleted at, so that no clock puts it before a namesake.
+pub(crate) const AFTER_NAMESAKES: &str = "(SELECT coalesce(max(since) + 1, 0) FROM databases other
+    WHERE other.name = databases.name AND other.state = 'deleted')";
+
 fn advancing(databases: &[DbId], from: State, to: State, now: Timestamp) -> Sql {
-    let sql = Sql::new(
-        "UPDATE databases SET state = ?1, hidden = hidden AND ?1 != 'live',
-            since = iif(?1 = 'loading', max(since, ?2), ?2)
-         WHERE id IN (SELECT value FROM json_each(?3)) AND state = ?4 RETURNING 1",
-    );
+    let sql = Sql::new(format!(
+        "UPDATE databases SET state = ?1, hidden = hidden AND ?1 != 'live', since = max(?2,
+            CASE ?1 WHEN 'loading' THEN since WHEN 'deleted' THEN {AFTER_NAMESAKES} ELSE 0 END)
+         WHERE id IN (SELECT value FROM json_each(?3)) AND state = ?4 RETURNING 1"
+    ));
     sql.bind(to).bind(now).bind(json(&databases)).bind(from)
 }
 

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidewater_auth::Grant;
-use tidewater_catalog::{Row, Sql, Timeouts, json, no_such_database};
+use tidewater_catalog::{LAST_HOLDER_FIRST, Row, Sql, Timeouts, json, no_such_database};
 use tidewater_model::config::NodeConfig;
 use tidewater_model::{Code, DbId, Error, Result, Timestamp, check_name};
 
@@ -34,9 +34,6 @@ pub struct ErasurePlan {
     pub forks_may_be_missing: bool,
     /// The others that have had its name.
     pub namesakes: Vec<Relative>,
-    /// The last other database of its name that has been erased.
-    #[serde(skip)]
-    pub erased_namesake: Option<DbId>,
 }
 
 const RELATIVES: &str = "SELECT d.name, d.id, apps.name, d.state IN ('deleting', 'deleted')
@@ -60,13 +57,21 @@ impl Control {
         self.catalog().write([sql]).await.map(drop)
     }
 
-    /// Without an id, the name means the last database that has had it, which after a reseed need not have
-    /// the highest id. A copy that failed comes last.
+    /// The forks of a database that were given up. Nobody has had them, and they hold only its rows.
+    pub async fn failed_forks(&self, source: DbId) -> Result<Vec<DbId>> {
+        let sql = Sql::new(
+            "SELECT id FROM forks JOIN databases ON id = copy
+             WHERE source = ? AND hidden AND state = 'deleted'",
+        );
+        self.catalog().read(sql.bind(source), |row| row.get()).await
+    }
+
+    /// Without an id, the name means the last database that has had it. A copy that failed comes last.
     pub async fn plan_erasure(&self, name: &str, id: Option<DbId>) -> Result<ErasurePlan> {
         check_name("database", name)?;
         let sql = Sql::new(format!(
             "{RELATIVES} WHERE d.name = ?
-             ORDER BY d.state = 'deleted', d.hidden AND d.state = 'deleted', d.id DESC"
+             ORDER BY d.hidden AND d.state = 'deleted', {LAST_HOLDER_FIRST}"
         ));
         let mut namesakes = self.catalog().read(sql.bind(name), relative).await?;
         let place = namesakes.iter().position(|it| id.is_none_or(|id| id == it.id));
@@ -88,12 +93,41 @@ impl Control {
         );
         let forks_may_be_missing =
             !self.catalog().read(is_older.bind(database.id), |_| ()).await?.is_empty();
-        let erased_namesake =
-            namesakes.iter().map(|it| it.id).find(|id| self.net().erased().contains(*id));
         for others in [&mut forks, &mut namesakes] {
             others.retain(|it| !self.net().erased().contains(it.id));
         }
-        Ok(ErasurePlan { database, forks, forks_may_be_missing, namesakes, erased_namesake })
+        Ok(ErasurePlan { database, forks, forks_may_be_missing, namesakes })
+    }
+
+    /// Remembers that a caller was shown this database. The note passes for a refused entry of the audit
+    /// trail, so it is never listed, and a reseed merges it.
+    pub async fn note_preview(&self, db: DbId) -> Result<()> {
+        let sql = Sql::new(
+            "INSERT OR IGNORE INTO audit (id, action, entry)
+             VALUES ('preview-' || ?, 'erase-preview', json_object('outcome', 'refused'))",
+        );
+        self.catalog().write([sql.bind(db)]).await.map(drop)
+    }
+
+    /// Fails if a caller who gave only the name may mean another database that has had it.
+    pub async fn check_is_meant(&self, Relative { name, id, .. }: &Relative) -> Result<()> {
+        let sql = Sql::new(
+            "SELECT d.id, EXISTS (SELECT 1 FROM audit WHERE audit.id = 'preview-' || d.id)
+             FROM databases d WHERE d.name = ? AND d.id != ? ORDER BY d.id DESC",
+        );
+        let others = self.catalog().read(sql.bind(name).bind(id), |row| (row.get(), row.flag()));
+        for (other, was_previewed) in others.await? {
+            let doubt = match self.net().erased().contains(other) {
+                true => format!("this may be a repeat: {name} (id {other}) has been erased"),
+                false if was_previewed => format!("a preview has shown {name} (id {other})"),
+                false => continue,
+            };
+            return Err(Code::Conflict.error(format!(
+                "nothing was changed, as {doubt}, and the name now means another database (id {id}). \
+                 Say which with --id, or \"id\" over HTTP"
+            )));
+        }
+        Ok(())
     }
 
     /// Fails with the names of the nodes that haven't heard. The others tell them once they answer.
@@ -153,7 +187,11 @@ impl Control {
     pub async fn erasures_of(&self, name: &str) -> Result<Vec<Value>> {
         check_name("database", name)?;
         let sql = Sql::new(
-            "SELECT d.id, apps.name, at, left_lake, left_edges, waits_for
+            "SELECT d.id, apps.name, at, left_lake, left_edges, EXISTS (
+                SELECT 1 FROM forks JOIN databases made ON made.id = copy
+                JOIN erasures its ON its.db = copy
+                WHERE source = d.id AND made.hidden AND (its.left_lake ISNULL OR its.left_edges ISNULL)
+             ), waits_for
              FROM databases d JOIN erasures ON erasures.db = d.id LEFT JOIN apps ON apps.id = d.app
              WHERE d.name = ? ORDER BY d.id DESC",
         );
@@ -164,6 +202,8 @@ impl Control {
             let (lake, edges): (Option<Timestamp>, Option<Timestamp>) = (row.get(), row.get());
             let text = |time: Option<Timestamp>| time.map(|time| time.to_string());
             let completed = lake.zip(edges).map(|(lake, edges)| lake.max(edges));
+            let awaits_a_fork = row.flag();
+            let completed = completed.filter(|_| !awaits_a_fork);
             json!({
                 "name": name, "id": id, "app": app, "erased": true, "erased_at": at.to_string(),
                 "due_at": at.plus(within).to_string(), "left_bucket_at": text(lake),

@@ -37,7 +37,9 @@ impl Control {
     pub async fn merge_audit(&self, rows: &[AuditRow]) -> Result<()> {
         let sql = Sql::new(
             "INSERT INTO audit (id, action, db, copy, entry)
-             SELECT value->>'id', value->>'action', value->>'db', value->>'copy', value->>'entry'
+             SELECT value->>'id', value->>'action', value->>'db', value->>'copy',
+                iif(value->>'action' = 'restore',
+                    json_remove(value->>'entry', '$.details.schema'), value->>'entry')
              FROM json_each(?) WHERE true
              ON CONFLICT DO UPDATE SET entry = excluded.entry, db = excluded.db, copy = excluded.copy
              WHERE entry->>'outcome' = 'unknown' AND excluded.entry->>'outcome' <> 'unknown'",
@@ -67,6 +69,18 @@ impl Control {
                  SELECT value->>'db', value->>'name', value->>'app', value->>'home', value->>'home',
                     'deleted', value->>'is_hidden', value->>'deleted_at'
                  FROM json_each(?)",
+            );
+            self.catalog().write([sql.bind(json(&page))]).await?;
+        }
+        Ok(())
+    }
+
+    /// Ends those that the catalog lists, each as of the time of its delete, which orders a name's databases.
+    pub async fn date_deletes(&self, deletes: &[(DbId, Timestamp)]) -> Result<()> {
+        for page in deletes.chunks(WRITTEN_TOGETHER) {
+            let sql = Sql::new(
+                "UPDATE databases SET state = 'deleted', since = other.value->>1 FROM json_each(?) other
+                 WHERE databases.id = other.value->>0 AND state != 'deleted'",
             );
             self.catalog().write([sql.bind(json(&page))]).await?;
         }

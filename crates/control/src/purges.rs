@@ -3,12 +3,13 @@
 
 use crate::Control;
 use futures::future::join_all;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::erasure::{Purge, Purged, Waves};
-use tidewater_model::home::NodeCall;
+use tidewater_model::home::{NodeCall, NodeStatus};
+use tidewater_model::updates::Since;
 use tidewater_model::{DbId, Result, SnapshotId, Timestamp};
 
 /// The first wave waits for this fraction of an erasure's time, at most.
@@ -90,12 +91,13 @@ impl Control {
     }
 
     /// Asks each edge once. That goes on after the last of `databases` has left, since an edge may be
-    /// put back, and must then wait to be rid of those that have `left` too.
+    /// put back, and must then wait to be rid of those that have `left` too. Each of those comes with
+    /// the snapshot that ended it, and is unfinished again while an edge may have its bytes.
     pub async fn purge_edges(
         &self,
         purge: &mut EdgePurge,
         mut databases: Vec<DbId>,
-        left: &[DbId],
+        left: &[(DbId, SnapshotId)],
     ) -> Result<()> {
         let layout = self.layout().await?;
         let edges = layout.nodes.values().map(|node| &node.config);
@@ -103,13 +105,19 @@ impl Control {
         let call = NodeCall::Purge(Purge {
             batch: purge.batch,
             wave: purge.waves.wave(),
-            databases: [&databases, left].concat(),
+            databases: databases.iter().copied().chain(left.iter().map(|it| it.0)).collect(),
             deleted_by: purge.began,
             is_urgent: self.net().config().lake.erase_time() < URGENT_TIME,
+            is_open: Since::new(self.cluster_version().await?, !databases.is_empty()),
         });
         let asks = edges.iter().map(|edge| self.call_node(edge.id, &call, Timeouts::STATUS));
-        let replies = join_all(Vec::from_iter(asks)).await.into_iter();
-        let replies = edges.into_iter().zip(replies.map(|reply| reply.ok()?.purged));
+        let replies = join_all(Vec::from_iter(asks)).await;
+        let answers = edges.iter().zip(&replies).filter_map(|(edge, reply)| {
+            Some(returned_with(reply.as_ref().ok()?, layout.is_dead(edge.id), left))
+        });
+        let returned = Vec::from_iter(BTreeSet::from_iter(answers.flatten()));
+        self.note_left(Place::Edges, &returned, false).await?;
+        let replies = edges.into_iter().zip(replies.into_iter().map(|reply| reply.ok()?.purged));
         // One that was declared dead counts for as long as it answers.
         let (edges, replies): (Vec<_>, Vec<_>) =
             replies.filter(|(edge, reply)| reply.is_some() || !layout.is_dead(edge.id)).unzip();
@@ -156,6 +164,19 @@ impl Control {
             name?
         ))
     }
+}
+
+/// Those that had `left` the edges, and that this one may have. One that `is_dead` had no say in that.
+fn returned_with(edge: &NodeStatus, is_dead: bool, left: &[(DbId, SnapshotId)]) -> Vec<DbId> {
+    let purged_to = edge.residue.as_ref().and_then(|it| it.purged_to);
+    let kept = match &edge.purged {
+        Some(Purged::Done(folders)) if is_dead => folders.iter().flat_map(|it| &it.1).collect(),
+        _ => BTreeSet::new(),
+    };
+    let may_have = |(db, ended): &&(DbId, SnapshotId)| {
+        kept.contains(db) || purged_to.is_some_and(|batch| batch < *ended)
+    };
+    left.iter().filter(may_have).map(|it| it.0).collect()
 }
 
 /// What an operator must see to comes before what only takes time.

@@ -2,6 +2,7 @@
 //!
 //! Each step is safe to repeat, and a group is retired last, so a call that dies is just made again.
 
+use crate::databases::AFTER_NAMESAKES;
 use crate::{Control, Listing};
 use futures::future::{join_all, try_join_all};
 use std::collections::BTreeSet;
@@ -187,10 +188,10 @@ impl Control {
         elsewhere: &[(DbId, GroupId, Epoch)],
     ) -> Result<()> {
         for page in ended.chunks(PAGE) {
-            let delete = Sql::new(
-                "UPDATE databases SET state = 'deleted', since = ?
-             WHERE id IN (SELECT value FROM json_each(?)) AND state != 'deleted'",
-            );
+            let delete = Sql::new(format!(
+                "UPDATE databases SET state = 'deleted', since = max(?, {AFTER_NAMESAKES})
+             WHERE id IN (SELECT value FROM json_each(?)) AND state != 'deleted'"
+            ));
             self.catalog().write([delete.bind(self.now()).bind(json(&page))]).await?;
         }
         for page in elsewhere.chunks(PAGE) {

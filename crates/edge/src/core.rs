@@ -65,7 +65,11 @@ impl Core {
         let bases = found.sound.iter().map(|(replica, base)| (replica.id, base.clone())).collect();
         let (mut raft, log_writer) = Raft::open(config.raft.clone(), disk.clone(), bases, now)?;
         found.damaged.iter().for_each(|group| raft.reset(*group));
-        let purging = Purging::open(&*disk)?;
+        let purging = Purging::open(&*disk, raft.groups().is_empty())?;
+        // The log may not have been purged of them before the edge stopped.
+        if raft.left().any(|(group, _)| group != GroupId::CATALOG) {
+            raft.condemn_log();
+        }
         let env = Env {
             room: Room::new(&config, disk.free_bytes()?),
             random: StdRng::seed_from_u64(config.raft.seed),
@@ -264,7 +268,8 @@ impl Core {
                 return status;
             }
             NodeCall::Purge(order) => {
-                return NodeStatus { purged: Some(self.purge(order)), ..NodeStatus::default() };
+                let (purged, residue) = (Some(self.purge(order)), self.residue());
+                return NodeStatus { purged, residue, ..NodeStatus::default() };
             }
             NodeCall::Status => {}
         }
@@ -389,6 +394,7 @@ impl Core {
                     joined(&mut self.groups, group).start_copy(env, member);
                 }
                 Event::Removed { group } => {
+                    self.purge_log_of(group);
                     self.close(group);
                     checkpoint::remove_group(&mut self.env, group);
                 }
@@ -502,6 +508,7 @@ impl Core {
             buffer_cap_bytes: self.env.config.buffer_bytes,
             disk_free_bytes: self.env.room.disk_free,
             has_hung_disk: self.env.raft.unfit() == Some(Unfit::HungDisk),
+            residue: self.residue(),
             heard: heard.max().unwrap_or_default(),
             lease: self.lease_left().zip(self.env.config.lease),
             ..NodeStatus::default()

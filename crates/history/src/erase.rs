@@ -4,6 +4,7 @@
 //! From then on the erasure completes by itself, for as long as any node or the bucket remembers it.
 
 use crate::History;
+use crate::cleared::Marks;
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
@@ -11,7 +12,7 @@ use serde_json::{Value, json};
 use std::time::Duration;
 use tidewater_control::{Body, EdgePurge, Place, Segments};
 use tidewater_lake::Register;
-use tidewater_lake::manifest::{Erasures, Head};
+use tidewater_lake::manifest::ErasureBatch;
 use tidewater_model::{Code, DbId, Result, SnapshotId};
 
 const WRITTEN_TOGETHER: usize = 1000;
@@ -40,20 +41,16 @@ pub(crate) async fn post(
     let (db, mut reply) = (plan.database.id, json!(plan));
     (reply["preview"], reply["erased"]) = (json!(!yes), json!(yes || lake.is_erased(db).await?));
     if !yes {
+        control.note_preview(db).await?;
         return Ok(Json(reply));
-    }
-    if let Some(earlier) = plan.erased_namesake.filter(|_| id.is_none())
-        && !lake.is_erased(db).await?
-    {
-        return Err(Code::Conflict.error(format!(
-            "nothing was changed, as this may be a repeat: {name} (id {earlier}) has been erased, and \
-             the name now means another database (id {db}). Say which with --id, or \"id\" over HTTP"
-        )));
+    } else if id.is_none() && !lake.is_erased(db).await? {
+        control.check_is_meant(&plan.database).await?;
     }
     let told = control.spread_erasure(db).await;
+    let failed_forks = erase_failed_forks(&history, db).await;
     let (deleted, committed) = futures::join!(control.delete_erased(db), lake.commit_erasures());
     let described = async {
-        told.and(deleted).and(committed)?;
+        told.and(deleted).and(committed).and(failed_forks)?;
         // A fork that was under way has by now either been noted, or will find its source erased.
         futures::try_join!(control.plan_erasure(&name, Some(db)), control.erasures_of(&name))
     };
@@ -67,6 +64,19 @@ pub(crate) async fn post(
     let own = erasures.iter().filter(|it| it["id"] == db.0).filter_map(Value::as_object);
     own.flatten().for_each(|(key, value)| reply[key] = value.clone());
     Ok(Json(reply))
+}
+
+async fn erase_failed_forks(history: &History, source: DbId) -> Result<()> {
+    let (control, lake) = (&history.0.control, &history.0.lake);
+    for copy in control.failed_forks(source).await? {
+        // A catalog that was put back may have missed that it became whole.
+        if lake.database(copy, None).await?.is_none_or(|it| it.first_lsn.is_none()) {
+            // Nothing reads it, so a node that this misses may hear of it later.
+            _ = control.spread_erasure(copy).await;
+            control.list_erasures(&[(copy, lake.now())]).await?;
+        }
+    }
+    Ok(())
 }
 
 impl History {
@@ -86,27 +96,59 @@ impl History {
     }
 
     pub(crate) async fn keep_erasing(self) {
-        let (net, mut edges) = (self.0.control.router().net(), None);
+        let (net, mut edges, mut marks) = (self.0.control.router().net(), None, Marks::default());
         loop {
-            let pause = net.config().lake.erase_time() / LOOKS;
-            tokio::time::sleep(pause.clamp(LOOK_TIME.0, LOOK_TIME.1)).await;
-            let head = self.0.lake.last_seen_head();
-            if head.committer == net.me()
-                && !head.erasures.recent.is_empty()
-                && let Err(error) = self.tend_erasures(&mut edges).await
+            let tended = self.tend_erasures(&mut marks, &mut edges).await;
+            if let Err(error) = &tended
+                && net.erased().count() > 0
             {
                 tracing::warn!(%error, "erasures will be tended again");
                 tokio::time::sleep(8 * LOOK_TIME.0).await;
             }
+            let pause = tended.map(|()| net.config().lake.erase_time() / LOOKS);
+            let pause = pause.unwrap_or(4 * LOOK_TIME.0);
+            tokio::time::sleep(pause.clamp(LOOK_TIME.0, LOOK_TIME.1)).await;
         }
     }
 
-    async fn tend_erasures(&self, edges: &mut Option<EdgePurge>) -> Result<()> {
-        let (control, head) = (&self.0.control, self.0.lake.head().await?);
-        let register = self.0.lake.erasures(&head).await?;
+    async fn tend_erasures(&self, marks: &mut Marks, edges: &mut Option<EdgePurge>) -> Result<()> {
+        let (control, lake) = (&self.0.control, &self.0.lake);
+        let net = control.router().net();
+        let head = lake.head().await;
+        if !head.as_ref().is_ok_and(|it| it.committer == net.me()) {
+            *marks = Marks::default();
+        }
+        // A store that was put back has the bytes again, long before it is reseeded.
+        if head.is_err() && net.erased().count() > 0 && lake.is_behind().await? {
+            let (stored, head) = lake.as_stored().await?;
+            let register = stored.erasures(&head).await?;
+            self.note_what_left_the_lake(head.erasures.cleared_to, &register, false).await?;
+        }
+        let head = head?;
+        if head.shards.is_empty() {
+            return Err(Code::Unavailable.error("the lake has yet to be founded"));
+        } else if head.committer != net.me() {
+            return Ok(());
+        }
+        let cleared_to = marks.clear(lake, &head).await;
+        if head.erasures.recent.is_empty() {
+            return cleared_to.map(drop);
+        }
+        let register = lake.erasures(&head).await?;
         self.remind_of_erasures(&register).await?;
-        self.note_what_left_the_lake(&head.erasures, &register).await?;
-        let Head { erasures: Erasures { batch, .. }, .. } = *head;
+        if let Ok(cleared_to) = cleared_to {
+            self.note_what_left_the_lake(cleared_to, &register, true).await?;
+        }
+        self.purge_edges(head.erasures.batch, &register, edges).await.and(cleared_to.map(drop))
+    }
+
+    async fn purge_edges(
+        &self,
+        batch: ErasureBatch,
+        register: &Register,
+        edges: &mut Option<EdgePurge>,
+    ) -> Result<()> {
+        let control = &self.0.control;
         if batch.to.0 == 0 {
             return Ok(());
         }
@@ -116,8 +158,8 @@ impl History {
         databases.retain(|db| register.had_ended_by(*db, batch.to));
         let ended =
             register.between(SnapshotId(0), batch.to).iter().rev().filter(|it| it.has_ended);
-        let left = ended.map(|it| it.db).filter(|db| databases.binary_search(db).is_err());
-        let left = Vec::from_iter(left.take(MOST_REPEATED));
+        let left = ended.filter(|it| databases.binary_search(&it.db).is_err());
+        let left = Vec::from_iter(left.map(|it| (it.db, it.snapshot)).take(MOST_REPEATED));
         control.purge_edges(purge, databases, &left).await
     }
 
@@ -146,18 +188,19 @@ impl History {
         Ok(())
     }
 
+    /// A store that is not `in_step` can only show that bytes have come back.
     async fn note_what_left_the_lake(
         &self,
-        erasures: &Erasures,
+        cleared_to: SnapshotId,
         register: &Register,
+        in_step: bool,
     ) -> Result<()> {
         let control = &self.0.control;
         let mut waiting = control.yet_to_leave(Place::Lake).await?;
-        let recent = register.between(erasures.cleared_to, erasures.last()).iter().map(|it| it.db);
-        let mut returned = Vec::from_iter(recent.chain(register.unended().iter().copied()));
-        let has_left = |db: &DbId| register.had_ended_by(*db, erasures.cleared_to);
+        let mut returned = control.router().net().erased().after(0);
+        let has_left = |db: &DbId| register.had_ended_by(*db, cleared_to);
         returned.retain(|db| !has_left(db) && waiting.binary_search(db).is_err());
-        waiting.retain(has_left);
+        waiting.retain(|db| in_step && has_left(db));
         control.note_left(Place::Lake, &returned, false).await?;
         control.note_left(Place::Edges, &returned, false).await?;
         control.note_left(Place::Lake, &waiting, true).await

@@ -10,6 +10,7 @@
 mod apps;
 mod cache;
 mod clashes;
+mod cleared;
 mod copy;
 mod counterparts;
 mod dropped;
@@ -36,6 +37,7 @@ mod retyped;
 mod room;
 pub mod routes;
 mod stages;
+mod stops;
 mod synced;
 mod tables;
 mod unexamined;

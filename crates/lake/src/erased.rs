@@ -5,6 +5,11 @@
 //! [`Lake::check_erased`] refuses one whose answer would differ for it. The bytes go later, in
 //! [`crate::compact`].
 
+mod uncommitted;
+
+pub(crate) use uncommitted::Uncommitted;
+pub use uncommitted::is_uncommitted;
+
 use crate::files::Columns;
 use crate::layout::Envelope;
 use crate::manifest::{Erasing, Erasure, Erasures, Head, Lane, Span};
@@ -148,15 +153,19 @@ impl Want {
         }
         let to = *self.focus.erased_to.get_or_insert(head.erasures.last());
         let purged = objects.register(head).await?;
-        if purged.hidden_between(to, head.erasures.batch.to).next().is_some() {
-            let message = "a database was erased while this was being read: try again";
-            return Err(Code::Unavailable.error(message).into());
-        }
         if to > SnapshotId(0) {
-            self.hidden = Some(Hidden(objects.register(&*objects.at_least(to).await?).await?, to));
+            self.hidden = Some(Hidden(objects.register_to(to).await?, to));
         }
-        Ok(())
+        let heeded = self.hidden.as_ref().map_or(to, |it| it.0.committed_to(to));
+        match purged.hidden_between(heeded, head.erasures.batch.to).next() {
+            Some(_) => Err(erased_meanwhile().into()),
+            None => Ok(()),
+        }
     }
+}
+
+fn erased_meanwhile() -> Error {
+    Code::Unavailable.error("a database was erased while this was being read: try again")
 }
 
 pub fn was_erased(name: &str) -> Error {
@@ -236,7 +245,7 @@ impl Lake {
         if to <= after || !Lane::of(Some(scan.app), scan.table).is_data() {
             return Ok(());
         }
-        let register = self.objects.register(&*self.objects.at_least(to).await?).await?;
+        let register = self.objects.register_to(to).await?;
         let is_wanted = |db: &DbId| scan.focus.has_any(&(*db..=*db));
         let erased = Focus::on(register.hidden_between(after, to).filter(is_wanted));
         let looks = ShardId::all(shards).map(|shard| self.first_read(scan, shard, &erased));

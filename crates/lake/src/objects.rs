@@ -91,6 +91,7 @@ pub(crate) struct Objects {
     /// `None` if the store is taken as it is.
     pub canvass: Option<Canvass>,
     pub register: Mutex<Arc<crate::Register>>,
+    pub uncommitted: Mutex<crate::erased::Uncommitted>,
     latest: Mutex<Arc<Head>>,
     /// When the last put failed and why, if it did.
     put_error: Mutex<Option<(Instant, String)>>,
@@ -110,6 +111,7 @@ impl Objects {
             is_inherited: AtomicBool::default(),
             canvass: None,
             register: Mutex::default(),
+            uncommitted: Mutex::default(),
             latest: Mutex::default(),
             put_error: Mutex::default(),
             shared_read: tokio::sync::Mutex::default(),

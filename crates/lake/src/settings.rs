@@ -1,4 +1,4 @@
-//! Refuses settings that the lake has never had.
+//! Refuses settings that the lake has never had, and can't have had since its backup was made.
 
 use crate::Lake;
 use tidewater_model::{Code, Result};
@@ -14,6 +14,14 @@ impl Lake {
             return Ok(());
         };
         let shards = head.shard_count();
+        // The lake may be from a backup that was made before a resharding.
+        if head.check_split(wanted).is_ok() {
+            tracing::warn!(
+                "lake.shards is {wanted}, but this lake keeps its {shards} until you run \
+                 `tidewater lake reshard {wanted}`"
+            );
+            return Ok(());
+        }
         Err(Code::BadRequest.error(format!(
             "lake.shards is {wanted}, but this lake has {shards}: set it back to {shards}. To get \
              more, run `tidewater lake reshard`"

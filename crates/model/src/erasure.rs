@@ -2,7 +2,8 @@
 //!
 //! An erasure hides a database at once. Its bytes go later, with those of a whole batch, in a *purge*.
 
-use crate::{DbId, SnapshotId, Timestamp};
+use crate::updates::Since;
+use crate::{DbId, GroupId, SnapshotId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -61,6 +62,9 @@ pub struct Purge {
     pub deleted_by: Timestamp,
     /// Whether it may take the disk from clients, as its time is short.
     pub is_urgent: bool,
+    /// Whether some edge may still have their bytes. One that has got a replica since its purge then goes on with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_open: Option<Since<3, bool>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,8 +84,17 @@ pub enum Purged {
     Done(Vec<(String, Vec<DbId>)>),
 }
 
+/// What an edge's disk may still have of databases that are no longer its own.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Residue {
+    /// The last batch that it was rid of. `None` if the edge started empty, and has had none.
+    pub purged_to: Option<SnapshotId>,
+    /// The groups of other regions that it has left, and whose entries are still in its log's files.
+    pub logged: Vec<GroupId>,
+}
+
 /// Takes every edge through one batch. An edge that had rewritten its files could get the bytes again
-/// from one that had not settled, by joining its group. So all settle first.
+/// from one that had not settled, by joining its group. So all settle first, as far as they can.
 pub struct Waves {
     wave: Wave,
     /// From then on, an edge that is away keeps no other from its rewrite.

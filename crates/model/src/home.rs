@@ -3,7 +3,7 @@
 //! Every call but [`GroupCall::Sql`] is safe to repeat.
 
 use crate::changes::Changes;
-use crate::erasure::{Purge, Purged};
+use crate::erasure::{Purge, Purged, Residue};
 use crate::follow::{Follow, Followed};
 use crate::lineage::{Heard, Link, Rift, Sender};
 use crate::mend::{Mend, Mended};
@@ -371,7 +371,7 @@ pub enum NodeCall {
     Vouch(Option<String>),
     /// The same from a caller who has shown only a token, which grants no lease.
     VouchWithoutLease(Option<String>),
-    /// Fills only `purged`.
+    /// Fills only `purged` and `residue`.
     Purge(Purge),
 }
 
@@ -413,6 +413,8 @@ pub struct NodeStatus {
     pub disputes: Vec<Dispute>,
     #[serde(default)]
     pub purged: Option<Purged>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub residue: Option<Since<3, Residue>>,
 }
 
 /// A group of which other members hold another history, while nothing shows which is the later.

@@ -65,8 +65,14 @@ impl<'a> Driver<'a> {
     fn new(sim: &'a Sim) -> Self {
         let (waves, deleted_by, is_urgent) = (waves(sim), START.plus(sim.now()), sim.chance(0.7));
         let databases = sim.world().history.deleted.keys().copied().collect();
-        let order =
-            Purge { batch: SnapshotId(1), wave: waves.wave(), databases, deleted_by, is_urgent };
+        let order = Purge {
+            batch: SnapshotId(1),
+            wave: waves.wave(),
+            databases,
+            deleted_by,
+            is_urgent,
+            is_open: None,
+        };
         Self { sim, order, waves }
     }
 

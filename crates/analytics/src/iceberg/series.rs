@@ -187,7 +187,13 @@ impl Catalog {
     /// `None` if the lake no longer has the snapshot, or the app's name meant another there.
     async fn app_at(&self, at: SnapshotId, newest: &AppAt) -> Result<Option<AppAt>> {
         let reader = self.engine.reader();
-        match AppAt::resolve(reader, newest.name(), Some(Moment::Snapshot(at))).await {
+        // What Iceberg stores can name only erasures that are committed.
+        let resolved = async {
+            reader.lake.commit_erasures().await?;
+            let view = reader.lake.view(Some(Moment::Snapshot(at))).await?;
+            AppAt::of_view(reader, newest.name(), view).await
+        };
+        match resolved.await {
             Ok(app) => Ok(Some(app.without_erased(newest.erased.are_left_out))
                 .filter(|it| it.app.version.app == newest.app.version.app)),
             Err(error) if matches!(error.code, Code::PastRetention | Code::NotFound) => Ok(None),

@@ -28,8 +28,14 @@ pub struct AppAt {
 impl AppAt {
     pub async fn resolve(reader: &Reader, name: &str, at: Option<Moment>) -> Result<Self> {
         check_name("app", name)?;
-        reader.lake.commit_erasures().await?;
-        let app = Self::of_view(reader, name, reader.lake.view(at).await?).await?;
+        let is_committed = match reader.lake.commit_erasures().await {
+            Err(error) if at.is_none() => return Err(error),
+            outcome => outcome.is_ok(),
+        };
+        let mut app = Self::of_view(reader, name, reader.lake.view(at).await?).await?;
+        if !is_committed {
+            app.erased.to = reader.lake.erased_to_without_a_commit().await?;
+        }
         Ok(if at.is_none() { app.before_later_erasures() } else { app })
     }
 

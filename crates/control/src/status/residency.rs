@@ -4,6 +4,18 @@ use super::Findings;
 use std::collections::BTreeMap;
 
 impl Findings<'_> {
+    /// The edges outside a region's jurisdiction that have left its groups, and have yet to purge their logs.
+    fn outside_logs_of(&self, region: &str) -> Vec<String> {
+        let is_of_region =
+            |id| self.layout.groups.get(id).is_some_and(|it| it.route.region == region);
+        let keepers = self.survey.nodes.iter().filter(|(_, status)| {
+            status.residue.iter().flat_map(|it| &it.logged).any(is_of_region)
+        });
+        let edges = keepers.filter_map(|(id, _)| self.config.node(*id));
+        let outside = edges.filter(|edge| !self.layout.jurisdictions.allow(region, &edge.region));
+        outside.map(|edge| edge.name.clone()).collect()
+    }
+
     pub(super) fn check_residency(&mut self) {
         let layout = self.layout.clone();
         for region in layout.regions.keys() {
@@ -24,6 +36,14 @@ impl Findings<'_> {
                     format!(
                         "see that {name} has edges up on three hosts, and they move in by themselves"
                     ),
+                );
+            }
+            for edge in self.outside_logs_of(region) {
+                self.problem(
+                    format!(
+                        "{edge} is outside jurisdiction {name}, and its log still has writes of {region}"
+                    ),
+                    "see that every member of its other groups is up, and they go by themselves",
                 );
             }
             if layout.is_open(region) && layout.lacks_room_inside(region) {

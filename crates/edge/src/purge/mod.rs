@@ -6,6 +6,8 @@
 //! database. Each [replica](replica) goes first, and then the shared log.
 //!
 //! Only its end is stored. A purge that a restart has cut short begins again.
+//!
+//! The log alone is also purged when the edge leaves a group of another region.
 
 mod replica;
 mod set_aside;
@@ -15,8 +17,9 @@ pub use replica::Progress;
 use crate::core::Core;
 use crate::env::JobKind;
 use std::{io, time::Duration};
-use tidewater_model::erasure::{Purge, Purged, Wave};
-use tidewater_model::{DbId, SnapshotId};
+use tidewater_model::erasure::{Purge, Purged, Residue, Wave};
+use tidewater_model::updates::Since;
+use tidewater_model::{DbId, GroupId, SnapshotId};
 use tidewater_replication::Disk;
 use tidewater_replication::disk::damage;
 
@@ -28,6 +31,10 @@ pub struct Purging {
     order: Option<Purge>,
     stage: Stage,
     finished: SnapshotId,
+    /// Such an edge can't be an older copy.
+    started_empty: bool,
+    /// As in [`Residue`].
+    logged: Vec<GroupId>,
 }
 
 #[derive(Default, PartialEq)]
@@ -44,12 +51,12 @@ enum Stage {
 
 impl Purging {
     /// A mark that can't be read only costs another purge.
-    pub fn open(disk: &dyn Disk) -> io::Result<Self> {
+    pub fn open(disk: &dyn Disk, started_empty: bool) -> io::Result<Self> {
         let bytes = damage::read_remains(disk, MARK_PATH)?.map(|it| it.bytes).unwrap_or_default();
         let text = String::from_utf8_lossy(&bytes);
         let batch = text.split_once(' ').and_then(|(batch, _)| batch.parse().ok().map(SnapshotId));
         let finished = batch.filter(|batch| mark(*batch) == text).unwrap_or_default();
-        Ok(Self { finished, ..Self::default() })
+        Ok(Self { finished, started_empty, ..Self::default() })
     }
 }
 
@@ -72,6 +79,13 @@ impl Core {
             }
             std::cmp::Ordering::Less => purging.stage = Stage::Replicas,
             std::cmp::Ordering::Equal => {}
+        }
+        // A replica that is new since the purge may have come from an edge that had not settled.
+        if order.wave == Wave::Rewrite
+            && order.is_open.is_some_and(|it| *it)
+            && !self.groups.values().all(|it| it.replica.purge.is_over(order.batch))
+        {
+            purging.stage = Stage::Replicas;
         }
         purging.order = Some(order);
         let report = self.report_purge();
@@ -101,7 +115,28 @@ impl Core {
         })
     }
 
+    pub(crate) fn residue(&self) -> Option<Since<3, Residue>> {
+        let Purging { finished, started_empty, ref logged, .. } = self.purging;
+        let purged_to = Some(finished).filter(|it| !started_empty || it.0 > 0);
+        let version = self.groups.values().map(|it| it.replica.state.cluster_version).max()?;
+        Since::new(version, Residue { purged_to, logged: logged.clone() })
+    }
+
+    /// Comes before a group is closed. If it is another region's, this edge may be outside its jurisdiction.
+    pub(crate) fn purge_log_of(&mut self, id: GroupId) {
+        let region = self.groups.get(&id).and_then(|it| it.replica.state.region.as_ref());
+        if id != GroupId::CATALOG && region != Some(&self.env.config.region) {
+            self.env.raft.condemn_log();
+            self.env.wants_checkpoint = true;
+            self.purging.logged.retain(|it| *it != id);
+            self.purging.logged.push(id);
+        }
+    }
+
     pub(crate) fn tend_purge(&mut self) {
+        if self.env.raft.is_log_purged() {
+            self.purging.logged.clear();
+        }
         let Some(order) = &self.purging.order else { return };
         if matches!(self.purging.stage, Stage::Replicas | Stage::Log) {
             let tended = self.groups.values_mut().map(|it| it.tend_purge(&mut self.env, order));
@@ -147,7 +182,9 @@ impl Core {
                 metrics::counter!("tidewater_purges_total").increment(1);
                 purging.finished = key.0;
             }
-            if purging.order.as_ref().is_some_and(|it| (it.batch, it.wave) == key) {
+            if purging.order.as_ref().is_some_and(|it| (it.batch, it.wave) == key)
+                && !matches!(purging.stage, Stage::Replicas | Stage::Log)
+            {
                 let failed = |error: io::Error| Stage::Unended(Some(error.to_string()));
                 purging.stage = ended.map_or_else(failed, Stage::Done);
             }

@@ -18,6 +18,8 @@ pub struct Progress {
     /// From this entry on, the log has nothing of the databases.
     settled_at: Index,
     stage: Stage,
+    /// Why the last look at its files failed.
+    failure: Option<String>,
 }
 
 #[derive(Default)]
@@ -101,6 +103,13 @@ impl Group {
         self.replica.purge.stage = Stage::Looking;
         env.spawn_for(self.key(), JobKind::Files, find, move |group, env, found| {
             if group.replica.purge.batch == batch {
+                let failure = found.as_ref().err().map(io::Error::to_string);
+                if let Some(error) = &failure
+                    && failure != group.replica.purge.failure
+                {
+                    tracing::warn!(group = %group.replica.id, error, "a purge will be tried again");
+                }
+                group.replica.purge.failure = failure;
                 group.replica.purge.stage = match found {
                     Ok(condemned) => Stage::Emptying { condemned, looked: env.now.steady },
                     Err(_) => Stage::Checkpointing,
@@ -127,7 +136,10 @@ impl Group {
             _ if (trimmed.dropped + 1..=trimmed.checkpointed).contains(settled_at) => {
                 Some(log_is_kept(env, id))
             }
-            _ => None,
+            _ => {
+                let error = self.replica.purge.failure.as_ref()?;
+                Some(format!("has failed to look at the files of group {id}: {error}"))
+            }
         }
     }
 
@@ -141,6 +153,10 @@ impl Group {
 }
 
 impl Progress {
+    pub(super) fn is_over(&self, batch: SnapshotId) -> bool {
+        self.batch == batch && matches!(self.stage, Stage::Emptied)
+    }
+
     pub fn is_emptying(&self) -> bool {
         match &self.stage {
             Stage::Emptying { condemned, .. } => !condemned.is_empty(),

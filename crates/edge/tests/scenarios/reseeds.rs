@@ -4,6 +4,7 @@ use crate::fleet::*;
 use tidewater_model::erasure::{Purge, Purged, Wave};
 use tidewater_model::home::{GroupCall, GroupReply, NodeCall};
 use tidewater_model::mend::{Mend, Mended, Rejoin};
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{Code, DbId, NodeId, SnapshotId, Timestamp, Value};
 use tidewater_replication::{Disk, SimDisk};
 
@@ -264,8 +265,14 @@ fn a_purge_names_a_replica_that_was_set_aside_with_the_database_in_its_log_alone
     let (node, image) = go_on_without(&mut fleet, |fleet| fleet.create(A, made));
     check_put_back(&mut fleet, vec![(node, image)]);
     let (databases, deleted_by) = (vec![made, other], fleet.now().wall);
-    let order =
-        Purge { batch: SnapshotId(1), wave: Wave::Rewrite, databases, deleted_by, is_urgent: true };
+    let order = Purge {
+        batch: SnapshotId(1),
+        wave: Wave::Rewrite,
+        databases,
+        deleted_by,
+        is_urgent: true,
+        is_open: None,
+    };
     fleet.core(node).node_call(NodeCall::Purge(order.clone()));
     fleet.wait(40.0);
     let purged = fleet.core(node).node_call(NodeCall::Purge(order)).purged.unwrap();
@@ -320,8 +327,14 @@ fn a_purge_names_a_checkpoint_that_was_set_aside_until_the_operator_deletes_it()
     fleet.call(A, GroupCall::Delete(DB)).unwrap();
 
     let (node, databases, deleted_by) = (route(A).members[0], vec![DB], fleet.now().wall);
-    let order =
-        Purge { batch: SnapshotId(1), wave: Wave::Rewrite, databases, deleted_by, is_urgent: true };
+    let order = Purge {
+        batch: SnapshotId(1),
+        wave: Wave::Rewrite,
+        databases,
+        deleted_by,
+        is_urgent: true,
+        is_open: None,
+    };
     let purge = |fleet: &mut Fleet| {
         fleet.core(node).node_call(NodeCall::Purge(order.clone()));
         fleet.wait(40.0);
@@ -331,6 +344,43 @@ fn a_purge_names_a_checkpoint_that_was_set_aside_until_the_operator_deletes_it()
     assert_eq!(purge(&mut fleet), Purged::Done(vec![(folder.clone(), vec![DB])]));
     fleet.disks[&node].remove_folder(&folder).unwrap();
     assert_eq!(purge(&mut fleet), Purged::Done(Vec::new()));
+}
+
+fn has_text(disk: &SimDisk, path: &str, text: &str) -> bool {
+    let is_in = |bytes: Vec<u8>| bytes.windows(text.len()).any(|it| it == text.as_bytes());
+    disk.read(path).ok().flatten().is_some_and(is_in)
+        || disk.list(path).unwrap().iter().any(|it| has_text(disk, &format!("{path}/{it}"), text))
+}
+
+#[test]
+fn an_edge_that_has_purged_goes_on_if_it_joins_a_group_that_had_not_settled() {
+    const SECRET: &str = "q7Zk2VwXe9LbT4nYc1HsG8dR";
+    let (mut fleet, early) = (fleet(), NodeId(4));
+    fleet.lake.takes_no_records = false;
+    fleet.sql(A, DB, &format!("CREATE TABLE secrets AS SELECT '{SECRET}' AS value"));
+    fleet.call(A, GroupCall::Delete(DB)).unwrap();
+    let call = NodeCall::Purge(Purge {
+        batch: SnapshotId(1),
+        wave: Wave::Rewrite,
+        databases: vec![DB],
+        deleted_by: fleet.now().wall,
+        is_urgent: true,
+        is_open: Since::new(ClusterVersion(3), true),
+    });
+    let is_done = |fleet: &mut Fleet, node| {
+        fleet.core(node).node_call(call.clone()).purged == Some(Purged::Done(Vec::new()))
+    };
+    let has_it = |fleet: &Fleet| {
+        ["log", "groups"].iter().any(|folder| has_text(&fleet.disks[&early], folder, SECRET))
+    };
+    fleet.until("the first edge has purged", |fleet| is_done(fleet, early));
+    let members = vec![NodeId(1), NodeId(2), early];
+    fleet.call(A, GroupCall::SetMembers(members.clone(), None)).unwrap();
+    assert!(has_it(&fleet));
+    fleet.until("all have purged", |fleet| {
+        members.iter().filter(|node| is_done(fleet, **node)).count() == members.len()
+    });
+    assert!(!has_it(&fleet));
 }
 
 #[test]

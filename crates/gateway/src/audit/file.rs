@@ -16,7 +16,12 @@ impl File {
     pub fn open(folder: &Path) -> io::Result<(Self, Vec<String>)> {
         super::earlier::convert(folder)?;
         let (path, text) = (folder.join(NAME), read_what_is_left(folder, NAME)?);
-        let entries: Vec<_> = text.lines().filter_map(entry_of).map(String::from).collect();
+        let mut entries: Vec<_> = text.lines().filter_map(entry_of).map(String::from).collect();
+        if entries.iter_mut().map(super::earlier::drop_sql).filter(|had| *had).count() > 0
+            && let Err(error) = write_file(&path, lines_of(&entries).join("\n"), FileKind::Secret)
+        {
+            tracing::warn!(%error, "the audit file keeps restores' SQL until the next start");
+        }
         Ok((Self(path), entries))
     }
 
@@ -46,6 +51,18 @@ fn checksum(entry: &str) -> String {
 mod tests {
     use super::*;
     use crate::audit::earlier::EARLIER_NAME;
+
+    #[test]
+    fn a_restores_sql_leaves_the_file_and_the_rest_of_its_entry_stays() {
+        let folder = tempfile::tempdir().unwrap();
+        let other = r#"{"db":"schema","details":{}}"#;
+        let entries = [r#"{"details":{"at":"7","schema":["secret"]}}"#, other].map(String::from);
+        std::fs::write(folder.path().join(NAME), lines_of(&entries).join("\n")).unwrap();
+        for _ in 0..2 {
+            assert_eq!(File::open(folder.path()).unwrap().1, [r#"{"details":{"at":"7"}}"#, other]);
+            assert!(!std::fs::read_to_string(folder.path().join(NAME)).unwrap().contains("secret"));
+        }
+    }
 
     #[test]
     fn the_earlier_file_is_taken_over_and_no_flipped_bit_changes_an_entry() {

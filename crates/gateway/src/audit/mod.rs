@@ -143,7 +143,10 @@ impl Audit {
     async fn answer(self, call: Call) -> bool {
         match call {
             Call::HandOver => self.hand_over_soon().await,
-            Call::Keep(entries) => self.append(entries).await.is_ok(),
+            Call::Keep(mut entries) => {
+                entries.iter_mut().for_each(|entry| _ = earlier::drop_sql(entry));
+                self.append(entries).await.is_ok()
+            }
         }
     }
 

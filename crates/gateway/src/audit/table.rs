@@ -65,6 +65,9 @@ fn stamp_id(router: &Router) -> String {
 }
 
 pub async fn keep_trimming(router: Router) {
+    while super::earlier::drop_stored_sql(&router).await.is_err() {
+        tokio::time::sleep(CATALOG_TIME).await;
+    }
     loop {
         tokio::time::sleep(TRIM_TIME).await;
         if router.leads(GroupId::CATALOG)

@@ -109,11 +109,16 @@ impl Reseeding {
         let Some(database) = last.filter(|last| is_behind(last) && !is_same(last)) else {
             return self.reseed_group(route, status).await;
         };
-        self.note(Action::Recover, route.group, held.as_ref(), Some(&database));
+        let discards_writes = match self.is_preview {
+            true => !status.unmended.is_empty(),
+            false => !self.save_catalog(held.clone()).await?,
+        };
+        let step = Step::between(Action::Recover, route.group, held.as_ref(), Some(&database));
+        self.steps.lock().push(Step { discards_writes, ..step });
+        self.check_consent()?;
         if self.is_preview {
             return Ok(());
         }
-        self.save_catalog(held.clone()).await?;
         let (link, target) = (database.last.link(), route.group);
         let epoch = link
             .position

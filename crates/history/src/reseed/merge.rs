@@ -62,23 +62,34 @@ pub(super) struct Merging {
 }
 
 impl Reseeding {
-    /// Puts in the store the rows of a catalog that the lake's is about to replace. One whose pages
-    /// can't be read is given up, since nothing else can be reseeded until it has been replaced.
-    pub(super) async fn save_catalog(&self, held: Option<DatabaseInfo>) -> Result<()> {
-        let Some(held) = held else { return Ok(()) };
+    /// Puts in the store the rows of a catalog that the lake's is about to replace. Says whether it could.
+    /// It fails unless the reason is a page of which no member has a sound copy, as any other may pass.
+    pub(super) async fn save_catalog(&self, held: Option<DatabaseInfo>) -> Result<bool> {
+        let Some(held) = held else { return Ok(true) };
         let save = move |shared: &Shared| {
-            let warn = |error: &_| tracing::warn!(%error, "the replaced catalog can't be read");
-            let fetch = |_| HomeCopy::fetch(shared, GroupId::CATALOG, &held).inspect_err(warn).ok();
-            let Some(copy) = (0..FETCHES).find_map(fetch) else { return Ok(()) };
+            let fetch = || HomeCopy::fetch(shared, GroupId::CATALOG, &held);
+            let copy = match (1..FETCHES).fold(fetch(), |last, _| last.or_else(|_| fetch())) {
+                Ok(copy) => copy,
+                Err(error) => return Ok(Some(error)),
+            };
             each_batch(&copy.file, |batch| {
                 let bytes = serde_json::to_vec(&batch).map_err(failed)?;
                 let (folder, name) = (batch.folder(), rand::random::<u64>());
                 let path = format!("{folder}/{name:016x}{}", suffix_of(&bytes));
                 wait(shared.lake.store().put(&path.into(), bytes.into()).map_err(unstored))
                     .map(drop)
-            })
+            })?;
+            Ok(None)
         };
-        self.history.on_thread(save).await
+        let Some(error) = self.history.on_thread(save).await? else { return Ok(true) };
+        if self.control().status_of(GroupId::CATALOG).await?.unmended.is_empty() {
+            return Err(Code::Unavailable.error(format!(
+                "the edges' catalog can't be read, and so can't be merged with the lake's: {}",
+                error.message
+            )));
+        }
+        tracing::warn!(%error, "the edges' catalog is damaged, and can't be merged");
+        Ok(false)
     }
 
     /// A copy that can't be read holds up nothing else, and the reseed names it at its end.
@@ -229,9 +240,14 @@ fn each_batch(catalog: &OpenFile, mut take: impl FnMut(Batch) -> Result<()>) -> 
             take(Batch::Rollouts(page.into_iter().flatten().collect()))
         })?;
     }
+    // A catalog of an earlier format may lack a table, or its last columns.
+    let has_last_of = |table: &str, columns: &str| {
+        let last = columns.rsplit(", ").next().unwrap_or(columns);
+        other.column_exists(Some("main"), table, last).map_err(failed)
+    };
     for &(table, rule) in RULES {
         if let Rule::Added { columns, .. } = rule
-            && has(table)?
+            && has_last_of(table, columns)?
         {
             let sql = format!("SELECT json_array({columns}) FROM {table}");
             let text = |row: &Row<'_>| row.get::<_, String>(0);

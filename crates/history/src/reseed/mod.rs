@@ -474,12 +474,10 @@ impl Reseeding {
         holdings.iter().for_each(|(route, held)| self.note_outranked(route.group, held));
         if relearn {
             self.list_the_lakes_deleted().await?;
-            let is_replaced = |it: &&Listing| {
-                it.is_wanted() && self.in_lake.get(&it.db).is_some_and(Database::is_deleted)
-            };
-            let replaced: Vec<_> =
-                self.listings.values().filter(is_replaced).map(|it| it.db).collect();
-            control.forget_lost(&[], &replaced, &[]).await?;
+            let deleted = self.listings.values().filter(|it| it.is_wanted()).filter_map(|it| {
+                Some((it.db, self.in_lake.get(&it.db).filter(|it| it.is_deleted())?.last.time))
+            });
+            control.date_deletes(&Vec::from_iter(deleted)).await?;
         }
         self.relearn_deletes().await?;
         self.relearn_erasures(holdings.iter().flat_map(|it| &it.1).collect()).await?;

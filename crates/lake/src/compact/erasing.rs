@@ -12,7 +12,7 @@ use object_store::path::Path;
 use rustc_hash::FxHashSet;
 use std::time::Duration;
 use tidewater_model::planted::planted;
-use tidewater_model::{Code, ShardId, SnapshotId, Timestamp};
+use tidewater_model::{Code, Result, ShardId, SnapshotId, Timestamp};
 
 /// A batch begins once its oldest erasure has used this fraction of its time. The longer it gathers,
 /// the fewer times each file is written.
@@ -66,7 +66,10 @@ impl Lake {
         self.end_erasures(&self.objects.latest()).await?;
         let head = self.objects.latest();
         match head.erasures.is_purging() {
-            true => self.clear(&head).await,
+            true if self.clear(&head).await? => {
+                self.offer_erasing(Erasing::Cleared(head.erasures.batch.to)).await
+            }
+            true => Ok(()),
             false => self.begin_batch(&head).await,
         }
     }
@@ -101,12 +104,19 @@ impl Lake {
         }
     }
 
-    async fn clear(&self, head: &Head) -> Outcome<()> {
+    /// For a bucket that may have the last batch's old files again. It is repeated until it says that they are
+    /// gone, which it does at once on the node that has just deleted them.
+    pub async fn clear_again(&self, head: &Head) -> Result<bool> {
+        Ok(!head.erasures.is_purging() && self.clear(head).await?)
+    }
+
+    /// Says whether it is done.
+    async fn clear(&self, head: &Head) -> Outcome<bool> {
         let (mut clearing, batch) = (self.compactor.clearing.lock().await, head.erasures.batch);
         if clearing.batch != (batch, head.reseeded_at()) {
-            for shard in head.shard_ids() {
+            for shard in head.shard_ids().filter(|_| head.erasures.is_purging()) {
                 if !self.is_purged(head, shard).await? {
-                    return Ok(());
+                    return Ok(false);
                 }
             }
             *clearing = Clearing { batch: (batch, head.reseeded_at()), ..Clearing::default() };
@@ -116,14 +126,14 @@ impl Lake {
                 Stage::Unlisted => self.list_suspects(batch).await?,
                 Stage::Listed { own, others, since } => {
                     if !self.narrow_to_garbage(own, batch, *since).await? {
-                        return Ok(());
+                        return Ok(false);
                     }
                     let grace = Duration::from_secs(self.options.in_force().grace_seconds);
                     let grace = grace.max(self.options.public_grace).min(self.erasure_patience());
                     let garbage = own.drain(..).map(|it| it.1).chain(others.drain(..)).collect();
                     Stage::InGrace { garbage, until: self.now().plus(grace) }
                 }
-                Stage::InGrace { until, .. } if self.now() < *until => return Ok(()),
+                Stage::InGrace { until, .. } if self.now() < *until => return Ok(false),
                 Stage::InGrace { garbage, .. } => {
                     *garbage = Vec::from_iter(self.objects.delete(garbage.clone()).await?);
                     if let Some(kept) = garbage.first() {
@@ -136,7 +146,7 @@ impl Lake {
                 }
             };
         }
-        self.offer_erasing(Erasing::Cleared(batch.to)).await
+        Ok(true)
     }
 
     /// The bucket may be shared, so it takes only objects with exactly one of the lake's own names.

@@ -219,6 +219,31 @@ fn replaced_files_and_unused_parts_go_in_time_whatever_their_grace() {
 }
 
 #[test]
+fn a_packed_file_loses_its_values_and_its_words() {
+    run(async {
+        let (node, mut world, db, _) = filled(4).await;
+        let is_in_a_packed_file = async || {
+            for path in traces(&node, &[db]).await {
+                let bytes = node.store.objects.get(&path).await.unwrap().bytes().await.unwrap();
+                if in_parquet::places(&bytes, b"tidewater.words").next().is_some() {
+                    return true;
+                }
+            }
+            false
+        };
+        let due = world.clock.now().plus(28 * DAY);
+        while !is_in_a_packed_file().await {
+            assert!(world.clock.advance(DAY) < due, "nothing has been packed");
+            write_to_all(&mut world, 30);
+            world.settle(&node).await;
+            node.lake.compact().await.unwrap();
+        }
+        erase(&node, &mut world, db).await;
+        purge(&node, &mut world).await;
+    });
+}
+
+#[test]
 fn a_query_is_refused_exactly_if_it_would_have_read_the_database() {
     run(async {
         let (node, mut world) = start(5, |options| options.config.shards = 1).await;

@@ -79,14 +79,18 @@ fn a_dead_node_stays_down_until_it_is_asked_for() {
 }
 
 #[test]
-fn a_changed_number_of_shards_is_refused() {
+fn a_changed_number_of_shards_is_refused_unless_a_resharding_could_give_it() {
     let mut cluster = cluster(1);
     cluster.stop();
     let file = cluster.dir().join("cluster.toml");
     let text = std::fs::read_to_string(&file).unwrap();
-    std::fs::write(&file, text.replace("shards = 8", "shards = 16")).unwrap();
+    std::fs::write(&file, text.replace("shards = 8", "shards = 12")).unwrap();
     let refusal = cluster.start_again().unwrap_err().to_string();
     assert!(refusal.contains("set it back to 8"), "{refusal}");
+    cluster.stop();
+    std::fs::write(&file, text.replace("shards = 8", "shards = 16")).unwrap();
+    cluster.start_again().unwrap();
+    assert_eq!(cluster.client().patiently(|it| it.get("/v1/lake")).unwrap()["shards"], 8);
 }
 
 #[test]

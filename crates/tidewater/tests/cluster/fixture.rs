@@ -405,8 +405,12 @@ fn assert_ids_jump(cluster: &Cluster) {
 #[test]
 fn an_update_from_0_2_0_on_an_old_store_resumes_with_the_newest() {
     let cluster = updated(with_the_earlier_store());
-    cluster.put_back_files(&["store"]).unwrap();
     let client = cluster.client();
+    // Its first commit makes the ids jump.
+    eventually("the lake has committed on the old copy", || {
+        client.get("/v1/lake").ok()?["snapshot"].as_u64().filter(|it| *it > 1000)
+    });
+    cluster.put_back_files(&["store"]).unwrap();
     crate::open_bug::fails_with("the cluster is ahead of it", || {
         let at = json!(now());
         let answer = eventually("the lake resumes", || {

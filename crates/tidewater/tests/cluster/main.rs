@@ -43,6 +43,7 @@ mod plain;
 mod real_machines;
 mod reals;
 mod records;
+mod registers;
 mod residency;
 mod restores;
 mod schemas;
