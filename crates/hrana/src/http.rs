@@ -53,6 +53,10 @@ pub struct Exchange {
     resumed: bool,
     close: bool,
     in_vain: Option<InVain>,
+    /// Whether the first command is a `ROLLBACK` that the client didn't send.
+    undoes_begin: bool,
+    /// Whether it is a cursor that starts outside any transaction.
+    is_free_cursor: bool,
     /// That of the URL that the request came to.
     mark: Option<Mark>,
     /// Whether the client needs a [`Mark`] while it has a transaction or pragmas.
@@ -76,7 +80,7 @@ pub fn parse(
     let stream = body.baton.as_ref().map(|baton| batons.open(baton, &binding())).transpose()?;
     let mut exchange = Exchange::new(endpoint, stream);
     let (mut expansion, stored) = (Expansion::default(), &exchange.stream.stored);
-    let commands = match endpoint {
+    let mut commands = match endpoint {
         Endpoint::Pipeline => {
             exchange.read_pipeline(required(body.requests, "requests")?, &mut expansion)?
         }
@@ -90,7 +94,7 @@ pub fn parse(
     exchange.copied_bytes = expansion.copied_bytes;
     exchange.forgets = drivers_sql(&commands).is_some();
     if let Some(mark) = mark {
-        exchange.arrive_at(mark, &commands);
+        exchange.arrive_at(mark, &mut commands);
     }
     let (request, sent) = exchange.stream.standing.request(commands, exchange.close);
     // This request is still refused. Its client takes it for part of a transaction, and so has left
@@ -99,6 +103,7 @@ pub fn parse(
         exchange.stream.standing.leave();
     }
     exchange.in_vain = exchange.close.then(|| InVain::of(&request)).flatten();
+    exchange.is_free_cursor = endpoint == Endpoint::Cursor && request.session.transaction.is_none();
     exchange.sent = sent;
     Ok((request, exchange))
 }
@@ -146,6 +151,8 @@ impl Exchange {
             sent: Sent::default(),
             close: matches!(endpoint, Endpoint::Execute | Endpoint::Batch),
             in_vain: None,
+            undoes_begin: false,
+            is_free_cursor: false,
             mark: None,
             forgets: false,
             has_drivers_fields: false,
@@ -154,7 +161,12 @@ impl Exchange {
         }
     }
 
-    fn arrive_at(&mut self, mut mark: Mark, commands: &[Command]) {
+    fn arrive_at(&mut self, mut mark: Mark, commands: &mut Vec<Command>) {
+        // The driver asks this alone if it could not read a cursor to its end, and has then thrown.
+        if mark.is_new && self.resumed && commands[..] == [Command::GetAutocommit] {
+            commands.insert(0, Command::Sequence("ROLLBACK".into()));
+            self.undoes_begin = true;
+        }
         if !self.resumed {
             if let Some(transaction) = mark.transaction {
                 self.stream.standing = Standing::forgotten(transaction);
@@ -201,6 +213,7 @@ impl Exchange {
             mark.pragmas.clone_from(&self.stream.standing.session.pragmas);
             let known = self.mark.as_ref().filter(|it| it.transaction == mark.transaction);
             mark.forgotten_at = known.and_then(|it| it.forgotten_at);
+            mark.is_new = mark.transaction.is_some() && self.is_free_cursor;
         }
         self.base_url = match mark == Mark::default() {
             true => self.mark.as_ref().and_then(|_| root()).map(|root| root + "/"),
@@ -350,6 +363,7 @@ impl Exchange {
         if let (Endpoint::Execute | Endpoint::Batch, [Err(error)]) = (self.endpoint, &*results) {
             return Err(error.clone());
         }
+        results.drain(..usize::from(self.undoes_begin));
         if self.close {
             end_with_stream(&mut results);
         }

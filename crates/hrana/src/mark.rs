@@ -16,6 +16,8 @@ use tidewater_model::{Code, Error, Timestamp, limits};
 use tidewater_schema::sql::Tokens;
 
 const ASTRAY: &str = "none";
+/// It leads a new transaction's id, which earlier releases still read as a number.
+const NEW: &str = "0";
 const OPENINGS: [&str; 2] = ["BEGIN", "SAVEPOINT"];
 /// Those that change what a statement does.
 const PRAGMAS: [&str; 5] = [
@@ -33,6 +35,8 @@ const PRAGMA_TOKENS: usize = 6;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Mark {
     pub(crate) transaction: Option<TransactionId>,
+    /// The last request was a cursor, and began that transaction.
+    pub(crate) is_new: bool,
     pub(crate) pragmas: Vec<(String, i64)>,
     /// When the client first came without its baton.
     pub(crate) forgotten_at: Option<Timestamp>,
@@ -122,7 +126,8 @@ impl fmt::Display for Mark {
         if self.is_astray {
             return f.write_str(ASTRAY);
         }
-        self.transaction.iter().try_for_each(|id| write!(f, "{:x}", id.0))?;
+        let new = if self.is_new { NEW } else { "" };
+        self.transaction.iter().try_for_each(|id| write!(f, "{new}{:x}", id.0))?;
         self.forgotten_at.iter().try_for_each(|at| write!(f, "-{}", at.0))?;
         self.pragmas.iter().try_for_each(|(name, value)| write!(f, "~{name}={value}"))
     }
@@ -147,7 +152,13 @@ impl FromStr for Mark {
             let transaction = Some(TransactionId(u128::from_str_radix(id, 16).ok()?));
             let micros = time.map(str::parse::<u64>).transpose().ok()?;
             let forgotten_at = micros.map(i64::try_from).transpose().ok()?.map(Timestamp);
-            Some(Self { transaction, pragmas, forgotten_at, is_astray: false })
+            Some(Self {
+                transaction,
+                is_new: id.starts_with(NEW) && id != NEW,
+                pragmas,
+                forgotten_at,
+                is_astray: false,
+            })
         };
         read().ok_or_else(|| {
             Code::NotFound.error("this URL names no transaction: use the database's own, /db/NAME/")

@@ -202,14 +202,13 @@ test("a COMMIT whose reply is cut is not said to be rolled back", async (t) => {
   assert.deepEqual(await entries(), ["kept", "next"]);
 });
 
-// An open bug of the driver's. It has had the reply's first line, and so sends its next request
-// with a baton, just as if the app had seen its BEGIN succeed.
-test("expected to fail: a write after a BEGIN that threw commits by itself", async (t) => {
+test("a write after a BEGIN that threw commits by itself", async (t) => {
   const { connection, faults, entries } = await throughProxy(t);
   faults.push(AFTER_FIRST_LINE);
   await assert.rejects(connection.run("BEGIN"));
+  assert.equal(connection.inTransaction, false);
   await connection.run(INSERT, ["alone"]);
-  assert.deepEqual(await entries(), [], "the bug is gone: expect the row, and rename this test");
+  assert.deepEqual(await entries(), ["alone"]);
 });
 
 test("text that is not UTF-8 is still a string", async (t) => {
