@@ -208,3 +208,11 @@ the same in the two runs, yet one must keep x and the other y.
 **Noticing probably can.** Stopping for an operator is right in both runs. To rule that out, a sound group would have to look the same, and it doesn't, as its members have the same contents at the same
 index. `History::judge` goes by logs' ids alone. Members of incarnation 0 could once compare digests of the entries that they share, and of each database's rows at one applied index, and dispute if those differ.
 That must come before any log is cut back or replaced by a copy. It misses a member so far behind that nothing can be compared. It was not tried, and the bug has no test and no line in the known issues.
+
+## What came of it
+
+The [upsert](bugs/upsert-resets-other-columns.md), the [temporary table](bugs/push-does-not-say-what-file-it-is-from.md) and the [broken `BEGIN`](bugs/calls-join-a-begin-that-threw.md)
+were then mended. Two refuted claims were weighed and nothing was built:
+
+- **Order across databases.** The wait would add 60 to 200 ms to each write, against CT2, and a setting is no fix. A carried time needs a new field in the commit's path, and misses the case, which uses two gateways.
+- **`cost = 7` in an export.** The view would take the table's place, so an export could no longer be written to or imported. Beside the table, it would not change what the user's query gives.

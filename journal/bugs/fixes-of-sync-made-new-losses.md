@@ -17,6 +17,5 @@ Each table with a key has two more triggers. The trail of a file that never pull
 
 **Test.** The two cases that need 0.4.0 have a stand-in in CI, `loss_unfinalized_cluster_asks_for_applied_changes_again`.
 
-**Still open.** A phone's `DROP COLUMN` and `RENAME COLUMN` still trip on the triggers, which stay, since the silent losses that they prevent are worse.
-`ON UPDATE CASCADE` and `SET DEFAULT` are not allowed for. A parent's delete in an earlier batch still hides its keyless
-child. Three of the tester's finds, which 0.4.0 has too, were not tried, and are marked.
+Later entries deal with [the limit](large-push-during-a-pull-ends-all-pushes.md), [a phone's `ALTER TABLE`](phone-cannot-alter-its-tables.md) and
+[other actions of foreign keys](keyless-row-is-missed-or-refused.md).

@@ -141,7 +141,8 @@ impl Drop for RequestBody {
 
 pub fn too_large() -> Error {
     Code::TooLarge.error(format!(
-        "a request is limited to {} MiB: split it, or use an interactive transaction",
+        "a request is limited to {} MiB: split it, or use an interactive transaction. A sync \
+         client splits its pushes by `pushOperationsThreshold`",
         REQUEST_BYTES >> 20
     ))
 }

@@ -46,7 +46,12 @@ fn write(shared: &Shared, subject: &Subject, database: &Database) -> Result<Expo
     let schemas = || app_schema.iter().chain([&shown_own]);
     let tables = schemas().flat_map(|it| &it.tables).map(|it| it.id).chain([TableId::SEQUENCE]);
     wait(shared.fetch_ahead(database, None, &Vec::from_iter(tables)));
-    let mut shape = Shape::new(subject.features, app_schema.as_ref(), &own_schema);
+    let mut shape = Shape::new(
+        subject.features,
+        (subject.db, subject.version),
+        app_schema.as_ref(),
+        &own_schema,
+    );
     let loading = Cell::new(TableId::SEQUENCE);
     let file = loop {
         let schemas = Vec::from_iter(schemas().map(|it| shape.of(it)));

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tempfile::NamedTempFile;
-use tidewater_catalog::{Router, Sql};
+use tidewater_catalog::Router;
 use tidewater_live::Live;
 use tidewater_model::home::absent;
 use tidewater_model::schema::Schema;
@@ -57,14 +57,17 @@ pub struct Sources {
     pub exporter: Exporter,
     /// Nothing in it outlives the process.
     pub folder: PathBuf,
-    /// The cluster may have nodes of 0.4.0, which would fail a push that has notes.
-    pub may_roll_back: AtomicBool,
+    pub has_left_out_notes: AtomicBool,
     pub connections: Connections,
     router: Router,
     live: OnceCell<Live>,
 }
 
 impl Sources {
+    pub fn may_roll_back(&self) -> bool {
+        crate::may_roll_back(&self.router)
+    }
+
     /// Its threads start with the first copy.
     pub async fn live(&self) -> Result<&Live> {
         self.live.get_or_try_init(async || Live::start(self.router.clone()).map_err(failed)).await
@@ -101,8 +104,9 @@ pub fn start(router: Router, exporter: Exporter) -> std::io::Result<()> {
         std::fs::remove_dir_all(&folder)?;
     }
     std::fs::create_dir_all(&folder)?;
-    let (may_roll_back, connections, live) = Default::default();
-    let sources = Arc::new(Sources { exporter, folder, may_roll_back, connections, router, live });
+    let (has_left_out_notes, connections, live) = Default::default();
+    let sources =
+        Arc::new(Sources { exporter, folder, has_left_out_notes, connections, router, live });
     let copies = Arc::new(Copies { sources, all: Mutex::default(), has_grown: Notify::new() });
     tokio::spawn(copies.clone().keep_tidy());
     tokio::spawn(copies.clone().await_version_3());
@@ -207,19 +211,12 @@ impl Copies {
         Ok(Reply::Pages(pages?.into()))
     }
 
-    /// That version brings the catalog's table of files. Copies from before it take no notes, so they go.
+    /// Copies from before that version take no notes, so they go.
     async fn await_version_3(self: Arc<Self>) {
-        let Sources { router, may_roll_back, .. } = &*self.sources;
-        let sql = "SELECT name FROM sqlite_schema WHERE name IN ('databases', 'sync_files')";
-        loop {
-            match router.catalog().read(Sql::new(sql), |_| ()).await.map(|found| found.len()) {
-                Ok(2) => break,
-                Ok(1) => may_roll_back.store(true, Relaxed),
-                _ => {}
-            }
-            sleep(if may_roll_back.load(Relaxed) { TIDY_TIME } else { RETRY_TIME }).await;
+        while self.sources.may_roll_back() {
+            sleep(RETRY_TIME).await;
         }
-        if may_roll_back.swap(false, Relaxed) {
+        if self.sources.has_left_out_notes.load(Relaxed) {
             self.all.lock().retain(|subject, _| !subject.features.pushes());
         }
     }

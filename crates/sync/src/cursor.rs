@@ -4,9 +4,11 @@
 //! That row's key also says whether the client has asked for its cursor since its last batch, so
 //! that asking changes no generation or change in the table.
 
-use crate::Unnoted;
-use crate::pushed::Ddl;
+use crate::Pusher;
+use crate::aside::Aside;
+use crate::notes::Origin;
 use crate::trail::{Batch, Trail, overtaken};
+use serde::de::DeserializeOwned;
 use std::iter::repeat_n;
 use tidewater_catalog::{Router, Sql, json};
 use tidewater_model::schema::SYNC_CURSORS;
@@ -78,6 +80,8 @@ pub struct Cursor {
     client: String,
     generation: i64,
     change: i64,
+    /// A step with it comes before the changes.
+    origin: Option<Origin>,
 }
 
 /// What a database has of one client.
@@ -86,29 +90,63 @@ pub struct Stored {
     cursor: Option<(i64, i64)>,
     /// The trail's key and its text.
     trail: Option<[Value; 2]>,
+    /// The text of the batches that it has put aside and that the push needs, the latest first.
+    aside: Vec<Value>,
 }
 
 /// Leads from the reply to a trimmed push back to the client's.
+#[derive(Default)]
 pub struct Trimmed {
     removed: usize,
     added: usize,
     is_in_doubt: bool,
+    pub file: Pusher,
 }
 
 impl Cursor {
     pub fn of(request: &SqlRequest) -> Option<Self> {
         let [Command::Batch(steps)] = &request.commands[..] else { return None };
-        let [_, _, _, .., moving, _] = &steps[..] else { return None };
+        let [_, _, first, .., moving, _] = &steps[..] else { return None };
         let table = moving.statement.sql.strip_prefix("INSERT INTO ")?;
         let is_push = crate::push::is_push(steps) && table.starts_with(SYNC_CURSORS);
         match moving.statement.args[..] {
             [Value::Text(ref client), Value::Integer(generation), Value::Integer(change)]
                 if is_push =>
             {
-                Some(Self { client: String::from_utf8_lossy(client).into(), generation, change })
+                let (client, origin) =
+                    (String::from_utf8_lossy(client).into(), Origin::of(&first.statement));
+                Some(Self { client, generation, change, origin })
             }
             _ => None,
         }
+    }
+
+    fn changes<'a>(&self, request: &'a SqlRequest) -> &'a [Step] {
+        let [Command::Batch(steps)] = &request.commands[..] else { return &[] };
+        &steps[OPENING + usize::from(self.origin.is_some())..steps.len() - 2]
+    }
+
+    /// Puts `added` in place of the origin and of `skipped` steps after it.
+    fn splice(&self, request: &mut SqlRequest, skipped: usize, added: Vec<Step>) -> Trimmed {
+        let [Command::Batch(steps)] = &mut request.commands[..] else {
+            unreachable!("the cursor is from this request")
+        };
+        let removed = usize::from(self.origin.is_some()) + skipped;
+        let trimmed = Trimmed { removed, added: added.len(), ..Trimmed::default() };
+        steps.splice(OPENING..OPENING + removed, added);
+        trimmed
+    }
+
+    /// Makes a push that has only its origin into one that writes nothing.
+    pub fn trim_if_idle(&self, request: &mut SqlRequest) -> Option<Trimmed> {
+        self.changes(request).is_empty().then(|| self.splice(request, 1, Vec::new()))
+    }
+
+    /// If the push may repeat batches that were put aside, the request for [`Stored::read_aside`].
+    pub fn look_back(&self, push: &SqlRequest, db: DbId, stored: &Stored) -> Option<SqlRequest> {
+        let trail = Some(stored.trail(db)).filter(|it| it.generation < self.generation)?;
+        let after = trail.applied.wanted_after(trail.generation, self.changes(push))?;
+        Some(Aside::new(&self.client, trail.generation).read(after))
     }
 
     fn trail_key(&self, mark: &str) -> Value {
@@ -127,11 +165,24 @@ impl Cursor {
         ))
     }
 
-    /// Ties the file to the first database that it pushes to. The catalog keeps that, as it must
-    /// outlast the database. A fork or an import that has the file's cursor takes its pushes too.
+    /// Ties the file to the first database that it pushes to, which must be its own or a fork of that.
+    /// The catalog keeps the tie, as it must outlast the database.
+    /// A fork or an import that has the file's cursor takes its pushes too.
     pub async fn claim(&self, router: &Router, db: DbId, stored: &Stored) -> Result<()> {
-        if stored.parsed_trail().is_some_and(|it| it.db == db) {
+        let is_tied = stored.parsed_trail().is_some_and(|it| it.db == db && it.file.is_finalized);
+        if is_tied || crate::may_roll_back(router) {
             return Ok(());
+        }
+        if let Some(origin) =
+            self.origin.as_ref().filter(|it| it.db != db && stored.cursor.is_none())
+        {
+            let is_fork = Sql::new(
+                "WITH RECURSIVE made(id) AS (SELECT ? UNION SELECT copy FROM forks, made WHERE source = id)
+                 SELECT 1 FROM made WHERE id = ?",
+            );
+            if router.catalog().read(is_fork.bind(origin.db).bind(db), |_| ()).await?.is_empty() {
+                return Err(crate::of_another_database());
+            }
         }
         let claim = Sql::new(
             "INSERT INTO sync_files (file, db) VALUES (?, ?)
@@ -161,12 +212,15 @@ impl Cursor {
         stored: Stored,
         may_roll_back: bool,
     ) -> Result<Trimmed> {
-        let [Command::Batch(steps)] = &mut request.commands[..] else {
-            unreachable!("the cursor is from this request")
-        };
         let before = stored.trail(db);
-        let (mut trail, changes) = (before.clone(), &steps[OPENING..steps.len() - 2]);
-        let batch = Batch { generation: self.generation, end: self.change, changes };
+        let (mut trail, changes) = (before.clone(), self.changes(request));
+        stored.aside.iter().filter_map(parsed).for_each(|it| trail.applied.take_back(it));
+        let batch = Batch {
+            generation: self.generation,
+            end: self.change,
+            changes,
+            has_origin: self.origin.is_some(),
+        };
         let is_first = stored.trail.as_ref().is_none_or(|[key, _]| *key != self.trail_key(""));
         let applied = trail.take(batch, is_first)?;
         if may_roll_back {
@@ -175,10 +229,23 @@ impl Cursor {
         }
         let moves_cursor = !trail.agrees_with(stored.cursor.unwrap_or_default());
         let removed = applied.filter(|_| moves_cursor).unwrap_or(changes.len() + 1);
-        let storing = if trail == before { Vec::new() } else { self.store(&trail, stored).into() };
-        let added = storing.len();
-        steps.splice(OPENING..OPENING + removed, storing);
-        Ok(Trimmed { removed, added, is_in_doubt: applied.is_none() })
+        trail.file.learn(self.origin.as_ref(), changes);
+        trail.file.is_finalized = !may_roll_back;
+        let file = trail.file.clone();
+        trail.file.departures.add(changes.get(removed..).unwrap_or_default());
+        let mut storing = Vec::new();
+        if trail != before {
+            let (aside, batches) =
+                (Aside::new(&self.client, trail.generation), trail.applied.put_aside());
+            storing.extend(self.store(&trail, stored));
+            storing.extend((trail.generation > before.generation).then(|| aside.forget_earlier()));
+            storing.extend(batches.into_iter().flat_map(|(end, it)| aside.add(end, &it)));
+        }
+        Ok(Trimmed {
+            is_in_doubt: applied.is_none(),
+            file,
+            ..self.splice(request, removed, storing)
+        })
     }
 
     /// The second step breaks a constraint if the row has changed since it was read.
@@ -215,22 +282,15 @@ impl Stored {
         Ok(stored)
     }
 
-    /// `push` is as the client sent it.
-    pub fn unnoted(&self, push: &SqlRequest, may_roll_back: bool) -> Unnoted {
-        let [Command::Batch(steps)] = &push.commands[..] else { return Unnoted::default() };
-        let bare = steps.iter().filter(|it| it.statement.args.is_empty());
-        let ddl = bare.filter_map(|it| Ddl::of(&it.statement.sql));
-        let made = ddl.filter(|it| matches!(it.1, Ddl::Create(_))).map(|it| it.0).collect();
-        Unnoted {
-            all: self.cursor.is_some() && self.trail.is_none(),
-            made,
-            trusts_rowids: may_roll_back,
+    pub fn read_aside(&mut self, result: Result<Output, SqlError>) -> Result<()> {
+        if let Output::Execute(rows) = result? {
+            self.aside = rows.to_vecs().concat();
         }
+        Ok(())
     }
 
     fn parsed_trail(&self) -> Option<Trail> {
-        let Some([_, Value::Text(json)]) = &self.trail else { return None };
-        serde_json::from_slice(json).ok()
+        parsed(&self.trail.as_ref()?[1])
     }
 
     fn trail(&self, db: DbId) -> Trail {
@@ -250,7 +310,7 @@ impl Trimmed {
         let [Ok(Output::Batch(ran))] = results else { return Ok(()) };
         let added = OPENING..OPENING + self.added;
         match ran.get(added.clone()) {
-            Some([_, Some(Err(error))]) if error.code.starts_with("SQLITE_CONSTRAINT") => {
+            Some([_, Some(Err(error)), ..]) if error.code.starts_with("SQLITE_CONSTRAINT") => {
                 return Err(overtaken());
             }
             Some(_) => drop(ran.splice(added, repeat_n(Some(Ok(Rows::default())), self.removed))),
@@ -260,12 +320,17 @@ impl Trimmed {
     }
 }
 
+fn parsed<T: DeserializeOwned>(json: &Value) -> Option<T> {
+    let Value::Text(json) = json else { return None };
+    serde_json::from_slice(json).ok()
+}
+
 /// `key` is the row's first value.
 pub(crate) fn is_trail(table: &str, key: Option<ValueRef<'_>>) -> bool {
     table == SYNC_CURSORS
         && matches!(key, Some(ValueRef::Text(key)) if key.starts_with(TRAIL_PREFIX.as_bytes()))
 }
 
-fn step(condition: Option<Condition>, sql: impl Into<String>, args: Vec<Value>) -> Step {
+pub(crate) fn step(condition: Option<Condition>, sql: impl Into<String>, args: Vec<Value>) -> Step {
     Step { condition, statement: Statement::new(sql, args) }
 }

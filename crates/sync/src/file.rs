@@ -150,7 +150,7 @@ impl Contents {
                 continue;
             }
             connection.execute_batch(&table.sql).map_err(failed)?;
-            notes::add_to_table(connection, &self.shape, &table.name).map_err(failed)?;
+            notes::add_to_new_table(connection, &self.shape, &table.name).map_err(failed)?;
         }
         self.own_schema = new;
         Ok(())

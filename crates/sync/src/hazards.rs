@@ -3,6 +3,7 @@
 //! The client words its changes only as it pushes, by its tables as they then are. What the statements
 //! can't settle is asked of the home, by a *guard* that runs just before one of them.
 
+use crate::Pusher;
 use crate::notes::{Pulled, has_key, refusal, refused};
 use crate::pushed::{Ddl, Form, forms};
 use std::collections::{HashMap, HashSet};
@@ -14,17 +15,6 @@ use tidewater_schema::sql::{commas, literal, quote};
 const CARRY_OVER: &str = "The file keeps all its rows: carry the unpushed ones over to a new file";
 const SKIP: &str = "have `transform` skip or rewrite that change, or carry the unpushed rows over \
                     to a new file";
-
-/// The tables of a file that take no notes.
-#[derive(Default)]
-pub struct Unnoted {
-    /// The file may not have pulled since 0.4.0.
-    pub(crate) all: bool,
-    /// Those that it made itself, in lower case.
-    pub(crate) made: HashSet<String>,
-    /// No file takes notes before cluster version 3, so a refusal would stop its pushes until then.
-    pub(crate) trusts_rowids: bool,
-}
 
 /// Fails if values may be under the wrong columns' names. The steps still have their notes.
 pub fn check_columns(steps: &[Step]) -> Result<()> {
@@ -76,7 +66,7 @@ fn reshaped(table: &str) -> tidewater_model::Error {
 }
 
 /// The guards of a push whose notes have been used up, by the place of the step that they precede.
-pub fn guards(steps: &[Step], unnoted: &Unnoted) -> HashMap<usize, Vec<Statement>> {
+pub fn guards(steps: &[Step], file: &Pusher) -> HashMap<usize, Vec<Statement>> {
     let mut guards: HashMap<usize, Vec<Statement>> = HashMap::new();
     let mut add = |at, sql, args| guards.entry(at).or_default().push(Statement::new(sql, args));
     // Where each new table is made, and the columns of those that have had no row under their name.
@@ -85,10 +75,11 @@ pub fn guards(steps: &[Step], unnoted: &Unnoted) -> HashMap<usize, Vec<Statement
         if let Some(form) = form {
             let table = form.table.to_ascii_lowercase();
             unused.remove(&table);
-            if form.is_by_rowid() && !unnoted.trusts_rowids && by_rowid.insert(table.clone()) {
+            if form.is_by_rowid() && !file.may_go_by_rowid(&table) && by_rowid.insert(table.clone())
+            {
                 let made = made.get(&table).map(|at| at + 1);
                 add(made.unwrap_or(at), has_same_rowids(&form, made.is_some()), Vec::new());
-            } else if form.may_lack_old_key() && (unnoted.all || unnoted.made.contains(&table)) {
+            } else if form.may_lack_old_key() && file.may_lack_notes(&table) {
                 let key = &statement.args[form.columns.len()..];
                 add(at, finds_row(&form, key), key.to_vec());
             }
@@ -97,6 +88,9 @@ pub fn guards(steps: &[Step], unnoted: &Unnoted) -> HashMap<usize, Vec<Statement
         match Ddl::of(&statement.sql) {
             Some((table, Ddl::Create(columns))) => {
                 add(at, converts_alike(&table, &columns), Vec::new());
+                if file.origin.as_ref().is_some_and(|it| it.has_table(&table)) {
+                    add(at, is_not_temporary(&table), Vec::new());
+                }
                 made.insert(table.clone(), at);
                 unused.insert(table, columns);
             }
@@ -159,6 +153,15 @@ fn converts_alike(table: &str, columns: &[(String, Affinity)]) -> String {
          WHERE lower(name) = column1 AND {affinity} != column2",
         literal(table)
     )
+}
+
+/// A temporary table is pushed as any other. It shows if it is made beside one that the file has.
+fn is_not_temporary(table: &str) -> String {
+    let refusal = refusal(&format!(
+        "this client made a temporary table named {table}, whose changes can't be told from those of \
+         the real one. Don't pull, which would mix them. {CARRY_OVER}"
+    ));
+    format!("SELECT {refusal} FROM pragma_table_info({})", literal(table))
 }
 
 /// A rebuild sends its new table and its `DROP TABLE`, but never the renaming.

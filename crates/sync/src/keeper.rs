@@ -97,7 +97,10 @@ impl Keeper {
 
     async fn make(&self, at_least: Lsn) -> Result<(CopyFile, Lsn)> {
         let mut export = (self.sources.exporter)(self.subject.clone(), at_least).await?;
-        export.shape.takes_notes &= !self.sources.may_roll_back.load(Relaxed);
+        if self.sources.may_roll_back() {
+            export.shape.takes_notes = false;
+            self.sources.has_left_out_notes.store(true, Relaxed);
+        }
         let (lsn, sources) = (export.lsn, self.sources.clone());
         let file = blocking(move || CopyFile::new(export, &sources.folder)).await?;
         metrics::counter!("tidewater_sync_copies_made_total").increment(1);

@@ -10,6 +10,7 @@
 //! then takes the database's records. A copy is only a cache. Each has a random id, and a client
 //! whose file came from another gets every page.
 
+mod aside;
 mod calls;
 mod connections;
 mod copies;
@@ -25,6 +26,7 @@ mod older;
 mod pages;
 mod push;
 mod pushed;
+mod pusher;
 mod replayed;
 mod shape;
 mod trail;
@@ -34,16 +36,22 @@ pub use calls::{Download, Subject, Synced};
 pub use copies::{Export, Exporter, start};
 pub use cursor::{Cursor, CursorRead, Stored};
 pub use generations::skip_lost_generations;
-pub use hazards::Unnoted;
 pub use notes::NEW_COLUMNS;
 pub use older::as_shown;
 pub use push::{Push, refuse_other_frames};
+pub use pusher::Pusher;
 pub use shape::{Features, Shape};
 
+use tidewater_catalog::Router;
 use tidewater_model::{Code, Error};
 
 /// Both protocols fix it.
 pub const PAGE_BYTES: usize = 4096;
+
+/// Whether the cluster may yet have nodes of 0.4.0, which would fail a push that has notes.
+pub fn may_roll_back(router: &Router) -> bool {
+    router.net().own_version().bound_to.is_none_or(|it| it.0 < 3)
+}
 
 /// For a fault of this node's disk, or of SQLite on a copy.
 fn failed(cause: impl std::fmt::Display) -> Error {

@@ -5,13 +5,13 @@
 //! cursor, committed. Here each step comes to depend on the one before.
 
 use crate::pushed::{self, Ddl, Form, Verb};
-use crate::{Unnoted, hazards, notes};
+use crate::{Pusher, hazards, notes};
 use tidewater_model::schema::{CREATE_SYNC_CURSORS, SYNC_CURSORS};
 use tidewater_model::sql::{
     Command, Condition, Output, Rows, SqlError, SqlRequest, Statement, Step,
 };
 use tidewater_model::{Code, Result, Value};
-use tidewater_schema::sql::{commas, quote};
+use tidewater_schema::sql::quote;
 
 type StepResult = Option<Result<Rows, SqlError>>;
 
@@ -63,7 +63,7 @@ impl Chain {
 
 impl Push {
     /// Leaves any other request as it is.
-    pub fn rewrite(request: &mut SqlRequest, unnoted: &Unnoted) -> Result<Option<Self>> {
+    pub fn rewrite(request: &mut SqlRequest, file: &Pusher) -> Result<Option<Self>> {
         let steps = match &mut request.commands[..] {
             [Command::Batch(steps)] if is_push(steps) => steps,
             _ => return Ok(None),
@@ -71,8 +71,8 @@ impl Push {
         let (mut push, mut chain) = (Self::default(), Chain::default());
         let changes = 2..steps.len() - 1;
         hazards::check_columns(&steps[changes.clone()])?;
-        notes::mend(&mut steps[changes.clone()]);
-        let mut guards = hazards::guards(&steps[changes.clone()], unnoted);
+        notes::mend(&mut steps[changes.clone()], &file.departures);
+        let mut guards = hazards::guards(&steps[changes.clone()], file);
         for (place, Step { statement, .. }) in steps.drain(..).enumerate() {
             let guards = place.checked_sub(changes.start).and_then(|it| guards.remove(&it));
             guards.into_iter().flatten().for_each(|guard| _ = chain.need(guard));
@@ -83,7 +83,7 @@ impl Push {
                 push.verdicts.push(chain.need_cursors(statement));
                 // One statement of the client's comes as one for each of its rows.
                 chain.need(bare("PRAGMA defer_foreign_keys = ON".into()));
-            } else if statement.sql.is_empty() {
+            } else if statement.sql.is_empty() || file.is_of_local_index(&statement.sql) {
                 push.verdicts.push(0);
             } else if let Some(look) = look_for_added_column(&statement) {
                 chain.attempt(statement);
@@ -120,11 +120,22 @@ impl Push {
                 && statement.args[at] == Value::Null
                 && form.columns.len() > 1
             {
+                let mut form = Form::clone(&form);
+                form.columns.remove(at);
                 statement.args.remove(at);
-                (statement.sql, has_changed) = (insert_without(&form, &column), true);
+                (statement.sql, has_changed) = (form.to_insert(), true);
             }
         }
         has_changed
+    }
+
+    pub fn lacks_a_name(results: &[Result<Output, SqlError>]) -> bool {
+        let [Ok(Output::Batch(ran))] = results else { return false };
+        let mut errors = ran.iter().flatten().filter_map(|it| it.as_ref().err());
+        let words = ["no such table", "no such column", "has no column named"];
+        errors.any(|SqlError { message, .. }| {
+            words.iter().any(|it| message.contains(it)) && !message.contains(SYNC_CURSORS)
+        })
     }
 
     pub fn restore(&self, results: &mut [Result<Output, SqlError>]) {
@@ -147,17 +158,6 @@ fn look_for_added_column(Statement { sql, args, .. }: &Statement) -> Option<Stat
     args.is_empty().then_some(())?;
     let (table, Ddl::AddColumn((column, _))) = Ddl::of(sql)? else { return None };
     Some(bare(format!("SELECT {0}.{1} FROM {0} LIMIT 0", quote(&table), quote(&column))))
-}
-
-fn insert_without(Form { table, columns, key, .. }: &Form, column: &str) -> String {
-    let columns = Vec::from_iter(columns.iter().filter(|it| *it != column).map(|it| quote(it)));
-    let (names, values) = (commas(&columns), commas(vec!["?"; columns.len()]));
-    let insert = format!("INSERT INTO {}({names}) VALUES ({values})", quote(table));
-    if key.is_empty() {
-        return insert;
-    }
-    let sets = commas(columns.iter().map(|it| format!("{it} = excluded.{it}")));
-    format!("{insert} ON CONFLICT({}) DO UPDATE SET {sets}", commas(key.iter().map(|it| quote(it))))
 }
 
 pub(crate) fn is_push(steps: &[Step]) -> bool {

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::rc::Rc;
 use tidewater_model::Value;
 use tidewater_model::sql::{Statement, Step};
-use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::affinity::Affinity;
 use tidewater_schema::sql::definition::{ColumnDefinition, TableDefinition};
+use tidewater_schema::sql::{Tokens, commas, quote};
 
 /// No client writes a longer one, and tokens take many times the memory of their text.
 const LONGEST_BYTES: usize = 256 << 10;
@@ -19,12 +19,15 @@ pub enum Verb {
 }
 
 /// Its arguments are a value for each of `columns`, and then, unless it inserts, for each of `key`.
+#[derive(Clone)]
 pub struct Form {
     pub verb: Verb,
     pub table: String,
     pub columns: Vec<String>,
     /// Without a primary key, an insert has none, and the others have the rowid.
     pub key: Vec<String>,
+    /// The columns that an insert leaves as they are in a row that has its key.
+    pub kept: Vec<String>,
     /// Whether it compares keys with `IS`, as Turso does from 0.8.
     pub matches_null: bool,
 }
@@ -124,8 +127,23 @@ impl Form {
             Verb::Update => (terms(&tokens, at, "SET", ",")?, terms(&tokens, at, "WHERE", "AND")?),
             Verb::Delete => (Vec::new(), terms(&tokens, at, "WHERE", "AND")?),
         };
+        let is_upsert = verb == Verb::Insert && !key.is_empty();
+        let kept = if is_upsert { not_set(&tokens, at, &columns) } else { Vec::new() };
         let matches_null = tokens.is(*at - 2, "IS");
-        (*at == tokens.all().end).then_some(Self { verb, table, columns, key, matches_null })
+        (*at == tokens.all().end).then_some(Self { verb, table, columns, key, kept, matches_null })
+    }
+
+    pub fn to_insert(&self) -> String {
+        let [names, key] =
+            [&self.columns, &self.key].map(|it| commas(it.iter().map(|it| quote(it))));
+        let values = commas(vec!["?"; self.columns.len()]);
+        let insert = format!("INSERT INTO {}({names}) VALUES ({values})", quote(&self.table));
+        if self.key.is_empty() {
+            return insert;
+        }
+        let set = self.columns.iter().filter(|it| !self.kept.contains(it));
+        let sets = commas(set.map(|it| format!("{0} = excluded.{0}", quote(it))));
+        format!("{insert} ON CONFLICT({key}) DO UPDATE SET {sets}")
     }
 
     pub fn arguments(&self) -> usize {
@@ -148,7 +166,7 @@ impl Form {
     }
 }
 
-/// Reads `(a, b) VALUES (?, ?)`, and perhaps `ON CONFLICT (a) DO UPDATE SET` of every column.
+/// Reads `(a, b) VALUES (?, ?)`, and perhaps `ON CONFLICT (a) DO UPDATE SET`.
 fn inserted(tokens: &Tokens, at: &mut usize) -> Option<(Vec<String>, Vec<String>)> {
     let names = |at: &mut usize| {
         let open = std::mem::replace(at, tokens.after(*at));
@@ -160,13 +178,17 @@ fn inserted(tokens: &Tokens, at: &mut usize) -> Option<(Vec<String>, Vec<String>
         return Some((columns, Vec::new()));
     }
     let key = names(at)?;
-    tokens.eat(at, &["DO", "UPDATE", "SET"]).then_some(())?;
-    let sets_all = columns.iter().all(|column| {
+    tokens.eat(at, &["DO", "UPDATE", "SET"]).then_some((columns, key))
+}
+
+/// Reads `a = excluded.a` for some of `columns`, in their order, and gives the others.
+fn not_set(tokens: &Tokens, at: &mut usize, columns: &[String]) -> Vec<String> {
+    let mut is_set = |column: &str| {
         tokens.eat(at, &[","]);
         let word = tokens.word(*at);
         tokens.names(*at, column) && tokens.eat(at, &[word, "=", "excluded", ".", word])
-    });
-    sets_all.then_some((columns, key))
+    };
+    columns.iter().filter(|it| !is_set(it)).cloned().collect()
 }
 
 /// Reads `first a = ? between b = ?`, and gives the names.

@@ -13,10 +13,10 @@ use std::rc::Rc;
 use tidewater_model::sql::Step;
 use tidewater_model::{Code, Result};
 
-/// A batch is forgotten once this many batches, or changes, have followed it.
-const MOST_LATER: (usize, usize) = (512, 32_768);
+/// Once a trail has more batches or changes than these, they are put aside.
+const MOST_AT_HAND: (usize, usize) = (64, 1024);
 
-/// The latest batches of a generation.
+/// A run of a generation's batches.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Applied {
     /// The change that they follow.
@@ -40,26 +40,38 @@ impl Applied {
     pub fn add(&mut self, end: i64, steps: &[Step]) {
         let digests = changes(steps, &forms(steps)).iter().map(|it| it.digest).collect();
         self.batches.push_back((end, digests));
-        let mut later: usize = self.batches.iter().skip(1).map(|it| it.1.len()).sum();
-        while self.batches.len() > MOST_LATER.0 || later > MOST_LATER.1 {
-            self.after = self.batches.pop_front().expect("there are two").0;
-            later -= self.batches[0].1.len();
+    }
+
+    /// If they have grown too many, takes them all, and gives them after their last change.
+    pub fn put_aside(&mut self) -> Option<(i64, Self)> {
+        let changes: usize = self.batches.iter().map(|it| it.1.len()).sum();
+        let end = self.batches.back()?.0;
+        (self.batches.len() > MOST_AT_HAND.0 || changes > MOST_AT_HAND.1)
+            .then(|| (end, std::mem::replace(self, Self::after(end))))
+    }
+
+    /// If these steps may repeat batches that were put aside, the change that those follow.
+    pub fn wanted_after(&self, generation: i64, steps: &[Step]) -> Option<i64> {
+        Some(pull_after(generation, steps, &forms(steps))?.1.had).filter(|it| *it < self.after)
+    }
+
+    /// Takes back batches that were put aside, if they lead up to these.
+    pub fn take_back(&mut self, mut earlier: Self) {
+        if earlier.batches.back().is_some_and(|it| it.0 == self.after) {
+            earlier.batches.append(&mut self.batches);
+            *self = earlier;
         }
     }
 
     /// How many of the first steps of a later generation repeat these, which are of `generation`.
     pub fn replayed_in(&self, generation: i64, steps: &[Step]) -> Result<usize> {
         let forms = forms(steps);
-        let note = |at: usize| Pulled::of(forms[at].as_ref()?, &steps[at].statement.args);
-        let mut notes = (0..steps.len()).filter_map(|at| Some((at, note(at)?)));
-        let Some((end, pull)) = notes.find(|(_, it)| it.generation == generation + 1) else {
-            return Ok(0);
-        };
+        let Some((end, pull)) = pull_after(generation, steps, &forms) else { return Ok(0) };
         let end = if pull.leads { steps.len() } else { end };
         if pull.had < self.after {
             return Err(Code::Conflict.error(
-                "nothing was pushed, since this file pushed so much during a pull that its new \
-                 changes can't be told from those: carry them over to a new file",
+                "nothing was pushed, since this file pushed for over an hour during one pull, so its \
+                 new changes can't be told from those: carry them over to a new file",
             ));
         }
         let lacked = self.batches.iter().filter(|it| it.0 > pull.had);
@@ -79,6 +91,17 @@ impl Applied {
         let is_noted = forms[..count].last().is_some_and(|it| it.as_deref().is_some_and(is_note));
         Ok(count + forms[count..end].iter().take_while(|it| is_noted && by_rowid(it)).count())
     }
+}
+
+/// The note of the pull that ended `generation`, after its place.
+fn pull_after<'a>(
+    generation: i64,
+    steps: &'a [Step],
+    forms: &[Option<Rc<Form>>],
+) -> Option<(usize, Pulled<'a>)> {
+    let note = |at: usize| Pulled::of(forms[at].as_ref()?, &steps[at].statement.args);
+    let mut notes = (0..steps.len()).filter_map(|at| Some((at, note(at)?)));
+    notes.find(|(_, it)| it.generation == generation + 1)
 }
 
 fn changes(steps: &[Step], forms: &[Option<Rc<Form>>]) -> Vec<Change> {

@@ -3,15 +3,16 @@
 //! It has none of the triggers or foreign keys. A client pushes every row that it changes, so what those did
 //! there would be done again at the home.
 
-use crate::notes::{CLIENTS_TABLES, PREFIX};
+use crate::notes::CLIENTS_TABLES;
 use serde::{Deserialize, Serialize};
 use std::collections::HashSet;
 use tidewater_model::schema::{ObjectKind, Schema, Table};
-use tidewater_model::{Code, Error, Result, TableId};
+use tidewater_model::{Code, DbId, Error, Result, TableId, Version};
 use tidewater_schema::PutAside;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::tokens::Span;
 use tidewater_schema::sql::{Edits, Tokens, mentions, target};
+use tidewater_transfer::is_sync_note;
 
 /// What not every client can or may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,24 +39,35 @@ impl Features {
 pub struct Shape {
     pub(crate) features: Features,
     pub(crate) takes_notes: bool,
+    pub(crate) origin: (DbId, Option<Version>),
     /// The kinds of constraint that a table goes without.
     loosened: Vec<(TableId, ClauseKind)>,
     /// The tables and columns that triggers' updates set, in lower case.
     set_by_triggers: HashSet<[String; 2]>,
+    /// The same for foreign keys that have an action.
+    following: HashSet<[String; 2]>,
     app_tables: HashSet<String>,
 }
 
 impl Shape {
-    pub fn new(features: Features, app: Option<&Schema>, own: &Schema) -> Self {
+    pub fn new(
+        features: Features,
+        origin: (DbId, Option<Version>),
+        app: Option<&Schema>,
+        own: &Schema,
+    ) -> Self {
         let objects = app.into_iter().chain([own]).flat_map(|it| &it.objects);
         let triggers = objects.filter(|it| it.kind == ObjectKind::Trigger);
         let set_by_triggers = triggers.flat_map(|it| columns_set_by(&it.sql)).collect();
+        let tables = app.into_iter().chain([own]).flat_map(|it| &it.tables);
         let app_tables = app.iter().flat_map(|it| &it.tables).map(|it| it.name.clone()).collect();
         Self {
             features,
             takes_notes: features.pushes(),
             loosened: Vec::new(),
+            origin,
             set_by_triggers,
+            following: tables.flat_map(columns_that_follow).collect(),
             app_tables,
         }
     }
@@ -65,7 +77,7 @@ impl Shape {
         let is_of_client = self.features.pushes() && CLIENTS_TABLES.contains(&&*table.name);
         (self.features.virtual_tables || !table.shadow)
             && !is_of_client
-            && !table.name.starts_with(PREFIX)
+            && !is_sync_note(&table.name)
     }
 
     pub(crate) fn is_of_app(&self, table: &str) -> bool {
@@ -74,6 +86,10 @@ impl Shape {
 
     pub(crate) fn is_set_by_trigger(&self, table: &str, column: &str) -> bool {
         self.set_by_triggers.contains(&[table, column].map(str::to_ascii_lowercase))
+    }
+
+    pub(crate) fn follows_parent(&self, table: &str, column: &str) -> bool {
+        self.following.contains(&[table, column].map(str::to_ascii_lowercase))
     }
 
     /// A later version may have dropped a constraint, and stored rows that break it. This takes such
@@ -109,7 +125,7 @@ impl Shape {
             ObjectKind::Index => schema
                 .table_named(&target(&object.sql))
                 .is_none_or(|table| !self.names_a_lacking_column(&object.sql, table)),
-            _ => !PutAside::is_note(object) && !object.name.starts_with(PREFIX),
+            _ => !PutAside::is_note(object) && !is_sync_note(&object.name),
         });
         Schema { tables, objects }
     }
@@ -167,6 +183,22 @@ impl Shape {
     }
 }
 
+fn columns_that_follow(table: &Table) -> Vec<[String; 2]> {
+    let tokens = Tokens::new(&table.sql);
+    let definition = TableDefinition::new(&tokens);
+    let acts = |(kind, span): &&(ClauseKind, Span)| {
+        *kind == ClauseKind::ForeignKey
+            && span.clone().any(|at| tokens.is_any(at, &["CASCADE", "SET"]))
+    };
+    let columns = definition.columns.iter().filter(|it| it.clauses.iter().any(|it| acts(&it)));
+    let keys = definition.constraints.iter().filter(acts);
+    let lists = keys.filter_map(|it| it.1.clone().find(|at| tokens.is(*at, "(")));
+    let names = columns
+        .map(|it| tokens.name(it.span.start))
+        .chain(lists.flat_map(|at| tokens.names_in(at)));
+    names.map(|name| [&table.name, &name].map(|it| it.to_ascii_lowercase())).collect()
+}
+
 fn columns_set_by(trigger: &str) -> Vec<[String; 2]> {
     let (tokens, mut found) = (Tokens::new(trigger), Vec::new());
     for update in tokens.all().filter(|at| tokens.is(*at, "UPDATE")) {
@@ -197,7 +229,8 @@ mod tests {
         let table = Table { sql: sql.into(), ..tidewater_schema::sequence_table() };
         let left = "CREATE TABLE t(a NOT NULL, b DEFAULT 1, UNIQUE (a)) STRICT";
         assert_eq!(
-            Shape::new(Features::OF_TURSO, None, &Schema::default()).definition(&table),
+            Shape::new(Features::OF_TURSO, (DbId(2), None), None, &Schema::default())
+                .definition(&table),
             left
         );
     }

@@ -5,6 +5,7 @@
 //! changes' numbers again. So the client is told an earlier cursor, and what it sends again must have the
 //! digest of what was applied. A pull starts a new generation, which may [replay](Applied) some of it.
 
+use crate::Pusher;
 use crate::pushed::Ddl;
 use crate::replayed::Applied;
 use serde::{Deserialize, Serialize};
@@ -24,13 +25,14 @@ pub struct Batch<'a> {
     /// The number of its last change. Commits take numbers too, as do changes that the client skips.
     pub end: i64,
     pub changes: &'a [Step],
+    pub has_origin: bool,
 }
 
 /// What one file has pushed in its latest generation. It is stored as JSON, which SQL reads too.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trail {
     pub db: DbId,
-    generation: i64,
+    pub generation: i64,
     /// The cursor that the client is told, and then the end of each batch that was applied after it.
     marks: Vec<Mark>,
     /// The place in `marks` from which a further batch of the latest push would go on.
@@ -38,7 +40,13 @@ pub struct Trail {
     /// Where the latest batch began.
     began: Mark,
     sent_bytes: usize,
-    applied: Applied,
+    pub applied: Applied,
+    #[serde(default)]
+    pub file: Pusher,
+    /// Its pushes have begun both with and without their origin. That counts towards a batch's size, so
+    /// their batches may end at different changes.
+    #[serde(default)]
+    is_recut: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,8 +86,18 @@ impl Mark {
 impl Trail {
     pub fn new(db: DbId, (generation, change): (i64, i64)) -> Self {
         let began = Mark { change, count: 0, digest: 0, outline: 0 };
-        let applied = Applied::after(change);
-        Self { db, generation, marks: vec![began], reached: 0, began, sent_bytes: 0, applied }
+        let (applied, file) = (Applied::after(change), Pusher::default());
+        Self {
+            db,
+            generation,
+            marks: vec![began],
+            reached: 0,
+            began,
+            sent_bytes: 0,
+            applied,
+            file,
+            is_recut: false,
+        }
     }
 
     /// Any client can write to the table that has both.
@@ -99,14 +117,21 @@ impl Trail {
             return Err(put_back());
         } else if batch.generation > self.generation {
             replayed = self.applied.replayed_in(self.generation, batch.changes)?;
-            *self = Self::new(self.db, (batch.generation, 0));
+            let file = std::mem::take(&mut self.file).after_pull();
+            *self = Self { file, ..Self::new(self.db, (batch.generation, 0)) };
         }
         // No client is asked for these, so it is a request that was held up.
         if batch.end <= self.marks[0].change {
             return Ok(Some(batch.changes.len()));
         }
         let (last, count) = (self.last(), batch.changes.len());
+        let starts = batch.has_origin || is_first && self.marks[0].change == 0;
+        self.is_recut |=
+            starts && last.change > 0 && batch.has_origin != self.file.origin.is_some();
         if batch.end <= last.change {
+            if self.is_recut {
+                self.mark_end(batch, is_first);
+            }
             (self.began, self.reached) = self.find_repeat(batch).ok_or_else(put_back)?;
         } else if let Some(start) = self.find_start(batch, is_first)? {
             (self.began, self.reached) = (start, self.marks.len());
@@ -124,6 +149,22 @@ impl Trail {
         Ok(Some(count.min(last.count.saturating_sub(self.began.count)).max(replayed)))
     }
 
+    fn expected_start(&self, is_first: bool) -> Mark {
+        self.marks[if is_first { 0 } else { self.reached }]
+    }
+
+    /// For a batch that ends between two marks. The next one shows whether it had the right changes.
+    fn mark_end(&mut self, batch: Batch<'_>, is_first: bool) {
+        let start = self.expected_start(is_first);
+        let end = start.after(batch.changes, batch.end);
+        if let Err(at) = self.marks.binary_search_by_key(&end.change, |it| it.change)
+            && (self.marks[at - 1].count + 1..self.marks[at].count).contains(&end.count)
+            && start.leads_to(self.marks[at - 1], batch).is_some()
+        {
+            self.marks.insert(at, end);
+        }
+    }
+
     /// Where a batch that has been applied starts, and the place of its end.
     fn find_repeat(&self, batch: Batch<'_>) -> Option<(Mark, usize)> {
         let end = self.marks.iter().position(|mark| mark.change == batch.end)?;
@@ -134,9 +175,11 @@ impl Trail {
 
     /// A batch starts earlier than expected if one that its client gave up on has overtaken it.
     fn find_start(&self, batch: Batch<'_>, is_first: bool) -> Result<Option<Mark>> {
-        let (expected, last) = (self.marks[if is_first { 0 } else { self.reached }], self.last());
+        let (expected, last) = (self.expected_start(is_first), self.last());
         let from = |start: Mark| start.leads_to(last, batch).filter(|it| *it < batch.changes.len());
-        let mut earlier = [self.began, self.marks[0]].into_iter().filter(|it| *it != expected);
+        let others = self.marks.iter().copied().filter(|_| self.is_recut && expected == last);
+        let mut earlier =
+            [self.began, self.marks[0]].into_iter().chain(others).filter(|it| *it != expected);
         if let Some(start) = earlier.find(|it| from(*it).is_some()) {
             // The client may instead have made the same changes again, if they had numbers enough.
             let may_all_be_new = batch.end.abs_diff(last.change) > batch.changes.len() as u64;
@@ -201,12 +244,18 @@ mod tests {
     struct Home {
         trail: Trail,
         was_asked: bool,
+        sends_origin: bool,
         applied: Changes,
     }
 
     impl Home {
         fn new() -> Self {
-            Self { trail: Trail::new(DbId(2), (0, 0)), was_asked: false, applied: Vec::new() }
+            Self {
+                trail: Trail::new(DbId(2), (0, 0)),
+                was_asked: false,
+                sends_origin: false,
+                applied: Vec::new(),
+            }
         }
 
         fn wanted_of(&mut self, file: &[(i64, i64)]) -> Changes {
@@ -218,7 +267,12 @@ mod tests {
             let statement = |value: i64| Statement::new("-".repeat(500), vec![value.into()]);
             let step = |it: &(i64, i64)| Step { condition: None, statement: statement(it.1) };
             let (changes, mut trail) = (&Vec::from_iter(sent.iter().map(step)), self.trail.clone());
-            let batch = Batch { generation: 0, end: sent[sent.len() - 1].0, changes };
+            let batch = Batch {
+                generation: 0,
+                end: sent[sent.len() - 1].0,
+                changes,
+                has_origin: self.sends_origin && self.was_asked,
+            };
             let applied = trail.take(batch, self.was_asked)?;
             self.was_asked &= trail == self.trail;
             self.trail = trail;
@@ -278,6 +332,19 @@ mod tests {
             }
             assert_eq!(home.applied, file);
         }
+    }
+
+    #[test]
+    fn an_origin_may_move_the_ends_of_batches() {
+        let (mut home, mut file) = (Home::new(), Changes::new());
+        commit(&mut file, 10, |number| number);
+        home.push(&file[..6], 3).unwrap();
+        home.sends_origin = true;
+        assert_eq!(home.wanted_of(&file), file);
+        for batch in [0..2, 2..5, 5..8, 8..10] {
+            home.take(&file[batch]).unwrap();
+        }
+        assert_eq!(home.applied, file);
     }
 
     #[test]

@@ -31,7 +31,8 @@ pub enum Origin<'a> {
 /// must have each of its tables, with the same columns. Whatever else it has becomes the
 /// database's own.
 pub fn fill(file: &Connection, app: &Connection, origin: Origin<'_>, sink: Sink<'_>) -> Result<()> {
-    let (objects, made) = (contents::objects(file)?, contents::objects(app)?);
+    let (mut objects, made) = (contents::objects(file)?, contents::objects(app)?);
+    objects.retain(|it| matches!(origin, Origin::Stored) || !contents::is_sync_note(&it.name));
     check_columns(file, &objects, app, &made)?;
     let trial = match origin {
         Origin::Stored => None,

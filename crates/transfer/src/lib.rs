@@ -23,7 +23,7 @@ mod summary;
 mod table;
 
 pub use batches::Batches;
-pub use contents::{each_row, first_row};
+pub use contents::{SYNC_NOTES, each_row, first_row, is_sync_note};
 pub use fill::{Origin, fill};
 pub use keys::Keys;
 pub use like::{computed_by_like, copied_columns, may_clash};

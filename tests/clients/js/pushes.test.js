@@ -130,6 +130,52 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
       assert.deepEqual(rows, ["1 A d1", "2 B d2", "3 C d3", "4 D", "6 F", "7 e d5"]);
     });
 
+    test("upserts set only their own columns, even to the values that those had", async (t) => {
+      const three = "('k', 1, 1, 1), ('l', 1, 1, 1), ('m', 1, 1, 1)";
+      const { db, push } = await start(t, "(id TEXT PRIMARY KEY, a, b, c)", three);
+      await db.sql("UPDATE t SET a = 2, b = 2, c = 2");
+      /** @type {(rows: string, sets: string) => string} */
+      const upsert = (rows, sets) =>
+        `INSERT INTO t (id) VALUES ${rows} ON CONFLICT (id) DO UPDATE SET ${sets}`;
+      const rows = await push(
+        upsert("('new'), ('k'), ('l')", "a = 5"),
+        upsert("('l')", "b = 1"),
+        upsert("('k'), ('m')", "id = excluded.id"),
+        "UPDATE t SET c = 7 WHERE id = 'm'",
+      );
+      assert.deepEqual(rows, ["k 5 2 2", "l 5 1 2", "m 2 2 7", "new"]);
+    });
+
+    test("with no primary key, a row is found after the client's own foreign keys act", async (t) => {
+      const table = `(job TEXT DEFAULT 'z' REFERENCES jobs ON UPDATE CASCADE ON DELETE SET DEFAULT, n);
+        CREATE TABLE jobs (id TEXT PRIMARY KEY); INSERT INTO jobs VALUES ('a'), ('b'), ('z')`;
+      for (const between of ["SELECT 1", "push"]) {
+        const { db, push } = await start(t, table, "('a', 1), ('b', 2)");
+        await db.publish("ALTER TABLE jobs RENAME TO tasks; ALTER TABLE t RENAME job TO task");
+        const rows = await push(
+          "UPDATE jobs SET id = 'c' WHERE id = 'a'",
+          "UPDATE jobs SET id = 'd' WHERE id = 'c'",
+          "DELETE FROM jobs WHERE id = 'b'",
+          between,
+          "UPDATE t SET n = n + 10",
+        );
+        assert.deepEqual(rows, ["d 11", "z 12"]);
+      }
+    });
+
+    test("with no primary key, a child that went with its parent is not mistaken", async (t) => {
+      const table = `(job TEXT, tag, FOREIGN KEY (job) REFERENCES jobs ON DELETE CASCADE);
+        CREATE TABLE jobs (id TEXT PRIMARY KEY); INSERT INTO jobs VALUES ('a'), ('b')`;
+      const { db, push } = await start(t, table, "('b', 'old')");
+      await db.sql("INSERT INTO t VALUES ('b', 'x')");
+      const rows = await push(
+        "INSERT INTO t VALUES ('a', 'x')",
+        "DELETE FROM jobs WHERE id = 'a'",
+        "DELETE FROM t WHERE job = 'a'",
+      );
+      assert.deepEqual(rows, ["b old", "b x"]);
+    });
+
     test("only an UPDATE OR REPLACE displaces a row", async (t) => {
       const table = "(id TEXT PRIMARY KEY, n INTEGER UNIQUE)";
       const { push, refuses } = await start(t, table, "('a', 1), ('b', 2), ('c', 3), ('d', 4)");
@@ -213,27 +259,71 @@ for (const client of WRITING_OFFLINE) {
       assert.deepEqual(await home(), ["k 1"]);
     });
 
-    test("expected to fail: a column is dropped beside a table with no key", async (t) => {
+    test("a column is dropped beside tables with no key", async (t) => {
+      const tables = `(n, id TEXT PRIMARY KEY, m); CREATE TABLE log (line); CREATE TABLE tags (tag UNIQUE)`;
+      const { push } = await startOwn(t, tables, "(1, 'k', 2)");
+      const rows = await push("ALTER TABLE t DROP COLUMN n", "UPDATE t SET id = 'l', m = 3");
+      assert.deepEqual(rows, ["l 3"]);
+    });
+
+    test("expected to fail: a column of a table with no key is dropped", async (t) => {
+      const { push } = await startOwn(t, "(a, b)", "(1, 2)");
+      await assert.rejects(push("ALTER TABLE t DROP COLUMN b"), /tw_sync_/, GONE);
+    });
+
+    test("a table with no key is dropped, across a pull", async (t) => {
       const tables = `${NULLABLE}; CREATE TABLE log (line)`;
-      const { push } = await startOwn(t, tables, "(1, 'k')");
-      await assert.rejects(push("ALTER TABLE t DROP COLUMN n"), /__tw_/, GONE);
+      const { db, push } = await starting(client, 2, withOwnTables)(t, tables, "(1, 'k')");
+      assert.deepEqual(await push("DROP TABLE log", "UPDATE t SET n = 2"), ["2 k"]);
+      await assert.rejects(db.sql("SELECT * FROM log"), /no such table/);
     });
 
     test("expected to fail: a column is dropped after a table", async (t) => {
       const tables = `${NULLABLE}; CREATE TABLE old (id TEXT PRIMARY KEY)`;
       const { push } = await startOwn(t, tables, "(1, 'k')");
       const pushed = push("DROP TABLE old", "ALTER TABLE t DROP COLUMN n");
-      await assert.rejects(pushed, /__tw_/, GONE);
+      await assert.rejects(pushed, /sync between DROP TABLE and ALTER TABLE/i, GONE);
     });
 
-    test("expected to fail: a pull replays the renaming of a column", async (t) => {
-      const { push } = await starting(client, 1, withOwnTables)(t, NULLABLE, "(1, 'k')");
-      await assert.rejects(push("ALTER TABLE t RENAME COLUMN n TO m"), /failed to replay/, GONE);
+    test("pulls replay the renaming of columns", async (t) => {
+      const tables = `${NULLABLE}; CREATE INDEX by_n ON t (n); CREATE TABLE "A log" (Line)`;
+      const { db, push } = await starting(client, 2, withOwnTables)(t, tables, "(1, 'k')");
+      await push(
+        "ALTER TABLE t RENAME COLUMN n TO m",
+        'ALTER TABLE "A log" RENAME COLUMN line TO words',
+        "ALTER TABLE t RENAME COLUMN m TO o",
+        "UPDATE t SET o = 2, id = 'l'",
+      );
+      assert.deepEqual(await db.sql("SELECT o, id FROM t"), [[2, "l"]]);
+      assert.deepEqual(await db.sql('SELECT words FROM "A log"'), []);
     });
 
-    test("expected to fail: a pull keeps the changes to keys with a NULL", async (t) => {
-      const { push } = await starting(client, 1)(t, NULLABLE, "(1, NULL)");
-      assert.deepEqual(await push(...withNulls), client === "pyturso" ? ["3"] : ["1", "3"], GONE);
+    test("a temporary namesake of a table is refused, and one that is made anew is not", async (t) => {
+      const { home, push } = await startOwn(t, NULLABLE, "(1, 'k')");
+      const insert = "INSERT INTO t VALUES (2, 'k')";
+      assert.deepEqual(await push("DROP TABLE t", `CREATE TABLE t ${NULLABLE}`, insert), ["2 k"]);
+      const pushed = push(`CREATE TEMP TABLE t ${NULLABLE}`, "INSERT INTO temp.t VALUES (3, 'k')");
+      await assert.rejects(pushed, /temporary table named t/);
+      assert.deepEqual(await home(), ["2 k"]);
+    });
+
+    test("a phone's index on an app's table stops no push", async (t) => {
+      const { push } = await start(t, NULLABLE, "(1, 'k')");
+      const index = "CREATE INDEX by_n ON t (n)";
+      assert.deepEqual(await push(index, "UPDATE t SET n = 2"), ["2 k"]);
+      assert.deepEqual(await push(index, "UPDATE t SET n = 3", "DROP INDEX by_n"), ["3 k"]);
+    });
+
+    test("a pull fails sooner than lose the changes to keys with a NULL", async (t) => {
+      const [db, path] = [await workspace(`${TICKS}; CREATE TABLE t ${NULLABLE}`), newPath()];
+      await db.sql("INSERT INTO t VALUES (1, NULL)");
+      const phone = await phoneOf(t, client, db, path);
+      for (const sql of withNulls) await phone.sql(sql);
+      await db.sql("INSERT INTO ticks VALUES (NULL)");
+      await assert.rejects(phone.sql("pull"), /NULL in its primary key.*push first/);
+      await phone.close();
+      for (const it of [await phoneOf(t, client, db, path), db])
+        assert.deepEqual(await it.sql("SELECT n FROM t ORDER BY n"), [[2], [3]]);
     });
 
     test("expected to fail: a phone's trigger, view and name for a table reach the home", async (t) => {

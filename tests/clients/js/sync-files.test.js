@@ -46,6 +46,17 @@ async function withPoorSignal(/** @type {import("./phones.js").Remote} */ { url,
   };
 }
 
+async function forkOf(/** @type {{name: string, url: string}} */ db) {
+  const name = `${db.name}-fork`;
+  await manage("POST", `/v1/history/${db.name}/fork`, {
+    name,
+    at: await now(),
+    region: (await regions())[0],
+  });
+  const { token } = await manage("POST", "/v1/tokens", { db: name });
+  return { url: db.url.replace(db.name, name), authToken: token };
+}
+
 describe("a file", { concurrency: 4 }, () => {
   for (const client of WRITING_OFFLINE) {
     /** The file has `a` unpushed when it is backed up, and pushes `b` and `c` before it is put back. */
@@ -102,14 +113,7 @@ describe("a file", { concurrency: 4 }, () => {
       const phone = await openFile(t, client, db, path);
       await phone.sql(set("a")).then(phone.push);
       await phone.sql(set("b")).then(phone.close);
-      const name = `${db.name}-fork`;
-      await manage("POST", `/v1/history/${db.name}/fork`, {
-        name,
-        at: await now(),
-        region: (await regions())[0],
-      });
-      const { token } = await manage("POST", "/v1/tokens", { db: name });
-      const fork = { url: db.url.replace(db.name, name), authToken: token };
+      const fork = await forkOf(db);
       const strayed = await openFile(t, client, fork, path);
       await strayed.push();
       assert.equal((await createClient(fork).execute("SELECT * FROM log")).rows.length, 2);
@@ -118,12 +122,16 @@ describe("a file", { concurrency: 4 }, () => {
       assert.equal(await logOf(db), "ab");
     });
 
-    test(`${client}: expected to fail: is refused by another database at its first push`, async (t) => {
+    test(`${client}: is refused by another database at its first push`, async (t) => {
       const [db, path] = [await workspace(PEOPLE), newPath()];
       const [phone, other] = [await openFile(t, client, db, path), await createDatabase(db.app)];
       await phone.sql(ANN).then(phone.close);
-      await (await openFile(t, client, other, path)).push();
-      assert.equal((await createClient(other).execute(NAMES)).rows.length, 1);
+      const strayed = await openFile(t, client, other, path);
+      await assert.rejects(strayed.push(), /another database/).then(strayed.close);
+      assert.equal((await createClient(other).execute(NAMES)).rows.length, 0);
+      const fork = await forkOf(db);
+      await (await openFile(t, client, fork, path)).push();
+      assert.equal((await createClient(fork).execute(NAMES)).rows.length, 1);
     });
 
     test(`${client}: gets no pull that would shift its values, and goes on at its version`, async (t) => {
@@ -172,7 +180,7 @@ describe("a file", { concurrency: 4 }, () => {
       }
     });
 
-    test(`${client}: expected to fail: pushes by its own columns' names with no version in the URL`, async (t) => {
+    test(`${client}: pushes by its own columns' names with no version in the URL`, async (t) => {
       const db = await workspace(PEOPLE);
       const [phone, pinned] = [await openFile(t, client, db), await openFile(t, client, db.at(1))];
       await phone.sql(ANN);
@@ -181,7 +189,7 @@ describe("a file", { concurrency: 4 }, () => {
       await phone.push().then(pinned.push);
       const [ann, other] = await db.sql("SELECT born, city FROM people ORDER BY id");
       assert.deepEqual(other, ["Rome", null]);
-      assert.deepEqual(ann, [null, "Oslo"], "the bug is gone: swap these, and rename this test");
+      assert.deepEqual(ann, ["Oslo", null]);
     });
 
     test(`${client}: is told how to push once its version is withdrawn`, async (t) => {
@@ -274,4 +282,60 @@ describe("a file", { concurrency: 4 }, () => {
     }
     assert.equal(await logOf(db), "abababcde");
   });
+});
+
+test("600 batches that are pushed during one pull apply once, and leave no rows behind", async (t) => {
+  const db = await workspace("CREATE TABLE readings (n INTEGER)");
+  let duringPull = async () => {};
+  /** @type {typeof fetch} */
+  const send = async (to, init) => {
+    const reply = await fetch(to, init);
+    const body = await reply.arrayBuffer();
+    if (String(to).endsWith("pull-updates")) await duringPull();
+    return new Response(body, { status: reply.status });
+  };
+  const { url, authToken } = db;
+  const options = { path: newPath(), url, authToken, fetch: send, pushOperationsThreshold: 1 };
+  const client = await connect(options);
+  t.after(() => client.close());
+  const insert = "INSERT INTO readings VALUES (1);";
+  await db.sql(insert);
+  await client.exec(insert.repeat(100));
+  await client.push();
+  await client.exec(insert.repeat(600));
+  duringPull = () => client.push();
+  await client.pull();
+  assert.deepEqual(await db.sql("SELECT count(*) FROM readings"), [[701]]);
+  await client.exec(insert);
+  await client.push();
+  assert.deepEqual(await db.sql("SELECT count(*) FROM readings"), [[702]]);
+  assert.deepEqual(await db.sql("SELECT count(*) FROM turso_sync_last_change_id"), [[2]]);
+});
+
+test("a file with no changes counts none, and its push writes nothing", async (t) => {
+  const db = await workspace(PEOPLE);
+  const client = await connect({ path: newPath(), url: db.url, authToken: db.authToken });
+  t.after(() => client.close());
+  assert.equal((await client.stats()).cdcOperations, 0);
+  await client.push();
+  await assert.rejects(db.sql("SELECT * FROM turso_sync_last_change_id"), /no such table/);
+});
+
+// No client can be held at that point of a pull, so this runs the pull's own statements.
+test("a replay applies once, though the app wrote just before its pull ended", async (t) => {
+  const db = await workspace("CREATE TABLE readings (n INTEGER)");
+  const { url, authToken } = db;
+  const client = await connect({ path: newPath(), url, authToken, pushOperationsThreshold: 1 });
+  t.after(() => client.close());
+  await client.exec("INSERT INTO readings VALUES (1)");
+  await client.push();
+  const [[id]] = await db.sql("SELECT max(client_id) FROM turso_sync_last_change_id");
+  const setCursor = `INSERT INTO turso_sync_last_change_id VALUES ('${id}', 1, 0)
+    ON CONFLICT DO UPDATE SET pull_gen = 1, change_id = 0`;
+  await client.exec(`PRAGMA capture_data_changes_conn('off');
+    DELETE FROM turso_cdc WHERE change_id > 0; DELETE FROM readings; ${setCursor};
+    PRAGMA capture_data_changes_conn('full');
+    INSERT INTO readings VALUES (1), (2); ${setCursor}`);
+  await client.push();
+  assert.deepEqual(await db.sql("SELECT n FROM readings"), [[1], [2]]);
 });

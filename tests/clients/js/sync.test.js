@@ -155,7 +155,7 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     const [{ url, init }, cursors] = [last(), await db.sql(CURSORS)];
     const sendAgain = async () => {
       const { results } = await (await fetch(url, init)).json();
-      assert.deepEqual(results[0].response.result.step_errors, Array(5).fill(null));
+      assert.deepEqual(results[0].response.result.step_errors, Array(6).fill(null));
     };
     await db.sql("UPDATE jobs SET cost = '6'");
     await sendAgain();

@@ -1,11 +1,12 @@
 //! The Hrana requests by which Turso's sync clients push their changes.
 
 use super::http::Call;
+use super::target::Target;
 use super::{Answer, Databases};
 use crate::admission::Admitted;
-use tidewater_model::Result;
 use tidewater_model::sql::{Access, SqlRequest};
-use tidewater_sync::{Cursor, CursorRead, Push, Stored, Unnoted, advise, refuse_other_frames};
+use tidewater_model::{Code, Result};
+use tidewater_sync::{Cursor, CursorRead, Push, Pusher, Stored, advise, refuse_other_frames};
 
 impl Call<'_> {
     /// Runs any request. Only a sync client's is changed on the way.
@@ -21,7 +22,7 @@ impl Call<'_> {
         }
         refuse_other_frames(&request.commands)?;
         let read = CursorRead::rewrite(&mut request);
-        let answer = self.run_whole(databases, admitted, request, &Unnoted::default()).await;
+        let answer = self.run_whole(databases, admitted, request, &Pusher::default()).await;
         let Some(read) = read else { return answer };
         let mut answer = answer.map_err(advise)?;
         read.restore(&mut answer.reply.results);
@@ -35,19 +36,27 @@ impl Call<'_> {
         mut request: SqlRequest,
         cursor: Cursor,
     ) -> Result<Answer> {
+        if let Some(idle) = cursor.trim_if_idle(&mut request) {
+            let mut answer = self.run_whole(databases, admitted, request, &idle.file).await?;
+            return idle.restore(&mut answer.reply.results).map(|()| answer);
+        }
         let look_up = cursor.look_up();
         let mut found =
             databases.send(admitted, self.target, &self.rights, self.forward, look_up).await?;
         let Some(db) = found.db.filter(|_| self.rights.access != Access::ReadOnly) else {
-            return self.run_whole(databases, admitted, request, &Unnoted::default()).await;
+            return self.run_whole(databases, admitted, request, &Pusher::default()).await;
         };
         self.rights.db = Some(db);
-        let stored = Stored::read(found.reply.results.remove(0))?;
+        let mut stored = Stored::read(found.reply.results.remove(0))?;
         cursor.claim(&databases.router, db, &stored).await?;
-        let may_roll_back = databases.router.net().own_version().bound_to.is_none_or(|it| it.0 < 3);
-        let unnoted = stored.unnoted(&request, may_roll_back);
+        let may_roll_back = tidewater_sync::may_roll_back(&databases.router);
+        if let Some(look) = cursor.look_back(&request, db, &stored) {
+            let mut found =
+                databases.send(admitted, self.target, &self.rights, self.forward, look).await?;
+            stored.read_aside(found.reply.results.remove(0))?;
+        }
         let trimmed = cursor.trim(&mut request, db, stored, may_roll_back)?;
-        let mut answer = self.run_whole(databases, admitted, request, &unnoted).await?;
+        let mut answer = self.run_whole(databases, admitted, request, &trimmed.file).await?;
         trimmed.restore(&mut answer.reply.results).map(|()| answer)
     }
 
@@ -56,16 +65,37 @@ impl Call<'_> {
         databases: &Databases,
         admitted: &Admitted<'_>,
         mut request: SqlRequest,
-        unnoted: &Unnoted,
+        file: &Pusher,
     ) -> Result<Answer> {
-        let run = |it| databases.run(admitted, self.target, &self.rights, self.forward, it);
-        let Some(push) = Push::rewrite(&mut request, unnoted)? else { return run(request).await };
+        let Some(push) = Push::rewrite(&mut request, file)? else {
+            return databases.run(admitted, self.target, &self.rights, self.forward, request).await;
+        };
+        // Its names are those of the file's version, which another may have given to other columns.
+        let mut target =
+            Target { version: file.version().or(self.target.version), ..self.target.clone() };
         loop {
-            let mut answer = Box::pin(run(request.clone())).await?;
+            let run = databases.run(admitted, &target, &self.rights, self.forward, request.clone());
+            let answer = Box::pin(run).await;
+            if target.version != self.target.version && is_unfit(&answer) {
+                target.version = self.target.version;
+                continue;
+            }
+            let mut answer = answer?;
             if !Push::take_default(&mut request, &answer.reply.results) {
                 push.restore(&mut answer.reply.results);
                 return Ok(answer);
             }
         }
+    }
+}
+
+/// Whether the push failed as its version is no longer served, or lacks what the client has added.
+fn is_unfit(answer: &Result<Answer>) -> bool {
+    match answer {
+        Ok(answer) => Push::lacks_a_name(&answer.reply.results),
+        Err(error) => matches!(
+            error.code,
+            Code::VersionRetired | Code::NotFound | Code::BadRequest | Code::SchemaLocked
+        ),
     }
 }

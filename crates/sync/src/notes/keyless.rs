@@ -1,7 +1,8 @@
 //! In a table with no primary key, finds each changed row by the values that the client saw in it.
 
 use super::changes::{Changes, noted_assignments, noted_changes, refusal, row_name};
-use super::{CLASHES, Likeness, NEW, OLD, ROWS, UNSURE};
+use super::departures::Departed;
+use super::{CLASHES, DELETES, IS_OWN, Likeness, NEW, OLD, REFERS, ROWS, UNSURE, joined};
 use crate::pushed::{Form, Verb};
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
@@ -18,7 +19,7 @@ struct Noted {
     has_clashes: bool,
 }
 
-pub fn mend(changes: &mut Changes<'_>) {
+pub fn mend(changes: &mut Changes<'_>, departed: &Departed) {
     let (mut tables, mut notes) = (HashMap::new(), Vec::new());
     for at in changes.places() {
         if let Some(form) = changes.form(at).filter(|it| it.verb == Verb::Insert)
@@ -34,7 +35,7 @@ pub fn mend(changes: &mut Changes<'_>) {
     if notes.is_empty() {
         return;
     }
-    let (deleted, mut upserts) = (deleted_keys(changes), HashSet::new());
+    let mut upserts = HashSet::new();
     changes.places().for_each(|at| _ = take_by_rowid(changes, at, &mut tables));
     for (at, name) in &notes {
         if let Some(noted) = tables.get_mut(name).filter(|it| it.has_clashes)
@@ -50,19 +51,16 @@ pub fn mend(changes: &mut Changes<'_>) {
             |(column, n): (&str, usize)| noted.set.contains(&row_name(column, &args[n..=n]));
         let is_made = upserts.contains(&at)
             || changes.form(at).is_some_and(|note| noted_changes(&note, args).all(is_set));
-        apply(changes, at, noted.ignored_updates > 0 || !is_made, &deleted);
+        apply(changes, at, noted.ignored_updates > 0 || !is_made, departed);
     }
 }
 
-/// Each value in the key of a deleted row, with the place of its first delete.
-fn deleted_keys(changes: &Changes<'_>) -> HashMap<String, usize> {
-    let is_by_key = |it: Rc<Form>| it.verb == Verb::Delete && !it.is_by_rowid();
-    let places = changes.places().rev().filter(|at| changes.form(*at).is_some_and(is_by_key));
-    places.flat_map(|at| changes.args(at).iter().map(move |it| (format!("{it:?}"), at))).collect()
+fn deletes(note: &[Value]) -> bool {
+    has_flag(note, DELETES)
 }
 
-fn deletes(note: &[Value]) -> bool {
-    note.get(1) == Some(&Value::Integer(1))
+fn has_flag(note: &[Value], flag: i64) -> bool {
+    matches!(note.get(1), Some(Value::Integer(flags)) if flags & flag != 0)
 }
 
 fn take_by_rowid(
@@ -97,9 +95,9 @@ fn apply(
     changes: &mut Changes<'_>,
     at: usize,
     may_be_ignored: bool,
-    deleted: &HashMap<String, usize>,
+    departed: &Departed,
 ) -> Option<()> {
-    let (note, args) = (changes.form(at)?, changes.take(at));
+    let (note, mut args) = (changes.form(at)?, changes.take(at));
     let ([rowid, _], pairs) = note.columns.as_chunks::<2>().0.split_first()?;
     let (table, rowid) = (note.table.strip_prefix(ROWS)?, rowid.strip_prefix(OLD)?);
     let [old, new] = [3, 4].map(|first| {
@@ -121,20 +119,30 @@ fn apply(
          again"
     ));
     // If the row is gone, or is as the client wants it already, there is nothing to do.
+    let is_done = format!("NOT ?2 & {DELETES} AND {}", new.test("r", true));
+    let may_be_it = match has_flag(&args, IS_OWN) {
+        true => format!("r.{rowid} = ?1 OR {}", has_half(&old)),
+        false => format!("r.{rowid} = ?1"),
+    };
+    let referring = (0..pairs.len()).filter(|it| pairs[*it][0].starts_with(REFERS));
+    let referring = referring.take_while(|it| *it < old.values.len());
+    let (followed, is_deleted) = departed.effects(at, &old, referring, &mut args);
     let mut otherwise = format!(
-        "(SELECT {refusal} FROM {quoted} r WHERE r.{rowid} = ?1 AND (?2 OR NOT {}))",
-        new.test("r", true)
+        "(SELECT CASE WHEN NOT max({is_done}) AND NOT {is_deleted} THEN {refusal} END \
+         FROM {quoted} r WHERE {may_be_it})"
     );
-    // The push's own delete of a parent may have set the columns that refer to it to NULL.
-    let mut values = old.values.clone();
-    for ((name, value, _), was) in values.iter_mut().zip(args.iter().skip(2).step_by(2)) {
-        if deleted.get(&format!("{was:?}")).is_some_and(|it| *it < at) {
-            *value = format!("iif(r.{} IS NULL, NULL, {value})", quote(name));
-        }
-    }
-    if values != old.values {
-        otherwise = Likeness { table, rowid, values }.find("?1", &otherwise);
+    if followed.values != old.values {
+        otherwise = format!(
+            "(SELECT r.{rowid} FROM {quoted} r WHERE {} ORDER BY r.{rowid} != ?1 LIMIT 1), {otherwise}",
+            followed.test("r", false)
+        );
     }
     changes.put(at, format!("{action} WHERE {rowid} = {}", old.find("?1", &otherwise)), args);
     Some(())
+}
+
+/// SQL for whether the row `r` has half of these values, rounded down.
+fn has_half(Likeness { values, .. }: &Likeness<'_>) -> String {
+    let same = values.iter().map(|(name, value, _)| format!("(r.{} IS {value})", quote(name)));
+    format!("{} >= {}", joined(&Vec::from_iter(same), "+", "0"), values.len() / 2)
 }

@@ -1,8 +1,9 @@
 //! Has a pushed change find its row where the primary key changes, or holds a NULL.
 
 use super::changes::{Changes, noted_assignments, noted_changes, refusal, row_name};
-use super::{KEYS, OLD, all, is_exactly};
+use super::{KEYS, NEW, OLD, Pulled, UNSURE, all, is_exactly};
 use crate::pushed::{Form, Verb};
+use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 use tidewater_model::Value;
@@ -12,20 +13,46 @@ use tidewater_schema::sql::{commas, quote};
 /// Turso 0.7 sends an update that looks for the new key, with its note just before it, or after all of
 /// its statement's updates. Later versions send a sound update, after which the note finds no row.
 pub fn mend(changes: &mut Changes<'_>) {
+    forget_unset_columns(changes);
+    let is_of_pull =
+        |at| changes.form(at).is_some_and(|it| Pulled::of(&it, changes.args(at)).is_some());
+    let is_replayed = changes.places().any(is_of_pull);
     let (mut earlier, mut follows_note) = (HashMap::new(), false);
     for at in changes.places() {
         let form = changes.form(at);
         if let Some(note) = form.as_ref().filter(|it| it.verb == Verb::Insert)
             && let Some(table) = note.table.strip_prefix(KEYS)
         {
-            change_key(changes, at, note, table, &mut earlier);
+            change_key(changes, at, note, table, &mut earlier, is_replayed);
             follows_note = true;
+            continue;
+        }
+        if changes.is_note(at) {
             continue;
         }
         if std::mem::take(&mut follows_note) || form.is_none_or(|it| it.verb != Verb::Update) {
             earlier = HashMap::new();
         } else {
             earlier.extend(sought_by_new_key(changes, at).map(|row| (row, at)));
+        }
+    }
+}
+
+/// A note has the former name of a column that the client has renamed, and no change sets that.
+fn forget_unset_columns(changes: &mut Changes<'_>) {
+    let forms = Vec::from_iter(changes.places().filter_map(|at| Some((at, changes.form(at)?))));
+    let writes = forms.iter().map(|it| &it.1);
+    let name = |table: &str, column: &str| [table, column].map(str::to_ascii_lowercase);
+    let set = LazyCell::new(|| {
+        BTreeSet::from_iter(writes.flat_map(|it| it.columns.iter().map(|of| name(&it.table, of))))
+    });
+    for (at, note) in &forms {
+        let Some(table) = note.table.strip_prefix(KEYS) else { continue };
+        let pairs = changes.args_mut(*at).as_chunks_mut::<2>().0;
+        for (column, [old, new]) in note.columns.iter().step_by(2).zip(pairs) {
+            if column.strip_prefix(UNSURE).is_some_and(|it| !set.contains(&name(table, it))) {
+                new.clone_from(old);
+            }
         }
     }
 }
@@ -67,6 +94,7 @@ fn change_key(
     note: &Form,
     table: &str,
     earlier: &mut HashMap<String, usize>,
+    is_replayed: bool,
 ) -> Option<()> {
     let args = changes.take(at);
     let key = note.columns.iter().zip(1..).filter_map(|(it, n)| Some((it.strip_prefix(OLD)?, n)));
@@ -83,7 +111,16 @@ fn change_key(
         };
         noted_changes(note, &args).all(is_set).then_some(at + 1)
     };
-    if let Some(update) = earlier.remove(&row).or_else(is_next) {
+    let update = earlier.remove(&row).or_else(is_next);
+    // The update that a replayed note makes sets every column, though its client may not have.
+    let is_clients = |it: &usize| {
+        !is_replayed
+            || changes.form(*it).is_some_and(|it| {
+                2 * it.columns.len() != note.columns.len()
+                    || it.columns.iter().any(|it| !note.columns.contains(&format!("{NEW}{it}")))
+            })
+    };
+    if let Some(update) = update.filter(is_clients) {
         for (place, value) in changes.form(update)?.key_places().zip(old) {
             changes.args_mut(update)[place] = value;
         }
@@ -92,7 +129,7 @@ fn change_key(
         // A statement must name its last argument.
         let sql =
             format!("UPDATE {} SET {sets} WHERE {test} AND ?{1} IS ?{1}", quote(table), args.len());
-        changes.put(at, sql, args);
+        changes.put(update.unwrap_or(at), sql, args);
     }
     Some(())
 }

@@ -16,14 +16,20 @@ pub struct Column {
     pub name: String,
     pub default: Option<String>,
     pub is_text: bool,
+    pub is_required: bool,
 }
 
 impl Layout {
     pub fn read(copy: &Connection, table: &str) -> Result<Self> {
-        let columns = "SELECT name, dflt_value, type FROM temp.pragma_table_info(?)";
+        let columns = "SELECT name, dflt_value, type, \"notnull\" FROM temp.pragma_table_info(?)";
         let columns = rows(copy, columns, table, |row| {
             let is_text = Affinity::of(&row.get::<_, String>(2)?, false) == Affinity::Text;
-            Ok(Column { name: row.get(0)?, default: row.get(1)?, is_text })
+            Ok(Column {
+                name: row.get(0)?,
+                default: row.get(1)?,
+                is_text,
+                is_required: row.get(3)?,
+            })
         })?;
         let key = "SELECT name FROM temp.pragma_table_info(?) WHERE pk ORDER BY lower(name)";
         let primary_key: Vec<String> = rows(copy, key, table, |row| row.get(0))?;

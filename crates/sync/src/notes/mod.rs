@@ -9,43 +9,55 @@
 //! broken, so no trigger may refuse a change that it has let through before.
 
 mod changes;
+mod departures;
 mod keyless;
 mod keys;
 mod layout;
+mod origin;
 mod pulls;
 mod replaces;
 mod triggers;
+mod upserts;
 
 pub use changes::{explain, refusal, refused};
+pub use departures::Departures;
 pub use keys::{extra_updates, has_key};
+pub use origin::Origin;
 pub use pulls::{
     CLIENTS_TABLES, NEW_COLUMNS, NEW_COLUMNS_BYTES, NEW_COLUMNS_PAGE, Pulled, with_new_columns,
 };
-pub use triggers::{add_to_copy, add_to_table};
+pub use triggers::{add_to_copy, add_to_new_table};
 
 use crate::pushed::Form;
 use changes::Changes;
 use tidewater_model::Value;
 use tidewater_model::sql::Step;
 use tidewater_schema::sql::quote;
+use tidewater_transfer::SYNC_NOTES;
 
-/// Every name that this module gives starts with it.
-pub const PREFIX: &str = "__tw_sync_";
+/// Every name that this module gives starts with one of these two.
+const PREFIX: &str = SYNC_NOTES[0];
+const UNSYNCED: &str = SYNC_NOTES[1];
 /// Before an insert, for each row that has one of its unique keys: the table, the start of that
 /// row's primary key, or else its rowid, and its [`Fate`].
 const CLASHES: &str = "__tw_sync_clashes";
 const NOTED_KEY_COLUMNS: usize = 4;
 /// With a table's name. After a change of primary key, each column's old and new values.
 const KEYS: &str = "__tw_sync_keys_";
-/// With the name of a table that has no primary key. Before an update or a delete: the rowid, whether
-/// it is a delete, and each column's old and new values.
+/// With the name of a table that has no primary key. Before an update or a delete: the rowid, the two
+/// flags below, and each column's old and new values.
 const ROWS: &str = "__tw_sync_rows_";
+const DELETES: i64 = 1;
+/// The client may have inserted the row, which then has any rowid at the home.
+const IS_OWN: i64 = 2;
 
 /// A note's columns are named by one of these and the table's column.
 const OLD: &str = "old ";
 const NEW: &str = "new ";
 /// In place of [`OLD`], for a column that the row need not be found by, as one that triggers set.
 const UNSURE: &str = "was ";
+/// In place of [`OLD`], for a column with a foreign key that has an action.
+const REFERS: &str = "ref ";
 
 /// What becomes of the row in a note of [`CLASHES`].
 #[derive(Clone, Copy, PartialEq)]
@@ -54,8 +66,21 @@ enum Fate {
     Open,
     Replaced,
     Upserted,
-    /// A later statement deletes it, so no earlier note is about that delete.
-    Deleted,
+    /// A later statement updates or deletes it, so no earlier note is about that change.
+    Apart,
+    /// The upsert whose note follows sets a column. In place of a key, this has that column's place,
+    /// and the number and a digest of the table's columns.
+    Sets,
+}
+
+/// The name of a trigger of which the client neither pushes nor replays any change.
+fn unsynced(purpose: &str, table: &str) -> String {
+    quote(&format!("{UNSYNCED}{purpose}: {table}"))
+}
+
+/// The same for a view, whose name the client doesn't always quote.
+fn unsynced_view(purpose: &str, table: &str) -> String {
+    format!("{UNSYNCED}{purpose}_{:x}", crate::digest(table.as_bytes()))
 }
 
 pub fn is_note(form: &Form) -> bool {
@@ -69,8 +94,8 @@ pub fn only_explains(form: &Form, args: &[Value]) -> bool {
 }
 
 /// Each step keeps its place, and one that is not to run is left with no text.
-pub fn mend(steps: &mut [Step]) {
-    // The client sends the renaming of a column once for each of its file's triggers and indexes.
+pub fn mend(steps: &mut [Step], earlier: &Departures) {
+    // The client sends the renaming of a column again for each view that has it.
     for same in steps.chunk_by_mut(|one, other| one.statement.sql == other.statement.sql) {
         if same[0]
             .statement
@@ -86,9 +111,10 @@ pub fn mend(steps: &mut [Step]) {
     for steps in steps.split_mut(|it| it.statement.sql.starts_with("DROP table ")) {
         let mut changes = Changes::new(steps);
         changes.take_extra_updates();
+        let departed = departures::Departed::new(earlier, &changes);
         replaces::mend(&mut changes);
         keys::mend(&mut changes);
-        keyless::mend(&mut changes);
+        keyless::mend(&mut changes, &departed);
         for at in changes.places() {
             if changes.is_note(at) {
                 changes.take(at);

@@ -5,8 +5,10 @@
 //! changes, in their transaction. Later pulls replay it with them.
 //!
 //! The replay has committed by then, and the client may fail in between. So the first setting also
-//! records a note that leads the changes, which the second takes back.
+//! records a note that leads the changes, which the second takes back. The app may also commit in
+//! between, so that a batch ends before the following note. The leading one then stays.
 
+use super::{UNSYNCED, unsynced};
 use crate::PAGE_BYTES;
 use crate::layout::{column_digest, table_digest};
 use crate::pushed::{Form, Verb};
@@ -17,6 +19,8 @@ use tidewater_model::schema::{CREATE_SYNC_CURSORS, SYNC_CURSORS};
 use tidewater_schema::sql::{literal, quote};
 
 const PULLS: &str = "__tw_sync_pulls";
+/// The same table, in the record of a leading note whose replay is over.
+const PULLS_AFTERWARDS: &str = "__tw_sync_PULLS";
 /// A file that can't push keeps this many notes, and the one that follows its last push.
 const KEPT_NOTES: u32 = 64;
 /// The tables in which the client records its changes.
@@ -53,17 +57,21 @@ pub fn add_to_copy(copy: &Connection) -> Result<()> {
          INSERT INTO turso_cdc_version VALUES ('turso_cdc', 'v2');
          INSERT INTO {NEW_COLUMNS} VALUES ('{blank}');
          CREATE TABLE {PULLS}(generation, seen_generation, seen_change, new_columns, leads);
-         CREATE TRIGGER {PULLS}_first AFTER INSERT ON {SYNC_CURSORS} {};
-         CREATE TRIGGER {PULLS}_begin AFTER UPDATE ON {SYNC_CURSORS} \
+         CREATE TRIGGER {UNSYNCED}pulls_first AFTER INSERT ON {SYNC_CURSORS} {};
+         CREATE TRIGGER {UNSYNCED}pulls_begin AFTER UPDATE ON {SYNC_CURSORS} \
            WHEN new.pull_gen != old.pull_gen {};
-         CREATE TRIGGER {PULLS}_end BEFORE UPDATE ON {SYNC_CURSORS} \
+         CREATE TRIGGER {UNSYNCED}pulls_end BEFORE UPDATE ON {SYNC_CURSORS} \
            WHEN new.pull_gen = old.pull_gen AND EXISTS \
-             (SELECT 1 FROM turso_cdc WHERE table_name NOT IN ('{PULLS}', '{SYNC_CURSORS}')) \
+             (SELECT 1 FROM turso_cdc WHERE change_id > 0 \
+               AND table_name NOT IN ('{PULLS}', '{SYNC_CURSORS}')) \
            BEGIN INSERT INTO {PULLS} SELECT * FROM {PULLS} LIMIT 1; END;
-         CREATE TRIGGER {PULLS}_ended BEFORE UPDATE ON {SYNC_CURSORS} \
+         CREATE TRIGGER {UNSYNCED}pulls_ended BEFORE UPDATE ON {SYNC_CURSORS} \
            WHEN new.pull_gen = old.pull_gen \
-           BEGIN DELETE FROM turso_cdc WHERE change_id = 1 AND table_name = '{PULLS}'; END;
-         CREATE TRIGGER {PULLS}_forget BEFORE INSERT ON {PULLS} \
+           BEGIN DELETE FROM turso_cdc WHERE change_id = 1 AND table_name = '{PULLS}'; \
+           INSERT OR IGNORE INTO turso_cdc \
+             SELECT 1, 0, 0, 1, '{PULLS_AFTERWARDS}', 0, NULL, {LEADING_NOTE}, NULL FROM {PULLS} \
+             WHERE EXISTS (SELECT 1 FROM turso_cdc WHERE change_type = 2) LIMIT 1; END;
+         CREATE TRIGGER {UNSYNCED}pulls_forget BEFORE INSERT ON {PULLS} \
            WHEN (SELECT new.generation < generation - {KEPT_NOTES} \
              AND new.generation != seen_generation + 1 FROM {PULLS} LIMIT 1) \
            BEGIN SELECT RAISE(IGNORE); END",
@@ -85,11 +93,16 @@ pub fn refuse_shifts(table: &str) -> String {
             "CREATE TRIGGER {} BEFORE {event} ON {} WHEN (SELECT instr(hex(after), hex('{}')) \
              FROM turso_cdc WHERE change_id = 1 AND table_name = '{PULLS}') \
              BEGIN SELECT RAISE(ABORT, {why}); END;",
-            quote(&format!("{PULLS} {event}: {table}")),
+            unsynced(&format!("pulls {event}"), table),
             quote(table),
             table_digest(table)
         )
     }))
+}
+
+/// SQL for whether a pull is replaying the file's changes.
+pub fn is_replaying() -> String {
+    format!("EXISTS (SELECT 1 FROM turso_cdc WHERE change_id = 1 AND table_name = '{PULLS}')")
 }
 
 /// Fills in [`NEW_COLUMNS_PAGE`]. A copy by 0.4.0 has another table there, which stays as it is.
@@ -116,7 +129,7 @@ pub struct Pulled<'a> {
 impl<'a> Pulled<'a> {
     pub fn of(form: &Form, args: &'a [Value]) -> Option<Self> {
         use Value::{Integer, Text};
-        (form.verb == Verb::Insert && form.table == PULLS).then_some(())?;
+        (form.verb == Verb::Insert && form.table.eq_ignore_ascii_case(PULLS)).then_some(())?;
         let [Integer(generation), Integer(seen), Integer(change), Text(columns), leads] = args
         else {
             return None;

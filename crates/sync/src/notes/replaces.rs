@@ -3,6 +3,7 @@
 
 use super::changes::{Changes, row_name};
 use super::keys::has_key;
+use super::upserts::SetColumns;
 use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, ROWS};
 use crate::pushed::Verb;
 use std::collections::{BTreeMap, HashMap};
@@ -10,28 +11,54 @@ use std::mem::take;
 use tidewater_model::Value;
 use tidewater_schema::sql::{commas, quote};
 
+/// What a note says of its row.
+struct Clash {
+    fate: Fate,
+    sets: SetColumns,
+}
+
+/// An insert that met rows.
+#[derive(Default)]
+struct Insert {
+    deletes: Vec<(usize, Fate)>,
+    sets: SetColumns,
+}
+
+/// A change that a row's note may be about: its place, and that of the row's delete just before it.
+type Candidate = (usize, Option<usize>);
+
 pub fn mend(changes: &mut Changes<'_>) {
     if changes.places().any(|at| clash(changes, at).is_some()) {
-        for (insert, deletes) in find(changes) {
-            replace(changes, insert, &deletes);
+        for (at, insert) in find(changes) {
+            replace(changes, at, &insert.deletes);
+            insert.sets.narrow(changes, at);
         }
     }
 }
 
-/// Each insert that replaced rows, with their deletes. Its notes come before or among those, or, from
-/// Turso 0.7, after all of its statement's changes.
-fn find(changes: &Changes<'_>) -> BTreeMap<usize, Vec<(usize, Fate)>> {
-    let (mut found, mut noted, mut deletes) = (BTreeMap::new(), HashMap::new(), Vec::new());
-    // The rows that were deleted just before an insert, since the last notes.
-    let mut earlier = HashMap::new();
+/// An insert's notes come before or among its deletes, or, from Turso 0.7, after all of its statement's
+/// changes.
+fn find(changes: &Changes<'_>) -> BTreeMap<usize, Insert> {
+    let (mut found, mut deletes) = (BTreeMap::<usize, Insert>::new(), Vec::new());
+    let (mut noted, mut sets) = (HashMap::<String, Vec<Clash>>::new(), SetColumns::default());
+    // Those since the last notes.
+    let mut earlier = HashMap::<String, Vec<Candidate>>::new();
     for at in 0..=changes.places().end {
         let form = changes.form(at);
         if changes.is_note(at) {
-            let clash = clash(changes, at);
-            let begins_another = clash.as_ref().is_some_and(|it| it.1 == Fate::Deleted)
+            if sets.add(changes, at) {
+                continue;
+            }
+            let (clash, sets) = (clash(changes, at), take(&mut sets));
+            let begins_another = clash.as_ref().is_some_and(|it| it.1 == Fate::Apart)
                 || form.as_ref().is_some_and(|it| it.table.starts_with(ROWS));
             if !begins_another {
-                noted.extend(clash);
+                if let Some((row, fate)) = clash {
+                    let clashes = noted.entry(row).or_default();
+                    // A replaced row is noted for each unique key that it shares.
+                    clashes.pop_if(|it| it.fate == fate && fate == Fate::Replaced);
+                    clashes.push(Clash { fate, sets });
+                }
                 continue;
             }
         } else if form.as_ref().is_some_and(|it| it.verb == Verb::Delete) {
@@ -39,27 +66,30 @@ fn find(changes: &Changes<'_>) -> BTreeMap<usize, Vec<(usize, Fate)>> {
             continue;
         }
         let mut these = HashMap::new();
-        if form.as_ref().is_some_and(|it| it.verb == Verb::Update) {
+        if let Some(form) = form.filter(|_| !changes.is_note(at)) {
             // Just after an ignored insert of its row, an update is noted as an upsert is.
-            these.extend(row(changes, at).map(|own| (own, None)));
-        } else if let Some(insert) = form.filter(|it| it.verb == Verb::Insert) {
-            deletes.retain(|it| changes.such(*it, Verb::Delete, &insert.table).is_some());
-            // A clash with the insert's own key is an upsert's, unless that row was deleted.
-            these.extend(row(changes, at).map(|own| (own, None)));
+            these.extend(row(changes, at).map(|own| (own, (at, None))));
+            deletes.retain(|it| {
+                form.verb == Verb::Insert && changes.such(*it, Verb::Delete, &form.table).is_some()
+            });
             these.extend(
-                deletes.iter().filter_map(|it| Some((row(changes, *it)?, Some((*it, at))))),
+                deletes.iter().filter_map(|it| Some((row(changes, *it)?, (at, Some(*it))))),
             );
         }
         deletes.clear();
         if !noted.is_empty() {
-            let (noted, earlier) = (take(&mut noted), take(&mut earlier));
-            for (row, fate) in noted {
-                if let Some(&Some((delete, insert))) = these.get(&row).or(earlier.get(&row)) {
-                    found.entry(insert).or_insert_with(Vec::new).push((delete, fate));
+            let mut earlier = take(&mut earlier);
+            for (row, clashes) in take(&mut noted) {
+                let candidates =
+                    earlier.remove(&row).into_iter().flatten().chain(these.remove(&row));
+                for (clash, (change, delete)) in clashes.into_iter().rev().zip(candidates.rev()) {
+                    let insert = found.entry(change).or_default();
+                    insert.deletes.extend(delete.map(|it| (it, clash.fate)));
+                    insert.sets = clash.sets;
                 }
             }
         }
-        earlier.extend(these);
+        these.into_iter().for_each(|(row, it)| earlier.entry(row).or_default().push(it));
     }
     found
 }
@@ -77,7 +107,7 @@ fn clash(changes: &Changes<'_>, at: usize) -> Option<(String, Fate)> {
     let [Value::Text(table), key @ .., Value::Integer(fate)] = changes.args(at) else {
         return None;
     };
-    let known = [Fate::Replaced, Fate::Upserted, Fate::Deleted];
+    let known = [Fate::Replaced, Fate::Upserted, Fate::Apart];
     let fate = known.into_iter().find(|it| *it as i64 == *fate)?;
     Some((row_name(str::from_utf8(table).ok()?, key), fate))
 }

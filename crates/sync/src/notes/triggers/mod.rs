@@ -1,14 +1,17 @@
 //! The tables and triggers by which a client's file takes notes, and refuses what it could never push.
 
-use super::any;
-use super::layout::{Column, Layout, rows};
-use super::{CLASHES, Fate, KEYS, Likeness, NEW, NOTED_KEY_COLUMNS, OLD, PREFIX, ROWS, UNSURE};
+mod keys;
+mod nulls;
+mod rows;
+
+use super::layout::{Layout, rows};
+use super::upserts::digest_of_names;
+use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, any, unsynced, unsynced_view};
 use crate::Shape;
 use rusqlite::{Connection, Result};
 use std::collections::BTreeSet;
 use std::iter::repeat;
 use tidewater_model::schema::SYNC_CURSORS;
-use tidewater_schema::sql::definition::is_constant;
 use tidewater_schema::sql::{commas, literal, quote, rowid_name};
 
 /// Tables of notes start with a row at one of these rowids. A replay gives a note the next rowid above,
@@ -23,6 +26,10 @@ const MOST_COLUMNS: usize = 999;
 
 /// A view, so that no trigger need name a rowid.
 const LAST_CLASH: &str = "__tw_sync_last_clash";
+/// For each table with no primary key, the least rowid that the client has given out since its pull.
+const OWN_ROWS: &str = "__tw_sync_own_rows";
+/// Such a trigger outlasts its table, and the client then names it as it refuses an `ALTER TABLE`.
+const REPLAY: &str = "replay (sync between DROP TABLE and ALTER TABLE)";
 /// The client's list of changes, and the values after the id of one that it neither pushes nor replays.
 const CHANGES: &str =
     "turso_cdc(change_id, change_time, change_txn_id, change_type, table_name, id, after)";
@@ -37,16 +44,28 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     let key = commas((0..NOTED_KEY_COLUMNS).map(|it| format!("k{it}")));
     copy.execute_batch(&format!(
         "BEGIN; CREATE TABLE {CLASHES}(name, {key}, fate);
-         CREATE VIEW {LAST_CLASH} AS SELECT k0 || name || fate FROM {CLASHES} ORDER BY rowid DESC LIMIT 1;
-         INSERT INTO {CLASHES}(rowid) VALUES ({FIRST_CLASH})"
+         CREATE VIEW {LAST_CLASH} AS SELECT k0 || name || fate FROM {CLASHES} \
+           WHERE fate IS NOT {} ORDER BY rowid DESC LIMIT 1;
+         CREATE TABLE {OWN_ROWS}(name, least);
+         INSERT INTO {CLASHES}(rowid) VALUES ({FIRST_CLASH})",
+        Fate::Sets as u8
     ))?;
     tables.iter().try_for_each(|table| add_to_table(copy, shape, table))?;
     super::pulls::add_to_copy(copy)?;
+    copy.execute_batch(&nulls::add_to_copy())?;
+    Origin::write(copy, shape)?;
     copy.execute_batch("COMMIT")
 }
 
-pub fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> {
-    if !shape.takes_notes || name == SYNC_CURSORS || name.starts_with(PREFIX) {
+pub fn add_to_new_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> {
+    if !shape.takes_notes {
+        return Ok(());
+    }
+    add_to_table(copy, shape, name).and_then(|()| Origin::write(copy, shape))
+}
+
+fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> {
+    if name == SYNC_CURSORS || name.starts_with(PREFIX) {
         return Ok(());
     }
     copy.execute_batch(&super::pulls::refuse_shifts(name))?;
@@ -61,11 +80,12 @@ pub fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> 
         [] if table.layout.columns.len() > MOST_COLUMNS => table.refuse_changes(),
         [] => table.note_rows(shape),
         [key] if table.layout.key_is_rowid => table.refuse_setting(key),
-        _ => table.note_keys(is_of_app),
+        _ => table.note_keys(is_of_app) + &table.refuse_lossy_replays(),
     };
     let finite = if is_of_app { table.refuse_infinity() } else { String::new() };
     // The last to be made runs first.
-    copy.execute_batch(&[table.note_clashes(), by_key, table.delete_displaced(), finite].concat())
+    let scripts = [table.note_clashes(), by_key, table.delete_displaced(), finite];
+    copy.execute_batch(&(scripts.concat() + &table.record_renamings()))
 }
 
 /// Its methods give scripts.
@@ -78,11 +98,31 @@ struct Table<'a> {
 
 impl Table<'_> {
     fn trigger(&self, purpose: &str, event: &str, on: &str, when: &str, body: &str) -> String {
-        let name = quote(&format!("{PREFIX}{purpose}: {}", self.name));
+        let name = unsynced(purpose, self.name);
         format!("CREATE TRIGGER {name} {event} ON {on} WHEN {when} BEGIN {body}; END;")
     }
 
-    /// The rowid is the last resort: Turso drops no table's column once any trigger names one.
+    /// The client records a column's renaming once for each trigger whose text that changes, and so not
+    /// at all if there is none. This is the table's only one that isn't [`unsynced`]. It is spelt as the
+    /// client would spell it, so that a renaming in another table leaves it as it is.
+    fn record_renamings(&self) -> String {
+        format!(
+            "CREATE TRIGGER {} AFTER UPDATE OF {} ON {} WHEN 0 BEGIN SELECT 1; END;",
+            quote(&format!("{PREFIX}columns: {}", self.name)),
+            commas(self.layout.columns.iter().map(|it| quote(&it.name))),
+            self.quoted
+        )
+    }
+
+    /// Where a trigger can read [`Self::key`].
+    fn with_key(&self) -> String {
+        let Layout { primary_key, columns, .. } = &self.layout;
+        match primary_key.is_empty() && columns.len() <= MOST_COLUMNS {
+            true => unsynced_view("rowids", self.name),
+            false => self.quoted.clone(),
+        }
+    }
+
     fn key(&self) -> impl Iterator<Item = String> {
         let key = &self.layout.primary_key;
         key.iter().map(|it| quote(it)).chain(key.is_empty().then(|| self.rowid.into()))
@@ -95,14 +135,15 @@ impl Table<'_> {
             let key = self.key().map(|it| format!("{row}.{it}")).chain(repeat("NULL".into()));
             commas(key.take(NOTED_KEY_COLUMNS))
         };
-        let tests = self.clash_tests("r.");
-        let rows = Vec::from_iter(tests.map(|test| format!("FROM {table} r WHERE {test}")));
-        if rows.is_empty() {
+        if self.layout.unique_keys.is_empty() {
             return String::new();
         }
-        let when = exists(rows.iter().cloned());
+        let rows = |of: String| {
+            self.clash_tests("r.", "new").map(move |it| format!("FROM {of} r WHERE {it}"))
+        };
+        let when = exists(rows(table.clone()));
         // A trigger's insert inherits a policy of `REPLACE`, and only under it does the second one count.
-        let notes = rows.iter().map(|it| {
+        let notes = rows(self.with_key()).map(|it| {
             format!(
                 "{}; INSERT OR IGNORE INTO {CHANGES} VALUES (last_insert_rowid(), {BLANK}); \
                  INSERT INTO {CLASHES} SELECT {name}, {}, CASE WHEN changes() THEN {} ELSE {} END {it}",
@@ -116,33 +157,59 @@ impl Table<'_> {
         let clash = self.trigger("clash", "BEFORE INSERT", table, &when, &body);
         // With no key, the notes of rows say the rest.
         let Some(first) = self.layout.primary_key.first() else { return clash };
-        let note = |fate: Fate| {
-            let (key, fate) = (key("old"), fate as u8);
-            take_notes(&format!("INSERT INTO {CLASHES} VALUES ({name}, {key}, {fate})"))
-        };
-        let is_upsert = self.has_just_clashed(first);
-        let is_fresh = format!("NOT {} AND {}", follows_replayed(FIRST_CLASH), follows_clash());
+        let note =
+            |fate: &str| format!("INSERT INTO {CLASHES} VALUES ({name}, {}, {fate})", key("old"));
+        let [upserted, apart] = [Fate::Upserted, Fate::Apart].map(|it| (it as u8).to_string());
+        let (is_open, is_replayed) = (self.is_open_clash(first), follows_replayed(FIRST_CLASH));
+        let is_noted = format!("{} AND ({is_open} OR NOT {is_replayed})", follows_clash());
+        // It follows another note, and so a gap.
+        let update = note(&format!("CASE WHEN {is_open} THEN {upserted} ELSE {apart} END"));
+        let update = format!("{update}; {}", join_notes());
+        let is_fresh = format!("NOT {is_replayed} AND {}", follows_clash());
         clash
-            + &self.trigger("upsert", "BEFORE UPDATE", table, &is_upsert, &note(Fate::Upserted))
-            + &self.trigger("no clash", "BEFORE DELETE", table, &is_fresh, &note(Fate::Deleted))
+            + &self.trigger("upsert", "BEFORE UPDATE", table, &is_noted, &update)
+            + &self.note_set_columns(first)
+            + &self.trigger(
+                "no clash",
+                "BEFORE DELETE",
+                table,
+                &is_fresh,
+                &take_notes(&note(&apart)),
+            )
+    }
+
+    /// An upsert is pushed as if it had set every column. `key` is the first of the primary key's.
+    fn note_set_columns(&self, key: &str) -> String {
+        let Layout { columns, primary_key, .. } = &self.layout;
+        let (count, digest) = (columns.len(), digest_of_names(columns.iter().map(|it| &it.name)));
+        let others = columns.iter().enumerate().filter(|it| !primary_key.contains(&it.1.name));
+        let places = others.map(|(place, it)| (place, quote(&it.name)));
+        // The last is for an upsert that sets only the key.
+        String::from_iter(places.chain([(count, commas(self.key()))]).map(|(place, names)| {
+            let note = format!(
+                "INSERT INTO {CLASHES}(k0, k1, k2, fate) VALUES ({place}, {count}, {digest}, {})",
+                Fate::Sets as u8
+            );
+            let (purpose, event) = (format!("sets {place}"), format!("BEFORE UPDATE OF {names}"));
+            self.trigger(&purpose, &event, &self.quoted, &self.has_just_clashed(key), &note)
+        }))
     }
 
     /// Whether the last thing recorded is an open clash with the old row, whose key starts with `key`.
     fn has_just_clashed(&self, key: &str) -> String {
-        format!(
-            "((SELECT * FROM {LAST_CLASH}) IS (old.{} || {} || {}) AND {})",
-            quote(key),
-            literal(self.name),
-            Fate::Open as u8,
-            follows_clash()
-        )
+        format!("({} AND {})", self.is_open_clash(key), follows_clash())
     }
 
-    /// For each unique key, whether the row with this prefix has the new row's values in it.
-    fn clash_tests(&self, row: &str) -> impl Iterator<Item = String> {
+    fn is_open_clash(&self, key: &str) -> String {
+        let (key, name, open) = (quote(key), literal(self.name), Fate::Open as u8);
+        format!("(SELECT * FROM {LAST_CLASH}) IS (old.{key} || {name} || {open})")
+    }
+
+    /// For each unique key, whether the row with this prefix has the `other` row's values in it.
+    fn clash_tests(&self, row: &str, other: &str) -> impl Iterator<Item = String> {
         let test = move |(name, collation): &(String, String)| match collation.as_str() {
-            "BINARY" => format!("{row}{0} = new.{0}", quote(name)),
-            _ => format!("{row}{0} = new.{0} COLLATE {collation}", quote(name)),
+            "BINARY" => format!("{row}{0} = {other}.{0}", quote(name)),
+            _ => format!("{row}{0} = {other}.{0} COLLATE {collation}", quote(name)),
         };
         self.layout
             .unique_keys
@@ -152,9 +219,9 @@ impl Table<'_> {
 
     /// For each unique key, a `FROM` with the other row that has an update's new values in it.
     fn rows_in_the_way(&self) -> impl Iterator<Item = String> {
-        let is_other = any(self.key().map(|it| format!("{it} IS NOT old.{it}")));
-        self.clash_tests("")
-            .map(move |test| format!("FROM {} WHERE {test} AND {is_other}", self.quoted))
+        self.clash_tests("", "new").zip(self.clash_tests("", "old")).map(|(test, is_old)| {
+            format!("FROM {} WHERE {test} AND ({is_old}) IS NOT 1", self.quoted)
+        })
     }
 
     /// The client records nothing of the rows that an `UPDATE OR REPLACE` displaces, so this deletes
@@ -223,114 +290,31 @@ impl Table<'_> {
         self.trigger("update", "BEFORE UPDATE", &self.quoted, "1", &refusal)
             + &self.trigger("delete", "BEFORE DELETE", &self.quoted, "1", &refusal)
     }
+}
 
-    /// Turso 0.7 looks for an updated row by its new key, in a replay too, so there the note makes the
-    /// change itself. That takes a new note in its place.
-    fn note_keys(&self, is_of_app: bool) -> String {
-        let Self { name, quoted: table, layout, .. } = self;
-        let (notes, key) = (quote(&format!("{KEYS}{name}")), &layout.primary_key);
-        let others =
-            layout.columns.iter().map(|it| &it.name).filter(|it| is_of_app && !key.contains(it));
-        let names = |kind, it: &String| [quote(it), noted(kind, it), noted(NEW, it)];
-        let columns = key.iter().map(|it| names(OLD, it)).chain(others.map(|it| names(UNSURE, it)));
-        let columns = Vec::from_iter(columns);
-        let key = || columns[..key.len()].iter();
-
-        let event = format!("AFTER UPDATE OF {}", commas(key().map(|[it, ..]| it)));
-        let differs = any(key().map(|[it, ..]| format!("new.{it} IS NOT old.{it} COLLATE BINARY")));
-        let values = commas(columns.iter().map(|[it, ..]| format!("old.{it}, new.{it}")));
-        let note = take_notes(&format!("INSERT INTO {notes} VALUES ({values})"));
-
-        let is_old = key()
-            .map(|[it, old, _]| format!("{it} = new.{old} AND {it} IS new.{old} COLLATE BINARY"));
-        let is_old = Vec::from_iter(is_old).join(" AND ");
-        let is_there = format!("EXISTS (SELECT 1 FROM {table} WHERE {is_old})");
-        let sets = commas(columns.iter().map(|[it, old, new]| {
-            format!("{it} = CASE WHEN new.{old} IS new.{new} THEN {it} ELSE new.{new} END")
-        }));
-        let replay = format!(
-            "UPDATE OR IGNORE {table} SET {sets} WHERE {is_old}; SELECT RAISE(IGNORE) WHERE changes()"
-        );
-        format!("CREATE TABLE {notes}({});", commas(columns.iter().flat_map(|it| &it[1..])))
-            + &self.trigger("key", &event, table, &differs, &note)
-            + &self.trigger("replay", "BEFORE INSERT", &notes, &is_there, &replay)
-    }
-
-    /// Such a table's updates and deletes go by the rowid, but its inserts get new ones. So the notes
-    /// stand in for them, in a replay too.
-    fn note_rows(&self, shape: &Shape) -> String {
-        let Self { name, quoted: table, rowid, layout } = self;
-        let (notes, likely) = (quote(&format!("{ROWS}{name}")), noted(OLD, rowid));
-        let is_unsure = |it: &Column| shape.is_set_by_trigger(name, &it.name);
-        let old = |it: &Column| noted(if is_unsure(it) { UNSURE } else { OLD }, &it.name);
-        let columns = || layout.columns.iter();
-        let values = columns().map(|it| (&*it.name, format!("new.{}", old(it)), is_unsure(it)));
-        let likeness = Likeness { table: name, rowid, values: values.collect() };
-        // The defaults are for notes that were taken before their column was added.
-        let declared = commas(columns().map(|it| {
-            let default = it.default.as_deref().filter(|it| is_constant(it)).unwrap_or("NULL");
-            format!("{} DEFAULT ({default}), {} DEFAULT ({default})", old(it), noted(NEW, &it.name))
-        }));
-        let listed = commas(columns().flat_map(|it| [old(it), noted(NEW, &it.name)]));
-        let [after_row, after_clash] = [FIRST_ROW, FIRST_CLASH].map(follows_replayed);
-        let on = |event: &str, after: &str, deletes: u8| {
-            let values =
-                commas(columns().map(|it| format!("old.{0}, {after}.{0}", quote(&it.name))));
-            // An update may also be of a column that the client has added, and that notes lack.
-            let differs =
-                |it: &Column| format!("old.{0} IS NOT {after}.{0} COLLATE BINARY", quote(&it.name));
-            let differs = any(columns().map(differs));
-            let pass_over = format!(
-                "SELECT RAISE(IGNORE) FROM {notes} \
-                 WHERE rowid = last_insert_rowid() AND deletes = {deletes} AND (deletes OR {differs})"
-            );
-            let note = take_notes(&format!(
-                "INSERT INTO {notes}(rowid, {likely}, deletes, {listed}) VALUES \
-                 ({FIRST_ROW} - last_insert_rowid(), old.{rowid}, {deletes}, {values})"
-            ));
-            let is_blocked = exists(self.rows_in_the_way().filter(|_| deletes == 0));
-            let is_fresh = format!("NOT ({after_row} OR {after_clash} OR {is_blocked})");
-            let before = format!("BEFORE {event}");
-            self.trigger(&format!("replayed {event}"), &before, table, &after_row, &pass_over)
-                + &self.trigger(event, &before, table, &is_fresh, &note)
-        };
-        format!("CREATE TABLE {notes}({likely}, deletes, {declared});")
-            + &format!("INSERT INTO {notes}(rowid) VALUES ({FIRST_ROW});")
-            + &on("UPDATE", "new", 0)
-            + &on("DELETE", "old", 1)
-            + &self.replay_rows(&notes, &likeness)
-    }
-
-    fn replay_rows(&self, notes: &str, likeness: &Likeness<'_>) -> String {
-        let Self { quoted: table, rowid, layout, .. } = self;
-        let set = |it: &Column| format!("{} = new.{}", quote(&it.name), noted(NEW, &it.name));
-        let sets = commas(layout.columns.iter().map(set));
-        let likely = format!("new.{}", noted(OLD, rowid));
-        let is_replayed = format!("new.rowid > {FIRST_ROW} AND {likely} IS NOT NULL");
-        let found = likeness.find(&likely, "NULL");
-        // The change is recorded before the note, so a blank one has the next replay pass it over.
-        // The two that follow leave only a `last_insert_rowid()`, which lets it through unnoted.
-        let body = format!(
-            "INSERT INTO {notes}(deletes) VALUES (new.deletes); \
-             {}; DELETE FROM turso_cdc WHERE change_id = {FIRST_CLASH}; \
-             DELETE FROM {table} WHERE new.deletes AND {rowid} = {found}; \
-             UPDATE OR IGNORE {table} SET {sets} WHERE NOT new.deletes AND {rowid} = {found}",
-            blank_change(&FIRST_CLASH.to_string())
-        );
-        self.trigger("replay", "AFTER INSERT", notes, &is_replayed, &body)
-    }
+fn take_notes(inserts: &str) -> String {
+    format!("{}; {inserts}; {}", gap(), join_notes())
 }
 
 /// Outside a transaction, the client records a commit after each of a trigger's inserts, and may end a
-/// batch of its push there. This removes those records, so that a note travels with its change.
-fn take_notes(inserts: &str) -> String {
+/// batch of its push there. This removes those since the last gap, so that a note travels with its change.
+fn join_notes() -> String {
     format!(
-        "{}; {inserts}; {}; DELETE FROM turso_cdc WHERE change_id > last_insert_rowid() - {} \
-         AND (change_type = 2 OR change_id = last_insert_rowid())",
-        gap(),
+        "{}; DELETE FROM turso_cdc WHERE {} AND (change_type = 2 OR change_id = last_insert_rowid())",
         blank_change("NULL"),
-        MOST_CHANGES_AT_ONCE / 2
+        follows_gap()
     )
+}
+
+/// Just after a [`blank_change`], whether a record has come since the last gap.
+fn follows_gap() -> String {
+    format!("change_id > last_insert_rowid() - {}", MOST_CHANGES_AT_ONCE / 2)
+}
+
+/// Has an update be neither pushed nor replayed.
+fn unrecorded(update: &str) -> String {
+    let first = blank_change("NULL");
+    format!("{first}; {update}; DELETE FROM turso_cdc WHERE change_id >= last_insert_rowid()")
 }
 
 /// Turso 0.7 numbers a statement's changes in a run, over those that its triggers have recorded since

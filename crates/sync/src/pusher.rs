@@ -1,0 +1,73 @@
+//! What is known of the file that a push is from.
+
+use crate::notes::{Departures, Origin};
+use crate::pushed::{self, Ddl};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use tidewater_model::Version;
+use tidewater_model::sql::Step;
+
+/// It is kept in the file's trail.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pusher {
+    /// Otherwise it may not have pulled since the update from 0.4.0.
+    takes_notes: bool,
+    /// That of its present pages, if it has said so.
+    pub(crate) origin: Option<Origin>,
+    pub(crate) departures: Departures,
+    /// Those that it has made on an app's tables. The home would refuse them, and no row depends on them.
+    local_indexes: BTreeSet<String>,
+    /// Whether it last pushed at cluster version 3 or later. Before that, no file takes notes or is tied.
+    pub(crate) is_finalized: bool,
+    /// The tables that it has made since its last pull, in lower case.
+    made: BTreeSet<String>,
+}
+
+impl Pusher {
+    /// The one whose names it uses.
+    pub fn version(&self) -> Option<Version> {
+        self.origin.as_ref()?.version
+    }
+
+    pub(crate) fn after_pull(self) -> Self {
+        Self { origin: None, local_indexes: BTreeSet::new(), made: BTreeSet::new(), ..self }
+    }
+
+    pub(crate) fn learn(&mut self, origin: Option<&Origin>, changes: &[Step]) {
+        if origin.is_some() {
+            (self.takes_notes, self.origin) = (true, origin.cloned());
+        }
+        for bare in changes.iter().map(|it| &it.statement).filter(|it| it.args.is_empty()) {
+            self.local_indexes.extend(self.local_index_made_by(&bare.sql));
+            if let Some((table, Ddl::Create(_))) = Ddl::of(&bare.sql) {
+                self.made.insert(table);
+            }
+        }
+    }
+
+    fn local_index_made_by(&self, sql: &str) -> Option<String> {
+        let (tokens, at) =
+            (pushed::tokens(sql.strip_prefix("CREATE INDEX IF NOT EXISTS ")?)?, &mut 0);
+        let index = tokens.eat_name(at);
+        (tokens.eat(at, &["ON"]) && self.origin.as_ref()?.is_of_app(&tokens.eat_name(at)))
+            .then(|| index.to_ascii_lowercase())
+    }
+
+    pub(crate) fn is_of_local_index(&self, sql: &str) -> bool {
+        let is_local = |index: &str| self.local_indexes.contains(&index.to_ascii_lowercase());
+        sql.strip_prefix("DROP index ").is_some_and(is_local)
+            || self.local_index_made_by(sql).is_some()
+    }
+
+    /// A refusal would keep a file of 0.4.0 from the pull that brings its triggers.
+    pub(crate) fn may_go_by_rowid(&self, table: &str) -> bool {
+        !self.is_finalized || !(self.takes_notes || self.made.contains(table))
+    }
+
+    /// A table has no triggers until a pull has brought it.
+    pub(crate) fn may_lack_notes(&self, table: &str) -> bool {
+        (self.is_finalized && !self.takes_notes)
+            || self.origin.as_ref().is_some_and(|it| !it.has_table(table))
+            || self.made.contains(table)
+    }
+}

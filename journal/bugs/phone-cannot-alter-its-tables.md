@@ -1,0 +1,24 @@
+# Our triggers kept a phone from altering its tables
+
+**Found by** the engineer who added [the notes](../push-notes.md), which made it.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A pull failed to replay a `RENAME COLUMN` | Turso records it once for each trigger whose text it rewrites | It ignores objects named `__turso_internal_*`, so ours are. One idle trigger for each table keeps a plain name, as with none the renaming is lost, which it was in 0.4.0 |
+| `DROP COLUMN` failed beside a keyless table | Turso checks every trigger's columns, and knows no rowid | Triggers read rowids through views. A replayed note changes rows by their values, and a trigger passes over all but the chosen one |
+
+**Cost.** A pull that replayed 500 updates of a keyless table of 10,000 rows took 0.1 s in 0.4.0, and 4 to 5 s with the first notes. It now took 5 to 10 s,
+on a much busier machine. These are single runs.
+
+**Test.** "a column is dropped beside tables with no key" and "pulls replay the renaming of columns" in `pushes.test.js`.
+
+**What failed.** An alias hides a rowid from 0.7.2, but not from 0.8.4. The `ON` of an `UPDATE … FROM` can't see the target. Turso checks a view by its unquoted name.
+
+**Still open.** Each fails aloud on the phone, and the first two have marked tests.
+
+- `ALTER TABLE` fails between a sync and the `DROP TABLE` of a table with a text key or none. The trigger that replays its notes is on another table, and so outlasts it.
+  Both clients check the target of every statement in every trigger. The trigger can't be on the table itself, as the faulty replayed statement finds no row. A made-up insert could
+  fire it there, but an app's `transform` would see that as a row. A recorded `CREATE TEMP TRIGGER` would exist only in the replay, but the client aborts at DDL if it has a `transform`.
+  These are from reading the source. Without the trigger a pull loses changes in silence, which is worse. The error now says to sync first.
+- A keyless table's own columns can't be dropped, as its notes need them all.
+- By reading, a column that a view names is renamed twice in a replay. Push first.
