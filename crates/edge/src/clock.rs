@@ -26,8 +26,9 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    pub fn correct(&mut self, now: Now) -> Now {
-        let Some(known) = self.measured.map(|known| known.moved_to(now.steady)) else { return now };
+    pub fn correct(&mut self, now: Now, boot_clock_ahead_by: Duration) -> Now {
+        let Some(known) = self.measured else { return now };
+        let known = Interval { at: now.steady, ..known.moved_to(now.steady + boot_clock_ahead_by) };
         self.narrow = Some(known).filter(Interval::is_narrow).or(self.narrow);
         Now { wall: known.correct(now.wall), ..now }
     }
@@ -63,7 +64,7 @@ impl Env {
 }
 
 impl Core {
-    /// It holds from the next tick on.
+    /// It is measured against the clock that counts a suspension, and holds from the next tick on.
     pub fn set_cluster_time(&mut self, measured: Option<Interval>) {
         self.env.clock.measured = measured;
     }

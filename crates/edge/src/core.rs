@@ -80,7 +80,7 @@ impl Core {
             ingesters: Vec::new(),
             marks: BTreeMap::new(),
             leases: Default::default(),
-            lease_clock_ahead_by: Duration::ZERO,
+            boot_clock_ahead_by: Duration::ZERO,
             clock: Default::default(),
             may_be_on_old_folder: true,
             slow_requests: 0,
@@ -167,7 +167,7 @@ impl Core {
 
     /// Sets the time. Call it before each burst of input.
     pub fn tick(&mut self, now: Now) {
-        let now = self.env.clock.correct(now);
+        let now = self.env.clock.correct(now, self.env.boot_clock_ahead_by);
         let has_stalled = now.wall.since(self.env.now.wall) >= STALL;
         self.env.now = now;
         self.env.raft.tick(now);

@@ -95,7 +95,7 @@ pub(crate) struct Env {
     pub marks: BTreeMap<GroupId, (Duration, Timestamp)>,
     pub leases: Leases,
     /// How far the clock of `leases` is ahead of the steady one, which stands still during a suspension.
-    pub lease_clock_ahead_by: Duration,
+    pub boot_clock_ahead_by: Duration,
     /// Whether some group of homes here is an old copy, or may turn out to be one.
     pub may_be_on_old_folder: bool,
     /// Requests that are running on other threads.

@@ -17,7 +17,7 @@ pub const NO_LEASE: &str = "the home has no lease, as it has not heard lately fr
 
 impl Env {
     fn lease_time(&self) -> Duration {
-        self.now.steady + self.lease_clock_ahead_by
+        self.now.steady + self.boot_clock_ahead_by
     }
 
     pub fn has_lease(&self, replica: &Replica) -> bool {
@@ -38,10 +38,10 @@ impl Env {
 }
 
 impl Core {
-    /// Leases go by a clock that runs on while the machine is suspended. This says how far it is ahead of
+    /// Leases and dates go by a clock that counts a suspension. This says how far it is ahead of
     /// [`Now::steady`](tidewater_replication::Now), and comes before the tick that it is meant for.
-    pub fn set_lease_clock_ahead_by(&mut self, span: Duration) {
-        self.env.lease_clock_ahead_by = span;
+    pub fn set_boot_clock_ahead_by(&mut self, span: Duration) {
+        self.env.boot_clock_ahead_by = span;
     }
 
     /// Takes the answer to a question that was `asked` then, by the leases' clock.

@@ -65,4 +65,4 @@ pub use crate::core::Core;
 pub use config::Config;
 pub use env::{CallId, Finished, Job, JobKind, Output, Reply, ShipmentId};
 pub use peer::PeerMessage;
-pub use shell::{Edge, lease_clock, start};
+pub use shell::{Edge, start};

@@ -82,6 +82,14 @@ impl Clocks {
         self.0.insert(node, both.filter(|it| it.early <= it.late).unwrap_or(heard));
     }
 
+    /// A node's `own` time, but no later than half of all the clocks that it knows, counting its own. It
+    /// stands in for the median, and errs early, since a time that is ahead can't be taken back.
+    pub fn held_back(&self, own: Timestamp, now: Duration) -> Timestamp {
+        let mut times: Vec<_> = self.0.values().map(|it| it.moved_to(now).late).chain([own]).collect();
+        times.sort();
+        own.min(times[(times.len() - 1) / 2])
+    }
+
     /// Where the median of the voters' clocks is, whatever those that never answered read. Each voter
     /// comes with its region. `None` if too few have answered.
     ///
@@ -139,6 +147,22 @@ mod tests {
         assert_eq!(of(&[Some(1), Some(3), Some(7), Some(9)]), Some((3, 8)));
         assert_eq!(of(&[Some(DAY), Some(DAY), Some(7), Some(5), Some(3)]), Some((7, 8)));
         assert_eq!(of(&[None, None, Some(7), Some(5), Some(3)]), Some((3, 8)));
+    }
+
+    #[test]
+    fn with_no_median_one_fast_clock_dates_nothing_ahead() {
+        let held_back = |own: i64, others: &[i64]| {
+            let mut clocks = Clocks::default();
+            for (node, time) in (0..).zip(others) {
+                clocks.hear(NodeId(node), ms(0), ms(0), Timestamp(time * 1000));
+            }
+            clocks.held_back(Timestamp(own * 1000), ms(0)).0 / 1000
+        };
+        assert_eq!(held_back(DAY, &[5]), 5);
+        assert_eq!(held_back(DAY, &[5, 6, 7]), 6);
+        assert_eq!(held_back(5, &[DAY, DAY]), 5);
+        assert_eq!(held_back(5, &[-DAY, 6]), 5);
+        assert_eq!(held_back(5, &[]), 5);
     }
 
     #[test]

@@ -3,11 +3,13 @@
 use crate::{Net, Service};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use rustix::time::{ClockId, clock_gettime};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::clock::{Clocks, Interval, Uncertainty};
 use tidewater_model::config::Role;
 use tidewater_model::{NodeId, Timestamp};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// A node that has just started asks more often, as its first answers came over new connections.
@@ -18,21 +20,20 @@ const CALLS_AT_ONCE: usize = 256;
 /// A node's own clock, and the catalog's voters if it has been told them.
 type Answer = (Timestamp, Option<Vec<NodeId>>);
 
+/// The time since the machine started. Unlike an `Instant`, it counts a suspension, as the clocks of
+/// other machines do.
+pub fn boot_clock() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("a time above zero")
+}
+
+/// All are kept against the [`boot_clock`].
+#[derive(Default)]
 pub(crate) struct Measurements {
-    /// Where the steady clock of all these begins.
-    zero: Instant,
     clocks: Clocks,
     voters: Option<Vec<NodeId>>,
     median: Option<Interval>,
     /// The same, even if it is too far ahead to follow.
     undoubted: Option<Interval>,
-}
-
-impl Default for Measurements {
-    fn default() -> Self {
-        let (zero, clocks) = (Instant::now(), Clocks::default());
-        Self { zero, clocks, voters: None, median: None, undoubted: None }
-    }
 }
 
 impl Net {
@@ -45,7 +46,9 @@ impl Net {
         });
         // The catalog may have left its founders, so any edge may be a voter.
         let config = self.config();
-        let asks = config.with_role(Role::Edge).map(|edge| self.clone().ask_time(edge.id));
+        let mut nodes = self.stand_ins();
+        nodes.extend(config.with_role(Role::Edge).map(|edge| edge.id));
+        let asks = nodes.into_iter().map(|node| self.clone().ask_time(node));
         let mut asks: FuturesUnordered<_> = asks.map(tokio::spawn).collect();
         while asks.next().await.is_some() && self.0.time.lock().median.is_none() {}
         tokio::spawn(self.0.closing.clone().run_until_cancelled_owned(self.clone().keep_time()));
@@ -55,33 +58,52 @@ impl Net {
         self.0.time.lock().voters = Some(voters);
     }
 
-    /// The cluster's time, by a steady clock that began at `zero`.
-    pub fn cluster_time(&self, zero: Instant) -> Option<Interval> {
-        let (time, now) = (self.0.time.lock(), Instant::now());
-        Some(Interval { at: now - zero, ..time.median?.moved_to(now - time.zero) })
+    /// As last heard, or else its founders.
+    pub fn catalog_voters(&self) -> Vec<NodeId> {
+        let voters = self.0.time.lock().voters.clone();
+        voters.unwrap_or_else(|| self.config().founders())
+    }
+
+    /// The cluster's time, against the [`boot_clock`].
+    pub fn cluster_time(&self) -> Option<Interval> {
+        Some(self.0.time.lock().median?.moved_to(boot_clock()))
     }
 
     /// This node's time, unless that is known not to be the cluster's.
     pub fn now(&self) -> Timestamp {
-        let (known, own) = (self.cluster_time(Instant::now()), Timestamp::now());
-        known.map_or(own, |known| known.correct(own))
+        let (known, own) = (self.cluster_time(), Timestamp::now());
+        match known {
+            Some(known) => known.correct(own),
+            None if self.my_config().role != Role::Lake => own,
+            None => self.0.time.lock().clocks.held_back(own, boot_clock()),
+        }
     }
 
     /// The time by which 0.3.1's catalog dated tokens, even if this node doesn't follow that.
     pub fn now_at_the_catalog(&self) -> Timestamp {
         let (time, own) = (self.0.time.lock(), Timestamp::now());
-        time.undoubted.map_or(own, |known| known.moved_to(time.zero.elapsed()).correct(own))
+        time.undoubted.map_or(own, |known| known.moved_to(boot_clock()).correct(own))
     }
 
     pub fn clock_uncertainty(&self) -> Option<Uncertainty> {
-        Some(self.cluster_time(Instant::now())?.uncertainty(Timestamp::now()))
+        Some(self.cluster_time()?.uncertainty(Timestamp::now()))
+    }
+
+    /// Whose clocks a lake node goes by while too few voters have answered. An edge needs none, as it
+    /// doesn't lead unless its peers agree with it.
+    fn stand_ins(&self) -> BTreeSet<NodeId> {
+        let needs_them = self.my_config().role == Role::Lake && self.cluster_time().is_none();
+        let config = self.config();
+        let others = config.nodes.iter().filter(|it| it.role != Role::Store && it.id != self.me());
+        others.filter(|_| needs_them).map(|node| node.id).collect()
     }
 
     async fn keep_time(self) {
         for round in 0.. {
-            let voters = self.0.time.lock().voters.clone();
-            for voter in voters.unwrap_or_else(|| self.config().founders()) {
-                tokio::spawn(self.clone().ask_time(voter));
+            let mut nodes = self.stand_ins();
+            nodes.extend(self.catalog_voters());
+            for node in nodes {
+                tokio::spawn(self.clone().ask_time(node));
             }
             let is_new = round < ASK_AT_FIRST.1 || self.0.time.lock().median.is_none();
             sleep(if is_new { ASK_AT_FIRST.0 } else { ASK_EVERY }).await;
@@ -89,11 +111,11 @@ impl Net {
     }
 
     async fn ask_time(self, node: NodeId) {
-        let (patience, asked) = (ANSWER_TIME + 4 * self.round_trip(node), Instant::now());
+        let (patience, asked) = (ANSWER_TIME + 4 * self.round_trip(node), boot_clock());
         let answer = self.call::<_, Answer>(node, Service::Clock, &(), patience).await;
         let (Ok((theirs, voters)), config) = (answer, self.config()) else { return };
         let mut time = self.0.time.lock();
-        let (asked, now) = (asked - time.zero, time.zero.elapsed());
+        let now = boot_clock();
         time.clocks.hear(node, asked, now, theirs);
         time.voters = time.voters.take().or(voters);
         let region = |id| config.node(id).map_or("", |node| &*node.region);

@@ -28,6 +28,7 @@ mod upkeep;
 mod versions;
 
 pub use certificates::Certificates;
+pub use clock::boot_clock;
 pub use files::{FileKind, make_folder, read_what_is_left, write_file};
 pub use frame::Service;
 pub use incoming::{Incoming, Responder};

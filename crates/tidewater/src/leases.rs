@@ -8,13 +8,13 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_control::Control;
-use tidewater_edge::{Edge, lease_clock};
+use tidewater_edge::Edge;
 use tidewater_gateway::Revocations;
 use tidewater_lake::Lake;
 use tidewater_model::config::Role;
 use tidewater_model::lease::{self, Leases, Renewal};
 use tidewater_model::{GroupId, NodeId};
-use tidewater_net::{Net, Service};
+use tidewater_net::{Net, Service, boot_clock};
 use tokio::time::{sleep, timeout};
 
 const CALLS_AT_ONCE: usize = 256;
@@ -120,12 +120,12 @@ pub fn start_on_lake(net: Net, lake: Lake, control: Control, revocations: Revoca
     net.answer(Service::Lease, CALLS_AT_ONCE, move |edge, length: Duration| {
         let (net, lake, granted) = (to_edges.clone(), lake.clone(), granted.clone());
         async move {
-            let asked = lease_clock();
+            let asked = boot_clock();
             let grant = lake.lease_for(edge, length, uses_length(&net, edge, length));
             if let Ok(Ok(whole)) = timeout(store_time(length), grant).await {
                 granted.lock().take(asked, whole);
             }
-            granted.lock().pass_on(lease_clock())
+            granted.lock().pass_on(boot_clock())
         }
     });
 }
@@ -134,9 +134,9 @@ pub fn start_on_lake(net: Net, lake: Lake, control: Control, revocations: Revoca
 /// was cut off. The store has the revocations too.
 async fn refuse_tokens_when_cut_off(lake: Lake, control: Control, revocations: Revocations) {
     let length = control.router().net().config().lease;
-    let mut ends = lease_clock() + length;
+    let mut ends = boot_clock() + length;
     loop {
-        let (asked, time) = (lease_clock(), store_time(length));
+        let (asked, time) = (boot_clock(), store_time(length));
         let catalog = async {
             control.router().catalog().now().await.is_ok()
                 && learn_from_catalog(&control, &revocations).await
@@ -146,7 +146,7 @@ async fn refuse_tokens_when_cut_off(lake: Lake, control: Control, revocations: R
         if is_renewed {
             ends = asked + length;
         }
-        let left = ends.saturating_sub(lease_clock());
+        let left = ends.saturating_sub(boot_clock());
         revocations.authority().set_has_lease_ended(left.is_zero());
         sleep(lease::pause(left, length, 0)).await;
     }

@@ -1,22 +1,16 @@
 //! What the task that renews an edge's lease needs of its core.
 
 use super::Edge;
-use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::NodeId;
 use tidewater_model::lease::Renewal;
-
-/// The time since the machine started. Unlike an `Instant`, it counts a suspension, as a write-off's wait
-/// on another machine does.
-pub fn lease_clock() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("a time above zero")
-}
+use tidewater_net::boot_clock;
 
 impl Edge {
     /// Asks a `question`, and takes its answer as of when it was asked. Says whether there was one.
     pub async fn renew_lease(&self, question: impl Future<Output = Option<Renewal>>) -> bool {
-        let asked = lease_clock();
+        let asked = boot_clock();
         let Some(renewal) = question.await else { return false };
         self.node.state.lock().core.take_renewal(asked, renewal);
         true
@@ -24,7 +18,7 @@ impl Edge {
 
     pub fn pass_on_leases(&self) -> Renewal {
         let state = self.node.state.lock();
-        state.core.pass_on_leases(lease_clock())
+        state.core.pass_on_leases(boot_clock())
     }
 
     /// What its groups have left, or the edge itself if it has none.

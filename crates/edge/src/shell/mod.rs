@@ -15,7 +15,6 @@ mod server;
 mod shipping;
 mod syncs;
 
-pub use lease::lease_clock;
 
 use crate::{CallId, Config, Core, Finished, Job, JobKind, Output, Reply, ShipmentId};
 use jobs::Jobs;
@@ -162,7 +161,7 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     if let Some(dev) = &cluster.dev {
         tokio::spawn(hang_on_demand(disk, dev.hung_disk_mark(node.id)));
     }
-    core.set_cluster_time(net.cluster_time(started));
+    core.set_cluster_time(net.cluster_time());
     core.set_secret_seed(rand::random());
     origin::recall(&node.dir, &mut core)?;
     let folder = node.dir.clone();
@@ -231,7 +230,7 @@ impl Node {
     /// The clock is read under the lock, so it never goes back, and no commit time is before its request.
     fn tick(&self, state: &mut State) {
         let now = now(self.started);
-        state.core.set_lease_clock_ahead_by(lease_clock().saturating_sub(now.steady));
+        state.core.set_boot_clock_ahead_by(tidewater_net::boot_clock().saturating_sub(now.steady));
         state.core.tick(now);
     }
 

@@ -194,7 +194,7 @@ impl Server {
         }
         if self.index == 0 && began >= due {
             state.core.set_lakes(lakes(&node.net));
-            state.core.set_cluster_time(node.net.cluster_time(node.started));
+            state.core.set_cluster_time(node.net.cluster_time());
         }
         leases.into_iter().for_each(|(id, ends)| state.core.renew_lease(id, ends));
         self.inputs.drain(..).for_each(|input| feed_input(&mut state, input));
