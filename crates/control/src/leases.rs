@@ -13,10 +13,8 @@ use tidewater_model::config::Role;
 use tidewater_model::lease::{DEFAULT_LENGTH, Renewal};
 use tidewater_model::{GroupId, NodeId, Result, Timestamp};
 
-/// The `leases_end` of the groups that an operator last said were switched off.
+/// The `leases_end` of the groups that an operator has said are switched off.
 const SWITCHED_OFF: Timestamp = Timestamp(0);
-/// What that becomes once more groups are added to their write-off.
-const LONG_AGO: Timestamp = Timestamp(1);
 
 /// What the catalog knows of one edge's lease.
 #[derive(Clone, Copy, PartialEq)]
@@ -90,34 +88,22 @@ impl Control {
         Ok(notes)
     }
 
-    /// Notes which lost groups an operator says are off, before they are fenced. Returns the others.
-    ///
-    /// A call that adds groups to a write-off speaks only of those, and its repeats say no more.
+    /// Notes which `lost` groups an operator says are `off`, before they are fenced. Returns those of
+    /// which that has never been said.
     pub async fn take_word_on_machines(
         &self,
         lost: &[GroupId],
-        are_off: bool,
+        off: &[GroupId],
     ) -> Result<Vec<GroupId>> {
-        let of_lost = |sql: &str| {
-            let sql = format!(
-                "WITH lost AS (SELECT * FROM groups WHERE id IN (SELECT value FROM json_each(?1))),
-                    added AS (SELECT id FROM lost WHERE written_off ISNULL) {sql}"
-            );
-            Sql::new(sql).bind(json(&lost))
-        };
-        let outdate = of_lost(
-            "UPDATE groups SET leases_end = ?3 WHERE leases_end = ?2 AND EXISTS (SELECT 1 FROM added)",
+        let note = Sql::new(
+            "UPDATE groups SET leases_end = ?2, leases_end_at_lake = ?2
+             WHERE id IN (SELECT value FROM json_each(?1))",
         );
-        let note = of_lost(
-            "UPDATE groups SET leases_end = ?2, leases_end_at_lake = ?2 WHERE ?3 AND id IN (
-                SELECT id FROM added UNION SELECT id FROM lost WHERE NOT EXISTS (
-                    SELECT 1 FROM lost WHERE written_off ISNULL OR leases_end = ?2))",
+        self.catalog().write([note.bind(json(&off)).bind(SWITCHED_OFF)]).await?;
+        let others = Sql::new(
+            "SELECT id FROM groups WHERE id IN (SELECT value FROM json_each(?)) AND leases_end IS NOT ?",
         );
-        let statements =
-            [outdate.bind(SWITCHED_OFF).bind(LONG_AGO), note.bind(SWITCHED_OFF).bind(are_off)];
-        self.catalog().write(statements).await?;
-        let others = of_lost("SELECT id FROM lost WHERE leases_end ISNULL OR leases_end > ?2");
-        self.catalog().read(others.bind(LONG_AGO), |row| row.get()).await
+        self.catalog().read(others.bind(json(&lost)).bind(SWITCHED_OFF), |row| row.get()).await
     }
 
     /// Notes that the lost groups' leases end within `wait`, unless an earlier call knew of a sooner end.

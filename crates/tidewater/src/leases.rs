@@ -13,7 +13,7 @@ use tidewater_gateway::Revocations;
 use tidewater_lake::Lake;
 use tidewater_model::config::Role;
 use tidewater_model::lease::{self, Leases, Renewal};
-use tidewater_model::{GroupId, NodeId};
+use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_net::{Net, Service, boot_clock};
 use tokio::time::{sleep, timeout};
 
@@ -110,19 +110,47 @@ async fn uses_length(net: &Net, edge: NodeId, length: Duration) -> bool {
     answer.is_some_and(|it| it.left.get(&edge).is_some_and(|(_, used)| *used == length))
 }
 
+/// A store that was put back may lack fences, which a reseed gives back to it only at its end.
+struct Fences {
+    lake: Lake,
+    control: Control,
+    /// The catalog's, and the reseed after which they were read.
+    known: Mutex<(Vec<GroupId>, Timestamp)>,
+}
+
+impl Fences {
+    /// `None` if a reseed is unfinished and the catalog doesn't answer.
+    async fn that_the_store_may_lack(&self) -> Option<Vec<GroupId>> {
+        let head = self.lake.last_seen_head();
+        if self.known.lock().1 != head.reseeded_at() {
+            if let Ok(Ok(groups)) = timeout(ANSWER_TIME, self.control.written_off()).await {
+                *self.known.lock() = (groups, head.reseeded_at());
+            } else if head.completeness().any(|(group, _)| head.is_reseeding(group)) {
+                return None;
+            }
+        }
+        Some(self.known.lock().0.clone())
+    }
+}
+
 pub fn start_on_lake(net: Net, lake: Lake, control: Control, revocations: Revocations) {
     if revocations.authority().needs_tokens() {
         tokio::spawn(refuse_tokens_when_cut_off(lake.clone(), control.clone(), revocations));
     }
-    tokio::spawn(keep_noting_silence(net.clone(), lake.clone(), control));
+    tokio::spawn(keep_noting_silence(net.clone(), lake.clone(), control.clone()));
+    let fences = Arc::new(Fences { lake: lake.clone(), control, known: Mutex::default() });
     let granted = Arc::new(Mutex::new(Leases::default()));
     let to_edges = net.clone();
     net.answer(Service::Lease, CALLS_AT_ONCE, move |edge, length: Duration| {
         let (net, lake, granted) = (to_edges.clone(), lake.clone(), granted.clone());
+        let fences = fences.clone();
         async move {
             let asked = boot_clock();
             let grant = lake.lease_for(edge, length, uses_length(&net, edge, length));
-            if let Ok(Ok(whole)) = timeout(store_time(length), grant).await {
+            if let Ok(Ok(mut whole)) = timeout(store_time(length), grant).await
+                && let Some(forgotten) = fences.that_the_store_may_lack().await
+            {
+                whole.fenced.extend(forgotten);
                 granted.lock().take(asked, whole);
             }
             granted.lock().pass_on(boot_clock())

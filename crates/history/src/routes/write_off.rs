@@ -109,7 +109,9 @@ async fn write_off(
     is_switched_off: bool,
 ) -> Result<()> {
     let control = &history.0.control;
-    let running = control.take_word_on_machines(lost, is_switched_off).await?;
+    let mut off = added_last(history, lost).await?;
+    off.retain(|_| is_switched_off);
+    let running = control.take_word_on_machines(lost, &off).await?;
     // The catalog hears first, as it is what shows that a write-off is unfinished.
     control.fence_lost(lost).await?;
     history.0.lake.tell(lost, GroupNews::WriteOff).await?;
@@ -117,6 +119,14 @@ async fn write_off(
     // This time is after every record that the lake has of them.
     let at = control.fence_lost(lost).await?;
     WriteOff { history, lost, at, recover_to }.run().await
+}
+
+/// Those of the last call that added any to this write-off. An operator's word covers no others.
+async fn added_last(history: &History, lost: &[GroupId]) -> Result<Vec<GroupId>> {
+    let begun = history.0.control.unfinished_write_off().await?;
+    let adds = lost.iter().any(|group| !begun.contains(group));
+    let earlier = history.0.lake.note_lost_earlier(if adds { &begun } else { &[] }).await?;
+    Ok(lost.iter().copied().filter(|group| !earlier.contains(group)).collect())
 }
 
 /// The groups must have been fenced, in the catalog and in the lake.

@@ -99,7 +99,11 @@ impl<Caller> Witness<Caller> {
             let shown = self.marks.get(&sender.group).filter(is_lost).map(|it| Rift::Forgot(*it));
             let can_judge = is_sound && !lineage.is_some_and(|lineage| lineage.is_behind(&sender));
             let judged_by = self.newest.as_ref().filter(|_| can_judge).map(|(id, _)| *id);
-            let rift = committed.or(shown);
+            // A group logs nothing while it asks, so it lacks a later mark even if that is in no gap yet,
+            // as when fast clocks dated it.
+            let mark = lineage.map(|it| it.standing(sender.group).mark);
+            let ahead = mark.filter(|it| *it > sender.mark && !planted("overlook-a-lost-mark"));
+            let rift = committed.or(shown).or(ahead.filter(|_| !sender.is_retired).map(Rift::LakeAhead));
             let shipped = lineage.filter(|_| can_judge).map(|it| it.incarnations_of(sender.group));
             let incarnations = shipped.unwrap_or_default().to_vec();
             let receipt = Receipt {

@@ -12,6 +12,7 @@ mod histories;
 #[path = "../../../faults/src/traces/in_parquet.rs"]
 mod in_parquet;
 mod layers;
+mod leases;
 mod long_jobs;
 #[path = "../../../tidewater/tests/cluster/open_bug.rs"]
 mod open_bug;

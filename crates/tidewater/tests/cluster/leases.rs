@@ -129,6 +129,16 @@ fn a_write_off_fences_at_once_and_recovers_nothing_while_a_lease_may_run() {
 
 #[test]
 fn a_repeated_word_that_a_second_region_is_off_does_not_end_the_wait_for_the_first() {
+    add_a_second_region(&[true, true, false, true]);
+}
+
+#[test]
+fn a_later_word_that_a_second_region_is_off_does_not_end_the_wait_for_the_first() {
+    add_a_second_region(&[false, true, true]);
+}
+
+/// Each of the `words` says whether one more call has `switched_off`.
+fn add_a_second_region(words: &[bool]) {
     let cluster = cluster_with(&["--regions", "4", "--latency", "0", "--lakes", "1"]);
     let client = cluster.client();
     create_in_the_south(&cluster);
@@ -145,7 +155,7 @@ fn a_repeated_word_that_a_second_region_is_off_does_not_end_the_wait_for_the_fir
     must_wait(false);
     edges("us-west").for_each(|edge| cluster.kill(&edge).unwrap());
     declare_dead(&client, "us-west");
-    for switched_off in [true, true, false, true] {
+    for &switched_off in words {
         must_wait(switched_off);
     }
 }
