@@ -93,6 +93,7 @@ struct Shared {
     readiness: ready::Readiness,
     crashes: OnceLock<&'static [String]>,
     catalog_mark: parking_lot::Mutex<tidewater_model::Timestamp>,
+    recent_marks: parking_lot::Mutex<std::collections::BTreeMap<tidewater_model::GroupId, tidewater_model::Timestamp>>,
     /// Each group's, from the layouts that this node has read.
     regions: parking_lot::Mutex<std::collections::BTreeMap<tidewater_model::GroupId, String>>,
 }
@@ -111,6 +112,7 @@ impl Control {
             readiness,
             crashes,
             catalog_mark,
+            recent_marks: Default::default(),
             regions: Default::default(),
             head_version: OnceLock::new(),
             spread_erasure: OnceLock::new(),

@@ -5,15 +5,17 @@ use crate::checkup::{Checkup, STORE_TIME};
 use crate::settings::Profile;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::config::{NodeConfig, Role};
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_net::Service;
 
 const ANSWER_TIME: Duration = Duration::from_millis(1500);
 const CALLS_AT_ONCE: usize = 256;
+
+type Marks = Since<3, Vec<(GroupId, Timestamp)>>;
 
 #[derive(Serialize, Deserialize)]
 enum PeerCall {
@@ -32,6 +34,8 @@ enum PeerCall {
     Replace(BTreeSet<NodeId>),
     /// As `Profile`, once a lake node has tried to write this version in `head`.
     FinalizeHead(ClusterVersion),
+    /// Raises these groups' recent marks, which the node keeps in memory, and asks for them.
+    RecentMarks(Marks),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -40,6 +44,12 @@ struct PeerReply {
     round_trips: Vec<Option<Duration>>,
     checkup: Checkup,
     catalog_mark: Timestamp,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    recent_marks: Option<Marks>,
+}
+
+fn raise(known: &mut BTreeMap<GroupId, Timestamp>, (group, mark): (GroupId, Timestamp)) -> (GroupId, Timestamp) {
+    (group, *known.entry(group).and_modify(|it| *it = mark.max(*it)).or_insert(mark))
 }
 
 impl Control {
@@ -61,6 +71,10 @@ impl Control {
                 let mut known = self.0.catalog_mark.lock();
                 *known = mark.max(*known);
                 reply.catalog_mark = *known;
+            }
+            PeerCall::RecentMarks(marks) => {
+                let known = &mut *self.0.recent_marks.lock();
+                reply.recent_marks = Some(marks.map(|all| all.into_iter().map(|it| raise(known, it)).collect()));
             }
             PeerCall::Nudge => self.0.driver.wake.notify_one(),
             PeerCall::Replace(nodes) => {
@@ -168,6 +182,25 @@ impl Control {
         };
         let replies = join_all(config.nodes.iter().filter(|it| it.role != Role::Store).map(ask));
         replies.await.into_iter().flatten().map(|it| it.catalog_mark).fold(mark, Ord::max)
+    }
+
+    /// Leaves marks with the catalog's members, and the catalog's own with every edge. Returns the latest
+    /// that any has of those groups.
+    pub(crate) async fn share_recent_marks(&self, marks: Vec<(GroupId, Timestamp)>) -> Option<Marks> {
+        let marks = Since::new(self.net().own_version().cluster?, marks)?;
+        let keepers = match marks.iter().any(|it| it.0 == GroupId::CATALOG) {
+            true => self.net().config().with_role(Role::Edge).map(|edge| edge.id).collect(),
+            false => self.net().catalog_voters(),
+        };
+        let ask = |node| {
+            let time = ANSWER_TIME + 4 * self.net().round_trip(node);
+            self.call_peer(node, PeerCall::RecentMarks(marks.clone()), time)
+        };
+        let (replies, mut latest) = (join_all(keepers.into_iter().map(ask)).await, BTreeMap::new());
+        for known in replies.into_iter().flatten().filter_map(|it| it.recent_marks) {
+            known.iter().for_each(|mark| _ = raise(&mut latest, *mark));
+        }
+        Some(marks.map(|_| latest.into_iter().collect()))
     }
 
     /// Opens connections that will soon be needed: a first call costs three more round trips.

@@ -3,6 +3,9 @@
 //! The lake knows only of the writes that reached it. While it is late, leaders leave the time of
 //! their last write with the catalog, and an edge that starts reads those marks. So does each move
 //! and delete. The catalog leaves its own with every other node.
+//!
+//! The lake may also be out of reach by the time that a group asks. So leaders always leave recent marks in
+//! the memory of the catalog's members, which costs the catalog no write.
 
 use crate::Control;
 use futures::future::join_all;
@@ -77,29 +80,57 @@ impl Control {
     }
 
     async fn pass_on_marks_of(&self, groups: &BTreeSet<GroupId>) -> Result<()> {
+        let none = groups.iter().map(|group| (*group, Timestamp(0))).collect();
+        let (recent, marks) = futures::join!(self.share_recent_marks(none), self.marks_of(groups));
+        // The second call may end a group's wait.
+        for call in recent.map(NodeCall::RecentMarks).into_iter().chain([NodeCall::Marks(marks?)]) {
+            self.call_node(self.net().me(), &call, Timeouts::COMMIT).await?;
+        }
+        Ok(())
+    }
+
+    async fn marks_of(&self, groups: &BTreeSet<GroupId>) -> Result<Vec<(GroupId, Timestamp)>> {
         if groups.contains(&GroupId::CATALOG) {
-            let mark = self.share_catalog_mark(Timestamp(0)).await;
-            return self.pass_on(vec![(GroupId::CATALOG, mark)]).await;
+            return Ok(vec![(GroupId::CATALOG, self.share_catalog_mark(Timestamp(0)).await)]);
         }
         let sql = Sql::new(
             "SELECT value, coalesce(mark, 0) FROM json_each(?) LEFT JOIN marks ON marks.id = value",
         );
         let catalog = self.catalog().within(Timeouts::STATUS);
-        self.pass_on(catalog.read(sql.bind(json(groups)), |row| (row.get(), row.get())).await?)
-            .await
+        catalog.read(sql.bind(json(groups)), |row| (row.get(), row.get())).await
     }
 
-    async fn pass_on(&self, marks: Vec<(GroupId, Timestamp)>) -> Result<()> {
-        self.call_node(self.net().me(), &NodeCall::Marks(marks), Timeouts::COMMIT).await.map(drop)
-    }
-
+    /// Recent marks must not queue behind a write to the catalog.
     pub(crate) async fn keep_leaving_marks(self) {
-        let mut left = Vec::new();
-        while self.net().my_config().role == Role::Edge {
-            tokio::time::sleep(MARK_EVERY).await;
-            if let Err(error) = self.leave_marks(&mut left).await {
-                tracing::debug!(%error, "the catalog did not take this node's marks");
+        let (mut late, mut recent) = (Vec::new(), Vec::new());
+        let leave_late = async {
+            loop {
+                tokio::time::sleep(MARK_EVERY).await;
+                if let Err(error) = self.leave_marks(&mut late).await {
+                    tracing::debug!(%error, "the catalog did not take this node's marks");
+                }
             }
+        };
+        let leave_recent = async {
+            loop {
+                tokio::time::sleep(MARK_EVERY).await;
+                self.leave_recent_marks(&mut recent).await;
+            }
+        };
+        if self.net().my_config().role == Role::Edge {
+            futures::future::join(leave_late, leave_recent).await;
+        }
+    }
+
+    async fn leave_recent_marks(&self, left: &mut Vec<(GroupId, Timestamp)>) {
+        let status = self.call_node(self.net().me(), &NodeCall::Status, Timeouts::COMMIT).await;
+        let led = self.survey(Vec::new(), status.unwrap_or_default().leading).await.groups;
+        // An old copy's mark would be held against the newest.
+        let trusted = led.into_values().map(|it| it.status).filter(|it| !it.awaits_witness && it.rift.is_none());
+        let marks: Vec<_> = trusted.filter_map(|it| it.sender).map(|it| (it.group, it.mark)).collect();
+        let news: Vec<_> = marks.iter().filter(|mark| !left.contains(mark)).copied().collect();
+        if news.is_empty() || self.share_recent_marks(news).await.is_some() {
+            *left = marks;
         }
     }
 

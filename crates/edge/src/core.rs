@@ -79,6 +79,7 @@ impl Core {
             ),
             ingesters: Vec::new(),
             marks: BTreeMap::new(),
+            recent_marks: BTreeMap::new(),
             leases: Default::default(),
             boot_clock_ahead_by: Duration::ZERO,
             clock: Default::default(),
@@ -241,6 +242,7 @@ impl Core {
                 }
             }
             NodeCall::CutOffFromLake(groups) => self.env.raft.set_avoided(&groups),
+            NodeCall::RecentMarks(marks) => self.env.recent_marks.extend(marks.into_inner()),
             NodeCall::Marks(marks) => {
                 let now = self.env.now.steady;
                 self.env.marks.extend(marks.into_iter().map(|(group, mark)| (group, (now, mark))));

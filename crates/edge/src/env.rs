@@ -93,6 +93,8 @@ pub(crate) struct Env {
     pub ingesters: Vec<NodeId>,
     /// The marks that groups had left with others, each with the time at which it arrived here.
     pub marks: BTreeMap<GroupId, (Duration, Timestamp)>,
+    /// Those that they left in others' memory, whether or not the lake was late.
+    pub recent_marks: BTreeMap<GroupId, Timestamp>,
     pub leases: Leases,
     /// How far the clock of `leases` is ahead of the steady one, which stands still during a suspension.
     pub boot_clock_ahead_by: Duration,

@@ -373,6 +373,9 @@ pub enum NodeCall {
     VouchWithoutLease(Option<String>),
     /// Fills only `purged` and `residue`.
     Purge(Purge),
+    /// The marks that other nodes remember of these groups. One that lacks its own waits for the lake's
+    /// sure word, or an operator's.
+    RecentMarks(Since<3, Vec<(GroupId, Timestamp)>>),
 }
 
 /// The reply to every [`NodeCall`].

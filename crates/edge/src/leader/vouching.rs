@@ -3,7 +3,8 @@
 //! All lake nodes are asked, and one that knows of later writes outweighs the rest. Silence proves
 //! nothing, so the group waits for as long as it takes. The lake's word is sure if a node has just read
 //! `head`, or if all have answered. A node that answers from memory may be out of date, and a member
-//! that never stopped may have been cut off, so their word counts only once the catalog has answered.
+//! that never stopped may have been cut off, so their word counts only once the catalog has answered,
+//! and its members remember no write that the group lacks.
 
 use crate::env::{Env, Output, ShipmentId};
 use crate::replica::Replica;
@@ -73,7 +74,9 @@ impl Vouching {
         }
         // A node that never stopped may have read the mark long ago.
         let is_checked = self.checked.is_some_and(|at| !has_stayed || at >= self.began);
-        self.is_half_witnessed && is_checked
+        let (group, state) = (replica.id, &replica.state);
+        let is_lost = |mark: &_| state.lineage.sender(group, state.time, state.retired).has_lost(*mark);
+        self.is_half_witnessed && is_checked && !env.recent_marks.get(&group).is_some_and(is_lost)
             || self.witnessed.is_some_and(|at| env.since(at) >= env.config.catalog_wait)
     }
 

@@ -620,6 +620,23 @@ fn a_paused_member_and_the_catalog_do_not_vouch_for_old_rows_while_the_lake_is_a
 }
 
 #[test]
+fn a_recent_mark_outweighs_a_member_that_missed_its_write_while_the_lake_is_away() {
+    for is_of_the_delete in [false, true] {
+        let mut fleet = Fleet::new();
+        fleet.fill(A, DB, 1);
+        fleet.wait(3.0);
+        fleet.while_paused(route(A).members[2], lose_a_delete_on_two_members);
+        let [.., insert, delete] = &fleet.lake.records[&DB][..] else { unreachable!() };
+        let mark = if is_of_the_delete { delete.time } else { insert.time };
+        let marks = Since::new(ClusterVersion(3), vec![(A, mark)]).unwrap();
+        for node in route(A).members {
+            fleet.core(node).node_call(NodeCall::RecentMarks(marks.clone()));
+        }
+        assert_eq!(is_served_on_the_catalogs_word(&mut fleet), !is_of_the_delete);
+    }
+}
+
+#[test]
 fn a_member_that_was_paused_for_seconds_vouches_for_no_old_rows_while_the_lake_is_away() {
     for leader in route(A).members {
         let mut fleet = Fleet::new();
