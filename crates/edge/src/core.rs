@@ -94,6 +94,7 @@ impl Core {
             upgrade_memory: UpgradeMemory::new(&config),
             wants_checkpoint: false,
             replicas_going_aside: 0,
+            last_set_aside: BTreeMap::new(),
             outputs: Vec::new(),
             serial: 0,
             started_at: now.wall,
@@ -400,9 +401,9 @@ impl Core {
                     self.close(group);
                     checkpoint::remove_group(&mut self.env, group);
                 }
-                Event::Parted { group, log } => {
+                Event::Parted { group, log, served } => {
                     self.close(group);
-                    checkpoint::set_aside(&mut self.env, group, log);
+                    checkpoint::set_aside(&mut self.env, group, log, served);
                 }
             }
         }

@@ -17,7 +17,7 @@ use tidewater_model::home::{GroupReply, Refusal};
 use tidewater_model::lease::Leases;
 use tidewater_model::shipping::Shipment;
 use tidewater_model::{GroupId, NodeId, Timestamp};
-use tidewater_replication::{Disk, Now, Raft};
+use tidewater_replication::{Disk, LogId, Now, Raft};
 
 /// How often throttled work goes on.
 pub(crate) const PACE: Duration = Duration::from_millis(3);
@@ -95,6 +95,8 @@ pub(crate) struct Env {
     pub marks: BTreeMap<GroupId, (Duration, Timestamp)>,
     /// Those that they left in others' memory, whether or not the lake was late.
     pub recent_marks: BTreeMap<GroupId, Timestamp>,
+    /// Until a copy has replaced it: a replica's folder, and its last entry that may hold a client's write.
+    pub last_set_aside: BTreeMap<GroupId, (String, LogId)>,
     pub leases: Leases,
     /// How far the clock of `leases` is ahead of the steady one, which stands still during a suspension.
     pub boot_clock_ahead_by: Duration,

@@ -100,7 +100,8 @@ pub enum Event {
     /// This node's log was of a history that the group has left. It is out of the group until a
     /// leader calls, and should set aside what it has, which no other member may. The next job drops its
     /// entries from the shared log, so take none until `log` is durable.
-    Parted { group: GroupId, log: Extract },
+    /// No entry after `served` holds a client's write.
+    Parted { group: GroupId, log: Extract, served: LogId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -32,8 +32,8 @@ struct Story<'a> {
     /// The rows that were acknowledged in the history that lasts, and those sent to the other.
     kept: BTreeSet<i64>,
     lost: BTreeSet<i64>,
-    /// How many of each edge's backups are from before the histories parted.
-    common: BTreeMap<NodeId, usize>,
+    /// How many of each edge's backups are from before the lost history first began again, if it did.
+    undisputed: Option<BTreeMap<NodeId, usize>>,
     /// The edges whose disks are of the history that lasts, with how often each had set the group aside.
     owners: BTreeMap<NodeId, usize>,
 }
@@ -88,6 +88,7 @@ pub async fn return_from_a_lost_history(sim: &Sim, db: DbId, reseeds: bool) {
     // A mark from the future lies in no gap, so it would stop no group.
     if !reseeds && sim.chance(0.5) {
         reached("ending: a lost history under fast clocks");
+        story.note_new_beginning();
         story.restart_with_clocks(sim.with(|world| world.images()), 3_600_000).await;
     }
     let mark = story.live_a_lost_history().await;
@@ -188,8 +189,8 @@ pub async fn elect_often_in_an_outage(sim: &Sim, db: DbId) {
 
 impl<'a> Story<'a> {
     fn new(sim: &'a Sim, db: DbId) -> Self {
-        let (kept, lost, common, owners) = Default::default();
-        Self { sim, db, group: home_of(sim, db), kept, lost, common, owners }
+        let (kept, lost, undisputed, owners) = Default::default();
+        Self { sim, db, group: home_of(sim, db), kept, lost, undisputed, owners }
     }
 
     async fn members(&self) -> Vec<NodeId> {
@@ -213,13 +214,17 @@ impl<'a> Story<'a> {
         self.restart_on(images).await;
     }
 
+    fn note_new_beginning(&mut self) {
+        let backups = self.sim.with(|world| world.edges.iter().map(|(node, it)| (*node, it.backups.len())).collect());
+        self.undisputed.get_or_insert(backups);
+    }
+
     /// Restarts, changes of members and writes, with images along the way. Returns a write's time.
     async fn live_a_lost_history(&mut self) -> Timestamp {
         let (sim, group) = (self.sim, self.group);
-        self.common =
-            sim.world().edges.iter().map(|(node, it)| (*node, it.backups.len())).collect();
         for _ in 0..sim.pick(&[0, 1, 3, 6]) {
             if sim.chance(0.3) {
+                self.note_new_beginning();
                 self.restart_on(sim.with(|world| world.images())).await;
             } else {
                 self.members().await;
@@ -307,22 +312,31 @@ impl<'a> Story<'a> {
                 world.start(node);
             });
         }
-        // An image that is merely old must rejoin with no operator.
-        if all_restart && place >= self.common[&node] {
+        // Any other image must rejoin with no operator.
+        if all_restart && self.undisputed.as_ref().is_some_and(|it| place >= it[&node]) {
             self.empty_if_disputed(node).await;
         }
         self.check().await;
     }
 
     /// The lake never heard of the lost history, so if no member serves, only an operator can place it.
+    /// Each dispute must then be with this node, and be reported on both sides.
     async fn empty_if_disputed(&self, node: NodeId) {
         self.sim.sleep(ms(10_000)).await;
+        let mut disputes = BTreeSet::new();
         for edge in self.sim.with(|world| world.live_edges()) {
-            let status = self.sim.node_call(edge, NodeCall::Status).await;
-            if status.is_some_and(|it| it.disputes.iter().any(|it| it.rivals.contains(&node))) {
-                reached("ending: an operator settled a dispute");
-                return self.restart_on(vec![(node, SimDisk::default())]).await;
+            for it in self.sim.node_call(edge, NodeCall::Status).await.unwrap_or_default().disputes {
+                disputes.extend(it.rivals.iter().map(|rival| (it.group, edge, *rival)));
             }
+        }
+        for &(group, edge, rival) in &disputes {
+            assert!([edge, rival].contains(&node), "one history: {edge} and {rival} dispute their own");
+            assert!(disputes.contains(&(group, rival, edge)), "one history: {rival} hides a dispute");
+        }
+        if !disputes.is_empty() {
+            self.check_owners();
+            reached("ending: an operator settled a dispute");
+            self.restart_on(vec![(node, SimDisk::default())]).await;
         }
     }
 

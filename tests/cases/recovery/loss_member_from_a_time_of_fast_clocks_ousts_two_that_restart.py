@@ -12,6 +12,10 @@ with restored_after_fast_clocks() as (s, put_back_one, lacking):
     s.start()
     if not s.wait_for_problem("another history"):
         finish(False, "expected status to name a dispute")
+    answered = {name: ids for name, ids in lacking().items() if isinstance(ids, list)}
+    ousted = [it for it in s.named("edge") if it != ONE and (s.data(it) / "parted").exists()]
+    if answered or ousted:
+        finish(False, f"with no operator, {ousted} gave up replicas, and clients got {answered}")
     s.destroy(ONE)
     s.start()
     s.cli("status", "--wait", 15)

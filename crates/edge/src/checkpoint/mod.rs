@@ -11,7 +11,7 @@ mod run;
 mod share;
 
 pub use load::{groups, load, load_all};
-pub use parted::{load_parted, set_aside};
+pub use parted::{drop_if_contained, load_parted, set_aside};
 pub use run::Checkpointer;
 pub use share::Saving;
 

@@ -9,10 +9,11 @@ use crate::replica::Replica;
 use rand::Rng;
 use std::io;
 use tidewater_model::GroupId;
-use tidewater_replication::{Disk, Extract};
+use tidewater_replication::{Base, Disk, Extract, LogId};
 
-pub fn set_aside(env: &mut Env, group: GroupId, log: Extract) {
+pub fn set_aside(env: &mut Env, group: GroupId, log: Extract, served: LogId) {
     let aside = format!("parted/{group}-{:016x}", env.random.random::<u64>());
+    env.last_set_aside.insert(group, (aside.clone(), served));
     let move_aside = move |disk: &dyn Disk| {
         let folder = format!("groups/{group}");
         disk.replace(&format!("{folder}/{}", Extract::path()), &log.0)?;
@@ -32,6 +33,15 @@ pub fn set_aside(env: &mut Env, group: GroupId, log: Extract) {
             ),
         )),
     });
+}
+
+/// Deletes the replica that was last set aside, if the `copy` that is now stored has all its writes.
+pub fn drop_if_contained(env: &mut Env, group: GroupId, copy: &Base) {
+    let Some((folder, served)) = env.last_set_aside.remove(&group) else { return };
+    if served.index > 0 && copy.continues(served) {
+        tracing::info!(%group, folder, "the group has all that replica's writes, so it is deleted");
+        crate::copy::discard(env, folder);
+    }
 }
 
 /// The replica in `parted/{name}` as of its last entry, unless some of it can't be read.

@@ -193,6 +193,7 @@ impl Group {
         metrics::counter!("tidewater_copies_installed_total").increment(1);
         discard(env, self.replica.pages.folder.to_string());
         self.copies = Copies { installed: Some(copy), ..Copies::default() };
+        crate::checkpoint::drop_if_contained(env, replica.id, &base);
         env.raft.install(replica.id, base);
         self.replace_replica(env, replica);
     }
@@ -213,7 +214,7 @@ fn store(
     Ok(Written::Stored(Box::new((replica, base))))
 }
 
-fn discard(env: &mut Env, folder: String) {
+pub fn discard(env: &mut Env, folder: String) {
     env.spawn(
         JobKind::Files,
         move |disk| disk.remove_folder(&folder),

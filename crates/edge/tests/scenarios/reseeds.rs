@@ -149,6 +149,15 @@ fn parted(fleet: &Fleet, node: NodeId) -> Vec<String> {
 
 #[test]
 fn a_restart_of_the_whole_group_or_a_reseed_costs_no_member_a_copy() {
+    return_after_restarts_and_a_reseed(true);
+}
+
+#[test]
+fn a_leader_whose_last_entry_no_next_leader_passed_returns_without_a_copy() {
+    crate::open_bug::fails_with("a member needed a copy", || return_after_restarts_and_a_reseed(false));
+}
+
+fn return_after_restarts_and_a_reseed(has_next_leader: bool) {
     let mut fleet = Fleet::with(|config| config.raft.retain_bytes = 1 << 30);
     let members = route(A).members;
     write(&mut fleet, 3);
@@ -163,7 +172,9 @@ fn a_restart_of_the_whole_group_or_a_reseed_costs_no_member_a_copy() {
     fleet.crash(absent);
     fleet.cut.clear();
     // The next leader shows that nobody was told of it.
-    write(&mut fleet, 1);
+    if has_next_leader {
+        write(&mut fleet, 1);
+    }
     for _ in 0..20 {
         for &node in members.iter().filter(|node| **node != absent) {
             fleet.core(node).node_call(NodeCall::DeclareDead(vec![absent]));
@@ -184,7 +195,7 @@ fn a_restart_of_the_whole_group_or_a_reseed_costs_no_member_a_copy() {
         |fleet: &mut Fleet, node| fleet.core(node).node_call(NodeCall::Status).electorates[0].last;
     let leader = fleet.leader(A);
     assert_eq!(last(&mut fleet, absent).0, last(&mut fleet, leader).0);
-    assert_eq!(Vec::from_iter(members.iter().map(|node| generations(&fleet, *node))), before);
+    assert_eq!(Vec::from_iter(members.iter().map(|node| generations(&fleet, *node))), before, "a member needed a copy");
     assert!(members.iter().all(|node| parted(&fleet, *node).is_empty()));
 }
 
@@ -280,6 +291,37 @@ fn a_purge_names_a_replica_that_was_set_aside_with_the_database_in_its_log_alone
     assert_eq!(purged, Purged::Done(vec![(folder, vec![made])]));
 }
 
+fn elect(fleet: &mut Fleet, times: usize) {
+    for _ in 0..times {
+        let leader = fleet.leader(A);
+        fleet.cut.insert(leader);
+        fleet.wait(1.0);
+        fleet.cut.clear();
+    }
+}
+
+#[test]
+fn a_member_that_misses_only_elections_in_an_outage_keeps_nothing_aside() {
+    let mut fleet = Fleet::with(|config| {
+        (config.raft.segment_bytes, config.raft.retain_bytes, config.held_log_bytes) = (1, 0, 0);
+    });
+    fleet.lake.is_out_of_reach = true;
+    write(&mut fleet, 10);
+    fleet.restart_group(A);
+    elect(&mut fleet, 8);
+    fleet.wait(2.0);
+    fleet.while_paused(route(A).members[2], |fleet| {
+        elect(fleet, 8);
+        fleet.wait(60.0);
+    });
+    fleet.wait(5.0);
+    assert!(fleet.copy_messages > 0, "it caught up from the log");
+    fleet.lake.is_out_of_reach = false;
+    assert!(route(A).members.iter().all(|node| parted(&fleet, *node).is_empty()));
+    assert_eq!(fleet.contents(A, DB).len(), 10);
+    fleet.check_members(A, DB);
+}
+
 #[test]
 fn a_member_that_lags_ousts_nobody_after_any_number_of_elections_in_an_outage() {
     for elections in [5, 20, 80] {
@@ -297,12 +339,7 @@ fn a_member_that_lags_ousts_nobody_after_any_number_of_elections_in_an_outage() 
             !waits(left) && !waits(right)
         });
         fleet.crash(laggard);
-        for _ in 0..elections {
-            let leader = fleet.leader(A);
-            fleet.cut.insert(leader);
-            fleet.wait(1.0);
-            fleet.cut.clear();
-        }
+        elect(&mut fleet, elections);
         fleet.wait(20.0);
         fleet.start(laggard);
         fleet.wait(5.0);

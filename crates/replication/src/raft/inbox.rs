@@ -73,8 +73,9 @@ impl Raft {
         count("parted");
         let slot = &self.groups[&group];
         let log = Extract::of(&slot.group, &slot.founders);
+        let served = slot.group.history().served;
         self.drop_group(group, None);
-        self.cx.events.push_back(Event::Parted { group, log });
+        self.cx.events.push_back(Event::Parted { group, log, served });
     }
 
     fn deliver(&mut self, from: NodeId, id: GroupId, message: Message, entries: Vec<Entry>) {
