@@ -19,6 +19,7 @@ type Check = Box<dyn Fn() -> Result<()> + Send + Sync>;
 pub(crate) struct Readiness {
     has_joined: AtomicBool,
     is_stopping: AtomicBool,
+    pub leave_to_stop: crate::stopping::Leave,
     check: OnceLock<Check>,
     pub loses_packets: AtomicBool,
 }

@@ -22,6 +22,7 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct Profile {
     pub node: NodeConfig,
     pub file: OwnFile,
+    /// Or it has just been told that it may.
     #[serde(default)]
     pub is_stopping: bool,
     pub version: NodeVersion,
@@ -34,7 +35,7 @@ impl Control {
         Profile {
             node: self.net().my_config().clone(),
             file: self.net().own_file(),
-            is_stopping: self.is_stopping(),
+            is_stopping: self.is_stopping() || self.0.readiness.leave_to_stop.is_claimed(),
             version: self.net().own_version(),
             head_version: self.head_version(),
         }

@@ -22,6 +22,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A leader takes a member that has died for healthy for less than this.
 const DEATH_NOTICED_WITHIN: Duration = Duration::from_secs(1);
+/// The time that an operator has to signal a node, once it has said that it may stop.
+const LEAVE_LASTS: Duration = Duration::from_secs(15);
 
 /// Those of a node's `groups` that are not known to keep a working majority without it.
 pub(crate) fn groups_needing(
@@ -52,12 +54,37 @@ enum Outlook {
     NoHelp,
 }
 
+/// A node's claim to be the next to stop. Its peers count it as stopping meanwhile.
+#[derive(Default)]
+pub(crate) struct Leave {
+    ends: parking_lot::Mutex<Option<Instant>>,
+    deciding: tokio::sync::Mutex<()>,
+}
+
+impl Leave {
+    pub fn is_claimed(&self) -> bool {
+        self.ends.lock().is_some_and(|ends| Instant::now() < ends)
+    }
+}
+
 impl Control {
+    /// It claims before it looks for the last time, so of two that ask at once, at least one sees the other.
     pub(crate) async fn check_safe_to_stop(&self) -> Result<()> {
+        self.check_not_needed().await?;
+        let leave = &self.0.readiness.leave_to_stop;
+        let _alone = leave.deciding.lock().await;
+        let earlier = leave.ends.lock().replace(Instant::now() + LEAVE_LASTS);
+        let verdict = self.check_not_needed().await;
+        *leave.ends.lock() = if verdict.is_ok() { Some(Instant::now() + LEAVE_LASTS) } else { earlier };
+        verdict
+    }
+
+    async fn check_not_needed(&self) -> Result<()> {
         match self.duties().await?.needing.len() {
             0 => Ok(()),
             groups => Err(Code::Unavailable.error(format!(
-                "{groups} groups would have no majority without this node: see `tidewater status`"
+                "{groups} groups would have no majority without this node, as other members are down, stopping, or have \
+                 just been told that they may stop: see `tidewater status`"
             ))),
         }
     }

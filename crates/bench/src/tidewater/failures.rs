@@ -142,7 +142,7 @@ impl Script<'_> {
         ready?;
         let took =
             self.note("member_after_ms", "the others could do without each other", |it| {
-                SURVIVORS.iter().all(|edge| it.answers(*edge, "/ready?stop"))
+                SURVIVORS.iter().any(|edge| it.answers(*edge, "/ready?stop"))
             })?;
         let copied = stage.counter(SURVIVORS, COPIED_BYTES) - copied;
         self.spans.push(("p99_while_catching_up_ms", self.event..self.event + took));

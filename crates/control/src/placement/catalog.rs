@@ -13,6 +13,7 @@ impl Placement<'_> {
     /// are let go, so a voter that is merely lost stays until there is a spare.
     pub(super) fn fill_catalog(&self, route: &GroupRoute, counts: &GroupCounts) -> Vec<NodeId> {
         let open = self.layout.active_edges().filter(|edge| self.layout.is_open(&edge.region));
+        let open = open.filter(|it| route.members.contains(&it.id) || self.up.contains(&it.id));
         let room = voters::how_many(&self.apart(voters::rank(open.collect(), |_, _| ())));
         let ranked = self.apart(self.rank_voters(route, counts, route.members.len() > room));
         let size = if route.members.len() > FEW_VOTERS {

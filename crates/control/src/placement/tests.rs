@@ -455,6 +455,18 @@ fn the_catalog_shrinks_only_when_edges_are_let_go_and_keeps_those_that_are_up() 
 }
 
 #[test]
+fn the_catalog_lets_a_drained_member_go_while_its_only_spare_is_down() {
+    let mut world = World::on_hosts(&["abcdef"], &[]);
+    let members = world.layout.groups[&GroupId::CATALOG].route.members.clone();
+    assert_eq!(members.len(), 5);
+    world.gone.extend((1..=6).map(NodeId).filter(|it| !members.contains(it)));
+    world.settle();
+    world.layout.nodes.get_mut(&members[4]).unwrap().state = NodeState::Draining;
+    world.settle();
+    assert!(!world.layout.groups[&GroupId::CATALOG].route.members.contains(&members[4]));
+}
+
+#[test]
 fn the_catalog_outlasts_any_one_of_three_zones() {
     for (zones, voters) in [("xxxxyyz", 5), ("xxxxxyz", 3)] {
         let mut world = World::on_hosts(&["abcdefg"], &[]);
