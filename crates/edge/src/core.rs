@@ -94,6 +94,7 @@ impl Core {
             upgrade_memory: UpgradeMemory::new(&config),
             wants_checkpoint: false,
             replicas_going_aside: 0,
+            on_their_way: Vec::new(),
             last_set_aside: BTreeMap::new(),
             outputs: Vec::new(),
             serial: 0,

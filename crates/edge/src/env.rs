@@ -95,6 +95,8 @@ pub(crate) struct Env {
     pub marks: BTreeMap<GroupId, (Duration, Timestamp)>,
     /// Those that they left in others' memory, whether or not the lake was late.
     pub recent_marks: BTreeMap<GroupId, Timestamp>,
+    /// The [`PeerMessage::load`] of each message that the network is still carrying.
+    pub on_their_way: Vec<u64>,
     /// Until a copy has replaced it: a replica's folder, and its last entry that may hold a client's write.
     pub last_set_aside: BTreeMap<GroupId, (String, LogId)>,
     pub leases: Leases,

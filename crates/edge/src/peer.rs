@@ -1,7 +1,7 @@
 //! What edges say to each other, apart from Raft. Any message may be lost, doubled or overtaken:
 //! whoever wants an answer asks again.
 
-use crate::{audit, copy, moves, repair};
+use crate::{Core, audit, copy, moves, repair};
 use serde::{Deserialize, Serialize};
 use tidewater_model::GroupId;
 use tidewater_replication::LogId;
@@ -63,6 +63,20 @@ impl PeerMessage {
         }
     }
 
+    /// Names a message that is too large to repeat while it is on its way.
+    pub fn load(&self) -> Option<u64> {
+        match &self.body {
+            Body::Offer(offer) => Some(offer.number()),
+            Body::Copy(chunk) => Some(chunk.copy),
+            _ => None,
+        }
+    }
+
+    /// Whether it is between two groups' leaders, for whom no other members can speak.
+    pub(crate) fn is_of_a_move(&self) -> bool {
+        matches!(self.body, Body::Offer(_) | Body::Answer { .. })
+    }
+
     /// A name for what it is, for a simulation to count.
     pub fn kind(&self) -> &'static str {
         match &self.body {
@@ -75,6 +89,20 @@ impl PeerMessage {
             Body::Repair { .. } => "repair",
             Body::Audit(_) => "audit",
             Body::Hints(_) => "hints",
+        }
+    }
+}
+
+impl Core {
+    /// The message with this [`PeerMessage::load`] is not repeated until [`Core::note_carried`].
+    pub fn note_on_its_way(&mut self, load: u64) {
+        self.env.on_their_way.push(load);
+    }
+
+    /// It has arrived, or is lost.
+    pub fn note_carried(&mut self, load: u64) {
+        if let Some(place) = self.env.on_their_way.iter().position(|it| *it == load) {
+            self.env.on_their_way.swap_remove(place);
         }
     }
 }

@@ -470,7 +470,7 @@ impl Connection {
         delay: Duration,
         delayed: mpsc::Sender<(Instant, Frame)>,
     ) -> io::Result<std::convert::Infallible> {
-        let mut buffer = BytesMut::new();
+        let (mut buffer, mut unbroken_since) = (BytesMut::new(), None);
         loop {
             if buffer.capacity() - buffer.len() < READ_BYTES / 8 {
                 buffer.reserve(READ_BYTES);
@@ -494,6 +494,12 @@ impl Connection {
                 } else {
                     let _ = delayed.send((Instant::now() + delay, frame)).await;
                 }
+            }
+            if buffer.is_empty() || self.traffic != Traffic::Fast {
+                unbroken_since = None;
+            } else if unbroken_since.get_or_insert_with(Instant::now).elapsed() >= TICK {
+                unbroken_since = Some(Instant::now());
+                let _ = net.0.backlogged.send(self.peer);
             }
             let mut state = self.state.lock();
             state.silent_ticks = None;

@@ -2,11 +2,13 @@
 //!
 //! The third node only passes bytes on. TLS, the greeting and leases are all between the two ends, so
 //! a call means just what it would on the direct link. Only clients' calls and the searches for
-//! their leaders take a detour. Raft doesn't: a majority can do without one link.
+//! their leaders take a detour, and the messages of [`Net::send_and_follow`]. The rest of Raft doesn't: a
+//! majority can do without one link.
 
 use crate::frame::Traffic;
 use crate::{Net, Service};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 use tidewater_model::NodeId;
@@ -14,9 +16,15 @@ use tokio::time::Instant;
 
 /// A detour ends once the direct link has been answering for this long.
 const SOUND_FOR: Duration = Duration::from_secs(1);
+/// The node may well be down, and each try costs a handshake.
+const TRY_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(crate) struct Detours(RwLock<FxHashMap<NodeId, Detour>>);
+pub(crate) struct Detours {
+    ways: RwLock<FxHashMap<NodeId, Detour>>,
+    /// When one was last tried on the off chance.
+    tried: Mutex<FxHashMap<NodeId, Instant>>,
+}
 
 #[derive(Clone, Copy)]
 struct Detour {
@@ -30,23 +38,37 @@ impl Net {
     pub fn seek_detour(&self, to: NodeId, through: NodeId) {
         if to != through && ![to, through].contains(&self.me()) {
             let detour = Detour { through, last_trouble: Instant::now() };
-            let through = self.0.detours.0.write().entry(to).or_insert(detour).through;
+            let through = self.0.detours.ways.write().entry(to).or_insert(detour).through;
             self.connection(to, Traffic::Through(through));
+        }
+    }
+
+    /// The same, through any of some nodes that may or may not reach it.
+    pub(crate) fn try_a_detour(&self, to: NodeId, mut go_betweens: Vec<NodeId>) {
+        go_betweens.retain(|node| ![to, self.me()].contains(node));
+        let mut tried = self.0.detours.tried.lock();
+        if tried.get(&to).is_none_or(|at| at.elapsed() >= TRY_EVERY)
+            && let Some(through) = go_betweens.choose(&mut rand::rng())
+        {
+            tried.insert(to, Instant::now());
+            self.seek_detour(to, *through);
         }
     }
 
     /// The kind of connection that carries a service's calls to a node now.
     pub(crate) fn way_to(&self, to: NodeId, service: Service) -> Traffic {
-        let detours = self.0.detours.0.read();
-        let detour = detours.get(&to).filter(|_| matches!(service, Service::Group | Service::Node));
-        let way = detour.map(|detour| Traffic::Through(detour.through));
-        let is_open = |way: &Traffic| self.existing(to, *way).is_some_and(|it| it.is_open());
-        way.filter(is_open).unwrap_or_else(|| service.traffic())
+        let detour = matches!(service, Service::Group | Service::Node).then(|| self.open_detour(to));
+        detour.flatten().unwrap_or_else(|| service.traffic())
+    }
+
+    pub(crate) fn open_detour(&self, to: NodeId) -> Option<Traffic> {
+        let way = Traffic::Through(self.0.detours.ways.read().get(&to)?.through);
+        self.existing(to, way)?.is_open().then_some(way)
     }
 
     /// Ends the detours that have failed or are no longer needed.
     pub(crate) fn review_detours(&self) {
-        self.0.detours.0.write().retain(|to, detour| {
+        self.0.detours.ways.write().retain(|to, detour| {
             let direct = self.connection(*to, Traffic::Fast);
             if !direct.is_open()
                 || direct.silence() > self.round_trip(*to) + 3 * crate::upkeep::TICK

@@ -10,6 +10,7 @@ mod certificates;
 pub mod client_files;
 mod clock;
 mod connection;
+mod delivery;
 mod detours;
 mod dial;
 mod files;
@@ -100,6 +101,7 @@ struct Shared {
     /// Every live connection. When two nodes dial each other at once, there are two for a kind of traffic.
     connections: Mutex<Vec<Arc<Connection>>>,
     stopped: broadcast::Sender<NodeId>,
+    backlogged: broadcast::Sender<NodeId>,
     erased: Arc<Erased>,
     erasures: watch::Sender<()>,
     closing: CancellationToken,
@@ -127,6 +129,7 @@ impl Net {
             outgoing: RwLock::default(),
             connections: Mutex::default(),
             stopped: broadcast::Sender::new(STOPPED_QUEUE),
+            backlogged: broadcast::Sender::new(STOPPED_QUEUE),
             erased: Arc::default(),
             erasures: watch::Sender::default(),
             closing: CancellationToken::new(),
@@ -208,6 +211,12 @@ impl Net {
     /// Names a peer each time that its machine says that nothing listens on its port.
     pub fn stopped_peers(&self) -> broadcast::Receiver<NodeId> {
         self.0.stopped.subscribe()
+    }
+
+    /// Names a peer at each tick for which its bytes have come without a break, on the connection that has
+    /// Raft's. It is alive then, and its heartbeats may be waiting behind those.
+    pub fn backlogged_peers(&self) -> broadcast::Receiver<NodeId> {
+        self.0.backlogged.subscribe()
     }
 
     /// Whatever keeps a copy of a database's rows must ask this before it gives them out.

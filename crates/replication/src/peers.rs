@@ -55,6 +55,8 @@ pub(crate) struct Lateness {
 struct Peer {
     batch: Vec<u8>,
     sent_at: Duration,
+    /// A group for which it has lately been asked for a floor, or given one.
+    floor_of: Option<GroupId>,
     /// Its last stamp, and ours when that arrived.
     heard: Option<(u64, u64)>,
     round_trip: Option<Duration>,
@@ -118,7 +120,14 @@ impl Peers {
     }
 
     pub fn send(&mut self, to: NodeId, group: GroupId, sender: Sender, message: Message) {
+        if matches!(message, Message::AskFloor { .. } | Message::Floor(_)) {
+            self.peers.entry(to).or_default().floor_of = Some(group);
+        }
         put(self.batch(to), &Some((group, sender, message)));
+    }
+
+    pub fn take_group_of_floor(&mut self, node: NodeId) -> Option<GroupId> {
+        self.peers.get_mut(&node)?.floor_of.take()
     }
 
     pub fn send_append<'a>(

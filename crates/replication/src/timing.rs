@@ -18,6 +18,8 @@ pub const STAGGER: Duration = ms(100);
 pub const CAMPAIGN_RETRY: Duration = ms(150);
 /// A leader that hears from no majority for this long steps down.
 pub const QUORUM_SILENCE: Duration = ms(600);
+/// A member's silence is put down to a queue on its link for this long at most.
+pub const LONGEST_BACKLOG: Duration = ms(20_000);
 /// The most that one gap between ticks counts for. After a pause, a node has not yet read what its
 /// peers sent meanwhile, and must not take that for silence.
 pub const LONGEST_GAP: Duration = ms(200);

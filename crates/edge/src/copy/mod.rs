@@ -42,7 +42,7 @@ const CHECKPOINT: &str = "copied-checkpoint";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chunk {
     /// Names the attempt.
-    copy: u64,
+    pub copy: u64,
     /// The checkpoint that is being copied, with its incarnation.
     base: Base,
     number: u64,
@@ -102,6 +102,8 @@ pub struct Copies {
     /// How many copies in a row have ended at damage.
     failures: u32,
     receiving: Option<Receiving>,
+    /// How many in a row this member has dropped for lack of room.
+    cramped: u32,
     /// The attempt that made this replica, whose sender may not have heard so.
     installed: Option<u64>,
 }
@@ -262,6 +264,13 @@ impl Group {
         }
         let (id, copies) = (self.replica.id, &mut self.copies);
         copies.sending.retain(|member, sending| {
+            if env.on_their_way.contains(&sending.copy) {
+                // Only a chunk's first journey is progress, or a member that ignores it would never be given up.
+                if sending.progressed == sending.sent {
+                    sending.progressed = env.now.steady;
+                }
+                sending.sent = env.now.steady;
+            }
             if let Some(chunk) =
                 sending.unanswered.as_ref().filter(|_| env.since(sending.sent) > RESEND_AFTER)
             {

@@ -32,6 +32,7 @@ pub(super) struct Flight {
     sent_to: NodeId,
     /// It was turned away, or went to a member that doesn't lead.
     is_wanted_again: bool,
+    times_sent: u32,
 }
 
 impl Link {
@@ -39,6 +40,21 @@ impl Link {
     pub(super) fn next_to_repeat(&self) -> Option<(u64, usize)> {
         let mut copies = self.flights.iter().filter(|(_, it)| !it.offer.urgent);
         copies.find(|(_, it)| it.is_wanted_again).map(|(number, it)| (*number, it.bytes))
+    }
+
+    /// An offer's time starts once the network has carried it, and a target that has had none isn't silent.
+    fn wait_for(&mut self, on_their_way: &[u64], now: Duration) {
+        let mut has_had_none = true;
+        for (number, flight) in &mut self.flights {
+            let is_on_its_way = on_their_way.contains(number);
+            if is_on_its_way {
+                flight.sent = flight.sent.max(now);
+            }
+            has_had_none &= is_on_its_way && flight.times_sent == 1;
+        }
+        if has_had_none {
+            self.silent_since = self.silent_since.max(now);
+        }
     }
 
     fn try_next_member(&mut self) {
@@ -105,7 +121,7 @@ impl Home<'_> {
         }
         let (sent, sent_to, is_wanted_again) = (now, link.leader, false);
         let flight =
-            Flight { offer, had_records, bytes, first_sent: now, sent, sent_to, is_wanted_again };
+            Flight { offer, had_records, bytes, first_sent: now, sent, sent_to, is_wanted_again, times_sent: 0 };
         link.flights.insert(number, flight);
         self.send_offer(target, number);
     }
@@ -129,6 +145,7 @@ impl Home<'_> {
         let link = self.link(target);
         let flight = link.flights.get_mut(&number).expect("the offer is in flight");
         (flight.sent, flight.sent_to, flight.is_wanted_again) = (sent, link.leader, false);
+        flight.times_sent += 1;
         let (to, body) = (link.leader, Body::Offer(flight.offer.clone()));
         self.env.send(to, PeerMessage::new(target, body));
     }
@@ -202,7 +219,8 @@ impl Home<'_> {
 
     fn resend(&mut self, target: GroupId) {
         let now = self.env.now.steady;
-        let link = self.link(target);
+        let link = self.leader.moves.links.get_mut(&target).expect("it has just been listed");
+        link.wait_for(&self.env.on_their_way, now);
         let silence = now.saturating_sub(link.silent_since);
         let limit = if silence >= RESEND_AFTER { RESEND_AFTER } else { LOST_AFTER };
         let is_overdue = |flight: &Flight| now >= flight.sent + limit;

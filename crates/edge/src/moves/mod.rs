@@ -60,6 +60,10 @@ pub struct Offer {
 }
 
 impl Offer {
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
     pub fn is_urgent(&self) -> bool {
         self.urgent
     }

@@ -137,7 +137,8 @@ impl Home<'_> {
             }
             next = fresh.next().map_or(queue.end, |(number, _)| number);
         }
-        (leaving.records_from, leaving.records) = (next, Records::InFlight { last: next == end });
+        let goal = if plan.head.sealed { end } else { *leaving.records_to.get_or_insert(end) };
+        (leaving.records_from, leaving.records) = (next, Records::InFlight { last: next >= goal });
     }
 
     /// Takes back a part that could not be read.

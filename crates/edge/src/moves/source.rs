@@ -69,6 +69,8 @@ pub(super) struct Leaving {
     pub parts_in_flight: u32,
     /// The number, in the database's queue, from which records are still to be sent.
     pub records_from: u64,
+    /// Where that queue ended when this round first sent records. Until the seal, that is far enough.
+    pub records_to: Option<u64>,
     pub records: Records,
     /// Whether the link has it in a queue.
     pub queued: bool,
@@ -203,6 +205,7 @@ impl Home<'_> {
                 rounds: 0,
                 parts_in_flight: 0,
                 records_from: 0,
+                records_to: None,
                 records: Records::Unsent,
                 queued: false,
                 faults: 0,
@@ -241,7 +244,7 @@ impl Home<'_> {
         let leaving = self.leaving(db);
         leaving.resend = std::mem::take(&mut leaving.changed).into_iter().collect();
         (leaving.stamp, leaving.parts_in_flight, leaving.records) = (stamp, 0, Records::Unsent);
-        leaving.rounds += 1;
+        (leaving.rounds, leaving.records_to) = (leaving.rounds + 1, None);
         self.queue_for_sending(db);
     }
 

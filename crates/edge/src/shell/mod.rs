@@ -11,6 +11,7 @@ mod jobs;
 mod lease;
 mod lock;
 mod origin;
+mod sending;
 mod server;
 mod shipping;
 mod syncs;
@@ -31,7 +32,7 @@ use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
 use tidewater_net::{Net, Responder, Service};
 use tidewater_replication::{Now, RealDisk};
 use tidewater_threads::Threads;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{broadcast, mpsc, oneshot};
 use tokio::time::Instant;
 
 /// A burst, or a write to the log, that takes longer than this is counted.
@@ -106,6 +107,9 @@ enum Input {
     LakeIsBusy(ShipmentId),
     HandOver(oneshot::Sender<()>),
     PeerStopped(NodeId),
+    PeerIsBacklogged(NodeId),
+    /// The message with this load has arrived, or is lost.
+    Carried(u64),
     /// The core has outputs, or its deadline has come closer.
     Wake,
 }
@@ -173,7 +177,8 @@ pub fn start(net: Net, threads: &Threads) -> io::Result<Edge> {
     if cluster.catalog.contains(&node.id) && !groups.contains(&GroupId::CATALOG) {
         tokio::spawn(founding::found_catalog(net.clone()));
     }
-    tokio::spawn(report_stopped_peers(net.clone(), inboxes[0].clone()));
+    tokio::spawn(report_peers(net.stopped_peers(), Input::PeerStopped, inboxes[0].clone()));
+    tokio::spawn(report_peers(net.backlogged_peers(), Input::PeerIsBacklogged, inboxes[0].clone()));
     let state = State {
         core,
         alarm: Duration::ZERO,
@@ -203,11 +208,12 @@ async fn hang_on_demand(disk: Arc<RealDisk>, mark: PathBuf) {
     }
 }
 
-async fn report_stopped_peers(net: Net, inbox: Inbox) {
-    let mut stopped = net.stopped_peers();
+async fn report_peers(mut peers: broadcast::Receiver<NodeId>, news: fn(NodeId) -> Input, inbox: Inbox) {
     loop {
-        if let Ok(node) = stopped.recv().await {
-            let _ = inbox.send(Input::PeerStopped(node));
+        match peers.recv().await {
+            Ok(node) => _ = inbox.send(news(node)),
+            Err(broadcast::error::RecvError::Lagged(_)) => {}
+            Err(broadcast::error::RecvError::Closed) => return,
         }
     }
 }
@@ -247,11 +253,8 @@ impl Node {
                     state.unanswered_calls -= 1;
                     rest.replies.push((id, reply));
                 }
-                Output::Raft(to, message) => self.net.send(to, Service::Raft, &message),
-                Output::Peer(to, message) => {
-                    let service = if message.is_bulk() { Service::Copy } else { Service::Edge };
-                    self.net.send(to, service, &message);
-                }
+                Output::Raft(to, batch) => self.send_batch(&mut state.core, to, &batch),
+                Output::Peer(to, message) => self.send_message(&mut state.core, to, &message),
                 Output::Ship(id, to, shipment) => {
                     shipping::start(self.net.clone(), self.inboxes[0].clone(), id, to, shipment);
                 }

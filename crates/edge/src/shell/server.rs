@@ -345,6 +345,8 @@ fn feed_input(state: &mut State, input: Input) {
         Input::Finished(finished) => state.core.finish(finished),
         Input::Receipt(id, receipt) => state.core.receipt(id, receipt),
         Input::LakeIsBusy(id) => state.core.lake_is_busy(id),
+        Input::PeerIsBacklogged(node) => state.core.env.raft.peer_is_backlogged(node),
+        Input::Carried(load) => state.core.note_carried(load),
         Input::PeerStopped(node) => state.core.peer_stopped(node),
         Input::HandOver(done) => {
             state.core.abdicate();

@@ -17,6 +17,8 @@ pub(super) struct Follower {
     /// Whom the last leader handed over to.
     pub successor: Option<NodeId>,
     pub heard_at: Duration,
+    /// When the leader's link was last busy with earlier messages.
+    pub backlog_at: Duration,
     pub owes_ack: bool,
     /// It has all that was committed when the leader last spoke.
     pub is_level: bool,

@@ -100,6 +100,14 @@ impl Progress {
 }
 
 impl Leader {
+    pub fn excuse_silence(&mut self, node: NodeId, now: Duration) {
+        for member in self.progress.iter_mut().filter(|it| it.node == node && it.counts) {
+            if now < member.answered_at + timing::LONGEST_BACKLOG {
+                member.counted_at = now;
+            }
+        }
+    }
+
     pub fn member(&self, node: NodeId) -> Option<&Progress> {
         self.progress.iter().find(|member| member.node == node)
     }
