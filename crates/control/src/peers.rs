@@ -187,7 +187,7 @@ impl Control {
     /// Leaves marks with the catalog's members, and the catalog's own with every edge. Returns the latest
     /// that any has of those groups.
     pub(crate) async fn share_recent_marks(&self, marks: Vec<(GroupId, Timestamp)>) -> Option<Marks> {
-        let marks = Since::new(self.net().own_version().cluster?, marks)?;
+        let marks = Since::new(self.net().own_version().bound_to?, marks)?;
         let keepers = match marks.iter().any(|it| it.0 == GroupId::CATALOG) {
             true => self.net().config().with_role(Role::Edge).map(|edge| edge.id).collect(),
             false => self.net().catalog_voters(),

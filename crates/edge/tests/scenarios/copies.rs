@@ -142,3 +142,40 @@ fn a_slow_copy_does_not_keep_the_leader_from_deleting_later_packs() {
     let grown = fleet.disks[&leader].used_bytes() - before;
     assert!(grown < before / 4, "{before} bytes grew by {grown}");
 }
+
+#[test]
+fn a_copy_over_a_narrow_link_sends_each_chunk_once() {
+    let mut fleet = Fleet::with(|config| config.held_log_bytes = 64 << 10);
+    fleet.fill(A, DB, 1000);
+    fleet.wait(10.0);
+    let [wide, narrow] = [None, Some(Duration::from_secs(3))].map(|link| {
+        fleet.narrow_link = link;
+        start_empty(&mut fleet);
+        messages_to_catch_up(&mut fleet)
+    });
+    assert!(wide > 10 && narrow <= wide, "{narrow} messages against {wide}");
+}
+
+#[test]
+fn a_member_frees_its_old_replica_for_a_copy_only_while_both_others_are_there() {
+    let (mut fleet, _) = large_fleet();
+    let (disk, other) = (fleet.disks[&MEMBER].clone(), NodeId(2));
+    fleet.crash(MEMBER);
+    let old = disk.list(&format!("groups/{A}")).unwrap();
+    for part in 0..12 {
+        fleet.sql(A, DB, &format!("UPDATE t SET body = randomblob(500) WHERE id / 1000 = {part}"));
+    }
+    fleet.wait(10.0);
+    disk.set_capacity(Some(1 << 30));
+    disk.set_capacity(Some((1 << 30) - disk.free_bytes().unwrap() + (4 << 20)));
+    fleet.narrow_link = Some(Duration::from_millis(100));
+    fleet.start(MEMBER);
+    fleet.wait(2.0);
+    fleet.cut.insert(other);
+    fleet.wait(70.0);
+    let kept = disk.list(&format!("groups/{A}")).unwrap();
+    assert!(old.iter().all(|it| kept.contains(it)), "{old:?} became {kept:?}");
+    fleet.cut.clear();
+    messages_to_catch_up(&mut fleet);
+    fleet.check_members(A, DB);
+}

@@ -191,6 +191,10 @@ pub struct Fleet {
     pub stall_transactions: bool,
     /// Nodes whose checkpoints write nothing, until `stall_jobs` is cleared.
     pub stall_files: BTreeSet<NodeId>,
+    /// If set, chunks and offers share one link, which takes this long for each.
+    pub narrow_link: Option<Duration>,
+    /// Each with the time at which it arrives.
+    on_narrow_link: VecDeque<(Duration, NodeId, NodeId, PeerMessage)>,
     cores: BTreeMap<NodeId, Core>,
     stalled: Vec<(NodeId, Job)>,
     tweak: fn(&mut Config),
@@ -219,6 +223,8 @@ impl Fleet {
             stall_jobs: false,
             stall_transactions: false,
             stall_files: BTreeSet::new(),
+            narrow_link: None,
+            on_narrow_link: VecDeque::new(),
             cores: BTreeMap::new(),
             stalled: Vec::new(),
             steady: Duration::ZERO,
@@ -308,6 +314,10 @@ impl Fleet {
             outputs.extend(self.stalled.drain(..).map(|(node, job)| (node, Output::Job(job))));
         }
         outputs.into_iter().for_each(|(from, output)| self.perform(from, output));
+        while let Some((_, from, to, message)) = self.on_narrow_link.pop_front_if(|it| it.0 <= now.steady) {
+            self.core(from).note_carried(message.load().unwrap());
+            self.core(to).peer_message(from, message);
+        }
         self.step_lake();
     }
 
@@ -354,7 +364,12 @@ impl Fleet {
                         return;
                     }
                 }
-                self.core(to).peer_message(from, message);
+                let Some((time, load)) = self.narrow_link.zip(message.load()) else {
+                    return self.core(to).peer_message(from, message);
+                };
+                let free_at = self.on_narrow_link.back().map_or(self.steady, |it| it.0);
+                self.core(from).note_on_its_way(load);
+                self.on_narrow_link.push_back((free_at + time, from, to, message));
             }
             Output::Raft(..) | Output::Peer(..) => {}
             Output::Ship(id, to, _) if to != LAKE => self.core(from).receipt(id, None),

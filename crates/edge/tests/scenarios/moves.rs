@@ -499,3 +499,32 @@ fn a_sealed_database_tells_the_outcome_only_of_its_own_epochs_commits() {
     commit.session.transaction.as_mut().unwrap().0 += 1 << 96;
     assert_eq!(code(&fleet.run(A, DB, commit)), Some(Code::Unavailable));
 }
+
+#[test]
+fn a_move_over_a_narrow_link_sends_each_parcel_once() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 1500);
+    fleet.check_lake(A, DB);
+    fleet.narrow_link = Some(Duration::from_millis(300));
+    result(fleet.call(A, move_to(B, DB))).unwrap();
+    let mut offers: Vec<_> = fleet.overheard.iter().filter_map(|it| it.2.load()).collect();
+    offers.sort();
+    assert!(offers.len() > 90 && offers.is_sorted_by(|a, b| a < b), "{} offers", offers.len());
+    assert_eq!(fleet.contents(B, DB).len(), 1500);
+}
+
+#[test]
+fn a_database_moves_though_it_takes_more_than_a_parcel_in_each_round_trip() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 20);
+    fleet.narrow_link = Some(Duration::from_millis(200));
+    let (moving, began) = (fleet.send(A, move_to(B, DB)), fleet.now().steady);
+    fleet.lake.speed = Some(Speed { least: Duration::from_millis(500), bytes_a_second: 1e9, rows_a_second: 1e9 });
+    while !fleet.is_answered(moving) {
+        assert!(fleet.now().steady < began + Duration::from_secs(100), "it never moves");
+        fleet.send_sql(A, DB, request("UPDATE t SET body = randomblob(500)"));
+        fleet.wait(0.05);
+    }
+    result(fleet.reply(moving)).unwrap();
+    fleet.check_lake(B, DB);
+}
