@@ -93,7 +93,9 @@ struct Shared {
     readiness: ready::Readiness,
     crashes: OnceLock<&'static [String]>,
     catalog_mark: parking_lot::Mutex<tidewater_model::Timestamp>,
-    recent_marks: parking_lot::Mutex<std::collections::BTreeMap<tidewater_model::GroupId, tidewater_model::Timestamp>>,
+    recent_marks: parking_lot::Mutex<
+        std::collections::BTreeMap<tidewater_model::GroupId, tidewater_model::Timestamp>,
+    >,
     /// Each group's, from the layouts that this node has read.
     regions: parking_lot::Mutex<std::collections::BTreeMap<tidewater_model::GroupId, String>>,
 }

@@ -48,7 +48,10 @@ struct PeerReply {
     recent_marks: Option<Marks>,
 }
 
-fn raise(known: &mut BTreeMap<GroupId, Timestamp>, (group, mark): (GroupId, Timestamp)) -> (GroupId, Timestamp) {
+fn raise(
+    known: &mut BTreeMap<GroupId, Timestamp>,
+    (group, mark): (GroupId, Timestamp),
+) -> (GroupId, Timestamp) {
     (group, *known.entry(group).and_modify(|it| *it = mark.max(*it)).or_insert(mark))
 }
 
@@ -74,7 +77,8 @@ impl Control {
             }
             PeerCall::RecentMarks(marks) => {
                 let known = &mut *self.0.recent_marks.lock();
-                reply.recent_marks = Some(marks.map(|all| all.into_iter().map(|it| raise(known, it)).collect()));
+                reply.recent_marks =
+                    Some(marks.map(|all| all.into_iter().map(|it| raise(known, it)).collect()));
             }
             PeerCall::Nudge => self.0.driver.wake.notify_one(),
             PeerCall::Replace(nodes) => {
@@ -186,7 +190,10 @@ impl Control {
 
     /// Leaves marks with the catalog's members, and the catalog's own with every edge. Returns the latest
     /// that any has of those groups.
-    pub(crate) async fn share_recent_marks(&self, marks: Vec<(GroupId, Timestamp)>) -> Option<Marks> {
+    pub(crate) async fn share_recent_marks(
+        &self,
+        marks: Vec<(GroupId, Timestamp)>,
+    ) -> Option<Marks> {
         let marks = Since::new(self.net().own_version().bound_to?, marks)?;
         let keepers = match marks.iter().any(|it| it.0 == GroupId::CATALOG) {
             true => self.net().config().with_role(Role::Edge).map(|edge| edge.id).collect(),

@@ -75,7 +75,8 @@ impl Control {
         let _alone = leave.deciding.lock().await;
         let earlier = leave.ends.lock().replace(Instant::now() + LEAVE_LASTS);
         let verdict = self.check_not_needed().await;
-        *leave.ends.lock() = if verdict.is_ok() { Some(Instant::now() + LEAVE_LASTS) } else { earlier };
+        *leave.ends.lock() =
+            if verdict.is_ok() { Some(Instant::now() + LEAVE_LASTS) } else { earlier };
         verdict
     }
 

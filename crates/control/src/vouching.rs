@@ -126,8 +126,12 @@ impl Control {
         let status = self.call_node(self.net().me(), &NodeCall::Status, Timeouts::COMMIT).await;
         let led = self.survey(Vec::new(), status.unwrap_or_default().leading).await.groups;
         // An old copy's mark would be held against the newest.
-        let trusted = led.into_values().map(|it| it.status).filter(|it| !it.awaits_witness && it.rift.is_none());
-        let marks: Vec<_> = trusted.filter_map(|it| it.sender).map(|it| (it.group, it.mark)).collect();
+        let trusted = led
+            .into_values()
+            .map(|it| it.status)
+            .filter(|it| !it.awaits_witness && it.rift.is_none());
+        let marks: Vec<_> =
+            trusted.filter_map(|it| it.sender).map(|it| (it.group, it.mark)).collect();
         let news: Vec<_> = marks.iter().filter(|mark| !left.contains(mark)).copied().collect();
         if news.is_empty() || self.share_recent_marks(news).await.is_some() {
             *left = marks;

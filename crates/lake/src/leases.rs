@@ -7,8 +7,8 @@
 use crate::Lake;
 use crate::manifest::HEAD_PATH;
 use futures::try_join;
-use object_store::{ObjectMeta, ObjectStoreExt};
 use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tidewater_model::lease::Renewal;

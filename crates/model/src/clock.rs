@@ -85,7 +85,8 @@ impl Clocks {
     /// A node's `own` time, but no later than half of all the clocks that it knows, counting its own. It
     /// stands in for the median, and errs early, since a time that is ahead can't be taken back.
     pub fn held_back(&self, own: Timestamp, now: Duration) -> Timestamp {
-        let mut times: Vec<_> = self.0.values().map(|it| it.moved_to(now).late).chain([own]).collect();
+        let mut times: Vec<_> =
+            self.0.values().map(|it| it.moved_to(now).late).chain([own]).collect();
         times.sort();
         own.min(times[(times.len() - 1) / 2])
     }

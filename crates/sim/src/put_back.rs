@@ -215,7 +215,9 @@ impl<'a> Story<'a> {
     }
 
     fn note_new_beginning(&mut self) {
-        let backups = self.sim.with(|world| world.edges.iter().map(|(node, it)| (*node, it.backups.len())).collect());
+        let backups = self
+            .sim
+            .with(|world| world.edges.iter().map(|(node, it)| (*node, it.backups.len())).collect());
         self.undisputed.get_or_insert(backups);
     }
 
@@ -325,13 +327,20 @@ impl<'a> Story<'a> {
         self.sim.sleep(ms(10_000)).await;
         let mut disputes = BTreeSet::new();
         for edge in self.sim.with(|world| world.live_edges()) {
-            for it in self.sim.node_call(edge, NodeCall::Status).await.unwrap_or_default().disputes {
+            for it in self.sim.node_call(edge, NodeCall::Status).await.unwrap_or_default().disputes
+            {
                 disputes.extend(it.rivals.iter().map(|rival| (it.group, edge, *rival)));
             }
         }
         for &(group, edge, rival) in &disputes {
-            assert!([edge, rival].contains(&node), "one history: {edge} and {rival} dispute their own");
-            assert!(disputes.contains(&(group, rival, edge)), "one history: {rival} hides a dispute");
+            assert!(
+                [edge, rival].contains(&node),
+                "one history: {edge} and {rival} dispute their own"
+            );
+            assert!(
+                disputes.contains(&(group, rival, edge)),
+                "one history: {rival} hides a dispute"
+            );
         }
         if !disputes.is_empty() {
             self.check_owners();

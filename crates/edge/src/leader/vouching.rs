@@ -75,7 +75,8 @@ impl Vouching {
         // A node that never stopped may have read the mark long ago.
         let is_checked = self.checked.is_some_and(|at| !has_stayed || at >= self.began);
         let (group, state) = (replica.id, &replica.state);
-        let is_lost = |mark: &_| state.lineage.sender(group, state.time, state.retired).has_lost(*mark);
+        let is_lost =
+            |mark: &_| state.lineage.sender(group, state.time, state.retired).has_lost(*mark);
         self.is_half_witnessed && is_checked && !env.recent_marks.get(&group).is_some_and(is_lost)
             || self.witnessed.is_some_and(|at| env.since(at) >= env.config.catalog_wait)
     }

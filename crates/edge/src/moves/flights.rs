@@ -120,8 +120,16 @@ impl Home<'_> {
             link.silent_since = link.silent_since.max(now) + slack;
         }
         let (sent, sent_to, is_wanted_again) = (now, link.leader, false);
-        let flight =
-            Flight { offer, had_records, bytes, first_sent: now, sent, sent_to, is_wanted_again, times_sent: 0 };
+        let flight = Flight {
+            offer,
+            had_records,
+            bytes,
+            first_sent: now,
+            sent,
+            sent_to,
+            is_wanted_again,
+            times_sent: 0,
+        };
         link.flights.insert(number, flight);
         self.send_offer(target, number);
     }

@@ -16,7 +16,6 @@ mod server;
 mod shipping;
 mod syncs;
 
-
 use crate::{CallId, Config, Core, Finished, Job, JobKind, Output, Reply, ShipmentId};
 use jobs::Jobs;
 use parking_lot::{Mutex, MutexGuard};
@@ -208,7 +207,11 @@ async fn hang_on_demand(disk: Arc<RealDisk>, mark: PathBuf) {
     }
 }
 
-async fn report_peers(mut peers: broadcast::Receiver<NodeId>, news: fn(NodeId) -> Input, inbox: Inbox) {
+async fn report_peers(
+    mut peers: broadcast::Receiver<NodeId>,
+    news: fn(NodeId) -> Input,
+    inbox: Inbox,
+) {
     loop {
         match peers.recv().await {
             Ok(node) => _ = inbox.send(news(node)),

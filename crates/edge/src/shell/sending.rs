@@ -24,7 +24,8 @@ impl Node {
         load.into_iter().for_each(|load| core.note_on_its_way(load));
         let inbox = self.inboxes[0].clone();
         let ended = move || load.into_iter().for_each(|load| _ = inbox.send(Input::Carried(load)));
-        let go_betweens = move |net: &Net| if is_of_a_move { neighbours(net, to) } else { Vec::new() };
+        let go_betweens =
+            move |net: &Net| if is_of_a_move { neighbours(net, to) } else { Vec::new() };
         self.net.send_and_follow(to, service, message, go_betweens, ended);
     }
 }

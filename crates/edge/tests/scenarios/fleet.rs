@@ -314,7 +314,9 @@ impl Fleet {
             outputs.extend(self.stalled.drain(..).map(|(node, job)| (node, Output::Job(job))));
         }
         outputs.into_iter().for_each(|(from, output)| self.perform(from, output));
-        while let Some((_, from, to, message)) = self.on_narrow_link.pop_front_if(|it| it.0 <= now.steady) {
+        while let Some((_, from, to, message)) =
+            self.on_narrow_link.pop_front_if(|it| it.0 <= now.steady)
+        {
             self.core(from).note_carried(message.load().unwrap());
             self.core(to).peer_message(from, message);
         }

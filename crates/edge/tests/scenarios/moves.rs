@@ -519,7 +519,8 @@ fn a_database_moves_though_it_takes_more_than_a_parcel_in_each_round_trip() {
     fleet.fill(A, DB, 20);
     fleet.narrow_link = Some(Duration::from_millis(200));
     let (moving, began) = (fleet.send(A, move_to(B, DB)), fleet.now().steady);
-    fleet.lake.speed = Some(Speed { least: Duration::from_millis(500), bytes_a_second: 1e9, rows_a_second: 1e9 });
+    fleet.lake.speed =
+        Some(Speed { least: Duration::from_millis(500), bytes_a_second: 1e9, rows_a_second: 1e9 });
     while !fleet.is_answered(moving) {
         assert!(fleet.now().steady < began + Duration::from_secs(100), "it never moves");
         fleet.send_sql(A, DB, request("UPDATE t SET body = randomblob(500)"));

@@ -154,7 +154,9 @@ fn a_restart_of_the_whole_group_or_a_reseed_costs_no_member_a_copy() {
 
 #[test]
 fn a_leader_whose_last_entry_no_next_leader_passed_returns_without_a_copy() {
-    crate::open_bug::fails_with("a member needed a copy", || return_after_restarts_and_a_reseed(false));
+    crate::open_bug::fails_with("a member needed a copy", || {
+        return_after_restarts_and_a_reseed(false)
+    });
 }
 
 fn return_after_restarts_and_a_reseed(has_next_leader: bool) {
@@ -195,7 +197,11 @@ fn return_after_restarts_and_a_reseed(has_next_leader: bool) {
         |fleet: &mut Fleet, node| fleet.core(node).node_call(NodeCall::Status).electorates[0].last;
     let leader = fleet.leader(A);
     assert_eq!(last(&mut fleet, absent).0, last(&mut fleet, leader).0);
-    assert_eq!(Vec::from_iter(members.iter().map(|node| generations(&fleet, *node))), before, "a member needed a copy");
+    assert_eq!(
+        Vec::from_iter(members.iter().map(|node| generations(&fleet, *node))),
+        before,
+        "a member needed a copy"
+    );
     assert!(members.iter().all(|node| parted(&fleet, *node).is_empty()));
 }
 

@@ -103,7 +103,8 @@ impl<Caller> Witness<Caller> {
             // as when fast clocks dated it.
             let mark = lineage.map(|it| it.standing(sender.group).mark);
             let ahead = mark.filter(|it| *it > sender.mark && !planted("overlook-a-lost-mark"));
-            let rift = committed.or(shown).or(ahead.filter(|_| !sender.is_retired).map(Rift::LakeAhead));
+            let rift =
+                committed.or(shown).or(ahead.filter(|_| !sender.is_retired).map(Rift::LakeAhead));
             let shipped = lineage.filter(|_| can_judge).map(|it| it.incarnations_of(sender.group));
             let incarnations = shipped.unwrap_or_default().to_vec();
             let receipt = Receipt {

@@ -18,7 +18,8 @@ fn a_lease_that_is_shortened_and_set_back_keeps_its_note_from_a_late_delete() {
         world.settle(&node).await;
         let (lake, short) = (&node.lake, HOUR / 60);
         lake.lease_for(EDGE, HOUR, ready(true)).await.unwrap();
-        let set_back_after_saying_yes = async { lake.lease_for(EDGE, HOUR, ready(true)).await.is_ok() };
+        let set_back_after_saying_yes =
+            async { lake.lease_for(EDGE, HOUR, ready(true)).await.is_ok() };
         lake.lease_for(EDGE, short, set_back_after_saying_yes).await.unwrap();
         assert_eq!(lake.lease_length(EDGE).await.unwrap(), HOUR);
         lake.lease_for(EDGE, short, ready(true)).await.unwrap();

@@ -115,7 +115,8 @@ impl RaftGroup {
         match &self.role {
             Role::Leader(_) => true,
             Role::Follower(it) => {
-                it.leader.is_some() && cx.now < it.heard_at.max(it.backlog_at) + timing::REFUSE_PRE_VOTES
+                it.leader.is_some()
+                    && cx.now < it.heard_at.max(it.backlog_at) + timing::REFUSE_PRE_VOTES
             }
             Role::Candidate(_) => false,
         }
@@ -153,7 +154,9 @@ impl RaftGroup {
     /// nobody. That confirms no read and commits no entry.
     pub fn on_backlog(&mut self, node: NodeId, cx: &mut Context) {
         match &mut self.role {
-            Role::Follower(it) if it.leader == Some(node) && cx.now < it.heard_at + timing::LONGEST_BACKLOG => {
+            Role::Follower(it)
+                if it.leader == Some(node) && cx.now < it.heard_at + timing::LONGEST_BACKLOG =>
+            {
                 (it.owes_ack, it.backlog_at) = (true, cx.now);
                 self.postpone_election(timing::ELECTION, Some(node), cx);
             }
