@@ -40,7 +40,15 @@ pub fn drop_if_contained(env: &mut Env, group: GroupId, copy: &Base) {
     let Some((folder, served)) = env.last_set_aside.remove(&group) else { return };
     if served.index > 0 && copy.continues(served) {
         tracing::info!(%group, folder, "the group has all that replica's writes, so it is deleted");
-        crate::copy::discard(env, folder);
+        let delete = move |disk: &dyn Disk| {
+            let is_alone = disk.list("parted")?.iter().all(|it| folder == format!("parted/{it}"));
+            disk.remove_folder(if is_alone { "parted" } else { &folder })
+        };
+        env.spawn(JobKind::Files, delete, |_, deleted| {
+            if let Err(error) = deleted {
+                tracing::warn!(%error, "a replica stays in parted/ until you delete it");
+            }
+        });
     }
 }
 

@@ -11,8 +11,6 @@ mod reader;
 mod receiver;
 mod salvage;
 
-pub use receiver::discard;
-
 use crate::buffer::Segment;
 use crate::env::{Env, JobKind};
 use crate::group::Group;

@@ -231,7 +231,7 @@ fn store(
     Ok(Written::Stored(Box::new((replica, base))))
 }
 
-pub fn discard(env: &mut Env, folder: String) {
+fn discard(env: &mut Env, folder: String) {
     env.spawn(
         JobKind::Files,
         move |disk| disk.remove_folder(&folder),
