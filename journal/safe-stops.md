@@ -22,5 +22,5 @@ is of use, the edge runs placement on its own view. So without a spare, or when 
 ## What it costs
 
 With 32 small databases on a busy machine, the edge left after 2.5 s beside a killed member, and 5.2 s beside a paused one, in one run each.
-The wait ends after 32 s, so groups that take longer to copy still stop. Two restarts that overlap now cause a copy. The answer is no
-lock: two operators who ask at once are both told yes.
+The wait ends after 32 s, so groups that take longer to copy still stop. Two restarts that overlap now cause a copy.
+A yes [holds the others back](bugs/two-edges-are-both-told-that-they-may-stop.md) for 15 s.

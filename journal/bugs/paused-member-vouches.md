@@ -34,6 +34,12 @@ Take two runs in which the lake is out of reach at the end.
 A and B have the same disks in both, and C has heard the same silence. The catalog has the same marks, since the write was never late. So every node
 in reach acts alike in both. P9 says that the group serves in the first, and so it serves old rows in the second. A pause that a hypervisor hides from both
 clocks, or that is no longer than a busy machine's, is the same as a cut. Only a witness in reach of every acknowledged write could tell them apart. That means all three members or the catalog
-in each commit, so either one failure stops writes or each pays a round trip between regions. Leaving a mark with the catalog every 2 s in
-good times too would narrow the gap to the last few seconds, for a write to the catalog from every edge at that rate. That was not tried.
-The test is `a_paused_member_and_the_catalog_do_not_vouch_for_old_rows_while_the_lake_is_away`, whose pause lasts for one write and its shipment.
+in each commit, so either one failure stops writes or each pays a round trip between regions.
+
+The gap is now the last few seconds. From cluster version 3 on, leaders leave their marks every 2 s in the memory of the catalog's members, and a
+group that lacks one waits for the lake or an operator. Writing them to the catalog was weighed and dropped: the catalog would never be idle, and
+every put-back of its members would stop it. The marks go if all those members restart. A silent one adds 1.5 s to a restarted group's wait.
+The tests are `a_recent_mark_outweighs_a_member_that_missed_its_write_while_the_lake_is_away` and the case
+`wrong_cut_off_member_vouches_for_two_that_were_put_back`.
+
+The test of what is left is `a_paused_member_and_the_catalog_do_not_vouch_for_old_rows_while_the_lake_is_away`, whose pause lasts for one write and its shipment.

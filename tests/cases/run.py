@@ -26,30 +26,12 @@ CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 # The open bugs among the cases that CI leaves out, each with the text that it must fail with.
 OPEN_BUGS = {
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
-    "overload/promise_copy_over_a_narrow_link_sends_each_page_many_times": "not caught up",
     "overload/slow_listeners_past_eight_gather_their_backlog_again_for_each_page": "an event costs",
     "overload/stop_burst_of_exports_ends_an_edge_for_lack_of_files": "the edge has exited",
     "overload/stop_listeners_that_resume_at_once_fill_lake_memory": "expected at most",
     "overload/stop_listeners_that_resume_in_an_outage_fill_edge_memory": "expected at most",
-    "overload/stop_move_over_a_narrow_link_calls_its_target_unreachable": "is in us-east",
-    "overload/stop_returning_member_never_catches_up_as_its_copy_needs_room_twice": "still behind",
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
-    "replicas/promise_member_that_misses_elections_in_an_outage_fills_parted": "were set aside",
-    "replicas/promise_two_edges_of_a_group_are_both_told_that_they_may_stop": "may stop",
-    "replicas/stop_drain_of_a_catalog_member_never_ends_while_an_edge_in_no_group_is_down": (
-        "is still in"
-    ),
-    "replicas/stop_evacuation_beside_one_cut_link_keeps_picking_the_target_out_of_reach": (
-        "not moved"
-    ),
-    "replicas/stop_evacuation_never_moves_a_database_that_is_steadily_written": "not moved",
-    "replicas/stop_group_that_restarts_beside_one_cut_link_never_serves": "is silent",
-    "replicas/stop_one_cut_link_during_a_move_stops_the_database": "were refused",
-    "replicas/stop_release_over_narrow_links_leaves_its_group_without_a_leader": "not committed",
-    "replicas/wrong_commit_after_a_suspension_is_dated_before_it": "awake",
-    "replicas/wrong_lake_node_that_starts_in_a_regions_outage_dates_snapshots_by_its_clock": (
-        "got 0"
-    ),
+    "replicas/wrong_write_off_uses_lsns_again_before_an_update_is_finalized": "and missed",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
     "recovery/wrong_snapshot_falls_if_its_only_witness_goes_with_the_store": "snapshot fell",
     "store/stop_bulk_load_beside_a_damaged_shared_file_stops_all_iceberg_loads": "got UNAVAILABLE",

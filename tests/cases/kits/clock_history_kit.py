@@ -15,7 +15,9 @@ ONE = "us-east-3"
 
 
 @contextmanager
-def restored_after_fast_clocks() -> Iterator[tuple[Site, Callable[[], None], Callable[[], dict[str, object]]]]:
+def restored_after_fast_clocks() -> Iterator[
+    tuple[Site, Callable[[], None], Callable[[], dict[str, object]]]
+]:
     """Job 2 is lost, and job 3 came after the restore. Also gives a way to put back one folder from
     the lost time, and one to ask which databases lack a job or have one too many."""
     with site({"us-east": 3}) as s:

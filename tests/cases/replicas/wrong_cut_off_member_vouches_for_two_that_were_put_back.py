@@ -24,10 +24,12 @@ with three_regions("--lakes", 1, "--edge-threads", 1) as c:
     time.sleep(3)
     for edge in two:
         dev(c, "cut", "eu-west-1", edge["name"])
+    # What a cut connection holds back would still arrive, until that is closed.
+    time.sleep(9)
     assert notes(c, "acme", patience=30)
     assert write(c, "acme", "later", patience=30)
-    time.sleep(5)
-    kill(find(c, "lake") + two)
+    time.sleep(6)
+    kill(find(c, "lake-1", "eu-west-2", "eu-west-3"))
     if not CONTROL:
         put_back_images(two, "before")
     dev(c, "heal")

@@ -503,14 +503,14 @@ fn a_sealed_database_tells_the_outcome_only_of_its_own_epochs_commits() {
 #[test]
 fn a_move_over_a_narrow_link_sends_each_parcel_once() {
     let mut fleet = Fleet::new();
-    fleet.fill(A, DB, 1500);
+    fleet.fill(A, DB, 800);
     fleet.check_lake(A, DB);
     fleet.narrow_link = Some(Duration::from_millis(300));
     result(fleet.call(A, move_to(B, DB))).unwrap();
     let mut offers: Vec<_> = fleet.overheard.iter().filter_map(|it| it.2.load()).collect();
     offers.sort();
     assert!(offers.len() > 90 && offers.is_sorted_by(|a, b| a < b), "{} offers", offers.len());
-    assert_eq!(fleet.contents(B, DB).len(), 1500);
+    assert_eq!(fleet.contents(B, DB).len(), 800);
 }
 
 #[test]

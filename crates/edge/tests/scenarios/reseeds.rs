@@ -245,6 +245,18 @@ fn go_on_without(fleet: &mut Fleet, lose: impl FnOnce(&mut Fleet)) -> (NodeId, S
 }
 
 #[test]
+fn a_history_that_serves_does_not_oust_writes_of_which_the_lake_never_heard() {
+    let mut fleet = fleet();
+    let (node, image) = go_on_without(&mut fleet, |fleet| write(fleet, 3));
+    put_in(&mut fleet, node, image);
+    fleet.wait(5.0);
+    let set_aside = parted(&fleet, node);
+    crate::open_bug::fails_with("were ousted", || {
+        assert!(set_aside.is_empty(), "acknowledged writes were ousted");
+    });
+}
+
+#[test]
 fn a_member_keeps_writes_that_it_does_not_know_to_be_committed_even_if_its_power_is_cut() {
     for steps in 0..12 {
         let mut fleet = fleet();

@@ -1,0 +1,8 @@
+# A group that was put back overlooked writes that fast clocks had dated
+
+- **Found by:** A model, by reading the code.
+- **How it showed:** The lake vouched for a group that lacked its mark, for as long as the group's time was before that mark.
+- **Cause:** A lost mark was looked for only in the gaps of the log, which end at its present time.
+- **Fix:** A group logs nothing while it asks for the lake's word, so any later mark in `head` refutes it then. Shipments still go by the gaps, since they may be overtaken.
+- **Cost and limits:** A mark in the future that only the catalog has is still overlooked. A reseed doesn't move a group's time past that one, so heeding it would stop the group for good.
+- **Tests:** `a_group_that_lacks_writes_which_fast_clocks_dated_is_not_vouched_for`.

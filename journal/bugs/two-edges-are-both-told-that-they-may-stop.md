@@ -1,0 +1,11 @@
+# Two edges were both told that they may stop
+
+- **Found by:** Independent testers, which were models.
+- **How it showed:** Both were stopped, and their groups failed writes.
+- **Cause:** `/ready?stop` reserved nothing.
+- **Fix:** A node that says yes counts as stopping for 15 s. It claims that before its last look at its peers, so of two that ask at once, at least one sees the other.
+- **Cost and limits:** Whoever polls `/ready?stop` keeps that edge's peers from being told yes. `status` reserves nothing.
+- **Tests:** The case `promise_two_edges_of_a_group_are_both_told_that_they_may_stop`.
+
+A lead beside it was ruled out, by reading alone. The check ignores a dead learner, whose floor the restarted member then waits for. But the
+other two voters were healthy and go on serving, and neither is told yes until the restarted one counts again.
