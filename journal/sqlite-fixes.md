@@ -109,7 +109,7 @@ transactions and joins gave the same answers with and without them, under the sa
 
 | Commits | Why |
 | --- | --- |
-| `318e80e8f8` `f75ea82a78` | They bound deep formulas and copied aliases. Our bounds on stack and memory hold at every allocation. The first has a test |
+| `318e80e8f8` `f75ea82a78` | They bound deep formulas and copied aliases. Our bounds on stack and memory hold at every allocation. The first has a test, and the second got `TOO_LARGE` on a cluster |
 | `4662307d73` `29f99a5519` | They need a literal over the limit on a value, and a statement's limit is no higher |
 | `6130609221` `24f9179e0f` | They need a statement or a blob that is paused while another resets the schema. We run each to its end |
 | `416d42edbc` | It needs a module that runs SQL as it disconnects, and ours don't |

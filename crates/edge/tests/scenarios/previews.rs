@@ -169,22 +169,31 @@ fn a_repeated_commit_is_told_its_outcome_while_an_upgrade_is_put_off() {
 #[test]
 fn no_older_write_fails_the_default_of_a_version_that_reads_have_seen() {
     let (add, remove) = ("INSERT INTO jobs VALUES (1), (2)", "DELETE FROM teams");
+    let strict = "jobs RENAME TO old; CREATE TABLE jobs(id INT) STRICT;
+                  INSERT INTO jobs SELECT id FROM old; DROP TABLE old";
     for (change, write, is_held_back) in [
         ("jobs ADD visits DEFAULT 0 CHECK (visits > 0)", add, true),
         ("jobs ADD team DEFAULT 2 REFERENCES teams", add, true),
         ("jobs ADD code DEFAULT 0; CREATE UNIQUE INDEX codes ON jobs(code)", add, true),
         ("t ADD team DEFAULT 1 REFERENCES teams", remove, true),
+        ("t ADD team REFERENCES teams; UPDATE t SET team = 1", remove, true),
+        ("teams ADD twice AS (2 * id) CHECK (twice > 0)", "UPDATE teams SET id = -1", true),
+        (strict, "UPDATE jobs SET id = 'free'", true),
         ("jobs ADD visits INT DEFAULT '0' CHECK (jobs.visits < 1)", add, false),
         ("jobs ADD team REFERENCES teams", add, false),
     ] {
         let (mut fleet, mut versions) = larger_than_the_buffer();
-        let tables = "CREATE TABLE jobs(id); CREATE TABLE teams(id INTEGER PRIMARY KEY)";
+        let tables = "CREATE TABLE jobs(id INT); CREATE TABLE teams(id INTEGER PRIMARY KEY)";
         publish(&mut fleet, &mut versions, tables, false);
         fleet.sql(A, LARGE, "INSERT INTO teams VALUES (1)");
         fleet.lake.down = true;
         fleet.fill(A, DB, 1);
         publish(&mut fleet, &mut versions, &format!("ALTER TABLE {change}; {BACKFILL}"), false);
-        fleet.until("a preview is read", |fleet| as_version(fleet, 4, "SELECT 1").is_ok());
+        fleet.until("it is put off", |fleet| describe(fleet, A, LARGE).failed_upgrade.is_some());
+        // A new formula gets no preview.
+        if !change.contains(" AS ") {
+            fleet.until("a preview is read", |fleet| as_version(fleet, 4, "SELECT 1").is_ok());
+        }
         assert_eq!(describe(&mut fleet, A, LARGE).version, Version(3));
         let written = as_version(&mut fleet, 3, write);
         fleet.lake.down = false;

@@ -1,41 +1,63 @@
-//! The rules on nothing but new columns that an older client's row may break, by the defaults that the
-//! upgrade gives it.
+//! The rules on nothing but new columns that an older client's row may break, by the defaults and formulas
+//! that the upgrade gives it, and `STRICT`. A version's recorded [rules](super::rules) lack these.
 
 use super::Access;
 use super::rules::{read, read_parents};
 use crate::names::{Names, column_mark, table_mark};
 use crate::sql::commas;
-use crate::sql::definition::ClauseKind::{Check, Collate, ForeignKey, PrimaryKey, Unique};
+use crate::sql::definition::ClauseKind::{Check, Collate, ForeignKey, NotNull, PrimaryKey, Unique};
 use crate::sql::definition::is_constant;
 use crate::storage::{Storage, StoredColumn, StoredTable};
 use rusqlite::Connection;
 use tidewater_model::schema::Schema;
 
-/// As reads of which rows a table has, and of its parents' keys.
+/// As reads.
 pub fn at_stake([before, after]: [&Storage; 2], schema: &Schema) -> Access {
     let mut access = Access::default();
     for (old, new) in after.tables.iter().filter_map(|new| Some((before.table(new.id)?, new))) {
+        if old.strict != new.strict {
+            read(&mut access, old, |_| true);
+        }
         if new.columns.iter().all(|it| old.column(it.id).is_some()) {
             continue;
+        }
+        for column in new.columns.iter().filter(|_| new.strict) {
+            read_inputs(&mut access, [old, new], column);
         }
         let clauses = new.clauses().map(|(beside, it)| (beside, it.kind, &it.template));
         let indexes = after.unique_indexes(new.id).map(|it| (None, Unique, &it.template));
         for (beside, kind, template) in clauses.chain(indexes) {
             let is_tested = |id| beside == Some(id) || template.contains(&column_mark(new.id, id));
             let tested = Vec::from_iter(new.columns.iter().filter(|it| is_tested(it.id)));
-            let may_break = tested.iter().all(|it| old.column(it.id).is_none())
-                && match kind {
-                    ForeignKey | PrimaryKey | Unique => tested.iter().any(|it| has_value(it)),
-                    Check => !defaults_pass(new, &tested, template, schema),
-                    _ => false,
-                };
+            let is_rule = [Check, ForeignKey, NotNull, PrimaryKey, Unique].contains(&kind);
+            for column in tested.iter().filter(|_| is_rule) {
+                read_inputs(&mut access, [old, new], column);
+            }
+            if tested.iter().any(|it| old.column(it.id).is_some()) {
+                continue;
+            }
+            let may_break = match kind {
+                ForeignKey | PrimaryKey | Unique => tested.iter().any(|it| has_value(it)),
+                Check => !defaults_pass(new, &tested, template, schema),
+                _ => false,
+            };
             if may_break {
                 read(&mut access, old, |_| false);
+            }
+            // Even with no default, since the migration may fill the column.
+            if kind == ForeignKey {
                 read_parents(&mut access, before, template);
             }
         }
     }
     access
+}
+
+/// Those of a new generated column.
+fn read_inputs(access: &mut Access, [old, new]: [&StoredTable; 2], column: &StoredColumn) {
+    if column.generated.is_some() && old.column(column.id).is_none() {
+        read(access, old, |id| new.with_generated_from(vec![id]).contains(&column.id));
+    }
 }
 
 fn has_value(column: &StoredColumn) -> bool {
