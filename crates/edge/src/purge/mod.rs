@@ -127,7 +127,6 @@ impl Core {
         let region = self.groups.get(&id).and_then(|it| it.replica.state.region.as_ref());
         if id != GroupId::CATALOG && region != Some(&self.env.config.region) {
             self.env.raft.condemn_log();
-            self.env.wants_checkpoint = true;
             self.purging.logged.retain(|it| *it != id);
             self.purging.logged.push(id);
         }
@@ -193,13 +192,20 @@ impl Core {
 
     /// How often checkpoints are due, if a purge waits for them.
     pub(crate) fn purge_checkpoints_every(&self) -> Option<Duration> {
-        let (order, raft) = (self.purging.order.as_ref()?, &self.env.raft);
-        let is_awaited = match self.purging.stage {
-            Stage::Replicas => self.groups.values().any(|it| it.purge_awaits_checkpoint(&self.env)),
-            Stage::Log => raft.condemned_entries().any(|(id, last)| {
+        let raft = &self.env.raft;
+        let does_log_wait = || {
+            raft.condemned_entries().any(|(id, last)| {
                 let applied = self.groups.get(&id).map_or(0, |group| group.replica.applied);
                 raft.trimmed(id).checkpointed < last && last <= applied
-            }),
+            })
+        };
+        if !self.purging.logged.is_empty() && does_log_wait() {
+            return Some(URGENT_CHECKPOINTS);
+        }
+        let order = self.purging.order.as_ref()?;
+        let is_awaited = match self.purging.stage {
+            Stage::Replicas => self.groups.values().any(|it| it.purge_awaits_checkpoint(&self.env)),
+            Stage::Log => does_log_wait(),
             _ => false,
         };
         let paced = self.env.config.checkpoint_every / 3;
