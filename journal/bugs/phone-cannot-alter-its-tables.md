@@ -13,6 +13,7 @@ on a much busier machine. These are single runs.
 **Test.** "a column is dropped beside tables with no key" and "pulls replay the renaming of columns" in `pushes.test.js`.
 
 **What failed.** An alias hides a rowid from 0.7.2, but not from 0.8.4. The `ON` of an `UPDATE … FROM` can't see the target. Turso checks a view by its unquoted name.
+A column that a trigger qualified by its table broke every update of a keyless table with a capital in its name.
 
 **Still open.** Each fails aloud on the phone, and the first two have marked tests.
 

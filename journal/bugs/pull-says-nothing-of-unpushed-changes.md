@@ -10,3 +10,9 @@
 - **A related gap:** A file's first push names only a client that no request has named before, so any database takes it. Triggers in the copy could add the database's id to
   each push, at a cost to every local write. That was not built.
 - **Tests:** Those that are marked as expected to fail in `tests/clients/js/sync-files.test.js`.
+
+The related gap was [closed later](push-does-not-say-what-file-it-is-from.md).
+
+**A later attempt** at the loss had a trigger move the file's change numbers up to its clock, so that a backup's new writes lie beyond the home's cursor. With that
+trigger made by hand, both clients kept the write. Both lost it again once the lost file had changed 2,000 keyless rows, as each note leaves a gap and so runs
+ahead of the clock. A jump could also fall between a note and its change. It was not built in, but may work with smaller gaps.

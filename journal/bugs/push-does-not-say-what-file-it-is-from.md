@@ -27,3 +27,5 @@ that had not yet read the catalog gave out notes (`stop_lake_node_that_starts_wi
   A pull before the push replays a temporary table's rows into the real one.
 - A file that has not pulled since 0.4.0 has no layout in its revision and no notes (`loss_first_pull_after`, `loss_upsert_that_waits`). Its replayed upsert is a delete and an insert,
   just as a true pair is. To fail its pull wherever any version has moved a column would stop the many files that stayed at one version.
+- Such a file's change to a keyless row goes by its rowid, in a push or a pull, and can meet another row (`loss_finalized_cluster`). Refusing the push only stranded
+  apps that push first, while the pull that freed them made the same mistake.

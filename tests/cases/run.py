@@ -37,10 +37,10 @@ OPEN_BUGS = {
     "store/stop_bulk_load_beside_a_damaged_shared_file_stops_all_iceberg_loads": "got UNAVAILABLE",
     "streams/promise_hang_up_behind_the_balancer_does_not_stop_a_write": "the next write got 503",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
+    "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",
     "sync/loss_first_pull_after_the_update_moves_an_unpushed_edit_to_another_column": "'555'",
     "sync/loss_upsert_that_waits_through_the_update_deletes_its_rows_children": "(0, 'no error')",
     "sync/stop_replica_killed_in_a_sync_never_syncs_again": "WalConflict",
-    "sync/stop_replica_stops_syncing_while_the_catalog_is_away": "the catalog is not answering",
     "rollouts/wrong_analysts_compute_a_paused_databases_column_by_the_new_formula": "[[121]]",
 }
 

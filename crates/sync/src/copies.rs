@@ -184,17 +184,26 @@ impl Copies {
     async fn frames(&self, kept: &Kept, db: DbId, place: (u32, u32)) -> Result<Reply> {
         let mut generations = kept.generations.lock().await;
         let now = std::time::Instant::now();
-        let next = kept.with(|copy| generations.next(place, now, |held| copy.since(held)))?;
-        let onward = match next {
-            Next::Send(delta) => return Ok(Reply::Delta(delta)),
-            Next::GoTo(generation) => generation,
-            Next::NeedsGeneration => {
-                let is_new = generations.last().is_none();
-                let claimed =
-                    generations::claim(&self.sources.router, db, is_new, Some(place.0)).await?;
-                generations.add(generations::check_reachable(place.0.saturating_add(1), claimed)?);
-                claimed
+        let onward = loop {
+            match kept.with(|copy| generations.next(place, now, |held| copy.since(held)))? {
+                Next::Send(delta) => return Ok(Reply::Delta(delta)),
+                Next::GoTo(generation) => break generation,
+                Next::NeedsGeneration => {}
             }
+            let is_new = generations.last().is_none();
+            let claim = generations::claim(&self.sources.router, db, is_new, Some(place.0));
+            let claimed = if !generations.knows(place) {
+                claim.await?
+            } else if let Ok(Ok(claimed)) =
+                tokio::time::timeout(generations::CLAIM_TIME, claim).await
+            {
+                claimed
+            } else {
+                generations.prolong(place.1);
+                continue;
+            };
+            generations.add(generations::check_reachable(place.0.saturating_add(1), claimed)?);
+            break claimed;
         };
         generations::check_reachable(place.0, onward).map(Reply::Generation)
     }

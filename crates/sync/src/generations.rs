@@ -16,13 +16,19 @@ const KEPT: usize = 4;
 const SPARE_FRAMES: u32 = 512;
 /// A client makes a request for each generation that it skips.
 const MOST_SKIPPED: u32 = 100_000;
+/// How long a client that could stay in its generation waits for the catalog to give another.
+pub const CLAIM_TIME: Duration = Duration::from_secs(3);
 const FOLLOW_UP_TIME: Duration = Duration::from_secs(1);
 /// A client asks on until it gets nothing, which a busy database would never allow. So one sync gets this
 /// many transactions. If it breaks off after just that many, the next is taken for its end.
 const MOST_IN_A_ROW: u32 = 4;
 
 #[derive(Default)]
-pub struct Generations(BTreeMap<u32, HashMap<u32, Stop>>);
+pub struct Generations {
+    all: BTreeMap<u32, HashMap<u32, Stop>>,
+    /// The last one ends no sooner than this frame.
+    prolonged_to: u32,
+}
 
 /// Where a transaction has left clients, by the frame that they will ask for.
 struct Stop {
@@ -42,14 +48,24 @@ pub enum Next {
 
 impl Generations {
     pub fn last(&self) -> Option<u32> {
-        self.0.keys().next_back().copied()
+        self.all.keys().next_back().copied()
     }
 
     pub fn add(&mut self, generation: u32) {
-        self.0.insert(generation, HashMap::new());
-        if self.0.len() > KEPT {
-            self.0.pop_first();
+        self.prolonged_to = 0;
+        self.all.insert(generation, HashMap::new());
+        if self.all.len() > KEPT {
+            self.all.pop_first();
         }
+    }
+
+    pub fn knows(&self, (generation, frame): (u32, u32)) -> bool {
+        self.all.get(&generation).is_some_and(|stops| stops.contains_key(&frame))
+    }
+
+    /// For when no new one can be had.
+    pub fn prolong(&mut self, frame: u32) {
+        self.prolonged_to = frame.saturating_add(SPARE_FRAMES);
     }
 
     /// `since` gives what a file lacks that is at a revision, or at none.
@@ -59,9 +75,9 @@ impl Generations {
         now: Instant,
         since: impl FnOnce(Option<Revision>) -> Delta,
     ) -> Next {
-        let onward = self.0.keys().find(|it| **it > generation);
+        let onward = self.all.keys().find(|it| **it > generation);
         let onward = onward.map_or(Next::NeedsGeneration, |it| Next::GoTo(*it));
-        let Some(stops) = self.0.get_mut(&generation) else { return onward };
+        let Some(stops) = self.all.get_mut(&generation) else { return onward };
         let mut in_a_row = 1;
         let mut delta = match stops.get_mut(&frame) {
             Some(stop) => {
@@ -77,7 +93,7 @@ impl Generations {
             None => return onward,
         };
         let Some(&last_page) = delta.pages.last() else { return Next::GoTo(generation) };
-        if frame > 2 * delta.page_count + SPARE_FRAMES {
+        if frame > self.prolonged_to.max(2 * delta.page_count + SPARE_FRAMES) {
             return onward;
         }
         loop {

@@ -27,5 +27,5 @@ with cluster() as c:
         phone.close()
         return bool(found)
 
-    # A lake node that has just started may not have heard from the catalog yet.
-    finish(until(lambda: has_notes() == CONTROL, 30), f"a new file has notes: {has_notes()}")
+    found = until(has_notes, 30) if CONTROL else has_notes()
+    finish(found == CONTROL, f"a new file has notes: {found}")

@@ -176,6 +176,35 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
       assert.deepEqual(rows, ["b old", "b x"]);
     });
 
+    test("a change of several keys leaves the columns that it didn't set", async (t) => {
+      const { db, push } = await start(
+        t,
+        "(id TEXT PRIMARY KEY, a, b)",
+        "('k', 1, 1), ('l', 1, 1)",
+      );
+      await db.sql("UPDATE t SET b = 2");
+      const rows = await push(
+        "INSERT INTO t (id) VALUES ('k'), ('l') ON CONFLICT (id) DO UPDATE SET a = 5",
+        "UPDATE t SET id = upper(id)",
+      );
+      assert.deepEqual(rows, ["K 5 2", "L 5 2"]);
+    });
+
+    test("own tables' names may have capitals and spaces", async (t) => {
+      const tables = `(a, b); CREATE TABLE "A Log" ("A Line"); INSERT INTO "A Log" VALUES (1), (2);
+        CREATE TABLE "My Jobs" (Id TEXT PRIMARY KEY, State); INSERT INTO "My Jobs" VALUES ('a', 1), ('b', 1)`;
+      const { db, push } = await starting(client, pulls, withOwnTables)(t, tables, "(1, 1)");
+      await push(
+        'DELETE FROM "A Log" WHERE "A Line" = 1',
+        'UPDATE "A Log" SET "A Line" = 3',
+        'UPDATE "My Jobs" SET id = upper(id), state = 2',
+      );
+      const rows = await db.sql(
+        'SELECT id || state || "A Line" FROM "My Jobs", "A Log" ORDER BY 1',
+      );
+      assert.deepEqual(rows.flat(), ["A23", "B23"]);
+    });
+
     test("only an UPDATE OR REPLACE displaces a row", async (t) => {
       const table = "(id TEXT PRIMARY KEY, n INTEGER UNIQUE)";
       const { push, refuses } = await start(t, table, "('a', 1), ('b', 2), ('c', 3), ('d', 4)");
@@ -431,6 +460,13 @@ for (const client of WRITING_OFFLINE) {
         "INSERT INTO t VALUES ('a', 3)",
       );
       assert.deepEqual(rows, ["a 3"]);
+    });
+
+    test("expected to fail: a pull replays a REPLACE of a new row with no key", async (t) => {
+      const { db, push } = await starting(client, 1)(t, "(who UNIQUE, n)", "('a', 1)");
+      await db.sql("INSERT INTO t VALUES ('home', 1)");
+      const pushed = push("INSERT INTO t VALUES ('b', 1)", "REPLACE INTO t VALUES ('b', 2)");
+      await assert.rejects(pushed, /failed to replay.*UNIQUE/, GONE);
     });
 
     test("expected to fail: an infinite number in an own table stops no push", async (t) => {

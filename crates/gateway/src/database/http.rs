@@ -160,8 +160,12 @@ impl Call<'_> {
         exchange: &mut Exchange,
         results: &[Result<Output, SqlError>],
     ) {
+        // A node of 0.4.0 can't read such a URL, and so would never give the plain one back.
+        let may_steer =
+            || self.target.mark.is_some() || !tidewater_sync::may_roll_back(&databases.router);
         if let Some(client) = headers.client {
-            exchange.steer_stray(client, results, || self.sure_root(databases, headers));
+            let root = || self.sure_root(databases, headers).filter(|_| may_steer());
+            exchange.steer_stray(client, results, root);
         }
     }
 

@@ -121,7 +121,7 @@ impl Departed {
             let parts = BTreeSet::from_iter(had.iter().filter_map(|it| Some((it.0, part(it.1)?))));
             // An action leaves no row with the old key.
             let values = parts.iter().map(|it| row.values[it.0].clone()).collect();
-            let has_key = Likeness { values, ..*row }.test("o", true);
+            let has_key = Likeness { values, ..*row }.test("o.", true);
             let has_acted =
                 format!("NOT EXISTS (SELECT 1 FROM {} o WHERE {has_key})", quote(row.table));
             for (column, part) in parts {

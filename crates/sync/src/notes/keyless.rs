@@ -119,7 +119,7 @@ fn apply(
          again"
     ));
     // If the row is gone, or is as the client wants it already, there is nothing to do.
-    let is_done = format!("NOT ?2 & {DELETES} AND {}", new.test("r", true));
+    let is_done = format!("NOT ?2 & {DELETES} AND {}", new.test("r.", true));
     let may_be_it = match has_flag(&args, IS_OWN) {
         true => format!("r.{rowid} = ?1 OR {}", has_half(&old)),
         false => format!("r.{rowid} = ?1"),
@@ -134,7 +134,7 @@ fn apply(
     if followed.values != old.values {
         otherwise = format!(
             "(SELECT r.{rowid} FROM {quoted} r WHERE {} ORDER BY r.{rowid} != ?1 LIMIT 1), {otherwise}",
-            followed.test("r", false)
+            followed.test("r.", false)
         );
     }
     changes.put(at, format!("{action} WHERE {rowid} = {}", old.find("?1", &otherwise)), args);

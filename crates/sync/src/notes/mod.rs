@@ -133,10 +133,10 @@ struct Likeness<'a> {
 }
 
 impl Likeness<'_> {
-    /// SQL for whether `row` has those values.
+    /// SQL for whether the row with this prefix has those values.
     fn test(&self, row: &str, with_unsure: bool) -> String {
         let values = self.values.iter().filter(|it| with_unsure || !it.2);
-        all(values.map(|(name, value, _)| is_exactly(&format!("{row}.{}", quote(name)), value)))
+        all(values.map(|(name, value, _)| is_exactly(&format!("{row}{}", quote(name)), value)))
     }
 
     /// SQL for the rowid of such a row, which is `likely` if that will do, or else for `otherwise`.
@@ -144,7 +144,7 @@ impl Likeness<'_> {
         let (table, rowid) = (quote(self.table), self.rowid);
         let mut tries = Vec::from([true, false].map(|with_unsure| {
             let select =
-                format!("SELECT r.{rowid} FROM {table} r WHERE {}", self.test("r", with_unsure));
+                format!("SELECT r.{rowid} FROM {table} r WHERE {}", self.test("r.", with_unsure));
             format!("({select} AND r.{rowid} = {likely}), ({select} ORDER BY 1 DESC LIMIT 1)")
         }));
         tries.dedup();

@@ -96,10 +96,10 @@ impl Table<'_> {
             "{CHOSEN} + coalesce((SELECT r.{rowid} FROM {} r WHERE {} \
              ORDER BY {} DESC, r.{rowid} = {likely} DESC, 1 DESC LIMIT 1), 0)",
             self.with_key(),
-            likeness.test("r", false),
-            likeness.test("r", true)
+            likeness.test("r.", false),
+            likeness.test("r.", true)
         );
-        let (deletes, is_like) = (format!("(new.kind & {DELETES})"), likeness.test(table, false));
+        let (deletes, is_like) = (format!("(new.kind & {DELETES})"), likeness.test("", false));
         // The change is recorded before the note, so a blank one has the next replay pass it over.
         // The two that follow leave only a `last_insert_rowid()`, which lets it through unnoted.
         let body = format!(

@@ -41,6 +41,7 @@ cases! {
     stop_pushes_fail_after_a_phone_drops_and_adds_a_column,
     stop_pushes_fail_after_a_phone_rebuilds_a_table fails with "no such table: jobs",
     stop_pushes_fail_after_an_update_that_sets_every_column fails with "leave that column out",
+    stop_replica_stops_syncing_while_the_catalog_is_away,
     stop_replicas_migrate_is_told_to_use_migrate fails with "foreign keys stay on",
     stop_update_that_a_phone_ignored_is_pushed_after_a_pull,
     wrong_damaged_copy_on_a_lake_node_is_pulled_as_sound,
