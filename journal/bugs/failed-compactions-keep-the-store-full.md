@@ -13,7 +13,6 @@ fail rests for up to 40 s.
 
 **Wrong guess.** The first version deleted at once. But a job drops its other puts when one fails, and those could land after their delete.
 
-**Still open.** A lake node can't start while the store is full: `stop_lake_node_cannot_start_while_the_store_is_full`. Both its probe and its
-first read of the newest snapshot wait for a put. No spare room is kept for the commit that moves the horizon. Neither has been tried.
+**Still open.** No spare room is kept for the commit that moves the horizon. That has not been tried.
 
 **Test.** `stop_failed_compactions_keep_the_store_full` and `a_job_that_the_store_has_no_room_for_leaves_no_file`.

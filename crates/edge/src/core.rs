@@ -25,6 +25,7 @@ use tidewater_model::home::{Electorates, GroupCall, GroupView, LocalGroups, Node
 use tidewater_model::lineage::Rift;
 use tidewater_model::memory::MEMORY;
 use tidewater_model::shipping::Receipt;
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
 use tidewater_replication::{Disk, Event, LogWriter, Now, Raft, Unfit};
 
@@ -470,6 +471,10 @@ impl Core {
         });
     }
 
+    pub(crate) fn cluster_version(&self) -> ClusterVersion {
+        self.groups.values().map(|it| it.replica.state.cluster_version).max().unwrap_or_default()
+    }
+
     fn status(&self) -> NodeStatus {
         let waiting = |group: &GroupId| {
             let nodes = self.env.raft.status(*group)?.waiting_for;
@@ -498,7 +503,9 @@ impl Core {
             dead.retain(|node| self.env.raft.is_dead(*node));
             Some(Electorates { group: *group, last, sets: status.electorates, dead })
         };
+        let has_shipped = self.groups.values().filter_map(Group::leader).any(|it| it.has_shipped());
         NodeStatus {
+            has_shipped: Since::new(self.cluster_version(), has_shipped),
             electorates: self.groups.keys().filter_map(electorates).collect(),
             left: self.env.raft.left().map(|(group, at)| (group, (at.term, at.index))).collect(),
             unvouched: unvouched.collect(),

@@ -5,7 +5,8 @@
 //! reading. Other members don't count: one that has just started knows only its checkpoint.
 //!
 //! The edges may have been put back too. So a node that has started also waits for a commit, unless
-//! another has run on meanwhile. Snapshot ids jump in each new committer's first.
+//! another has run on meanwhile. Snapshot ids jump in each new committer's first. While commits fail,
+//! as on a full store, a leader that has run on since an earlier one shows that the edges weren't put back.
 
 use crate::manifest::Head;
 use crate::node::Call;
@@ -27,7 +28,7 @@ const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// One lake node's answer to another.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Word {
-    heard: Heard,
+    pub heard: Heard,
     is_sure: bool,
     has_run_on: bool,
 }
@@ -47,6 +48,7 @@ struct Knowledge {
     first_seen: Option<SnapshotId>,
     /// Whether ids have jumped, or have had no need to, since this node started.
     has_run_on: bool,
+    has_failed_to_commit: bool,
 }
 
 impl Knowledge {
@@ -79,6 +81,10 @@ impl Canvass {
         self.knowledge.lock().has_run_on = true;
     }
 
+    pub fn failed_to_commit(&self) {
+        self.knowledge.lock().has_failed_to_commit = true;
+    }
+
     pub fn has_run_on(&self) -> bool {
         self.knowledge.lock().has_run_on
     }
@@ -99,10 +105,11 @@ impl Canvass {
         let mut last = self.last.lock().await;
         if last.is_none_or(|began| began <= asked) {
             *last = Some(Instant::now());
-            let (mut words, (by_edges, has_a_leader)) =
+            let (mut words, mut by_edges) =
                 futures::join!(self.ask_lake_nodes(), ask_edges(&self.net));
-            words.push(Word { heard: by_edges, is_sure: has_a_leader, has_run_on: false });
             let (mut known, mut heard) = (self.knowledge.lock(), heard.lock());
+            by_edges.has_run_on &= known.has_failed_to_commit;
+            words.push(by_edges);
             for word in words {
                 *heard = word.heard.max(*heard);
                 known.sure_at = word.is_sure.then(now).or(known.sure_at);
@@ -131,9 +138,9 @@ fn answer_time(net: &Net, node: NodeId) -> Duration {
     ANSWER_TIME + 4 * net.round_trip(node)
 }
 
-/// The highest snapshot that any edge has heard of, and whether a leader is among them or there are
+/// The highest snapshot that any edge has heard of. It is sure if a leader is among them, or there are
 /// no edges to ask.
-pub(crate) async fn ask_edges(net: &Net) -> (Heard, bool) {
+pub(crate) async fn ask_edges(net: &Net) -> Word {
     let ask = async |node: NodeId| {
         let call = net.call(node, Service::Node, &NodeCall::Status, answer_time(net, node));
         call.await.ok().and_then(Result::<NodeStatus>::ok)
@@ -141,5 +148,7 @@ pub(crate) async fn ask_edges(net: &Net) -> (Heard, bool) {
     let asks: Vec<_> = net.config().with_role(Role::Edge).map(|it| ask(it.id)).collect();
     let answers = join_all(asks).await;
     let heard = answers.iter().flatten().map(|status| status.heard).max().unwrap_or_default();
-    (heard, answers.is_empty() || answers.iter().flatten().any(|it| !it.leading.is_empty()))
+    let is_sure = answers.is_empty() || answers.iter().flatten().any(|it| !it.leading.is_empty());
+    let has_run_on = answers.iter().flatten().any(|it| it.has_shipped.as_deref() == Some(&true));
+    Word { heard, is_sure, has_run_on }
 }

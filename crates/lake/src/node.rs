@@ -1,6 +1,6 @@
 //! The shell around [`protocol::Node`]: it feeds it calls and time, and does its I/O.
 
-use crate::canvass::ask_edges;
+use crate::canvass::{Canvass, ask_edges};
 use crate::files::{Columns, bundle, encode_fresh, log};
 use crate::idle::Idle;
 use crate::inherited::Held;
@@ -109,7 +109,7 @@ fn logged<T>(what: &str, outcome: Outcome<T>) -> Option<T> {
 
 impl Lake {
     pub(crate) async fn heard_by_edges(&self) -> Heard {
-        ask_edges(&self.net).await.0
+        ask_edges(&self.net).await.heard
     }
 
     /// Tells this node's readers, its log and the other lake nodes if the lake has stopped.
@@ -241,7 +241,7 @@ impl Lake {
                     Some(None) => {
                         tracing::info!(snapshot = %head.snapshot, "another node committed first")
                     }
-                    None => {}
+                    None => self.objects.canvass.iter().for_each(Canvass::failed_to_commit),
                 }
                 Input::HeadPut(put.flatten())
             }

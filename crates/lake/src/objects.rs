@@ -451,7 +451,7 @@ impl Objects {
         }
     }
 
-    async fn read_unrefuted_head(&self) -> Outcome<Arc<Head>> {
+    pub async fn read_unrefuted_head(&self) -> Outcome<Arc<Head>> {
         let seen = self.latest().heard().max(*self.heard.lock());
         let mut verdict = self.verdict.subscribe();
         let head = self.read_head().await?.map(|(head, _)| head).unwrap_or_default();

@@ -418,6 +418,9 @@ pub struct NodeStatus {
     pub purged: Option<Purged>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub residue: Option<Since<3, Residue>>,
+    /// Whether the lake has accepted a shipment from one of its leaders in that leader's present term.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_shipped: Option<Since<3, bool>>,
 }
 
 /// A group of which other members hold another history, while nothing shows which is the later.

@@ -134,6 +134,10 @@ impl Leader {
         self.rifts.is_trusted(env, replica)
     }
 
+    pub fn has_shipped(&self) -> bool {
+        self.rifts.is_checked()
+    }
+
     pub fn awaits_witness(&self, env: &Env, replica: &Replica) -> bool {
         self.rifts.awaits_witness(env, replica)
     }

@@ -184,7 +184,12 @@ pub(crate) async fn run(lake: Lake) {
         if lake.objects.trouble().is_some() {
             lake.objects.damage.forget_missing();
         }
-        let Ok(head) = lake.objects.newest().await else { continue };
+        let Ok(head) = lake.objects.newest().await else {
+            if let Err(fault) = lake.make_room_for_a_first_commit().await {
+                tracing::debug!(%fault, "no room could be made in the store");
+            }
+            continue;
+        };
         let me = lake.net.me();
         let mine = head.shard_ids().zip(&head.shards).filter(|(_, shard)| shard.ingester == me);
         let shared = [Chore::Horizon, Chore::Erasures, Chore::SweepShared]

@@ -48,6 +48,16 @@ impl Lake {
         Ok(())
     }
 
+    /// What one `head` has replaced stays so in every later one, so this needs no proof of the newest.
+    pub(super) async fn make_room_for_a_first_commit(&self) -> Outcome<()> {
+        if self.objects.must_jump() && self.objects.put_error().is_some() {
+            for shard in self.objects.read_unrefuted_head().await?.shard_ids() {
+                self.delete_due(shard).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a bundle's grace is over in every shard.
     fn is_spent(&self, head: &Head, bundle: ObjectId) -> bool {
         let grace = Duration::from_secs(self.options.in_force().grace_seconds);

@@ -1,7 +1,8 @@
 //! The cases in `tests/cases/store`.
 
 cases! {
-    stop_lake_node_cannot_start_while_the_store_is_full fails with "The lake caught up: False",
+    stop_lake_node_cannot_start_while_the_store_is_full,
+    stop_restarted_cluster_reads_and_frees_nothing_in_a_full_store,
     wrong_damaged_shared_file_freezes_every_iceberg_table,
     wrong_new_committer_gives_a_lost_snapshots_id_to_another,
 }
