@@ -3,7 +3,8 @@
 - **Found by:** an independent tester, which was a model
 - **How it showed:** Four failures were accepted and mended. Four new ones then didn't stop the rollout.
 - **Cause:** Further failures were the total less those accepted, and the total falls with each mend.
-- **Fix:** Each member of a group notes the databases that fail after the last resumption, and the status counts those that still do.
-- **Cost:** A field of the status, from cluster version 3.
-- **Left:** The notes are in memory. For a failure that a restart or a move takes out of them, the old subtraction applies.
-- **Tests:** `promise_rollout_does_not_stop_once_accepted_failures_are_mended`.
+- **Fix:** A database notes that it failed after the last resumption, and the status counts those that still do. The notes were
+  first kept in each member's memory, where a restart or a move lost them. They are now part of the database's identity.
+- **Cost:** A field of the status and one of the identity, from cluster version 3. Before that, the old subtraction applies. A failure
+  that is accepted while its database moves may count again, and so stop the rollout once more.
+- **Tests:** `promise_rollout_does_not_stop_once_accepted_failures_are_mended` and `wrong_mended_failures_hide_a_new_one_that_has_moved`.

@@ -17,9 +17,6 @@ pub struct Census {
     pub failed_upgrades: BTreeSet<(AppId, DbId)>,
     /// Those of them that aren't just put off, by the version that they can't reach.
     pub failures_by_version: BTreeMap<(AppId, Version), u64>,
-    /// Those that were seen to fail a version with a stage since its rollout was last resumed. Some may have
-    /// been mended, or have left.
-    pub newly_failed: BTreeMap<AppId, BTreeSet<DbId>>,
     /// All that are sealed, and some that have been resumed since.
     pub sealed: BTreeSet<DbId>,
     /// The times before which databases' tokens are void, until the node has taken them.

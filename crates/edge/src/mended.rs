@@ -60,6 +60,7 @@ impl Replica {
         let NewDatabase { name, app, .. } = database;
         let identity = Identity {
             previewed: None,
+            newly_failed: None,
             name: name.into(),
             app,
             version,

@@ -4,32 +4,47 @@
 use crate::census::failed_version;
 use crate::replica::Replica;
 use std::sync::Arc;
+use tidewater_model::updates::Since;
 use tidewater_model::versions::StoredVersion;
-use tidewater_model::{AppId, DbId};
+use tidewater_model::{AppId, DbId, Version};
 
 impl Replica {
-    /// The database's app, if that has a stage and the database has failed to reach its version.
-    pub(crate) fn stage_failed_by(&self, db: DbId) -> Option<AppId> {
+    /// The newest version of the database's app, if that has a stage and the database has failed to reach it.
+    fn stage_failed_by(&self, db: DbId) -> Option<Version> {
         let database = self.state.databases.get(&db)?;
         let last = self.state.versions.apps.get(&database.identity.app?)?.last()?;
         let has_stage = last.rollout.as_ref()?.stage.is_some();
-        (has_stage && failed_version(database)? == last.version).then_some(last.app)
+        failed_version(database).filter(|it| has_stage && *it == last.version)
     }
 
-    /// A new version, and a change to a rollout that was halted, start the count afresh.
+    pub(crate) fn set_upgrade_failure(&mut self, db: DbId, failure: Option<(Version, String)>) {
+        let had_failed = self.stage_failed_by(db);
+        self.amend(db, |identity| identity.failed_upgrade = failure.map(Box::new));
+        let failed = self.stage_failed_by(db);
+        if failed != had_failed {
+            let failed = failed.and_then(|it| Since::new(self.state.cluster_version, it));
+            self.amend(db, |identity| identity.newly_failed = failed);
+        }
+    }
+
+    /// A change to a rollout that was halted starts the count afresh.
     pub(crate) fn add_version(&mut self, version: &Arc<StoredVersion>) {
         let last = self.state.versions.apps.get(&version.app).and_then(|it| it.last());
         if let Some(last) = last.filter(|it| it.revision() < version.revision())
-            && (last.version < version.version
-                || last.rollout.as_ref().is_some_and(|it| it.halt.is_some()))
+            && last.rollout.as_ref().is_some_and(|it| it.halt.is_some())
         {
-            self.census.newly_failed.remove(&version.app);
+            for db in Vec::from_iter(self.newly_failed(version.app)) {
+                self.amend(db, |identity| identity.newly_failed = None);
+            }
         }
         self.state.versions.add(version, self.state.time);
     }
 
-    pub(crate) fn count_newly_failed(&self, app: AppId) -> u64 {
-        let seen = self.census.newly_failed.get(&app).into_iter().flatten();
-        seen.filter_map(|db| self.stage_failed_by(*db)).count() as u64
+    pub(crate) fn newly_failed(&self, app: AppId) -> impl Iterator<Item = DbId> {
+        let failed = self.census.failed_upgrades.range((app, DbId(0))..=(app, DbId(u64::MAX)));
+        failed.map(|(_, db)| *db).filter(|db| {
+            let noted = self.state.databases[db].identity.newly_failed;
+            noted.is_some_and(|it| Some(*it) == self.stage_failed_by(*db))
+        })
     }
 }

@@ -222,13 +222,7 @@ impl Replica {
             Item::RevokeTokens { db, before } => self.amend(db, |identity| {
                 identity.tokens_revoked_before = identity.tokens_revoked_before.max(before);
             }),
-            Item::UpgradeFailure { db, failure } => {
-                let had_failed = self.stage_failed_by(db).is_some();
-                self.amend(db, |identity| identity.failed_upgrade = failure.map(Box::new));
-                if let Some(app) = self.stage_failed_by(db).filter(|_| !had_failed) {
-                    self.census.newly_failed.entry(app).or_default().insert(db);
-                }
-            }
+            Item::UpgradeFailure { db, failure } => self.set_upgrade_failure(db, failure),
             Item::Publish(version) => self.state.versions.add_whole(&version, self.state.time),
             Item::AddVersion(version) => self.add_version(&version),
             Item::Region(region) => self.state.region = Some(region),
@@ -376,6 +370,7 @@ impl Replica {
             written_at: Timestamp(0),
             changed_at: Timestamp(0),
             previewed: None,
+            newly_failed: None,
         };
         let position = Position { epoch: Epoch(1), lsn: Lsn(0) };
         let stored = self.state.new_file();
@@ -407,7 +402,7 @@ impl Replica {
         }
     }
 
-    fn amend(&mut self, db: DbId, change: impl FnOnce(&mut Identity)) {
+    pub(crate) fn amend(&mut self, db: DbId, change: impl FnOnce(&mut Identity)) {
         if let Some(database) = self.state.databases.get_mut(&db)
             && database.sealed_for.is_none()
         {

@@ -81,6 +81,9 @@ pub struct Identity {
     /// The newest version that a client has read from a preview. Nothing may keep that from it now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previewed: Option<Since<3, Version>>,
+    /// The staged version that it can't reach, unless that rollout has been resumed in spite of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newly_failed: Option<Since<3, Version>>,
 }
 
 impl Identity {

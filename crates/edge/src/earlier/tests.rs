@@ -15,6 +15,7 @@ const PAGES: u32 = 300;
 fn database(db: DbId) -> Database {
     let identity = Identity {
         previewed: None,
+        newly_failed: None,
         name: db.to_string().into(),
         app: None,
         version: Version(0),

@@ -75,7 +75,7 @@ impl Home<'_> {
             failures_by_version: failures.map(|((_, version), count)| (*version, *count)).collect(),
             newly_failed: Since::new(
                 self.replica.state.cluster_version,
-                self.replica.count_newly_failed(app),
+                self.replica.newly_failed(app).count() as u64,
             ),
             rows_changed: self.replica.state.upgraded_rows.of(app),
             rollout: self.replica.state.versions.apps[&app].rollout().cloned(),
