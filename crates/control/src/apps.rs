@@ -192,7 +192,7 @@ impl Control {
         let Publication { sql, locked, retire_before, stage } = publication;
         let last = app.versions.last();
         if let Some(before) = retire_before.filter(|r| last.is_some_and(|v| *r > v.oldest_live)) {
-            self.check_nothing_is_stuck(name, app.id, before).await?;
+            self.check_nothing_is_stuck(name, app.id, app.versions.first_standing(before)).await?;
         }
         let (published_at, cluster_version) =
             futures::try_join!(self.time_to_publish(app), self.cluster_version())?;

@@ -48,8 +48,10 @@ struct Versions {
     effects: Mutex<BTreeMap<Version, Arc<Effects>>>,
     /// The foreign keys that each version is the last to have.
     last_keys: Mutex<LastKeys>,
-    /// The answers of [`App::up_to`].
-    shortened: Mutex<BTreeMap<Version, App>>,
+    /// The answers of [`App::up_to`] and [`App::held_at`].
+    shortened: Mutex<BTreeMap<(Version, Option<bool>), App>>,
+    /// Whether it is locked, if a version that it leaves out has changed that.
+    later_lock: Option<bool>,
 }
 
 /// A copy is made only to be changed, so it leaves out the answers that a change may outdate.
@@ -63,6 +65,7 @@ impl Clone for Versions {
             flaws: self.flaws.clone(),
             last_keys: Mutex::new(self.last_keys.lock().clone()),
             shortened: Mutex::new(self.shortened.lock().clone()),
+            later_lock: self.later_lock,
             ..Self::default()
         }
     }
@@ -79,6 +82,7 @@ impl Versions {
         let is_first = self.series.last().is_none();
         assert!(is_first || self.is_followed_by(&next), "versions come in order");
         if next.withdraws {
+            self.lenses.get_mut().retain(|(stored, _), _| stored.next() != next.version);
             self.last_change_of_data = self.change_of_data_before(Version(next.version.0 - 1));
         } else if next.changes_rows {
             self.last_change_of_data = next.version;
@@ -181,14 +185,32 @@ impl App {
     /// The app as it was when this version was the newest.
     #[must_use]
     pub fn up_to(&self, version: Version) -> Self {
+        self.shortened(version, None)
+    }
+
+    /// The app for a database that a rollout holds at this version. Only the rollout's own version
+    /// has its lock held: an earlier one's was in force before the pause.
+    #[must_use]
+    pub fn held_at(&self, version: Version) -> Self {
+        if version >= self.newest() {
+            return self.clone();
+        }
+        let locked = |version| self.stored(version).map(|it| it.locked);
+        let released = Version(self.newest().0 - u32::from(!self.withdraws(self.newest())));
+        self.shortened(version, locked(released).filter(|it| Some(*it) != locked(version)))
+    }
+
+    fn shortened(&self, version: Version, later_lock: Option<bool>) -> Self {
         if version >= self.newest() {
             return self.clone();
         }
         let shorten = || {
             let kept = self.stored_from(self.first()).take_while(|it| it.version <= version);
-            kept.cloned().collect()
+            let mut app = Self::from_iter(kept.cloned());
+            Arc::make_mut(&mut app.0).later_lock = later_lock;
+            app
         };
-        self.0.shortened.lock().entry(version).or_insert_with(shorten).clone()
+        self.0.shortened.lock().entry((version, later_lock)).or_insert_with(shorten).clone()
     }
 
     /// Shares all that it has, lenses included, with every equal app in the process that does so.
@@ -290,7 +312,7 @@ impl App {
     }
 
     pub fn locked(&self) -> bool {
-        self.last().is_some_and(|newest| newest.locked)
+        self.0.later_lock.unwrap_or_else(|| self.last().is_some_and(|newest| newest.locked))
     }
 
     /// Whether this version's migration changes rows.
@@ -451,7 +473,7 @@ impl App {
         };
         let mut lens = Lens::of_client(self, &Plan::storage_of(&newest)?, [&newest, &spoken])?;
         self.between(newest.oldest_live, stored).for_each(|live| lens.claim_names(&live.schema));
-        lens.identify(&newest, &spoken);
+        lens.identify(&newest, &spoken, client < stored && self.is_withdrawn(stored));
         Ok(lens)
     }
 }

@@ -21,6 +21,10 @@ const MAGIC: &[u8] = PLAN.magic;
 const PLAIN: u8 = 5;
 /// The first format that only 0.3.1 and later have run. It has a secret.
 pub const KEYED: u8 = 4;
+/// Before this, a migration kept whole the foreign keys that a withdrawn version had dropped.
+pub const STANDING_DROPS: ClusterVersion = ClusterVersion(3);
+/// Before this, an own view's column took the hidden name of the dropped one that it reads.
+pub const NAMED_RESULTS: ClusterVersion = ClusterVersion(3);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Plan {

@@ -45,6 +45,7 @@ impl App {
     }
 
     /// The version that a database goes on to from `at`, which is zero if it is yet to be made.
+    /// `has_failed` says that it tried the newest version and failed, which one that is put off has not.
     pub fn open_to(&self, database: &str, at: Version, has_failed: bool) -> Version {
         let newest = self.newest();
         let rollout = self.rollout().filter(|_| at < newest && !planted("ignore-the-stage"));
@@ -113,6 +114,11 @@ impl App {
     /// This version, or the one before if it was withdrawn.
     pub fn last_standing(&self, version: Version) -> Version {
         Version(version.0 - u32::from(self.is_withdrawn(version)))
+    }
+
+    /// This version, or the one after if it was withdrawn.
+    pub fn first_standing(&self, version: Version) -> Version {
+        Version(version.0 + u32::from(version < self.newest() && self.is_withdrawn(version)))
     }
 
     /// The versions whose migrations take a database from one version to another. One that is

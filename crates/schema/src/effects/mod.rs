@@ -114,6 +114,16 @@ impl Effects {
         inserts && self.statements.iter().any(|it| it.all.removes.contains(&table))
     }
 
+    /// Whether rows that it inserts into a table may come from another, be it by way of a third.
+    pub(crate) fn fills_from(&self, table: TableId, source: TableId) -> bool {
+        let mut holders = BTreeSet::from([source]);
+        self.statements.iter().any(|Effect { own, .. }| {
+            let is_reached = !own.sources.is_disjoint(&holders);
+            holders.extend(own.inserts.iter().filter(|_| is_reached));
+            holders.contains(&table)
+        })
+    }
+
     /// Whether what a row gets may depend on the table's other rows, as a running number does. Any
     /// table that has been written by then may pass that on.
     pub fn relates_rows(&self, table: TableId) -> bool {

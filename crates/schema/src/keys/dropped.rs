@@ -3,7 +3,7 @@
 use super::ForeignKey;
 use crate::App;
 use crate::names::Names;
-use crate::plan::{KEYED, Plan};
+use crate::plan::{KEYED, Plan, STANDING_DROPS};
 use crate::storage::Storage;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema, Table};
@@ -60,8 +60,40 @@ impl App {
         newest: &AppVersion,
         storage: &Storage,
     ) -> Result<Vec<Dropped>> {
+        // What a withdrawn version dropped has come back.
+        let stands = |it: &Version| it.next() == newest.version || !self.is_withdrawn(it.next());
+        self.dropped_after(
+            (oldest.0..newest.version.0).map(Version).filter(stands),
+            newest,
+            storage,
+        )
+    }
+
+    /// Those that a version's migration keeps whole. A replay must give the rows that a home gave.
+    pub(crate) fn dropped_for_migration(
+        &self,
+        running: &AppVersion,
+        plan: &Plan,
+    ) -> Result<Vec<Dropped>> {
+        if plan.effects.is_none() {
+            return Ok(Vec::new());
+        }
+        if plan.cluster_version < STANDING_DROPS {
+            let live = (running.oldest_live.0..running.version.0).map(Version);
+            return self.dropped_after(live, running, &plan.storage);
+        }
+        self.dropped_since(running.oldest_live, running, &plan.storage)
+    }
+
+    /// Those that the version after each of these drops.
+    fn dropped_after(
+        &self,
+        versions: impl Iterator<Item = Version>,
+        newest: &AppVersion,
+        storage: &Storage,
+    ) -> Result<Vec<Dropped>> {
         let mut found = Vec::new();
-        for last_known in (oldest.0..newest.version.0).map(Version) {
+        for last_known in versions {
             let known = self.known_last_keys().get(&last_known).cloned();
             let keys = known.map_or_else(|| self.last_keys(last_known), Ok)?;
             for key in keys.iter().filter(|key| key.fits(storage)).cloned() {

@@ -4,8 +4,8 @@
 //! No b-tree depends on any of this, so only that client's lens has it.
 
 use super::entries::{TriggerRenderer, trigger_entry};
-use super::key_guards;
 use super::newer_keys::mark_newer_keys;
+use super::{key_guards, withdrawn_checks};
 use crate::App;
 use crate::keys::{ForeignKey, OnDelete, UniqueKey};
 use crate::names::HIDDEN;
@@ -33,6 +33,10 @@ impl FormerRules {
         let mut rules = Self { storage: storage.clone(), triggers: Vec::new() };
         if client.version == newest.version {
             return Ok(rules);
+        }
+        if app.is_withdrawn(newest.version) {
+            let withdrawal = app.version(newest.version.next()).expect("it is published");
+            withdrawn_checks::relax(&mut rules.storage, &Plan::storage_of(&withdrawal)?);
         }
         for [last, next] in drops(app, [newest, client]) {
             let had = Plan::storage_of(&last)?;

@@ -14,6 +14,7 @@ mod own_ddl;
 mod search;
 mod strays;
 pub(crate) mod trigger_views;
+mod withdrawn_checks;
 
 pub use captured::{Captured, CapturedColumn};
 
@@ -139,12 +140,20 @@ impl Lens {
         self.app_names.extend(tables.chain(objects).map(|name| name.to_ascii_lowercase()));
     }
 
-    pub(crate) fn identify(&mut self, stored: &AppVersion, client: &AppVersion) {
-        let hash = blake3::hash(&postcard::to_stdvec(&(stored, client)).expect("it encodes"));
+    pub(crate) fn identify(
+        &mut self,
+        stored: &AppVersion,
+        client: &AppVersion,
+        is_withdrawn: bool,
+    ) {
+        let hash = blake3::hash(
+            &postcard::to_stdvec(&(stored, client, is_withdrawn)).expect("it encodes"),
+        );
         self.id = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
     }
 
-    /// The same for every lens that an [`App`](crate::App) makes from the same two versions.
+    /// The same for every lens that an [`App`](crate::App) makes from the same two versions, until
+    /// the stored one is withdrawn.
     pub fn id(&self) -> u64 {
         self.id
     }

@@ -9,6 +9,7 @@ mod former_keys;
 mod inheritance;
 mod reading;
 mod rebuilds;
+mod returning_parents;
 mod rows;
 mod samples;
 mod script;
@@ -138,7 +139,7 @@ pub fn compile(earlier: &App, migration: &Migration) -> Result<Compiled, Mistake
             "version {version} can't retire itself: retire versions before {version} at most"
         )));
     }
-    let oldest_live = Version(oldest_live.0 + u32::from(earlier.is_withdrawn(oldest_live)));
+    let oldest_live = earlier.first_standing(oldest_live);
     let sql = reading::checked_text(&migration.sql)?;
     let plan = last.map(Plan::of).transpose().map_err(|e| Mistake::new(e.message))?;
     let Plan { storage: published, mut ids, mut retypes, .. } = plan.unwrap_or_default();

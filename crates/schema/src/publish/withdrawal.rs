@@ -4,7 +4,7 @@
 //! passes over both has next to nothing to do, and one that took the withdrawn version is reshaped as
 //! between any two storages. What that version dropped is still stored, since the one before knows it.
 
-use super::{Migration, Mistake, compile};
+use super::{Migration, Mistake, compile, returning_parents};
 use crate::App;
 use crate::effects::Effects;
 use crate::keys::ForeignKey;
@@ -50,6 +50,10 @@ pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> 
     keep_as_written(&mut plan.storage, &taken.storage);
     plan.ids.add(&taken.ids);
     plan.ids.trim(&instead.schema);
+    let effects = earlier.effects(last.version).map_err(|error| Mistake::new(error.message))?;
+    let (schemas, storages) = ([&last.schema, &instead.schema], [&taken.storage, &plan.storage]);
+    let tests = returning_parents::tests(schemas, storages, &effects);
+    plan.stages.extend(stage(&last.schema, &taken.storage, tests));
     plan.stages.extend(dropping_virtual_tables(&last.schema, &taken.storage, &instead.schema));
     plan.stages.extend(testing_children(
         &last.schema,

@@ -32,7 +32,7 @@ use crate::App;
 use crate::keys::{Dropped, Fates, LooseKey};
 use crate::lens::{Captured, Lens};
 use crate::names::Names;
-use crate::plan::{Plan, Stage};
+use crate::plan::{NAMED_RESULTS, Plan, Stage};
 use crate::seeing::Columns;
 use crate::sql::quote;
 use crate::storage::{Storage, StoredTable};
@@ -349,6 +349,9 @@ impl<'a> Upgrader<'a> {
             missed,
             numbering,
             counts_empty_copies: is_converted(to),
+            names_results: Version(0) < from
+                && from < to
+                && plan(to)?.cluster_version >= NAMED_RESULTS,
         };
         if spares && from > Version(0) && from < to {
             own_names::check(&crate::text::read(self.connection)?, app, &shape.lens, [from, to])?;
@@ -378,14 +381,12 @@ impl<'a> Upgrader<'a> {
                         ChangeCounters::install(connection)?,
                     )),
                 };
-                let Plan { mut stages, secret, effects, storage, .. } = plan(version)?;
-                // A replay must give the rows that 0.3.1 or earlier gave.
-                let running = published(version)?;
-                let oldest = if effects.is_some() { running.oldest_live } else { version };
+                let running = plan(version)?;
                 self.dropped_keys = app
-                    .dropped_since(oldest, &running, &storage)
+                    .dropped_for_migration(&*published(version)?, &running)
                     .map_err(|error| unavailable(error.message))?
                     .into();
+                let Plan { mut stages, secret, .. } = running;
                 self.unknowable.clear();
                 if (inputs.is_home || secret.is_some()) && from > Version(0) {
                     let before = plan(Version(version.0 - 1))?;

@@ -4,7 +4,7 @@ use crate::fleet::Fleet;
 use std::sync::Arc;
 use tidewater_model::rollout::{Halt, Rollout, Stage};
 use tidewater_model::{Timestamp, Version};
-use tidewater_schema::{App, withdraw};
+use tidewater_schema::{App, Migration, publish, withdraw};
 
 impl Fleet {
     fn withdraw(&mut self) {
@@ -125,4 +125,85 @@ fn a_table_keeps_its_rowids_while_a_live_version_has_them() {
     assert!(fleet.refusal(&file).contains("the rowids of t"));
     fleet.try_publish(&file, Some(2)).unwrap();
     fleet.publish("ALTER TABLE t ADD b");
+}
+
+#[test]
+fn a_withdrawn_drop_leaves_no_dropped_key() {
+    let mut fleet = Fleet::new("CREATE TABLE t(a PRIMARY KEY); CREATE TABLE c(a REFERENCES t)");
+    fleet.publish("DROP TABLE c");
+    fleet.withdraw();
+    fleet.publish("DROP TABLE c");
+    assert_eq!([2, 3, 4].map(|at| fleet.app.dropped_keys(Version(at)).unwrap().len()), [1, 0, 1]);
+}
+
+#[test]
+fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
+    const PARENT: &str = "CREATE TABLE t(id INTEGER PRIMARY KEY, name);";
+    let anew = format!("DELETE FROM c; DROP TABLE t; {PARENT}");
+    let other = |column| {
+        format!(
+            "DELETE FROM c; CREATE TABLE u(id INTEGER PRIMARY KEY, {column});
+             ALTER TABLE c ALTER COLUMN a TO a REFERENCES u;"
+        )
+    };
+    for (file, write, is_same) in [
+        (anew.clone(), "INSERT INTO t VALUES (1, 'South')", false),
+        (anew + "INSERT INTO t VALUES (1, 'North')", "INSERT INTO t VALUES (2, 'South')", true),
+        (other("title"), "INSERT INTO u VALUES (1, 'South')", false),
+        (other("name") + "INSERT INTO u SELECT * FROM t", "UPDATE u SET name = 'N'", true),
+    ] {
+        let mut fleet = Fleet::new(&format!("{PARENT} CREATE TABLE c(a REFERENCES t)"));
+        fleet.sql(1, "INSERT INTO t VALUES (1, 'North'), (2, 'East')");
+        fleet.publish(&file);
+        fleet.sql(2, write);
+        fleet.sql(2, "INSERT INTO c VALUES (1)");
+        fleet.withdraw();
+        if !is_same {
+            assert!(fleet.upgrade().expect_err(&file).cause.contains("other rows of the t"));
+            fleet.connection.execute_batch("UPDATE c SET a = NULL").unwrap();
+        }
+        let parents = fleet.sql(3, "SELECT name FROM c JOIN t ON id = a");
+        assert_eq!(parents, if is_same { "'North'" } else { "" }, "{file}");
+    }
+}
+
+#[test]
+fn rows_can_be_mended_to_fit_a_check_that_returns() {
+    let check = |column, value| format!("{column} CHECK ({column} IN ('open', '{value}'))");
+    let mut fleet = Fleet::new(&format!(
+        "CREATE TABLE t({}, {}, n CHECK (n > 0))",
+        check("a", "done"),
+        check("b", "done")
+    ));
+    fleet.sql(1, "INSERT INTO t VALUES ('done', 'done', 1)");
+    let rename = |it| {
+        let alter = format!("ALTER TABLE t ALTER COLUMN {it} TO");
+        format!("{alter} {it}; UPDATE t SET {it} = 'closed'; {alter} {};", check(it, "closed"))
+    };
+    fleet.publish(&(rename("a") + &rename("b") + "ALTER TABLE t RENAME b TO c"));
+    assert!(fleet.try_sql(1, "UPDATE t SET a = 'done'").is_err());
+    fleet.withdraw();
+    fleet.upgrade().unwrap_err();
+    fleet.app.lens(Version(2), Some(Version(1))).unwrap().fit(&fleet.connection).unwrap();
+    let fits = |set| fleet.connection.execute_batch(&format!("UPDATE t SET {set}")).is_ok();
+    assert_eq!(["a = 'other'", "n = 0"].map(fits), [false; 2]);
+    assert_eq!(["a = 'closed'", "a = 'done'", "b = 'done'"].map(fits), [true; 3]);
+    assert_eq!(fleet.sql(3, "SELECT * FROM t"), "'done'|'done'|1");
+}
+
+#[test]
+fn a_pause_holds_only_the_lock_of_its_own_version() {
+    for locks in
+        [[false, false, true, true], [true, true, false, false], [false, false, false, true]]
+    {
+        let mut fleet = Fleet::new("CREATE TABLE t(a)");
+        for locked in locks.map(Some) {
+            let migration =
+                Migration { sql: "UPDATE t SET a = 0".into(), locked, ..Migration::default() };
+            fleet.app.push(publish(&fleet.app, &migration).unwrap().into());
+        }
+        fleet.pause();
+        assert_eq!(fleet.app.held_at(Version(2)).locked(), locks[2]);
+        assert_eq!(fleet.app.up_to(Version(2)).locked(), locks[0]);
+    }
 }

@@ -68,8 +68,7 @@ impl Route {
             let with_steps = plan.stages.iter().filter(|stage| !stage.steps.is_empty());
             // Random numbers and counts of changes would have to pass from one connection to the next.
             require(with_steps.count() <= 1, "it has DDL between two writes")?;
-            let oldest = if plan.effects.is_some() { running.oldest_live } else { version };
-            let dropped = app.dropped_since(oldest, &running, &plan.storage).map_err(unreadable)?;
+            let dropped = app.dropped_for_migration(&running, &plan).map_err(unreadable)?;
             for stage in plan.stages {
                 require(stage.merge.is_none() && stage.awaited.is_empty(), "it rebuilds a table")?;
                 let next = NamedStorage::with_keys(stage.storage, &stage.schema, version, &dropped);
