@@ -5,6 +5,7 @@
 //! as it is logged, so nothing follows a pause or a withdrawal in the log that they would have stopped.
 
 use super::Home;
+use crate::census::failed_version;
 use crate::leader::is_put_off;
 use std::borrow::Cow;
 use tidewater_engine::{App, not_rolled_out, was_withdrawn};
@@ -23,15 +24,16 @@ impl Home<'_> {
         if !app.holds_back() {
             return Some(Cow::Borrowed(app));
         }
-        let identity = &self.replica.state.databases[&db].identity;
-        let (version, has_failed) = match self.leader.locks.latest(db) {
-            Some(latest) => (latest.version.max(latest.previewed.0), latest.failed_upgrade),
-            None => (
-                identity.previewed.map_or(identity.version, |it| identity.version.max(*it)),
-                identity.failed_upgrade.is_some(),
-            ),
+        let database = &self.replica.state.databases[&db];
+        let identity = &database.identity;
+        let latest = self.leader.locks.latest(db);
+        let version = match latest {
+            Some(latest) => latest.version.max(latest.previewed.0),
+            None => identity.previewed.map_or(identity.version, |it| identity.version.max(*it)),
         };
-        Some(Cow::Owned(app.up_to(app.open_to(&identity.name, version, has_failed))))
+        let has_failed = failed_version(database) == Some(app.newest())
+            && latest.is_none_or(|it| it.failed_upgrade && !it.is_put_off);
+        Some(Cow::Owned(app.held_at(app.open_to(&identity.name, version, has_failed))))
     }
 
     /// The version at which a database starts.

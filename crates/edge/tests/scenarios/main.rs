@@ -24,4 +24,5 @@ mod previews;
 mod reseeds;
 mod restarts;
 mod serving;
+mod stops;
 mod storage;
