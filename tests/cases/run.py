@@ -34,6 +34,7 @@ OPEN_BUGS = {
     "replicas/wrong_write_off_uses_lsns_again_before_an_update_is_finalized": "and missed",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
     "recovery/wrong_snapshot_falls_if_its_only_witness_goes_with_the_store": "snapshot fell",
+    "rollouts/wrong_withdrawal_of_a_stage_of_0_4_0_gives_used_ids_again": "invoice got 2",
     "store/stop_bulk_load_beside_a_damaged_shared_file_stops_all_iceberg_loads": "got UNAVAILABLE",
     "streams/promise_hang_up_behind_the_balancer_does_not_stop_a_write": "the next write got 503",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",

@@ -1,0 +1,8 @@
+# Withdrawing a stage that 0.4.0 published gives used ids again
+
+- **Found by:** an independent tester, which was a model
+- **How it showed:** The stage took away `AUTOINCREMENT`. A database took it after the update, and gave out a deleted id after the withdrawal.
+- **Cause:** The plan of 0.4.0 drops the counter, and a stored plan must run as it did then.
+- **Open:** No fix was built. Refusing the withdrawal takes one line, but the only way on would then be to release the version to all, so that every
+  database lost its counter. A real fix must bring the counter back from the past.
+- **Tests:** `wrong_withdrawal_of_a_stage_of_0_4_0_gives_used_ids_again`, which is expected to fail.
