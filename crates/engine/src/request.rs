@@ -68,9 +68,11 @@ pub fn resume(
     let Suspended { connection, capture, uncommitted, mut progress, memory, spill, .. } =
         *transaction.0;
     progress.is_resumed = true;
+    let is_left_behind =
+        context.failed_upgrade || context.app.is_some_and(|app| app.newest() < app.oldest_live());
     // A version may have been retired, or the app locked, since the transaction began.
     if let (Some(app), Some(lens)) = (context.app, &capture.lens)
-        && !(context.failed_upgrade && (request.version.is_none() || progress.has_only_read()))
+        && !(is_left_behind && (request.version.is_none() || progress.has_only_read()))
     {
         app.admit(lens.writer())?;
     }

@@ -49,9 +49,22 @@ struct Versions {
     /// The foreign keys that each version is the last to have.
     last_keys: Mutex<LastKeys>,
     /// The answers of [`App::up_to`] and [`App::held_at`].
-    shortened: Mutex<BTreeMap<(Version, Option<bool>), App>>,
-    /// Whether it is locked, if a version that it leaves out has changed that.
-    later_lock: Option<bool>,
+    shortened: Mutex<BTreeMap<(Version, Option<Terms>), App>>,
+    /// Set if a version that it leaves out has changed them.
+    later_terms: Option<Terms>,
+}
+
+/// What clients may do, as of one version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Terms {
+    locked: bool,
+    oldest_live: Version,
+}
+
+impl Terms {
+    fn of(version: &StoredVersion) -> Self {
+        Self { locked: version.locked, oldest_live: version.oldest_live }
+    }
 }
 
 /// A copy is made only to be changed, so it leaves out the answers that a change may outdate.
@@ -65,7 +78,7 @@ impl Clone for Versions {
             flaws: self.flaws.clone(),
             last_keys: Mutex::new(self.last_keys.lock().clone()),
             shortened: Mutex::new(self.shortened.lock().clone()),
-            later_lock: self.later_lock,
+            later_terms: self.later_terms,
             ..Self::default()
         }
     }
@@ -189,28 +202,31 @@ impl App {
     }
 
     /// The app for a database that a rollout holds at this version. Only the rollout's own version
-    /// has its lock held: an earlier one's was in force before the pause.
+    /// has its lock and retirement held: an earlier one's were in force before the pause.
     #[must_use]
     pub fn held_at(&self, version: Version) -> Self {
         if version >= self.newest() {
             return self.clone();
         }
-        let locked = |version| self.stored(version).map(|it| it.locked);
-        let released = Version(self.newest().0 - u32::from(!self.withdraws(self.newest())));
-        self.shortened(version, locked(released).filter(|it| Some(*it) != locked(version)))
+        let terms = |version| self.stored(version).map(|it| Terms::of(it));
+        let released = Version(self.newest().0 - 1 - u32::from(self.withdraws(self.newest())));
+        self.shortened(
+            version,
+            terms(released.max(version)).filter(|it| Some(*it) != terms(version)),
+        )
     }
 
-    fn shortened(&self, version: Version, later_lock: Option<bool>) -> Self {
+    fn shortened(&self, version: Version, later_terms: Option<Terms>) -> Self {
         if version >= self.newest() {
             return self.clone();
         }
         let shorten = || {
             let kept = self.stored_from(self.first()).take_while(|it| it.version <= version);
             let mut app = Self::from_iter(kept.cloned());
-            Arc::make_mut(&mut app.0).later_lock = later_lock;
+            Arc::make_mut(&mut app.0).later_terms = later_terms;
             app
         };
-        self.0.shortened.lock().entry((version, later_lock)).or_insert_with(shorten).clone()
+        self.0.shortened.lock().entry((version, later_terms)).or_insert_with(shorten).clone()
     }
 
     /// Shares all that it has, lenses included, with every equal app in the process that does so.
@@ -307,12 +323,17 @@ impl App {
         self.last().map_or(Version(0), |newest| newest.version)
     }
 
+    fn terms(&self) -> Terms {
+        self.0.later_terms.or_else(|| self.last().map(|it| Terms::of(it))).unwrap_or_default()
+    }
+
+    /// It is past the newest for a database that is [held](App::held_at) on a retired version.
     pub fn oldest_live(&self) -> Version {
-        self.last().map_or(Version(0), |newest| newest.oldest_live)
+        self.terms().oldest_live
     }
 
     pub fn locked(&self) -> bool {
-        self.0.later_lock.unwrap_or_else(|| self.last().is_some_and(|newest| newest.locked))
+        self.terms().locked
     }
 
     /// Whether this version's migration changes rows.
