@@ -8,5 +8,6 @@
   values that neither version allows. The tester's lead on retirements held too: `--retire-before N` also retires a withdrawn N, which the guard for
   stuck databases didn't know.
 - **Cost:** Until such a database leaves that version, `PRAGMA integrity_check` under it lists the rows that have been mended.
+- **Left:** `--undo-upgrade` still goes by the withdrawn `CHECK`, and lists those rows as left. A mend frees the database.
 - **Tests:** `stop_database_can_never_leave_a_withdrawn_version`, `rows_can_be_mended_to_fit_a_check_that_returns` and
   `stop_retirement_strands_a_database_on_a_withdrawn_version`.
