@@ -53,7 +53,15 @@ page caches of 256 KiB to 1 MiB, read-only transactions among writes, changes of
 | The same | Extended | 91007 | `calm`, with writes that follow a read-only transaction | Fourteen promises, by [a known bug](bugs/write-after-a-read-only-transaction-brings-old-pages-back.md). Homes also gave `SQLITE_CORRUPT` |
 | `3511b074` | Extended | 90417, 90533 | With that trigger, on two databases and on one | None, in 164,888 and 142,799 requests |
 | `b7d8ed22` | First | 100371 | Phases of 30 s, without `bulk-load` | None, with 130,081 acknowledged writes |
-| `2ed91663` | Together | 101377 | | The check crashed on synced files' new `__tw_sync_` tables. With those taken out of the record, 64 checks held and three broke: two `WITHOUT ROWID` releases and 16 streams got the new refusals, and eight comparisons of feeds differed. The three of those that were read begin at a snapshot that no stream delivered. The tester takes all this for an outdated check, which no mended copy has confirmed |
+| `2ed91663` | Together | 101377 | | The check crashed on synced files' new `__tw_sync_` tables. With those taken out of the record, 64 checks held and three broke: two `WITHOUT ROWID` releases and 16 streams got the new refusals, and eight comparisons of feeds differed. The three of those that were read begin at a snapshot that no stream delivered. The tester takes all this for an outdated check, which a later tester's mended copy confirmed |
+| `819c7a5b` | Together | 92001 to 92004 | | The check crashed, or broke as above. It was then mended in 73 lines: it ignores phones' `__tw_sync_` tables, retires versions for `WITHOUT ROWID`, and accepts a stream's end where its own plans reuse a name. Its selftest caught 67 of 67 |
+| The same | Together, mended | 92007 to 92010, 92015, 92017, 92022 | Each setting of its README, a small cache and short leases | None |
+| The same | Together, mended | 92021 | A put-back and a reseed, with many releases | V1, in 1 of 164 checks: a pause lifted a retirement |
+| The same | First | 92006, 92019 | All phases but `bulk-load` | None. X1 had 37,515 checks |
+| The same | Extended | 92014, 92020 | Small caches, leases, `rolling` | None |
+| The same | Clean stops in a row | 92005 | | X1 and X2, in 516 of 12,888 requests. Of those, 197 were a refusal after a read-only transaction, and the rest were mistakes of the load |
+| The same | Clean stops in a row | 92016, 92018, 92023 | With moves and a spanning region | None, in 165 stops and 197,035 short requests. A separate case shows that a stop hangs up on a request of over 32 s |
+| The same | Random changes of key | 1000 to 1041, 2000 to 2041 | No faults | None, once a mistake of the load was mended |
 
 About 110 of the 193 promises had no judge in these runs.
 
