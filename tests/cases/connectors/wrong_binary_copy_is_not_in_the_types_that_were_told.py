@@ -125,11 +125,16 @@ with cluster("--lakes", 1) as c:
     for sql in ["hours FROM jobs", "later FROM jobs", "owed FROM totals"]:
         check(first, f"SELECT {sql}", AGAIN)
     check(attached(url, "SET pg_use_ctid_scan = false"), "SELECT hours FROM jobs", AGAIN)
-    check(attached(url, "SET pg_pages_per_task = 10"), "SELECT hours FROM jobs", "RESET")
+    check(
+        attached(url, "SET pg_pages_per_task = 10"),
+        "SELECT hours FROM jobs ORDER BY 1",
+        [(1,), (1.5,), (2,)],
+    )
 
     c.publish("field", 2, RELEASE)
     write("INSERT INTO jobs(id, size, zip) VALUES (4, 0.5, '007')")
     third = attached(url)
+    check(attached(url, "SET pg_pages_per_task = 10"), "SELECT hours FROM jobs", "RESET")
     check_all(third, "10.0")
     check(
         third, "SELECT min(size), max(fax), min(zip), max(code) FROM jobs", [(0.5, 0.5, "007", 10)]

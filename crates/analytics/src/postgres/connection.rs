@@ -3,6 +3,7 @@
 use super::catalog::PgCatalog;
 use super::copy::CopyOut;
 use super::cursors::{Cursor, Cursors, rows_to_fetch};
+use super::duckdb::Protocol;
 use super::listing::Relation;
 use super::noted::Catalogued;
 use super::reading::ClientStatement;
@@ -28,6 +29,7 @@ use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_auth::Grant;
@@ -46,6 +48,9 @@ pub struct Connection {
     pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
     pub described: Mutex<Described>,
+    /// Whether it has begun a transaction in DuckDB's words.
+    pub may_be_duckdb: AtomicBool,
+    generations: duckdb::Met,
     /// What the catalogs last told it.
     catalogued: Mutex<Option<(Arc<Catalogued>, Arc<Sight>)>>,
     catalog: OnceLock<Result<PgCatalog>>,
@@ -113,6 +118,8 @@ impl Connection {
             statements,
             cursors,
             described,
+            may_be_duckdb: false.into(),
+            generations: duckdb::Met::default(),
             catalogued,
             catalog,
             in_cycle,
@@ -161,7 +168,12 @@ impl Connection {
                 let described = self.described.lock().of(ast);
                 match described {
                     _ if copy.is_duckdbs && planned.only_table(ast).is_some() => {}
-                    Some(told) => planned.copy_as(told)?,
+                    Some(told) => {
+                        if copy.is_duckdbs {
+                            self.described.lock().use_once(ast).map_err(failure)?;
+                        }
+                        planned.copy_as(told)?;
+                    }
                     None => {
                         self.check_catalogued(&planned, ast).await.map_err(failure)?;
                         self.check_results(&planned, &query, parameters).await?;
@@ -277,14 +289,22 @@ impl Connection {
     ) -> Result<(Planner, Option<AppAt>)> {
         let (login, engine) = (self.login()?, &self.server.engine);
         let caller = self.server.authority.verify(login.token.as_deref())?;
-        let moment = self.settings.lock().moment();
+        let mut moment = self.settings.lock().moment();
+        if moment.is_none()
+            && matches!(purpose, Purpose::DuckDb)
+            && self.settings.lock().transaction.status == TransactionStatus::Idle
+            && statement.ast().is_some_and(duckdb::is_last_of_tasks)
+        {
+            moment = self.server.exports.moment_for(login)?;
+        }
+        let met = &self.generations;
         let app = AppAt::resolve(engine.reader(), &login.app, moment).await?;
         let without_erased = self.settings.lock().is_without_erased() || caller.is_without_erased();
         let app = app.without_erased(without_erased);
         self.settings.lock().pin(moment, &app.view);
         match statement.for_catalog(&app)? {
             Some(mut statement) => {
-                let relations = match duckdb::list(engine, &app, &mut statement.ast).await? {
+                let relations = match duckdb::list(engine, &app, &mut statement.ast, met).await? {
                     Some(relations) => relations,
                     None if listing::tells_types(&statement.ast) => {
                         self.list(&app, &caller).await?
@@ -292,6 +312,7 @@ impl Connection {
                     None => app.relations().map(|it| Relation::of(&app, it)).collect(),
                 };
                 let catalog = self.catalog.get_or_init(|| {
+                    self.server.exports.watch(login, &self.settings);
                     PgCatalog::new(engine.session(), &login.app, self.settings.clone())
                 });
                 let catalog = catalog.as_ref().map_err(Clone::clone)?;
@@ -300,9 +321,17 @@ impl Connection {
             None => {
                 let mut exact = statement.exact.clone()?;
                 let app = match purpose {
+                    Purpose::Query
+                        if self.may_be_duckdb.load(Ordering::Relaxed)
+                            && duckdb::is_text_scan(&app, &exact.ast) =>
+                    {
+                        duckdb::adapt_scan(engine, app, &mut exact, met, Protocol::Text).await?
+                    }
                     Purpose::Query => duckdb::adapt_text_scan(engine, app, &mut exact).await?,
                     Purpose::Parameters(room) => app.typed(Typing::Roomy(room)),
-                    Purpose::DuckDb => duckdb::adapt_scan(engine, app, &mut exact).await?,
+                    Purpose::DuckDb => {
+                        duckdb::adapt_scan(engine, app, &mut exact, met, Protocol::Binary).await?
+                    }
                 };
                 let app = engine.with_computed_types(app, &exact.words).await?;
                 let planner = Planner::new(engine.session(), app.clone(), exact)?;

@@ -21,6 +21,8 @@ pub struct Placeholders {
     arrays: Vec<usize>,
     /// The places of those that a function takes only as constants, and not as NULL.
     constants: Vec<usize>,
+    /// The places of those that are cast, to any type.
+    pub cast: Vec<usize>,
     /// The types that a cast, a function or a `LIMIT` gives to them. The first one counts.
     written: HashMap<usize, Type>,
 }
@@ -120,6 +122,9 @@ impl Visitor for Placeholders {
             && let Some(place) = place_of(start)
         {
             self.written.entry(place).or_insert(Type::INT8);
+        }
+        if let Expr::Cast { expr, .. } = expr {
+            self.cast.extend(place_of(expr));
         }
         if let Some((place, of)) = cast_of(expr) {
             self.written.entry(place).or_insert(of);

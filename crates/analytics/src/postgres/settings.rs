@@ -83,7 +83,8 @@ impl Settings {
     }
 
     pub fn moment(&self) -> Option<Moment> {
-        self.value("tidewater.at")?.parse().ok().or(self.transaction.pinned.map(Moment::Snapshot))
+        let own = self.transaction.imported.or(self.transaction.pinned.map(Moment::Snapshot));
+        self.value("tidewater.at")?.parse().ok().or(own)
     }
 
     pub fn is_without_erased(&self) -> bool {
@@ -98,8 +99,10 @@ impl Settings {
     }
 
     /// What `SET TRANSACTION SNAPSHOT` takes, to read the same moment on another connection.
-    pub fn exported_snapshot(&self) -> Result<String> {
+    pub fn exported_snapshot(&mut self) -> Result<String> {
         let picked = self.value("tidewater.at").filter(|it| !it.is_empty()).map(String::from);
+        let picked = picked.or(self.transaction.imported.map(|it| it.to_string()));
+        self.transaction.exported = self.transaction.pinned.filter(|_| picked.is_none());
         picked.or(self.transaction.pinned.map(|it| it.to_string())).ok_or_else(|| {
             Code::BadRequest.error("only a REPEATABLE READ transaction has a snapshot to export")
         })
@@ -180,7 +183,10 @@ impl Settings {
                 is_repeatable(modes).map_or(Ok(()), |it| self.set(name, level(it), false))
             }
             Set::SetTransaction { snapshot: Some(moment), .. } => {
-                self.set("tidewater.at", &moment.clone().into_string().unwrap_or_default(), true)
+                let moment = moment.clone().into_string().unwrap_or_default();
+                self.set("tidewater.at", &moment, true)?;
+                self.transaction.imported = moment.parse().ok();
+                Ok(())
             }
             Set::SetNames { charset_name, .. } => {
                 self.set("client_encoding", &charset_name.value, false)

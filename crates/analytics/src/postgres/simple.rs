@@ -14,6 +14,7 @@ use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage as Message;
 use pgwire::messages::response::EmptyQueryResponse;
 use pgwire::messages::simplequery::Query;
+use std::sync::atomic::Ordering;
 
 #[async_trait]
 impl SimpleQueryHandler for Connection {
@@ -42,6 +43,10 @@ impl Connection {
         let statements = ClientStatement::parse_all(sql).map_err(failure)?;
         if statements.is_empty() {
             return wire.feed(Message::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+        }
+        if super::duckdb::is_its_begin(sql) {
+            self.may_be_duckdb.store(true, Ordering::Relaxed);
+            self.described.lock().begin();
         }
         for statement in statements {
             let ready = self.prepare(&statement, ParamValues::List(Vec::new())).await?;

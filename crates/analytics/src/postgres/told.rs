@@ -22,6 +22,8 @@ use tidewater_model::{Code, Result};
 
 /// A client may ask a few other things between describing a query and copying it.
 const REMEMBERED_QUERIES: usize = 8;
+/// DuckDB keeps a prepared query's types for good, so a [`Trail`] is kept for many more.
+const REMEMBERED_TRAILS: usize = 1024;
 
 /// The names and types of a result's columns.
 pub type Columns = Vec<(String, Type)>;
@@ -144,14 +146,63 @@ impl Query {
 
 /// The queries that a connection has last described, newest first.
 #[derive(Default)]
-pub struct Described(VecDeque<(u64, Columns)>);
+pub struct Described {
+    last: VecDeque<(u64, Columns)>,
+    trails: VecDeque<Trail>,
+}
+
+/// What has become of all the descriptions of one query.
+#[derive(Default)]
+struct Trail {
+    query: u64,
+    first_columns: u64,
+    has_changed: bool,
+    /// The descriptions that no `COPY` has followed yet.
+    unused: usize,
+    is_copied: bool,
+}
 
 impl Described {
     pub fn note(&mut self, statement: &ast::Statement, columns: Columns) {
         if let ast::Statement::Query(query) = statement {
-            self.0.truncate(REMEMBERED_QUERIES - 1);
-            self.0.push_front((fingerprint(query), columns));
+            let (query, first_columns) = (fingerprint(query), digest(&columns));
+            let place = self.trails.iter().position(|it| it.query == query);
+            let known = place.and_then(|it| self.trails.remove(it));
+            let mut trail = known.unwrap_or(Trail { query, first_columns, ..Trail::default() });
+            let is_as_last =
+                self.last.iter().find(|it| it.0 == query).is_some_and(|it| it.1 == columns);
+            trail.has_changed |= trail.first_columns != first_columns;
+            trail.unused = if is_as_last && !trail.is_copied { trail.unused + 1 } else { 1 };
+            trail.is_copied = false;
+            self.trails.truncate(REMEMBERED_TRAILS - 1);
+            self.trails.push_front(trail);
+            self.last.truncate(REMEMBERED_QUERIES - 1);
+            self.last.push_front((query, columns));
         }
+    }
+
+    /// A statement of DuckDB may describe a query more often than it copies it.
+    pub fn begin(&mut self) {
+        self.trails.iter_mut().filter(|it| it.is_copied).for_each(|it| it.unused = 0);
+    }
+
+    /// A `postgres_query` with no description of its own was prepared, and may go by any earlier one.
+    pub fn use_once(&mut self, statement: &ast::Statement) -> Result<()> {
+        let Some((_, TableFactor::Derived { subquery, .. })) = only_source(statement) else {
+            return Ok(());
+        };
+        let query = fingerprint(subquery);
+        let Some(trail) = self.trails.iter_mut().find(|it| it.query == query) else {
+            return Ok(());
+        };
+        if trail.has_changed && trail.unused == 0 {
+            return Err(Code::BadRequest.error(
+                "this query's columns may have changed their types since DuckDB prepared it: run it \
+                 unprepared, or attach the database again and prepare it anew",
+            ));
+        }
+        (trail.unused, trail.is_copied) = (trail.unused.saturating_sub(1), true);
+        Ok(())
     }
 
     /// DuckDB's `postgres_query` describes a query, and copies some columns of it as a subquery.
@@ -159,7 +210,7 @@ impl Described {
         let ast::Statement::Query(query) = statement else { return None };
         let find = |query| {
             let sought = fingerprint(query);
-            self.0.iter().find(|it| it.0 == sought).map(|it| &it.1)
+            self.last.iter().find(|it| it.0 == sought).map(|it| &it.1)
         };
         if let Some(columns) = find(query) {
             return Some(columns.clone());
@@ -179,8 +230,12 @@ impl Described {
 
 /// Clients add a `LIMIT` to find a query's types.
 fn fingerprint(query: &ast::Query) -> u64 {
+    digest(&ast::Query { limit_clause: None, ..query.clone() }.to_string())
+}
+
+fn digest(value: &impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
-    ast::Query { limit_clause: None, ..query.clone() }.to_string().hash(&mut hasher);
+    value.hash(&mut hasher);
     hasher.finish()
 }
 

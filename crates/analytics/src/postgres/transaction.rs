@@ -5,7 +5,7 @@
 
 use pgwire::messages::response::TransactionStatus;
 use std::collections::HashMap;
-use tidewater_model::{Code, Result, SnapshotId};
+use tidewater_model::{Code, Moment, Result, SnapshotId};
 
 const MAX_SAVEPOINTS: usize = 64;
 
@@ -24,6 +24,10 @@ pub struct Transaction {
     pub repeatable: Option<bool>,
     /// The newest snapshot when a repeatable transaction first asked for it.
     pub pinned: Option<SnapshotId>,
+    /// From `SET TRANSACTION SNAPSHOT`. It takes the place of `pinned`.
+    pub imported: Option<Moment>,
+    /// `pinned`, once `pg_export_snapshot()` has given it.
+    pub exported: Option<SnapshotId>,
     before: HashMap<String, String>,
     savepoints: Vec<(String, Values)>,
 }
@@ -42,6 +46,8 @@ impl Transaction {
             values: Values { session, local: HashMap::new() },
             repeatable: None,
             pinned: None,
+            imported: None,
+            exported: None,
             savepoints: Vec::new(),
         }
     }

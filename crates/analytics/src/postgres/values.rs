@@ -74,6 +74,18 @@ pub fn of(
             None => example_of(of),
             Some(bytes) => read(bytes, of, is_text(place)).ok_or_else(|| misfit(of))?,
         };
+        if [Type::UUID, Type::UUID_ARRAY].contains(of) && is_text(place) && !value.is_null() {
+            let spelled = with_dashes(&value).ok_or_else(|| misfit(of))?;
+            // Apps store them both with dashes and without, so only a cast says which is meant.
+            if spelled != value && !prepared.placeholders.cast.contains(&place) {
+                let advice = format!(
+                    "${} has the type uuid, which no column has: cast it to text, or bind text",
+                    place + 1
+                );
+                return Err(error("42883", advice));
+            }
+            value = spelled;
+        }
         // A client that was told of a numeric sends its integers so too, and they divide as such.
         // It may send 100.0 just as it sends 100, so the column's declared type decides.
         if let ScalarValue::Decimal128(Some(digits), _, 0) = value
@@ -111,6 +123,18 @@ fn read(bytes: &[u8], of: &Type, is_text: bool) -> Option<ScalarValue> {
         Type::NUMERIC_ARRAY => binary_array(bytes, numeric_text),
         _ => binary_array(bytes, |oid| Some(u32::from_be_bytes(oid.try_into().ok()?).to_string())),
     }
+}
+
+/// A UUID, or a list of them, as PostgreSQL writes it. psycopg sends only the digits.
+fn with_dashes(value: &ScalarValue) -> Option<ScalarValue> {
+    if let ScalarValue::List(list) = value {
+        let items = ScalarValue::convert_array_to_scalar_vec(&**list).ok()?.remove(0)?;
+        let items: Vec<_> = items.iter().map(with_dashes).collect::<Option<_>>()?;
+        return Some(list_of(&items, &DataType::Utf8));
+    }
+    let Some(text) = value.try_as_str()? else { return Some(value.clone()) };
+    let bytes = hex::decode(text.replace(['-', '{', '}'], "")).ok().filter(|it| it.len() == 16)?;
+    Some([0..4, 4..6, 6..8, 8..10, 10..16].map(|it| hex::encode(&bytes[it])).join("-").into())
 }
 
 pub fn item_type(array: &Type) -> Option<DataType> {

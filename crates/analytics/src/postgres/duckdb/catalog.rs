@@ -1,6 +1,6 @@
 //! What DuckDB is told when it reads the catalogs.
 
-use super::generations::{Generations, pages_of};
+use super::generations::{Generations, Met, pages_of};
 use super::{binary, text, type_for};
 use crate::dialect::selects;
 use crate::postgres::listing::{Relation, computed, unless_slow_view};
@@ -23,6 +23,7 @@ pub async fn list(
     engine: &Engine,
     app: &AppAt,
     statement: &mut Statement,
+    met: &Met,
 ) -> Result<Option<Vec<Relation>>> {
     let only = only_table(statement);
     let Statement::Query(query) = statement else { return Ok(None) };
@@ -53,6 +54,10 @@ pub async fn list(
     };
     let store = engine.reader().lake.store();
     let generations = notes::update(&**store, &Generations::path(app), note).await?;
+    for ((table, _), generation) in told.iter().zip(&generations) {
+        met.raise(table, *generation);
+    }
+    let in_force = engine.reader().lake.head_version();
 
     let [schema, table] = match table_name {
         SelectItem::ExprWithAlias { .. } => ["table_schema", "table_name"],
@@ -67,7 +72,7 @@ pub async fn list(
         conditions.extend(all.iter().zip(generations).filter(|it| it.1 > 0).map(|(it, number)| {
             CaseWhen {
                 condition: binary(is(schema, it.schema), BinaryOperator::And, is(table, &it.name)),
-                result: parsed(pages_of(number).to_string()),
+                result: parsed(pages_of(number, in_force).to_string()),
             }
         }));
     }

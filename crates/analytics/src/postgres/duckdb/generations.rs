@@ -4,24 +4,57 @@
 //! splits a scan into tasks of [`PAGES_A_TASK`] pages, and names each task's pages. So each
 //! generation has one task more than the last. The last task gets all of the rows, and its first
 //! page says what that DuckDB was told.
+//!
+//! A scan with a `LIMIT`, or in the text protocol, names no pages. But a connection serves one DuckDB,
+//! and generations are given out in order, so it is of none before the last that the connection has met.
 
 use crate::notes;
 use crate::sql::AppAt;
 use crate::tables::{ColumnTypes, Listed};
 use object_store::ObjectStore;
 use object_store::path::Path;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use tidewater_formats::{Format, stored};
 use tidewater_lake::manifest::Stored;
 use tidewater_model::Result;
+use tidewater_model::updates::ClusterVersion;
 
 /// The default of its setting `pg_pages_per_task`.
 pub const PAGES_A_TASK: u64 = 1000;
 
-/// For any generation but the first. In a join, DuckDB doesn't split a table of under two whole tasks.
-pub fn pages_of(generation: usize) -> u64 {
-    (generation as u64 + 1) * PAGES_A_TASK
+/// Once a table has so many, earlier ones are given out again, since each costs every scan a task.
+const IN_ORDER: usize = 32;
+
+/// For any generation but the first. In a join, DuckDB doesn't split a table of under two whole tasks, and
+/// reads any other [outside its transaction](super::Exports). The second generation is known by having pages
+/// at all, though not to nodes that speak only cluster version 2.
+pub fn pages_of(generation: usize, in_force: Option<ClusterVersion>) -> u64 {
+    match generation {
+        1 if in_force >= Some(ClusterVersion(3)) => 1,
+        _ => (generation as u64 + 1) * PAGES_A_TASK,
+    }
+}
+
+/// What is known of the generation that a scan's DuckDB has.
+#[derive(Clone, Copy)]
+pub enum Generation {
+    Exactly(usize),
+    AtLeast(usize),
+}
+
+/// The latest generation of each table that one connection has met.
+#[derive(Default)]
+pub struct Met(Mutex<BTreeMap<String, usize>>);
+
+impl Met {
+    pub fn raise(&self, table: &str, generation: usize) -> usize {
+        let mut all = self.0.lock();
+        let latest = all.entry(table.into()).or_default();
+        *latest = generation.max(*latest);
+        *latest
+    }
 }
 
 /// By a table's path. No type in a generation ever changes, and none is text.
@@ -48,20 +81,26 @@ impl Generations {
         let agrees = |known: &ColumnTypes| {
             types.iter().all(|(name, of)| known.get(name).is_none_or(|it| it == of))
         };
-        let first = usize::from(all.len() > 1);
+        let first = if all.len() < IN_ORDER { all.len().saturating_sub(1) } else { 1 };
         let generation = (first..all.len()).find(|it| agrees(&all[*it])).unwrap_or(all.len());
         all.resize_with(all.len().max(generation + 1), ColumnTypes::new);
         all[generation].extend(types.clone());
         generation
     }
 
-    /// `None` if it isn't certain what a scan's DuckDB was told. A scan that names no generation may
-    /// be of any.
-    pub fn told(&self, table: &str, column: &str, generation: Option<usize>) -> Option<Listed> {
-        let all = self.0.get(table)?;
-        let possible = generation.map_or(Some(&all[..]), |it| all.get(it..=it))?;
-        let mut types = possible.iter().filter_map(|it| it.get(column).copied());
-        types.next().filter(|first| types.all(|it| it == *first))
+    pub fn has(&self, table: &str) -> bool {
+        self.0.contains_key(table)
+    }
+
+    /// Each type that a scan's DuckDB may have been told.
+    pub fn told(&self, table: &str, column: &str, generation: Generation) -> HashSet<Listed> {
+        let all = self.0.get(table).map_or(&[][..], |it| it);
+        let possible = match generation {
+            Generation::Exactly(it) => all.get(it..=it),
+            Generation::AtLeast(it) if all.len() < IN_ORDER => all.get(it..),
+            Generation::AtLeast(it) => all.get(it.min(1)..),
+        };
+        possible.into_iter().flatten().filter_map(|it| it.get(column).copied()).collect()
     }
 }
 

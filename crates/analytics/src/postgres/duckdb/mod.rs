@@ -8,11 +8,14 @@
 //! - A table's size in pages stands for the [`generations`] of its other columns' types.
 
 mod catalog;
+mod exports;
 mod generations;
 mod scan;
 
 pub use catalog::list;
-pub use scan::{adapt_scan, adapt_text_scan};
+pub use exports::Exports;
+pub use generations::Met;
+pub use scan::{Protocol, adapt_scan, adapt_text_scan, is_last_of_tasks, is_text_scan};
 
 use crate::sql::AppAt;
 use crate::tables::Listed;
@@ -24,6 +27,11 @@ use tidewater_schema::sql::affinity::Affinity;
 /// It alone writes `(FORMAT "binary")`, with those quotes.
 pub fn is_its_copy(options: &[CopyOption]) -> bool {
     matches!(options, [CopyOption::Format(name)] if name.quote_style == Some('"'))
+}
+
+/// How it begins each of its transactions.
+pub fn is_its_begin(sql: &str) -> bool {
+    sql.starts_with("BEGIN TRANSACTION ISOLATION LEVEL ")
 }
 
 /// The type in which it best reads a column whose results have `field`.

@@ -1,7 +1,7 @@
 //! DuckDB's scans read a table in the types that it was told, as it doesn't check again the conditions
 //! that it sends.
 
-use super::generations::{Generations, PAGES_A_TASK};
+use super::generations::{Generation, Generations, Met, PAGES_A_TASK};
 use super::{binary, text, type_for};
 use crate::Engine;
 use crate::dialect::selects;
@@ -23,17 +23,56 @@ use tidewater_schema::sql::quote;
 /// Where the last task of a scan ends.
 const LAST_PAGE: u64 = u32::MAX as u64;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Protocol {
+    Binary,
+    Text,
+}
+
+/// Whether this is the task that gets the rows of a scan that has several.
+pub fn is_last_of_tasks(scan: &ast::Statement) -> bool {
+    let ast::Statement::Query(query) = scan else { return false };
+    let pages = query.body.as_select().and_then(|it| take_pages(&mut it.clone()));
+    matches!(pages, Some((1.., LAST_PAGE)))
+}
+
+/// Whether a plain query has the form of its scans, in which every name is quoted.
+pub fn is_text_scan(app: &AppAt, scan: &ast::Statement) -> bool {
+    let Some((select, (schema, _, table))) = only_table(scan, app) else { return false };
+    let is_quoted = |it: &Expr| matches!(it, Expr::Identifier(name) if name.quote_style.is_some());
+    select.from[0].to_string().eq_ignore_ascii_case(&format!("\"{schema}\".{}", quote(&table.name)))
+        && select.projection.iter().all(|item| match item {
+            SelectItem::UnnamedExpr(Expr::Cast {
+                expr,
+                data_type: DataType::Varchar(None),
+                ..
+            }) => is_quoted(expr),
+            SelectItem::UnnamedExpr(expr) => is_quoted(expr),
+            _ => false,
+        })
+}
+
 /// If this is a scan of a table, gives the app with the types that DuckDB was told.
-pub async fn adapt_scan(engine: &Engine, app: AppAt, scan: &mut Statement) -> Result<AppAt> {
+pub async fn adapt_scan(
+    engine: &Engine,
+    app: AppAt,
+    scan: &mut Statement,
+    met: &Met,
+    protocol: Protocol,
+) -> Result<AppAt> {
     let Some((_, (schema, kind, table))) = only_table(&scan.ast, &app) else { return Ok(app) };
     let ast::Statement::Query(query) = &mut scan.ast else { return Ok(app) };
     let Some(select) = selects(&mut query.body).into_iter().next() else { return Ok(app) };
     let mut types = ColumnTypes::from_iter(cast_in(select).map(|it| (it.into(), Listed::Text)));
     let typed = |types: ColumnTypes| app.clone().typed(Typing::Listed(types.into()));
+    let path = path_of(schema, &table.name);
     let generation = match take_pages(select) {
-        None | Some((0, LAST_PAGE)) => None,
+        None => Generation::AtLeast(met.raise(&path, 0)),
+        Some((0, LAST_PAGE)) => Generation::AtLeast(met.raise(&path, 1)),
         Some((first, LAST_PAGE)) if first % PAGES_A_TASK == 0 => {
-            Some((first / PAGES_A_TASK) as usize)
+            let named = (first / PAGES_A_TASK) as usize;
+            met.raise(&path, named);
+            Generation::Exactly(named)
         }
         Some((first, end)) if first.checked_add(PAGES_A_TASK) == Some(end) => {
             select.selection = Some(Expr::value(Value::Boolean(false)));
@@ -49,13 +88,17 @@ pub async fn adapt_scan(engine: &Engine, app: AppAt, scan: &mut Statement) -> Re
     let now = engine.with_computed_types(app.clone(), &scan.words).await?;
     let held = Relation::of(&now, (schema, kind, table)).columns;
     let known = Generations::read(&**engine.reader().lake.store(), &app).await?;
+    // No DuckDB has listed the table, so this is another client's query.
+    if protocol == Protocol::Text && !known.has(&path) {
+        return Ok(app);
+    }
     for (column, field) in table.columns.iter().zip(held.fields()) {
         let name = field.name().to_ascii_lowercase();
         if !named.contains(&name) {
             continue;
         }
         let told = types.get(&name).copied();
-        let told = told.or_else(|| known.told(&path_of(schema, &table.name), &name, generation));
+        let told = told.or_else(|| serving_all(known.told(&path, &name, generation), protocol));
         let is_text = type_for(&now, table, column, field) == Listed::Text;
         // Numbers mustn't be compared as text, nor text be taken for the number that it spells.
         let told = told.filter(|told| match told {
@@ -78,7 +121,15 @@ pub async fn adapt_scan(engine: &Engine, app: AppAt, scan: &mut Statement) -> Re
     Ok(listed)
 }
 
-/// With `pg_use_text_protocol` a scan is a plain query, in which a mixed column can't be cast.
+/// The type that is read rightly whichever of these was told. As text, an integer is a double too.
+fn serving_all(mut told: HashSet<Listed>, protocol: Protocol) -> Option<Listed> {
+    if protocol == Protocol::Text && told.contains(&Listed::Bigint) {
+        told.remove(&Listed::Double);
+    }
+    told.iter().next().copied().filter(|_| told.len() == 1)
+}
+
+/// For a plain query that may be a scan of `pg_use_text_protocol`, in which a mixed column can't be cast.
 pub async fn adapt_text_scan(engine: &Engine, app: AppAt, scan: &mut Statement) -> Result<AppAt> {
     unquote_beside_untyped(engine, &app, scan).await?;
     let Some((select, (_, kind, table))) = only_table(&scan.ast, &app) else { return Ok(app) };
