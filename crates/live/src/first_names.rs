@@ -1,14 +1,17 @@
-//! Learns ahead of need which databases are the first of their names, so that their listeners can resume
-//! at this node while the catalog is away.
+//! Learns ahead of need which databases are the first of their names, and the namesakes of the others, so
+//! that listeners can resume at this node while the catalog is away.
 
 use crate::Live;
+use crate::namesakes::Namesake;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::Sql;
 use tidewater_model::{DbId, Result};
 
 const SURVEY_TIME: Duration = Duration::from_secs(1);
-const NEXT_DATABASES: &str = "SELECT id, name FROM databases WHERE id > ? ORDER BY id LIMIT 2000";
+const NEXT_DATABASES: &str =
+    "SELECT id, name, state FROM databases WHERE id > ? ORDER BY id LIMIT 2000";
 
 /// The first and last of each run of their ids, in order.
 #[derive(Default)]
@@ -52,8 +55,19 @@ impl Live {
              GROUP BY run ORDER BY run"
         ));
         let last = Sql::new(format!("SELECT id FROM ({NEXT_DATABASES}) ORDER BY id DESC LIMIT 1"));
-        let [runs, mut last] =
-            self.0.router.catalog().read_all([runs.bind(after), last.bind(after)]).await?;
+        let reused = Sql::new(format!(
+            "SELECT d.id, o.id, o.id IN (SELECT db FROM losses) FROM ({NEXT_DATABASES}) d
+             JOIN databases o ON o.name = d.name AND o.id != d.id AND NOT o.hidden
+             WHERE d.state != 'deleted'"
+        ));
+        let reads = [runs, reused, last].map(|it| it.bind(after));
+        let [runs, reused, mut last] = self.0.router.catalog().read_all(reads).await?;
+        self.counts_namesakes().await?;
+        let mut namesakes = BTreeMap::<DbId, Vec<_>>::new();
+        for mut row in reused {
+            namesakes.entry(row.get()).or_default().push(Namesake::read(&mut row));
+        }
+        namesakes.into_iter().for_each(|(db, all)| self.0.surveyed_namesakes.insert(db, all));
         for mut run in runs {
             self.0.first_names.add(run.get(), run.get());
         }

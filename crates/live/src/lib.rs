@@ -27,6 +27,7 @@ pub use transaction::{RowChange, Transaction};
 
 use quick_cache::sync::Cache;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use tidewater_catalog::{Home, Router, Timeouts};
 use tidewater_model::follow::{Follow, Followed, Standing};
 use tidewater_model::home::{GroupCall, GroupReply};
@@ -52,7 +53,10 @@ struct Shared {
     schemas: Cache<(AppId, Version, u64), Arc<Schema>>,
     /// The earlier databases that had each one's name.
     namesakes: Cache<DbId, Vec<namesakes::Namesake>>,
+    /// The same, as it was learned ahead of need.
+    surveyed_namesakes: Cache<DbId, Vec<namesakes::Namesake>>,
     first_names: first_names::FirstNames,
+    counts_namesakes: AtomicBool,
 }
 
 impl Live {
@@ -62,7 +66,17 @@ impl Live {
         let runtime = Box::leak(Box::new(runtime)).handle().clone();
         let ((watches, pages), schemas) = (Default::default(), Cache::new(CACHED_SCHEMAS));
         let (namesakes, first_names) = (Cache::new(CACHED_NAMESAKES), Default::default());
-        let shared = Shared { router, runtime, watches, pages, schemas, namesakes, first_names };
+        let shared = Shared {
+            router,
+            runtime,
+            watches,
+            pages,
+            schemas,
+            namesakes,
+            first_names,
+            surveyed_namesakes: Cache::new(CACHED_NAMESAKES),
+            counts_namesakes: false.into(),
+        };
         Ok(Self(Arc::new(shared)))
     }
 

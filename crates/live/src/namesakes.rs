@@ -1,9 +1,11 @@
 //! Tells a database's cursors from those of earlier databases that had its name.
 //!
-//! An event's id is its LSN. Once a name has been used again, it says whose that is too.
+//! An event's id is its LSN. Once a name has been used again, it says whose that is too. Nodes that
+//! speak only cluster version 2 refuse such ids, so namesakes count from version 3 on.
 
 use crate::follower::patiently;
 use crate::{Follower, Live};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{fmt, str::FromStr};
 use tidewater_catalog::{Row, Sql};
@@ -51,6 +53,12 @@ pub(crate) struct Namesake {
     was_written_off: bool,
 }
 
+impl Namesake {
+    pub(crate) fn read(row: &mut Row) -> Self {
+        Self { db: row.get(), was_written_off: row.flag() }
+    }
+}
+
 impl Follower {
     /// Refuses a cursor that may be another database's, and settles the form of the events' ids. A
     /// database's own token says whose its cursors are.
@@ -91,11 +99,23 @@ impl Follower {
 impl Live {
     async fn namesakes(&self, name: &str, db: DbId) -> Result<Vec<Namesake>> {
         let read = self.read_namesakes(name, db);
-        if !self.0.first_names.contains(db) {
+        let surveyed = self.0.first_names.contains(db).then(Vec::new);
+        let Some(mut surveyed) = surveyed.or_else(|| self.0.surveyed_namesakes.get(&db)) else {
             return read.await;
-        }
+        };
+        surveyed.retain(|_| self.0.counts_namesakes.load(Ordering::Relaxed));
         // The catalog comes first, since a reseed may have told it of more since the survey.
-        Ok(timeout(CATALOG_TIME, read).await.ok().and_then(Result::ok).unwrap_or_default())
+        Ok(timeout(CATALOG_TIME, read).await.ok().and_then(Result::ok).unwrap_or(surveyed))
+    }
+
+    /// Asks the catalog until it is so.
+    pub(crate) async fn counts_namesakes(&self) -> Result<bool> {
+        if !self.0.counts_namesakes.load(Ordering::Relaxed) {
+            let sql = Sql::new("SELECT in_force >= 3 FROM cluster_version");
+            let found = self.0.router.catalog().read(sql, |row| row.flag()).await?;
+            self.0.counts_namesakes.fetch_or(found == [true], Ordering::Relaxed);
+        }
+        Ok(self.0.counts_namesakes.load(Ordering::Relaxed))
     }
 
     async fn read_namesakes(&self, name: &str, db: DbId) -> Result<Vec<Namesake>> {
@@ -103,9 +123,9 @@ impl Live {
             "SELECT id, id IN (SELECT db FROM losses) FROM databases
              WHERE name = ? AND id != ? AND NOT hidden",
         );
-        let each = |row: &mut Row| Namesake { db: row.get(), was_written_off: row.flag() };
-        let read = self.0.router.catalog().read(sql.bind(name).bind(db), each);
-        self.0.namesakes.get_or_insert_async(&db, read).await
+        let read = self.0.router.catalog().read(sql.bind(name).bind(db), Namesake::read);
+        let all = self.0.namesakes.get_or_insert_async(&db, read).await?;
+        Ok(if all.is_empty() || self.counts_namesakes().await? { all } else { Vec::new() })
     }
 
     async fn may_have_had(&self, name: &str, namesake: Namesake, lsn: Lsn) -> Result<bool> {
