@@ -9,8 +9,11 @@ An independent tester, which was a model, found these. None in the table was in 
 | A listener couldn't resume at another edge of a cut-off region | Only the catalog knows whether a name was reused | Each node learns ahead which databases are the first of their names |
 | An idle database's listener was refused for an old key | The record at the cursor had expired, so every version was suspected | From cluster version 3, the lake gives the version of the state that the record left |
 | Each insert after a failed upgrade ended the app's stream | Two rows might share the released key | The insert is sent, since loading again would give the same two rows |
+| So did each update | A change has no old row, so it might have changed that key | The lake is asked for the old row, and the update is sent if its key is the same |
+| Under a reused name, a plain LSN was refused while the catalog was away | Only first names were learned ahead | So are the namesakes of up to 65,536 databases |
 
-**Cost.** Each node reads the catalog once a second, for the next 2,000 databases that it has not looked at.
+**Cost.** Each node reads the catalog once a second, for the next 2,000 databases that it has not looked at. An app's stream reads the lake again
+for each database that updates rows under another key.
 
 **Ruled out.** Taking any plain cursor while the catalog is away would lead a listener into a namesake again. Naming the database in
 every id would break programs that take ids for LSNs.
@@ -19,9 +22,6 @@ every id would break programs that take ids for LSNs.
 
 - A client still counts twice against HAProxy's `maxconn`. One `bind` has one order of protocols, so a single frontend would bring back
   either the browser's hang or Node's dropped replies. See `stop_balancer_takes_half_as_many_listeners`.
-- An update or a delete under another key still ends an app's stream, as a change has no old row. See
-  `stop_updates_after_a_failed_upgrade_end_the_apps_stream`.
-- A plain cursor still needs the catalog if its name was reused, or if the node had yet to learn of its database.
-- A write goes on after its client hangs up on the balancer. With `option abortonclose`, its case held once and failed once, so that
-  was left out. See `promise_hang_up_behind_the_balancer_does_not_stop_a_write`.
-- A feed that is bounded by `_lsn` misses the end of a stage. See `wrong_feed_by_lsn_misses_the_end_of_a_stage`.
+- A delete under another key, or an update that changes the released one, still ends an app's stream. The event would need the old row's
+  key, and another row may share that.
+- A plain cursor still needs the catalog if the node had yet to learn of its database, and the lake if its name was reused.

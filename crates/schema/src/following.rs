@@ -86,6 +86,33 @@ impl<'a> NewNames<'a> {
         let is_reuse = |it: &Difference<'_>| matches!(it, Difference::Replaced(column) if column.is_some() || self.is_of_table);
         differences(earlier, self.table, &self.columns).into_iter().find(is_reuse)
     }
+
+    /// A name that the table or a column had in an earlier version, and has got back. Events went by
+    /// another name meanwhile, so what a consumer has under this one is stale.
+    pub fn regained_from(&self, earlier: &AppVersion) -> Option<Difference<'a>> {
+        let old =
+            earlier.schema.table_named(&self.table.name).filter(|it| it.id == self.table.id)?;
+        if self.is_of_table {
+            return Some(Difference::Back(None));
+        }
+        let had = |new: &&Column| {
+            old.columns.iter().any(|it| it.id == new.id && it.name.eq_ignore_ascii_case(&new.name))
+        };
+        self.columns.iter().copied().find(had).map(|it| Difference::Back(Some(it)))
+    }
+}
+
+/// One of these virtual columns that a database computes otherwise once it has taken a staged version.
+pub fn recomputed<'a>(
+    staged: &AppVersion,
+    table: &Table,
+    columns: &[&'a Column],
+) -> Option<&'a Column> {
+    let other = staged.schema.table(table.id)?;
+    columns.iter().copied().find(|ours| {
+        let theirs = other.columns.iter().find(|it| it.id == ours.id);
+        theirs.is_some_and(|it| it.generated.is_some() && is_replaced((other, it), (table, ours)))
+    })
 }
 
 pub fn is_same_key(one: &[ColumnId], other: &[ColumnId]) -> bool {

@@ -2,7 +2,7 @@
 
 Promise: F4, an app's stream gives each transaction of all its databases.
 
-Cause: a change has no old row, so crates/history/src/feed/keys.rs can't tell that an update left the released
+Cause: a change has no old row, so it doesn't say by itself that an update left the released
 key alone. In the control, there is no duplicate to fail the upgrade.
 """
 
@@ -27,4 +27,13 @@ with cluster() as c:
     except Failure as failure:
         finish(False, f"an update was refused: {failure}")
     rows = [it["row"] for _, _, event in sent for it in event.get("changes", [])]
-    finish(rows == [{"a": 3, "b": 1}], f"the consumer heard {rows}")
+    assert rows == [{"a": 3, "b": 1}], rows
+
+    # An event can't say that a row has left its key, whether the old row is in its window or before it.
+    c.rows("untidy/schema/1", "UPDATE t SET a = 4 WHERE a = 3")
+    for cursor in [] if CONTROL else [loaded, sent[-1][1]]:
+        try:
+            finish(False, f"a change of key was sent: {app_events(c, 'field', cursor)}")
+        except Failure as failure:
+            assert failure.code == "PAST_RETENTION", failure
+    finish(True, "only the update that changed the released key ended the stream")

@@ -3,6 +3,7 @@
 use super::scratch::{self, Copied, Failure};
 use super::staged::Staged;
 use super::{Batches, name_of};
+use crate::errors::from_lake;
 use crate::mixed::MixedBuilder;
 use crate::tables::stored;
 use datafusion::arrow::array::{AsArray, BooleanArray, RecordBatch};
@@ -14,10 +15,10 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tidewater_lake::layout::{Envelope, op_number};
-use tidewater_lake::{App, Scan};
+use tidewater_lake::{App, Rows, Scan};
 use tidewater_model::changes::Op;
 use tidewater_model::schema::{AppVersion, Column, Generated, Table};
-use tidewater_model::{ColumnId, DbId, Error, ValueRef};
+use tidewater_model::{Code, ColumnId, DbId, Error, ValueRef};
 use tidewater_schema::from_sqlite;
 use tidewater_schema::sql::{commas, quote};
 
@@ -60,12 +61,20 @@ impl Generator {
         }
     }
 
-    pub fn extend(self: Arc<Self>, batches: Batches) -> Batches {
+    pub fn extend(self: Arc<Self>, batches: Batches, rows: Rows) -> Batches {
         let mut connections = Vec::new();
         let extend = move |batch: Result<RecordBatch>| {
             self.extend_one(&mut connections, batch?).map_err(|failure| {
                 let names = commas(self.outputs.iter().map(|output| &output.1));
-                failure.of(&format!("the generated column {names} of {}", self.table.name))
+                let subject = format!("the generated column {names} of {}", self.table.name);
+                match failure {
+                    // A home takes no write for which a formula fails, so this one is older than that.
+                    Failure::Sqlite(why) if rows != Rows::Live => from_lake(Code::PastRetention.error(format!(
+                        "{subject} can't be computed for a change from before its formula: {why}. Read \
+                         the whole table again, and follow its changes from the snapshot of that reply"
+                    ))),
+                    other => other.of(&subject),
+                }
             })
         };
         batches.map(extend).boxed()

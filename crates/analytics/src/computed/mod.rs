@@ -42,10 +42,11 @@ pub fn name_of(column: ColumnId) -> String {
 impl Computed {
     /// All of one slice's rows.
     fn batches(&self, reader: &Reader, scan: Scan) -> Batches {
+        let rows = scan.rows;
         match self {
             Self::Columns(generator) => generator
                 .clone()
-                .extend(SharedScan::new(reader.clone(), scan, Vec::new()).part(0, 1).boxed()),
+                .extend(SharedScan::new(reader.clone(), scan, Vec::new()).part(0, 1).boxed(), rows),
             Self::View(view) => view.clone().rows(reader.clone(), scan, <_>::default()),
         }
     }

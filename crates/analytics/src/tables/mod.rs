@@ -1,6 +1,7 @@
 //! An app's tables as analysts see them at one moment: live rows, and `history.` of each.
 
 mod columns;
+mod left_off;
 mod listed;
 mod namesakes;
 mod provider;

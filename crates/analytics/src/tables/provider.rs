@@ -1,5 +1,6 @@
 //! A table of the lake, for DataFusion's planner.
 
+use super::left_off::{LeftOff, databases_at};
 use super::pushdown::{Bounds, in_both};
 use super::rekeyed::FeedKey;
 use super::remade::{Follower, Unseen};
@@ -246,13 +247,7 @@ impl LakeTable {
     }
 
     async fn staged_databases(&self, scan: &Scan) -> Result<BTreeSet<DbId>, Error> {
-        let scans = Vec::from_iter(
-            ShardId::all(self.view.shards).map(|shard| Scan { shard, ..scan.clone() }),
-        );
-        let version = self.app.version.version.next();
-        let searches =
-            Vec::from_iter(scans.iter().map(|it| self.reader.lake.databases_at(it, version)));
-        Ok(try_join_all(searches).await?.into_iter().flatten().collect())
+        databases_at(&self.reader.lake, scan, self.view, self.app.version.version.next()).await
     }
 
     /// A view is cut up as the largest of its tables is.
@@ -286,8 +281,13 @@ impl LakeTable {
         if self.kind != Kind::History {
             return Ok(None);
         }
-        let follower = Follower::of(&self.reader.lake, &self.app, scan, &self.unseen).await?;
-        follower.check_names(&self.reader.lake, &self.app, &self.table, scan).await?;
+        let (lake, app) = (&self.reader.lake, &*self.app);
+        let follower = Follower::of(lake, app, scan, &self.unseen).await?;
+        let left_off = LeftOff::of(lake, app, self.view, scan, &self.unseen).await?;
+        let staged = left_off.unheard_stages().await?;
+        follower.check_names(lake, app, &self.table, scan, &staged).await?;
+        left_off.check_formulas(&self.table).await?;
+        left_off.check_not_lost().await?;
         FeedKey::of(&self.app, &self.table, &follower, scan)
     }
 
@@ -361,9 +361,6 @@ impl TableProvider for LakeTable {
         };
         let bounds = Bounds::of(filters);
         let mut scan = self.lake_scan(&columns, &bounds);
-        let feed_key = self.check_feed(&mut scan).await.map_err(from_lake)?;
-        let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
-        let computed = self.computed(&ids, &mut scan).await.map_err(from_lake)?;
         let named = match &bounds.names {
             Some(names) => Some(self.databases_named(names).await.map_err(from_lake)?),
             None => None,
@@ -372,6 +369,9 @@ impl TableProvider for LakeTable {
         // A table's own column may have that name.
         let numbered = bounds.ids.filter(|_| self.envelope_named("_db_id").is_some());
         scan.focus.databases = in_both(named, numbered).map(Arc::new);
+        let feed_key = self.check_feed(&mut scan).await.map_err(from_lake)?;
+        let ids: Vec<_> = scan.shreds.iter().map(|shred| shred.column).collect();
+        let computed = self.computed(&ids, &mut scan).await.map_err(from_lake)?;
         self.erased.check(&self.reader.lake, &scan, self.view).await.map_err(from_lake)?;
         if let Some(scanned) = session.config().get_extension::<crate::erasures::Scanned>() {
             scanned.note(&scan);

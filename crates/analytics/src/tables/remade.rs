@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
 use tidewater_lake::{App, Cut, Lake, Rows, Scan};
 use tidewater_model::schema::{AppVersion, Column, Table};
-use tidewater_model::{Code, Error, Result, SnapshotId, Timestamp, Version};
+use tidewater_model::{Code, Error, Lsn, Result, SnapshotId, Timestamp, Version};
 use tidewater_schema::following::{Difference, NewNames, differences};
 
 /// The place after which a query may take a table's changes.
@@ -14,20 +14,33 @@ use tidewater_schema::following::{Difference, NewNames, differences};
 pub enum Since {
     Snapshot(SnapshotId),
     Time(Timestamp),
+    Lsn(Lsn),
     AnySnapshot,
     AnyTimeOrLsn,
+    /// It picks records by an equality, as a look-up does.
+    ChosenLsns,
 }
 
 /// The lower bounds that a query may have on a table's changes, and that its scans aren't told.
 pub type Unseen = BTreeSet<Since>;
 
 impl Since {
+    /// A scan's constant bounds.
+    pub(super) fn seen_by(scan: &Scan) -> Vec<Self> {
+        let Rows::Changes { after_snapshot, after_time } = scan.rows else { return Vec::new() };
+        after_snapshot.map(Self::Snapshot).into_iter().chain(after_time.map(Self::Time)).collect()
+    }
+
+    pub(super) fn is_moment(self) -> bool {
+        matches!(self, Self::Snapshot(_) | Self::Time(_))
+    }
+
     /// The app as it was there, if the place is known and the app had a version.
-    async fn app(self, lake: &Lake, app: &App, to: Cut) -> Result<Option<App>> {
+    pub(super) async fn app(self, lake: &Lake, app: &App, to: Cut) -> Result<Option<App>> {
         let cut = match self {
             Self::Snapshot(it) => Cut { snapshot: it.min(to.snapshot), ..to },
             Self::Time(it) => Cut { time: Some(to.time.map_or(it, |to| to.min(it))), ..to },
-            Self::AnySnapshot | Self::AnyTimeOrLsn => return Ok(None),
+            _ => return Ok(None),
         };
         if cut.snapshot.0 == 0 {
             return Ok(None);
@@ -40,6 +53,11 @@ impl Since {
     }
 }
 
+pub fn columns_read<'a>(table: &'a Table, scan: &Scan) -> Vec<&'a Column> {
+    let is_read = |column: &&Column| scan.shreds.iter().any(|it| it.column == column.id);
+    table.columns.iter().filter(is_read).collect()
+}
+
 /// Where a consumer that sends a scan of history may have left off.
 pub struct Follower {
     /// The app's earlier versions that may have been the newest there, the latest first.
@@ -48,25 +66,18 @@ pub struct Follower {
     pub replays: bool,
     /// The version at its constant bound.
     at_bound: Option<Arc<AppVersion>>,
-    /// The versions that were staged at a time that bounds it. The updates at the end of a stage have
-    /// the times of earlier records, so such a bound may leave them out.
-    staged: BTreeSet<Version>,
 }
 
 impl Follower {
     pub async fn of(lake: &Lake, app: &App, scan: &Scan, unseen: &Unseen) -> Result<Self> {
-        let (after_snapshot, after_time) = match scan.rows {
-            Rows::Changes { after_snapshot, after_time } => (after_snapshot, after_time),
-            Rows::Live => (None, None),
-        };
-        let seen = [after_snapshot.map(Since::Snapshot), after_time.map(Since::Time)];
+        let seen = Since::seen_by(scan);
         let (now, mut found) = (&app.version, Vec::new());
-        for since in seen.into_iter().flatten() {
+        for since in &seen {
             found.extend(since.version(lake, app, scan.cut).await?);
         }
         let at_bound = found.into_iter().max_by_key(|it| (it.app, it.version));
         let mut versions = Vec::new();
-        if unseen.contains(&Since::AnySnapshot) || unseen.contains(&Since::AnyTimeOrLsn) {
+        if unseen.iter().any(|it| !it.is_moment()) {
             let passed = at_bound.as_ref().filter(|it| it.app == now.app);
             for version in (passed.map_or(0, |it| it.version.0) + 1..now.version.0).rev() {
                 if !app.never_released.contains(&Version(version)) {
@@ -84,36 +95,32 @@ impl Follower {
         }
         versions
             .extend(at_bound.clone().filter(|it| (it.app, it.version) != (now.app, now.version)));
-        let replays = after_snapshot.is_some()
-            || unseen.iter().any(|it| matches!(it, Since::Snapshot(_) | Since::AnySnapshot))
+        let replays = seen
+            .iter()
+            .chain(unseen)
+            .any(|it| matches!(it, Since::Snapshot(_) | Since::AnySnapshot))
             || scan.envelope.contains(&Envelope::Sequence);
-        let mut staged = BTreeSet::new();
-        for since in seen.iter().flatten().chain(unseen) {
-            if let Since::Time(_) = since {
-                let then = since.app(lake, app, scan.cut).await?;
-                staged.extend(then.and_then(|it| it.staged).map(|it| it.version));
-            }
-        }
-        Ok(Self { versions, replays, at_bound, staged })
+        Ok(Self { versions, replays, at_bound })
     }
 
     /// Refuses a scan of the changes since a place at which a name that it reads meant another thing.
+    /// Its bounds may leave out the updates that ended the stages of the versions in `staged`.
     pub async fn check_names(
         &self,
         lake: &Lake,
         app: &App,
         table: &Table,
         scan: &Scan,
+        staged: &BTreeSet<Version>,
     ) -> Result<()> {
-        let is_read = |column: &&Column| scan.shreds.iter().any(|it| it.column == column.id);
-        let read = Vec::from_iter(table.columns.iter().filter(is_read));
+        let read = columns_read(table, scan);
         for then in self.versions.iter().rev() {
             let found = match then.app == scan.app {
                 true => differences(then, table, &read),
                 false if then.schema.table_named(&table.name).is_none() => continue,
                 false => vec![Difference::Replaced(None)],
             };
-            let was_staged = |it: &Column| self.staged.contains(&it.added_in);
+            let was_staged = |it: &Column| staged.contains(&it.added_in);
             for difference in found {
                 let is_untold = match difference {
                     Difference::Replaced(_) => true,

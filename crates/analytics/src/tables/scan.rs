@@ -78,7 +78,9 @@ impl LakeScan {
         };
         match self.spec.computed.clone() {
             None => stored(namesakes),
-            Some(Computed::Columns(generator)) => generator.extend(stored(namesakes)),
+            Some(Computed::Columns(generator)) => {
+                generator.extend(stored(namesakes), self.spec.scan.rows)
+            }
             Some(Computed::View(view)) => {
                 let mine = Slice::share(&self.spec.slices, partition, self.spec.partitions).iter();
                 let rows = mine.map(|it| {

@@ -100,6 +100,10 @@ impl Stream {
         }
         let (read_to, window_snapshots) = (cursor.last_whole(), FIRST_WINDOW_SNAPSHOTS);
         lake.check_has_changes_after(read_to).await?;
+        if cursor.record.is_some() {
+            // The snapshot that it has read a part of may be the first that was lost.
+            lake.view(Some(Moment::Snapshot(cursor.snapshot))).await?;
+        }
         // A consumer that resumes where a release ended its stream gets the error's status.
         if read_to < until.min(lake.view(None).await?.cut.snapshot)
             && let Some(next) = lake.app(&app, Cut::at(read_to.next())).await?
@@ -201,10 +205,10 @@ impl Stream {
             let _turn = shared.room.for_scans(&app.version.app_name, SCAN_BYTES);
             Transactions::gather(shared, window, Some(&app), most_bytes)
         };
-        let mut window = self.history.on_thread(gather).await?;
-        std::mem::take(&mut window.keys).check(&self.history.0.lake, &version).await?;
-        self.cursor.record.inspect(|(db, lsn)| window.pass_over(self.cursor.snapshot, *db, *lsn));
-        Ok(window)
+        let mut found = self.history.on_thread(gather).await?;
+        std::mem::take(&mut found.keys).check(&self.history.0.lake, &version, window).await?;
+        self.cursor.record.inspect(|(db, lsn)| found.pass_over(self.cursor.snapshot, *db, *lsn));
+        Ok(found)
     }
 
     async fn send_window(

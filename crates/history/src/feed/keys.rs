@@ -2,9 +2,10 @@
 //!
 //! A database may take a version in a stage before its release, long after it, or never.
 
+use super::kept_keys::are_kept;
 use super::releases::load_again;
 use std::collections::{BTreeSet, HashMap, HashSet};
-use tidewater_lake::{Finding, Found, Lake};
+use tidewater_lake::{Finding, Found, Lake, Window};
 use tidewater_model::changes::Op;
 use tidewater_model::record::Cause;
 use tidewater_model::schema::{AppVersion, Table};
@@ -16,6 +17,8 @@ use tidewater_schema::following::tells_row;
 pub struct Keys {
     /// Each with whether it added its row, which one that is only restated did not.
     made: HashSet<(Version, TableId, Op, bool)>,
+    /// The databases that made those of them that are updates.
+    updaters: HashMap<(Version, TableId), BTreeSet<DbId>>,
     /// The upgrades that changed a table's older rows, which had the key of the record before.
     upgrades: HashMap<TableId, BTreeSet<(Version, DbId, Lsn)>>,
 }
@@ -26,13 +29,16 @@ impl Keys {
             let op = if row.is_restated() { Op::Insert } else { change.op };
             let is_new = op == Op::Insert && !row.is_restated();
             self.made.insert((row.version, change.table, op, is_new));
+            if op == Op::Update {
+                self.updaters.entry((row.version, change.table)).or_default().insert(*db);
+            }
             if row.cause == Some(Cause::Upgrade) && op != Op::Insert {
                 self.upgrades.entry(change.table).or_default().insert((row.version, *db, row.lsn));
             }
         }
     }
 
-    pub async fn check(self, lake: &Lake, app: &AppVersion) -> Result<()> {
+    pub async fn check(self, lake: &Lake, app: &AppVersion, window: Window) -> Result<()> {
         let tells = async |table: &Table, version: Version, op: Op, is_new: bool| -> Result<bool> {
             if [Version(0), app.version].contains(&version) {
                 return Ok(true);
@@ -43,8 +49,17 @@ impl Keys {
         };
         for (version, table, op, is_new) in self.made {
             let Some(table) = shown(app, table) else { continue };
-            if !tells(table, version, op, is_new).await? {
+            if tells(table, version, op, is_new).await? {
+                continue;
+            }
+            // An update that leaves the followed key alone is as good as an insert.
+            if op != Op::Update || !tells(table, version, op, true).await? {
                 return Err(refusal(table, version));
+            }
+            for db in &self.updaters[&(version, table.id)] {
+                if !are_kept(lake, window, *db, table, version).await? {
+                    return Err(refusal(table, version));
+                }
             }
         }
         for (table, upgrades) in self.upgrades {
@@ -72,7 +87,7 @@ impl Keys {
 }
 
 /// Whether a new row has values for the followed key. Another row may share them, but loading the table
-/// again would give just those same rows. A later update or delete of either is still refused.
+/// again would give just those same rows. A later delete of either is still refused.
 fn has_key_of(followed: &Table, stored: &Table) -> bool {
     let key = &followed.primary_key;
     !key.is_empty() && key.iter().all(|id| stored.columns.iter().any(|it| it.id == *id))

@@ -5,6 +5,7 @@
 
 pub mod app;
 mod cursor;
+mod kept_keys;
 mod keys;
 pub mod recall;
 mod releases;

@@ -46,7 +46,8 @@ pub async fn check(lake: &Lake, read_to: SnapshotId, app: &App) -> Result<()> {
     for version in (1..then.version.0).map(Version).filter(|it| !app.never_released.contains(it)) {
         let earlier = lake.version(now.app, version).await?;
         for names in &newly_named {
-            names.reused_from(&earlier).map_or(Ok(()), |it| Err(untold(names.table, it)))?;
+            let found = names.reused_from(&earlier).or_else(|| names.regained_from(&earlier));
+            found.map_or(Ok(()), |it| Err(untold(names.table, it)))?;
         }
     }
     Ok(())

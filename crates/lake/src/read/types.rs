@@ -64,6 +64,8 @@ pub struct App {
     pub staged: Option<Arc<AppVersion>>,
     /// The earlier versions that were withdrawn while they were staged, and so were never that.
     pub never_released: BTreeSet<Version>,
+    /// The versions up to this one that had a stage.
+    pub once_staged: BTreeSet<Version>,
     /// The storage classes that each column had held by then, added defaults included.
     pub shreds: BTreeMap<TableId, BTreeSet<Shred>>,
     /// The columns that had held an integer that a double can't hold exactly, or text that isn't

@@ -8,6 +8,7 @@ use crate::Lake;
 use crate::files::is_wide;
 use crate::manifest::{Head, Held, STAMPS_IN_PAGE, Stamp};
 use crate::objects::{Fault, Objects, Outcome};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::{Code, Error, GroupId, Moment, Result, SnapshotId, Timestamp};
@@ -187,10 +188,12 @@ impl Lake {
         }
         let unended = index.staged.range(..version.version).filter(|(_, end)| end.is_none());
         let never_released = unended.map(|(version, _)| *version).collect();
+        let once_staged = index.staged.range(..=version.version).map(|it| *it.0).collect();
         let mut app = App {
             version,
             staged,
             never_released,
+            once_staged,
             shreds: <_>::default(),
             wide_columns: <_>::default(),
         };
@@ -215,6 +218,18 @@ impl Lake {
     /// be of a lost history, whose records' and versions' numbers are given out again.
     pub fn reseeded_at(&self) -> Timestamp {
         self.objects.latest().reseeded_at()
+    }
+
+    /// The stretches of time whose records a reseed had replaced by this view.
+    pub async fn lost_times(&self, view: View) -> Result<Vec<Range<Timestamp>>> {
+        let head = self.objects.at_least(view.cut.snapshot).await?;
+        let lost = head.lineage.iter().flat_map(|it| &it.lost).map(|it| it.1.clone());
+        Ok(lost
+            .filter(|it| {
+                it.end <= view.time
+                    || (view.cut.time.is_none() && view.cut.snapshot == head.snapshot)
+            })
+            .collect())
     }
 
     /// Reads `head`, so that no node ever reports an older snapshot than another has.

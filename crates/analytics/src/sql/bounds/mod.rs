@@ -354,7 +354,7 @@ impl Finder {
         };
         let is_upper = matches!(operator, Some(Operator::Lt | Operator::LtEq));
         if !(is_upper && keeps_matches) || value.is_scrambled {
-            self.note(value.anywhere());
+            self.note(value.lower_bounds(operator.filter(|_| keeps_matches), limit));
         } else {
             self.capped.extend(value.bounds_at(limit, operator == Some(Operator::LtEq)));
         }

@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, Operator, lit};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 use std::collections::BTreeSet;
 use tidewater_lake::layout::Envelope;
-use tidewater_model::{SnapshotId, TableId, Timestamp};
+use tidewater_model::{Lsn, SnapshotId, TableId, Timestamp};
 
 /// A place at which a condition parts a table's earlier changes from its later ones.
 pub type Bound = (TableId, Since);
@@ -99,6 +99,25 @@ impl Origin {
     /// The bounds of a condition on it that may lie anywhere.
     pub fn anywhere(&self) -> Vec<Bound> {
         self.bounds_at(None, true)
+    }
+
+    /// Those of a comparison that no scan is told of. Only of an `_lsn` is more known than that it has one.
+    pub fn lower_bounds(
+        &self,
+        operator: Option<Operator>,
+        limit: Option<&ScalarValue>,
+    ) -> Vec<Bound> {
+        let after = |lsn: i64| Since::Lsn(Lsn(lsn.max(0) as u64));
+        let is_lsn = !self.is_shifted && self.positions.iter().all(|it| it.1 == Envelope::Lsn);
+        let since = match (operator.filter(|_| is_lsn), limit) {
+            (Some(Operator::Eq), _) => Since::ChosenLsns,
+            (Some(Operator::Gt), Some(ScalarValue::Int64(Some(lsn)))) => after(*lsn),
+            (Some(Operator::GtEq), Some(ScalarValue::Int64(Some(lsn)))) => {
+                after(lsn.saturating_sub(1))
+            }
+            _ => return self.anywhere(),
+        };
+        self.positions.iter().filter_map(|it| Some((it.0?, since))).collect()
     }
 
     /// The bounds of a comparison with `limit`, which itself `is_earlier` or else is later.

@@ -1,0 +1,204 @@
+//! What a feed's consumer may have missed because of just where it left off: in a stage, or in a history
+//! that has since been lost.
+
+use super::remade::{Since, Unseen, columns_read};
+use futures::future::try_join_all;
+use std::collections::BTreeSet;
+use tidewater_lake::layout::Envelope;
+use tidewater_lake::{App, Focus, Lake, Scan, View};
+use tidewater_model::schema::Table;
+use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, ShardId, Timestamp, Version};
+use tidewater_schema::following::recomputed;
+
+pub struct LeftOff<'a> {
+    lake: &'a Lake,
+    app: &'a App,
+    view: View,
+    scan: &'a Scan,
+    /// The scan's constant bounds. The consumer has passed them all.
+    seen: Vec<Since>,
+    /// The others, at which it may have left off later.
+    unseen: Vec<Since>,
+}
+
+impl<'a> LeftOff<'a> {
+    pub async fn of(
+        lake: &'a Lake,
+        app: &'a App,
+        view: View,
+        scan: &'a Scan,
+        unseen: &Unseen,
+    ) -> Result<Self> {
+        let mut this =
+            Self { lake, app, view, scan, seen: Since::seen_by(scan), unseen: Vec::new() };
+        for since in unseen {
+            let since = match *since {
+                Since::ChosenLsns | Since::Lsn(Lsn(0)) => continue,
+                Since::Lsn(lsn) => {
+                    this.time_of(lsn).await?.map_or(Since::AnyTimeOrLsn, Since::Time)
+                }
+                other => other,
+            };
+            this.unseen.push(since);
+        }
+        Ok(this)
+    }
+
+    /// An LSN has a time if the scan is of one database.
+    async fn time_of(&self, lsn: Lsn) -> Result<Option<Timestamp>> {
+        let only = self.scan.focus.databases.as_ref().filter(|it| it.len() == 1);
+        let Some(&db) = only.and_then(|it| it.first()) else { return Ok(None) };
+        let Some(newest) = if_kept(self.lake.database(db, None).await)?.flatten() else {
+            return Ok(None);
+        };
+        if lsn > newest.position().lsn {
+            return Ok(Some(self.view.time));
+        }
+        let then = self.lake.database(db, Some(Moment::Record { lsn, db: None })).await;
+        Ok(if_kept(then)?.flatten().map(|it| it.last.time))
+    }
+
+    async fn view_at(&self, since: Since) -> Result<Option<View>> {
+        let moment = match since {
+            Since::Snapshot(it) if it.0 == 0 => return Ok(None),
+            Since::Snapshot(it) if it < self.view.cut.snapshot => Moment::Snapshot(it),
+            Since::Time(it) if it < self.view.time => Moment::Time(it),
+            _ => return Ok(since.is_moment().then_some(self.view)),
+        };
+        if_kept(self.lake.view(Some(moment)).await)
+    }
+
+    /// The versions that may have been staged at a bound of some kind, and weren't yet released at another.
+    async fn stages(&self, is_asked: fn(Since) -> bool) -> Result<BTreeSet<Version>> {
+        let (mut staged, mut passed) = (BTreeSet::new(), Version(0));
+        for &since in self.seen.iter().chain(&self.unseen) {
+            let then = since.app(self.lake, self.app, self.scan.cut).await?;
+            let then = then.filter(|it| it.version.app == self.scan.app);
+            if let Some(then) = then.as_ref().filter(|_| self.seen.contains(&since)) {
+                passed = passed.max(then.version.version);
+            }
+            match since.is_moment() {
+                _ if !is_asked(since) => {}
+                true => staged.extend(then.and_then(|it| it.staged).map(|it| it.version)),
+                false => staged.extend(&self.app.once_staged),
+            }
+        }
+        Ok(staged.split_off(&passed.next()))
+    }
+
+    /// The updates at the end of a stage have the times and LSNs of earlier records. These versions' may
+    /// be left out.
+    pub async fn unheard_stages(&self) -> Result<BTreeSet<Version>> {
+        self.stages(|it| matches!(it, Since::Time(_) | Since::AnyTimeOrLsn)).await
+    }
+
+    /// A virtual column follows a staged formula from when its database takes that version until the
+    /// version is withdrawn. No change tells of either.
+    pub async fn check_formulas(&self, table: &Table) -> Result<()> {
+        let read = columns_read(table, self.scan);
+        let refusal = |version: Version, column: &str| {
+            load_again(&format!(
+                "the stage of version {version} has changed how the column {column} of {} is computed, \
+                 and no change says so",
+                table.name
+            ))
+        };
+        for version in &self.stages(|_| true).await? & &self.app.never_released {
+            let withdrawn = self.lake.version(self.scan.app, version).await?;
+            if let Some(column) = recomputed(&withdrawn, table, &read) {
+                return Err(refusal(version, &column.name));
+            }
+        }
+        if let Some(staged) = &self.app.staged
+            && let Some(column) = recomputed(staged, table, &read)
+            && self.has_spread(staged.version).await?
+        {
+            return Err(refusal(staged.version, &column.name));
+        }
+        Ok(())
+    }
+
+    /// Whether a database may have taken the staged version since.
+    async fn has_spread(&self, staged: Version) -> Result<bool> {
+        let now = databases_at(self.lake, self.scan, self.view, staged).await?;
+        let mut has_spread = false;
+        for since in self.seen.iter().chain(&self.unseen) {
+            // From before the app, a consumer has no older rows.
+            if since.is_moment() && since.app(self.lake, self.app, self.scan.cut).await?.is_none() {
+                continue;
+            }
+            let then = match self.view_at(*since).await? {
+                Some(view) => databases_at(self.lake, self.scan, view, staged).await?,
+                None => BTreeSet::new(),
+            };
+            match now.is_subset(&then) {
+                true if self.seen.contains(since) => return Ok(false),
+                is_same => has_spread |= !is_same,
+            }
+        }
+        Ok(has_spread)
+    }
+
+    /// Whoever replays the changes after a lost moment holds rows that no change will undo. The lake
+    /// itself checks a constant bound on `_snapshot`, and reports are left alone.
+    pub async fn check_not_lost(&self) -> Result<()> {
+        let reads = |column| self.scan.envelope.contains(&column);
+        let lost = self.lake.lost_times(self.view).await?;
+        let Some(last_end) = lost.iter().map(|it| it.end).max() else { return Ok(()) };
+        let mut may_be_lost = false;
+        for since in self.seen.iter().chain(&self.unseen) {
+            may_be_lost |= match *since {
+                Since::Snapshot(it) if it.0 == 0 || self.seen.contains(since) => false,
+                Since::Snapshot(_) => reads(Envelope::Op) && self.view_at(*since).await?.is_none(),
+                Since::AnySnapshot if reads(Envelope::Op) => true,
+                _ if !reads(Envelope::Sequence) => false,
+                Since::Time(time) => lost.iter().any(|it| it.start < time && time < it.end),
+                _ => true,
+            };
+        }
+        if !may_be_lost {
+            return Ok(());
+        }
+        for since in &self.seen {
+            if self.view_at(*since).await?.is_some_and(|it| it.time >= last_end) {
+                return Ok(());
+            }
+        }
+        Err(load_again(
+            "the query's lower bound may be a moment that was lost when the store was put back from an \
+             older copy",
+        ))
+    }
+}
+
+/// Those of a scan's databases that were at a version.
+pub async fn databases_at(
+    lake: &Lake,
+    scan: &Scan,
+    view: View,
+    version: Version,
+) -> Result<BTreeSet<DbId>> {
+    let focus = Focus { changes_until: None, ..scan.focus.clone() };
+    let scan = Scan { cut: view.cut, focus, ..scan.clone() };
+    let scans =
+        Vec::from_iter(ShardId::all(view.shards).map(|shard| Scan { shard, ..scan.clone() }));
+    let searches = Vec::from_iter(scans.iter().map(|it| lake.databases_at(it, version)));
+    Ok(try_join_all(searches).await?.into_iter().flatten().collect())
+}
+
+/// `None` for what the lake has lost or no longer keeps.
+fn if_kept<T>(found: Result<T>) -> Result<Option<T>> {
+    match found {
+        Err(error) if [Code::PastRetention, Code::NotFound, Code::Erased].contains(&error.code) => {
+            Ok(None)
+        }
+        found => found.map(Some),
+    }
+}
+
+fn load_again(cause: &str) -> Error {
+    Code::PastRetention.error(format!(
+        "{cause}: read the whole table again, and follow its changes with the snapshot of that reply as \
+         a constant bound"
+    ))
+}
