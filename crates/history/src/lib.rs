@@ -37,9 +37,11 @@ mod retyped;
 mod room;
 pub mod routes;
 mod stages;
+mod stamps;
 mod stops;
 mod synced;
 mod tables;
+mod taken;
 mod unexamined;
 mod verify;
 

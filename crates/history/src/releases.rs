@@ -9,6 +9,7 @@ use crate::namesakes::{Namesake, indexes_to_fill, name_in};
 use crate::rehearsals::Rehearsal;
 use crate::replays::Upgrades;
 use crate::routes::json::is_keyed_by_rowid;
+use crate::stamps::is_stamp;
 use crate::{Shared, dropped, failed, tables};
 use rusqlite::{Connection, ErrorCode};
 use serde::Serialize;
@@ -228,7 +229,7 @@ impl Carried {
                     [&earlier[&from], &after],
                     &earlier,
                     &migrated.touched,
-                    namesakes,
+                    (namesakes, &effects),
                 )?;
                 release.doubt_updates(&effects);
                 if let Some(spare) = spare.filter(|_| release.overwrites_any(&refilled)) {
@@ -370,7 +371,7 @@ impl ReleaseReport {
         [before, after]: [&Stop; 2],
         earlier: &Earlier,
         touched: &BTreeSet<TableId>,
-        namesakes: &[Namesake],
+        (namesakes, effects): (&[Namesake], &Effects),
     ) -> Result<()> {
         for (stored, new) in compared(after, touched).map_err(failed)? {
             let new = &new;
@@ -389,6 +390,15 @@ impl ReleaseReport {
                 };
                 let sides = [(&before.file.connection, old), (&after.file.connection, new)];
                 kept = effect.follow(sides, &pairs)?;
+                // A row that is only a key has no other value to be known by, but stays unlike the rest.
+                let is_only_a_key = |it: &Table| it.columns.len() == 1 && it.primary_key.len() == 1;
+                if effect.drops_rows
+                    && [old, new].into_iter().all(is_only_a_key)
+                    && effects.sets_key(new)
+                    && !effects.adds_or_removes(new.id)
+                {
+                    effect.drops_rows = blank_keys(sides[1])? > blank_keys(sides[0])?;
+                }
             }
             effect.inserted = after.count(new.id)?.saturating_sub(kept);
             // A row that gets a new key counts as both.
@@ -415,7 +425,7 @@ fn compared<'a>(
     touched: &BTreeSet<TableId>,
 ) -> rusqlite::Result<Vec<(&'a Table, Table)>> {
     let mut compared = Vec::new();
-    for table in stop.tables.iter().filter(|table| table.id != TableId::SEQUENCE) {
+    for table in stop.tables.iter().filter(|it| it.id != TableId::SEQUENCE && !is_stamp(it)) {
         let (owner, part) =
             table.name.rsplit_once('_').filter(|_| table.shadow).unwrap_or_default();
         let is_touched = |part: &str| {
@@ -572,6 +582,15 @@ impl TableReport {
         self.drops_rows = deleted.values().any(|count| *count > 0);
         Ok(kept)
     }
+}
+
+fn blank_keys((file, table): (&Connection, &Table)) -> Result<u64> {
+    let mut count = 0;
+    each_row(file, &select_values(&quote(&table.name), &[name(&table.columns[0])]), |row| {
+        count += u64::from(is_blank(row[0].as_ref()));
+        Ok(())
+    })?;
+    Ok(count)
 }
 
 fn name(column: &Column) -> String {

@@ -17,8 +17,16 @@ impl App {
 
     /// The tables whose rows a version after this one numbers anew, with that version.
     pub fn renumbering(&self, after: Version) -> Result<Vec<(Version, TableId)>> {
+        self.renumbered_by(self.changing_rows(after))
+    }
+
+    /// As [`App::renumbering`], for these versions, whether or not they were withdrawn.
+    pub fn renumbered_by(
+        &self,
+        versions: impl IntoIterator<Item = Version>,
+    ) -> Result<Vec<(Version, TableId)>> {
         let mut found = Vec::new();
-        for version in self.changing_rows(after) {
+        for version in versions {
             for stage in Plan::of(&self.version(version).expect("it was listed"))?.stages {
                 let rebuilt = stage.merge.and_then(|merge| stage.storage.table(merge.table));
                 found.extend(

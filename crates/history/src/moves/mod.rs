@@ -42,7 +42,8 @@ impl Move {
                     let before = app.version(Version(version.0 - 1));
                     let before = before.filter(|it| it.schema.table(flow.table).is_some());
                     let Some(before) = before else { continue };
-                    flow.follow(&*app.effects(version)?, &before.schema);
+                    let lineage = Lineage::of(app, flow.table, [version; 2])?;
+                    flow.follow(&*app.effects(version)?, &before.schema, &lineage);
                     let has_begun = !(flow.inserts.is_empty() && flow.updates.is_empty());
                     copied_in = copied_in.or(has_begun.then_some(version));
                 }

@@ -7,7 +7,7 @@ use super::holdings::{Held, Holdings, Kind, key_places};
 use super::json;
 use super::pairing::{Pairing, Row, Side};
 use super::rules::{Renames, rules};
-use crate::{Shared, items};
+use crate::{Shared, items, taken};
 use tidewater_lake::Database;
 use tidewater_model::changes::Op;
 use tidewater_model::schema::{Column, Generated, Object};
@@ -240,13 +240,12 @@ impl<'a> Pair<'a> {
     }
 
     fn is_renumbered_by_release(&self, shared: &Shared) -> Result<bool> {
-        let mut versions = self.states.map(|state| state.version);
-        versions.sort();
-        let release = shared.release(self.states[1].app, versions[1])?;
-        let Some(app) = release.app.as_ref().filter(|_| versions[0] < versions[1]) else {
-            return Ok(false);
-        };
-        Ok(app.renumbering(versions[0])?.iter().any(|(_, id)| *id == self.held().table.id))
+        let mut states = self.states;
+        states.sort_by_key(|state| state.version);
+        let release = shared.release(states[1].app, states[1].version)?;
+        let Some(app) = &release.app else { return Ok(false) };
+        let renumbered = app.renumbered_by(taken::changing_rows(shared, app, states)?)?;
+        Ok(renumbered.iter().any(|(_, id)| *id == self.held().table.id))
     }
 
     fn describe(&self, renames: &Renames) -> Vec<String> {

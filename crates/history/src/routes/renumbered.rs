@@ -7,6 +7,7 @@ use super::former_names::FormerNames;
 use super::holdings::Holdings;
 use crate::{Shared, items, wait};
 use std::collections::BTreeSet;
+use tidewater_engine::App;
 use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::Op;
 use tidewater_model::{Lsn, Moment, Result, TableId, ValueRef, Version};
@@ -23,7 +24,8 @@ pub struct Rebuilds<'a> {
     shared: &'a Shared,
     to: &'a Database,
     table: TableId,
-    /// Those that number it anew.
+    app: App,
+    /// Those that number it anew, in a database that takes them.
     versions: BTreeSet<Version>,
 }
 
@@ -40,9 +42,10 @@ impl<'a> Rebuilds<'a> {
         let Some(app) = release.app.as_ref().filter(|_| table.belongs_to_app()) else {
             return Ok(None);
         };
-        let all = app.renumbering(Version(1))?.into_iter();
+        let changing = (2..=to.version.0).map(Version).filter(|it| app.changes_rows(*it));
+        let all = app.renumbered_by(changing)?.into_iter();
         let versions = BTreeSet::from_iter(all.filter(|it| it.1 == table).map(|it| it.0));
-        Ok((!versions.is_empty()).then_some(Self { shared, to, table, versions }))
+        Ok((!versions.is_empty()).then_some(Self { shared, to, table, app: app.clone(), versions }))
     }
 
     /// The last changes, `most` at least, of the row that had a rowid just after a record.
@@ -118,8 +121,9 @@ impl<'a> Rebuilds<'a> {
             return Ok(None);
         }
         let states = state(Lsn(lsn.0 - 1))?.zip(state(lsn)?);
-        let states =
-            states.filter(|(before, after)| self.is_between(before.version, after.version));
+        let states = states.filter(|(before, after)| {
+            self.app.path(before.version, after.version).any(|it| self.versions.contains(&it))
+        });
         Ok(states.map(|states| Crossing { states: states.into() }))
     }
 

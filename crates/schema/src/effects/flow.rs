@@ -1,6 +1,6 @@
 //! Where migrations may take the values of a table, or of some of its columns.
 
-use super::{Access, Effect, Effects};
+use super::{Access, Effect, Effects, Lineage};
 use std::collections::BTreeSet;
 use tidewater_model::schema::Schema;
 use tidewater_model::{ColumnId, TableId};
@@ -17,14 +17,23 @@ pub struct Flow {
 }
 
 impl Flow {
-    /// Follows the values through one more migration, which starts from `before`.
-    pub fn follow(&mut self, effects: &Effects, before: &Schema) {
-        for Effect { own, all, .. } in &effects.statements {
-            self.pass(own, own.inserts.clone(), own.updates.clone());
+    /// Follows the values through one more migration, which starts from `before` and has this `lineage`.
+    pub fn follow(&mut self, effects: &Effects, before: &Schema, lineage: &Lineage) {
+        for Effect { own, all, is_copy } in &effects.statements {
+            if !(*is_copy && own.inserts.contains(&self.table) && self.stays_in_place(lineage)) {
+                self.pass(own, own.inserts.clone(), own.updates.clone());
+            }
             // What triggers add to a table that was there, such as a log, is no move.
             let made = all.inserts.difference(&own.inserts).copied();
             self.pass(all, made.filter(|id| before.table(*id).is_none()).collect(), [].into());
         }
+    }
+
+    /// Whether a rebuild takes the values only to the columns that had them.
+    fn stays_in_place(&self, lineage: &Lineage) -> bool {
+        let updated = self.updates.iter().filter(|it| it.0 == self.table).map(|it| &it.1);
+        let mut holders = self.columns.iter().flatten().chain(updated);
+        holders.all(|column| !lineage.may_spread(self.table, *column))
     }
 
     fn pass(

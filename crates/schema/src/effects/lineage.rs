@@ -43,6 +43,12 @@ impl Lineage {
         self.0.get(&(table, column))?.as_ref()
     }
 
+    /// Whether another column of the source may be computed from this one.
+    pub(super) fn may_spread(&self, source: TableId, column: ColumnId) -> bool {
+        let mut others = self.0.iter().filter(|(it, _)| it.0 == source && it.1 != column);
+        others.any(|(_, inputs)| inputs.as_ref().is_none_or(|it| it.contains(&column)))
+    }
+
     fn follow(&mut self, sql: &str, schema: &Schema, source: TableId) {
         let (tokens, old) = (Tokens::new(sql), schema.table(source));
         let table = written_table(&tokens).and_then(|name| schema.table_named(&name));

@@ -70,6 +70,11 @@ impl Effects {
         self.statements.iter().any(|it| it.all.writes(table))
     }
 
+    /// Whether a statement, with its triggers, may both read one table and write the other.
+    pub fn passes_on(&self, [from, to]: [TableId; 2]) -> bool {
+        self.statements.iter().any(|it| it.all.sources.contains(&from) && it.all.writes(to))
+    }
+
     /// Whether it may update the column.
     pub fn sets(&self, table: TableId, column: ColumnId) -> bool {
         self.statements.iter().any(|it| it.all.updates.contains(&(table, column)))
@@ -200,11 +205,11 @@ impl App {
         Ok(pending)
     }
 
-    /// The tables whose rows a version after this one may number anew by copying them back, with
+    /// The tables whose rows one of these versions may number anew by copying them back, with
     /// that version. Those that it [rebuilds](App::renumbering) are not among them.
-    pub fn copied_back(&self, after: Version) -> Result<Vec<(Version, TableId)>> {
+    pub fn copied_back(&self, versions: &[Version]) -> Result<Vec<(Version, TableId)>> {
         let mut found = Vec::new();
-        for version in self.changing_rows(after) {
+        for &version in versions {
             let effects = self.effects(version)?;
             let tables = Plan::storage_of(&self.version(version).expect("it was listed"))?.tables;
             let copied = tables.iter().filter(|it| it.key == TreeKey::Rowid).map(|it| it.id);

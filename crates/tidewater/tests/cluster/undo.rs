@@ -251,6 +251,61 @@ fn rows_that_got_other_keys_go_back_all_together_or_not_at_all() {
 }
 
 #[test]
+fn a_row_that_has_moved_to_anothers_key_does_not_get_its_values() {
+    let cluster = cluster(1);
+    let kinds = [("ids", "INTEGER", ""), ("keys", "INT", ""), ("trees", "INT", "WITHOUT ROWID")];
+    for (name, key, option) in kinds {
+        let schema = format!("CREATE TABLE jobs(id {key} PRIMARY KEY, price) {option}");
+        let it = Workspace::new(&cluster, name, &schema, &jobs(8));
+        it.release("UPDATE jobs SET price = 0");
+        let script = "BEGIN; DELETE FROM jobs WHERE id = 1; UPDATE jobs SET id = 1 WHERE id = 2;
+            UPDATE jobs SET id = -id WHERE id IN (3, 4); UPDATE jobs SET id = 7 + id WHERE id < 0;
+            UPDATE OR REPLACE jobs SET id = 5 WHERE id = 6; REPLACE INTO jobs VALUES (7, 0); COMMIT";
+        it.client.script(name, script).unwrap();
+        assert_eq!(it.undo(2), Value::from_iter((1..=6).map(|id| json!(["jobs", id]))), "{name}");
+        assert_eq!(
+            it.read("SELECT * FROM jobs WHERE price ORDER BY 1"),
+            json!([[7, 750], [8, 850]])
+        );
+    }
+}
+
+#[test]
+fn the_copy_of_a_moved_row_stays_if_the_row_cannot_go_back() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title); CREATE TABLE old(what)";
+    let rows = "INSERT INTO jobs VALUES (1, 'a'), (2, 'b'); INSERT INTO old VALUES (NULL), (NULL)";
+    let by_trigger =
+        "CREATE TRIGGER t AFTER DELETE ON jobs BEGIN INSERT INTO old VALUES (old.title); END";
+    for (name, copy, kept) in [
+        ("plain", "INSERT INTO old SELECT title FROM jobs", "a"),
+        ("converted", "INSERT INTO old SELECT upper(title) FROM jobs", "A,B"),
+        ("cells", "UPDATE old SET what = (SELECT title FROM jobs WHERE id = old.rowid)", "a"),
+        ("trigger", by_trigger, "a"),
+    ] {
+        let it = Workspace::new(&cluster, name, schema, rows);
+        it.release(&format!("{copy}; DELETE FROM jobs"));
+        it.write("INSERT INTO jobs(title) VALUES ('new')");
+        it.undo(2);
+        assert_eq!(it.read("SELECT title FROM jobs"), json!([["new"], ["b"]]), "{name}");
+        assert_eq!(it.read("SELECT group_concat(what) FROM old"), json!([[kept]]), "{name}");
+    }
+}
+
+#[test]
+fn releases_are_undone_in_turn_but_for_what_a_client_wrote() {
+    let cluster = cluster(1);
+    let it = Workspace::new(&cluster, "acme", PRICES, &jobs(4));
+    it.release(DAMAGE);
+    it.write("UPDATE jobs SET price = 9 WHERE id = 1; UPDATE jobs SET price = 1 WHERE id = 1");
+    it.release("UPDATE jobs SET price = price * 100; DELETE FROM jobs WHERE id = 4");
+    it.write("UPDATE jobs SET price = 2 WHERE id = 2; UPDATE jobs SET note = 'n' WHERE id = 3");
+    it.undo(3);
+    assert_eq!(it.undo(2), json!([["jobs", 1], ["jobs", 2]]));
+    assert_eq!(it.read("SELECT price FROM jobs"), json!([[1], [2], [350], [450]]));
+}
+
+#[test]
 fn a_search_index_that_triggers_keep_follows_the_rows() {
     let cluster = cluster(1);
     let schema = format!(

@@ -14,7 +14,7 @@ use crate::replays::Upgrades;
 use crate::room::SCAN_BYTES;
 use crate::routes::at_least;
 use crate::routes::steps::fetch_written;
-use crate::{Shared, failed, tables, wait};
+use crate::{Shared, failed, stamps, tables, taken, wait};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ pub struct Files {
     /// What `current` holds.
     pub state: Database,
     pub releases: Vec<ReleaseReport>,
+    /// The releases that the wanted rows skip, by choice or as the database took them before their withdrawal.
+    pub left_out: Vec<Version>,
     pub refills: Refills,
     /// Set if `wanted` is `current` with an upgrade undone.
     pub undone: Option<Findings>,
@@ -91,6 +93,7 @@ impl Files {
                 wanted,
                 state,
                 releases,
+                left_out: Vec::new(),
                 refills,
                 undone,
                 is_partial: false,
@@ -121,13 +124,25 @@ impl Files {
             )));
         }
         source.running.check()?;
-        let refills = Refills::find(source, &current, &upgrades)?;
+        let release = shared.release(current.app, current.version)?;
+        let mut left_out = without_releases.to_vec();
+        if let Some(app) = release.app.as_ref().filter(|_| !source.scope.is_everything()) {
+            let taken = taken::changing_rows(shared, app, [past, &current])?;
+            left_out.retain(|it| !app.is_withdrawn(*it));
+            left_out.extend(taken.into_iter().filter(|it| app.is_withdrawn(*it)));
+        }
+        let refills = Refills::find(source, &current, &upgrades, &left_out)?;
         let file = shared.copy(current.clone(), None).change(|copy| copy.open_as_file(shared))?;
+        if !without_releases.is_empty() || (source.scope.only_deleted && !left_out.is_empty()) {
+            let stored = tables::stored(release.app.as_ref(), &current)?;
+            stamps::keep([&file.connection, &wanted.connection], &stored)?;
+        }
         Ok(Self {
             current: file,
             wanted,
             state: current,
             releases,
+            left_out,
             refills,
             undone: None,
             is_partial: false,
@@ -157,6 +172,7 @@ impl Files {
             wanted: empty()?,
             state,
             releases,
+            left_out: Vec::new(),
             refills,
             undone: None,
             is_partial: true,

@@ -462,6 +462,8 @@ impl Job<'_> {
         self.check_unchanged(&files.state)?;
         if self.scope.only_deleted {
             check_rows_can_be_paired(self.source, files, summary)?;
+        }
+        if !self.scope.is_everything() {
             rekeyed::check_keys_are_kept(self.source, files, summary)?;
         }
         let is_written = |table: &TableReport| {

@@ -16,8 +16,13 @@ use tidewater_schema::GivenRowids;
 pub struct Refills(BTreeMap<Lsn, GivenRowids>);
 
 impl Refills {
-    pub fn find(source: Source<'_>, current: &Database, upgrades: &Upgrades<'_>) -> Result<Self> {
-        let Source { shared, past, without_releases, scope, .. } = source;
+    pub fn find(
+        source: Source<'_>,
+        current: &Database,
+        upgrades: &Upgrades<'_>,
+        left_out: &[Version],
+    ) -> Result<Self> {
+        let Source { shared, past, scope, .. } = source;
         let (release, mut found) = (shared.release(current.app, current.version)?, Self::default());
         let Some(app) = release.app.as_ref().filter(|_| !scope.is_everything()) else {
             return Ok(found);
@@ -26,7 +31,7 @@ impl Refills {
         let mut tables = tables::stored(Some(app), current)?;
         tables.retain(|it| it.primary_key.is_empty() || crate::routes::json::is_keyed_by_rowid(it));
         let mut watched = BTreeMap::<(Lsn, Version), Vec<TableId>>::new();
-        for version in without_releases {
+        for version in left_out {
             let effects = app.effects(*version)?;
             // A reseed logs each row that differs as a delete and an insert.
             let record =
@@ -40,7 +45,7 @@ impl Refills {
             let given = match upgrades.state(Lsn(lsn.0 - 1)) {
                 Err(error) if error.code == Code::NotFound => None,
                 state => {
-                    let state = &state?;
+                    let (state, app) = (&state?, &app.up_to(version));
                     let versions = [state.version, version];
                     Rehearsal { shared, state, app, versions }.run_on_state(&watched)?
                 }

@@ -1,28 +1,32 @@
-//! Refuses to bring back deleted rows past a left-out release that gave rows other keys. A living row
+//! Refuses to bring back only some rows past a left-out release that gave rows other keys. A living row
 //! would pass for deleted under its old key, and a child could go to another parent.
 
 use super::files::{Files, Source};
+use crate::rehearsals::Rows;
 use crate::releases::{Carried, TableReport};
 use crate::replays::Upgrades;
 use crate::{failed, tables};
+use tidewater_lake::Database;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Lsn, Result, Version};
 use tidewater_schema::DroppedKey;
 use tidewater_transfer::Summary;
 
 pub fn check_keys_are_kept(source: Source<'_>, files: &Files, summary: &Summary) -> Result<()> {
-    let Source { shared, past, without_releases, scope, .. } = source;
+    let Source { shared, past, scope, .. } = source;
     let release = shared.release(files.state.app, files.state.version)?;
-    let Some(app) = release.app.as_ref().filter(|_| !without_releases.is_empty()) else {
+    let Some(app) = release.app.as_ref().filter(|_| !files.left_out.is_empty()) else {
         return Ok(());
     };
     let stored = tables::stored(Some(app), &files.state)?;
     let dropped = app.dropped_keys(files.state.version)?;
-    for &version in without_releases {
+    for &version in &files.left_out {
         let (effects, mut doubtful) = (app.effects(version)?, Vec::new());
         for table in stored.iter().filter(|it| !it.shadow && !it.primary_key.is_empty()) {
             if (effects.sets_key(table) || effects.copies(table.id))
-                && bears_on_inserts((files, &dropped), summary, table)?
+                && (scope.only_deleted || !scope.has(&table.name))
+                && bears_on_writes((files, &dropped), summary, table)?
+                && (scope.only_deleted || differs(files, table)?)
             {
                 doubtful.push(table);
             }
@@ -30,8 +34,7 @@ pub fn check_keys_are_kept(source: Source<'_>, files: &Files, summary: &Summary)
         if doubtful.is_empty() {
             continue;
         }
-        let upgrades = Upgrades::between(shared, [past, &files.state], scope)?;
-        let reports = at_the_home(source, &upgrades, version)?;
+        let reports = at_the_home(source, &files.state, version)?;
         let is_rekeyed = |table: &&Table| {
             let Some(reports) = &reports else { return true };
             reports.iter().filter(|it| it.id == table.id).any(|it| {
@@ -52,8 +55,14 @@ pub fn check_keys_are_kept(source: Source<'_>, files: &Files, summary: &Summary)
     Ok(())
 }
 
+/// A parent that has been put back already has its old keys.
+fn differs(files: &Files, table: &Table) -> Result<bool> {
+    let rows = Rows::beyond([&files.wanted.connection, &files.current.connection], table)?;
+    Ok(rows.has_surplus() && rows.has_shortfall())
+}
+
 /// Whether rows are to come back to the table, or to one that refers to it in any live version.
-fn bears_on_inserts(
+fn bears_on_writes(
     (files, dropped): (&Files, &[DroppedKey]),
     summary: &Summary,
     table: &Table,
@@ -61,7 +70,7 @@ fn bears_on_inserts(
     let select =
         "SELECT 1 FROM temp.pragma_foreign_key_list(?1) WHERE \"table\" = ?2 COLLATE NOCASE";
     let mut refers = files.wanted.connection.prepare(select).map_err(failed)?;
-    for written in summary.tables.iter().filter(|it| it.inserted > 0) {
+    for written in summary.tables.iter().filter(|it| it.inserted + it.updated > 0) {
         let names = [&written.table, &table.name];
         if written.table == table.name
             || dropped.iter().any(|it| [&it.child, &it.parent] == names)
@@ -74,11 +83,12 @@ fn bears_on_inserts(
 }
 
 /// What a release did to the rows that the home had by then, if that can be told.
-fn at_the_home(
-    Source { shared, .. }: Source<'_>,
-    upgrades: &Upgrades<'_>,
+pub fn at_the_home(
+    Source { shared, past, scope, .. }: Source<'_>,
+    current: &Database,
     version: Version,
 ) -> Result<Option<Vec<TableReport>>> {
+    let upgrades = Upgrades::between(shared, [past, current], scope)?;
     let Some(record) = upgrades.reaching(version) else { return Ok(None) };
     let before = match upgrades.state(Lsn(record.position.lsn.0 - 1)) {
         Err(error) if error.code == Code::NotFound => return Ok(None),

@@ -3,12 +3,13 @@
 
 use super::copies::may_have_changed_rows;
 use super::files::{Files, Source, for_each_changed};
+use super::rekeyed::at_the_home;
 use super::reuse::{note_reused, records_of, rowid_of};
 use crate::rehearsals::Rows;
-use crate::releases::Carried;
+use crate::releases::{Carried, TableReport};
 use crate::routes::former_names::FormerNames;
 use crate::routes::json;
-use crate::{items, tables};
+use crate::{items, tables, taken};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::Op;
@@ -99,8 +100,9 @@ fn renumbered(
     let release = shared.release(current.app, current.version)?;
     if let Some(app) = release.app.as_ref().filter(|_| past.version != current.version) {
         let stored = tables::stored(Some(app), current)?;
+        let taken = taken::changing_rows(shared, app, [past, current])?;
         for (version, was) in
-            [app.renumbering(past.version)?, app.copied_back(past.version)?].concat()
+            [app.renumbered_by(taken.iter().copied())?, app.copied_back(&taken)?].concat()
         {
             let table = stored.iter().find(|it| it.id == was).cloned();
             found.extend(table.map(|table| Renumbered { table, was, release: Some(version) }));
@@ -154,6 +156,20 @@ fn counters(
 /// Whether the releases that are left out would have turned some of the moment's rows into others.
 fn misses_changes(source: Source<'_>, files: &Files, table: &Table) -> Result<bool> {
     let Source { shared, past, without_releases, .. } = source;
+    let release = shared.release(past.app, files.state.version)?;
+    let Some(app) = &release.app else { return Ok(false) };
+    for version in files.left_out.iter().filter(|it| app.is_withdrawn(**it)) {
+        let effects = app.effects(*version)?;
+        if !effects.writes(table.id) {
+            continue;
+        }
+        let reports = at_the_home(source, &files.state, *version)?;
+        let is_set = table.columns.iter().any(|it| effects.sets(table.id, it.id));
+        let changes = |it: &TableReport| it.overwrites || (is_set && it.updated > 0);
+        if reports.is_none_or(|all| all.iter().any(|it| it.id == table.id && changes(it))) {
+            return Ok(true);
+        }
+    }
     if without_releases.is_empty() {
         return Ok(false);
     }

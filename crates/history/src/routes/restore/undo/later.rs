@@ -13,7 +13,7 @@ use tidewater_lake::Database;
 use tidewater_model::changes::Op;
 use tidewater_model::record::Cause;
 use tidewater_model::schema::Table;
-use tidewater_model::{Result, Version};
+use tidewater_model::{Lsn, Result, Version};
 use tidewater_transfer::{Keys, Since};
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -28,19 +28,85 @@ pub enum Fate {
     Settled,
 }
 
+/// When a change was made. Only a client's record lists its changes in their order. In any other, a
+/// row is deleted before it is inserted.
+type Turn = (Lsn, u32);
+
+fn is_by_client(cause: Option<Cause>) -> bool {
+    cause.is_none_or(|it| it == Cause::Write)
+}
+
+/// What one later change left in a cell or row.
+struct Step {
+    of: (u64, Part),
+    turn: Turn,
+    cause: Option<Cause>,
+    value: Option<u64>,
+    /// Whether that is what the upgrade found, or what it left.
+    is_old: bool,
+    is_new: bool,
+}
+
 impl Fate {
-    fn after(self, part: Part, change: &Change, row: Option<&Row>, cause: Option<Cause>) -> Self {
-        let [is_old, is_new] = [&change.old, &change.new].map(|it| part.is_alike(it.as_ref(), row));
-        let is_restore = cause == Some(Cause::Restore);
-        match self {
-            Self::Intact if is_old && is_restore => Self::Undone,
-            Self::Intact if !is_new => Self::Written,
-            Self::Undone if is_new && is_restore => Self::Written,
-            Self::Undone if !is_old => Self::Settled,
-            Self::Written if is_old && is_restore => Self::Settled,
-            same => same,
+    fn after(steps: &[Step]) -> Self {
+        // Whether only releases have changed it, which may be undone in their turn.
+        let (mut fate, mut value, mut is_by_releases) = (Self::Intact, None, false);
+        for step @ &Step { is_old, is_new, cause, .. } in steps {
+            let is_restore = cause == Some(Cause::Restore);
+            is_by_releases = match fate {
+                Self::Intact => cause == Some(Cause::Upgrade),
+                _ => {
+                    is_by_releases
+                        && (step.value == value || is_restore || cause == Some(Cause::Upgrade))
+                }
+            };
+            value = step.value;
+            fate = match fate {
+                Self::Intact if is_old && is_restore => Self::Undone,
+                Self::Intact if !is_new => Self::Written,
+                Self::Undone if is_new && is_restore => Self::Written,
+                Self::Undone if !is_old => Self::Settled,
+                Self::Written if is_old && is_restore => Self::Settled,
+                Self::Written if is_new && is_restore && is_by_releases => Self::Intact,
+                same => same,
+            };
         }
+        fate
     }
+}
+
+/// A later insert or delete.
+struct Passage {
+    id: u64,
+    turn: Turn,
+    op: Op,
+    cause: Option<Cause>,
+    /// Whether the whole row is as the upgrade left it.
+    is_new: bool,
+}
+
+/// The ids whose rows are gone, or may be others now.
+///
+/// A client's `REPLACE` is logged as a delete and then an insert of one key. A change of keys is too,
+/// but there the delete just before the insert is of the key that the row came from.
+fn replaced(mut passages: Vec<Passage>) -> HashSet<u64> {
+    passages.sort_by_key(|it| it.turn);
+    let (mut deleted, mut replaced) = (HashMap::new(), HashSet::new());
+    for (at, passage) in passages.iter().enumerate() {
+        if passage.op == Op::Delete {
+            deleted.insert(passage.id, (at, passage));
+            continue;
+        }
+        let is_same = deleted.remove(&passage.id).is_some_and(|(deleted_at, delete)| {
+            match (delete.cause, passage.cause) {
+                (Some(Cause::Upgrade), Some(Cause::Restore)) => passage.is_new,
+                _ if delete.turn.0 != passage.turn.0 => false,
+                (_, cause) => !is_by_client(cause) || deleted_at + 1 == at,
+            }
+        });
+        replaced.extend((!is_same).then_some(passage.id));
+    }
+    replaced.into_iter().chain(deleted.into_keys()).collect()
 }
 
 #[derive(Clone, Copy, Default)]
@@ -65,22 +131,22 @@ pub struct Later {
 }
 
 impl Later {
-    /// `span` starts just after the record that reached `version`.
+    /// `span` starts just after the record that reached `version`, and the `following` have run since that.
     pub fn read(
         (shared, span): (&Shared, [&Database; 2]),
-        (app, version): (&App, Version),
+        (app, version, following): (&App, Version, &[Version]),
         rows: &UpgradedTable<'_>,
     ) -> Result<Self> {
         let is_rekeyed = rows.is_rekeyed(&*app.effects(version)?)?;
         let mut later = Self { is_rekeyed, ..Self::default() };
-        for version in app.changing_rows(version).take_while(|it| *it <= span[1].version) {
+        for &version in following {
             let effects = app.effects(version)?;
             for is_by_rowid in [false, true] {
                 later.is_unsteady[usize::from(is_by_rowid)] |=
                     rows.may_rekey(&effects, is_by_rowid);
             }
         }
-        let mut unmatched = HashSet::new();
+        let (mut steps, mut passages) = (Vec::new(), Vec::new());
         for stored in items(shared.lake.changes(span[0], span[1], rows.table.id)) {
             let stored = stored?;
             let row = rows.row_of(&stored);
@@ -99,18 +165,26 @@ impl Later {
                 inserts.by_restores += u32::from(is_counted && is_restore);
                 inserts.in_all += u32::from(is_counted);
             }
-            // A `REPLACE` deletes and inserts in one record.
-            if stored.op != Op::Update && !parts.is_empty() && !unmatched.remove(&(id, stored.lsn))
-            {
-                unmatched.insert((id, stored.lsn));
+            let (op, cause) = (stored.op, stored.cause);
+            let place =
+                if is_by_client(cause) { stored.sequence } else { (op != Op::Delete).into() };
+            let (turn, row) = ((stored.lsn, place), Some(&row).filter(|_| op != Op::Delete));
+            if op != Op::Update {
+                let is_new = Part::Row.is_alike(change.new.as_ref(), row);
+                passages.push(Passage { id, turn, op, cause, is_new });
             }
-            let row = Some(&row).filter(|_| stored.op != Op::Delete);
             for part in parts.into_iter().filter(|part| row.is_some() || *part == Part::Row) {
-                let fate = later.fates.entry((id, part)).or_default();
-                *fate = fate.after(part, &change, row, stored.cause);
+                let [is_old, is_new] =
+                    [&change.old, &change.new].map(|it| part.is_alike(it.as_ref(), row));
+                let value = row.map(|row| part.digest(row));
+                steps.push(Step { of: (id, part), turn, cause, value, is_old, is_new });
             }
         }
-        later.replaced = unmatched.into_iter().map(|(id, _)| id).collect();
+        // The lake lists changes by rowid, and one key may have had several.
+        steps.sort_by_key(|it| (it.of, it.turn));
+        let of_parts = steps.chunk_by(|a, b| a.of == b.of);
+        later.fates = of_parts.map(|steps| (steps[0].of, Fate::after(steps))).collect();
+        later.replaced = replaced(passages);
         if !later.fates.is_empty() && !rows.table.without_rowid {
             later.reused = reused(shared, span, rows.table)?;
         }

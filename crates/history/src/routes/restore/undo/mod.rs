@@ -8,6 +8,7 @@
 
 mod indexes;
 mod later;
+mod moved;
 mod references;
 mod revert;
 mod table;
@@ -20,7 +21,8 @@ use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::releases::{Stop, owner_name};
 use crate::routes::steps::is_written;
-use crate::{failed, tables, wait};
+use crate::stamps::is_stamp;
+use crate::{failed, tables, taken, wait};
 use futures::future::try_join_all;
 use indexes::Indexes;
 use later::Later;
@@ -32,8 +34,8 @@ use table::{Id, UpgradedTable};
 use tidewater_engine::App;
 use tidewater_lake::Database;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Error, Result, TableId, Value};
-use tidewater_schema::{HIDDEN, to_sqlite};
+use tidewater_model::{Code, Error, Result, TableId, Value, Version};
+use tidewater_schema::{Flow, HIDDEN, Lineage, to_sqlite};
 use tidewater_transfer::Keys;
 use upgrade::Sides;
 
@@ -97,6 +99,8 @@ struct Work<'a> {
     upgrade: &'a Upgrade,
     app: &'a App,
     state: &'a Database,
+    /// The later versions that may have changed the database's rows.
+    following: Vec<Version>,
     tables: Vec<Reverting<'a>>,
     /// Those that may break, each with the ids of its parent that have passed to other rows.
     references: Vec<(Reference<'a>, Keys)>,
@@ -111,14 +115,20 @@ impl<'a> Work<'a> {
         schema: &Connection,
     ) -> Result<Self> {
         let (shared, mut tables) = (source.shared, Vec::new());
-        for table in written(sides, stored).filter(|it| !it.shadow && source.scope.has(&it.name)) {
+        let mut following = taken::changing_rows(shared, app, [&upgrade.before, state])?;
+        following.retain(|it| *it > upgrade.version);
+        let stays = |it: &Table| it.shadow || (is_stamp(it) && !app.is_withdrawn(upgrade.version));
+        for table in written(sides, stored).filter(|it| !stays(it) && source.scope.has(&it.name)) {
             let [Some(old), Some(new)] = [&sides.found, &sides.left].map(|it| within(it, table))
             else {
                 continue;
             };
             let rows = UpgradedTable::new([old, new], table, schema)?;
-            let later =
-                Later::read((shared, [&upgrade.after, state]), (app, upgrade.version), &rows)?;
+            let later = Later::read(
+                (shared, [&upgrade.after, state]),
+                (app, upgrade.version, &following),
+                &rows,
+            )?;
             if !(later.is_rekeyed && rows.has_same_rows()?) {
                 tables.push(Reverting::new(rows, later, listed));
             }
@@ -135,7 +145,7 @@ impl<'a> Work<'a> {
             references.extend((child || parent).then_some((key, reused)));
         }
         let indexes = Indexes::over(schema, &reverted)?;
-        Ok(Self { source, upgrade, app, state, tables, references, indexes })
+        Ok(Self { source, upgrade, app, state, following, tables, references, indexes })
     }
 
     fn rows_of(&self, table: TableId) -> Option<&UpgradedTable<'a>> {
@@ -178,12 +188,39 @@ impl<'a> Work<'a> {
                 }
             }
             if refused.is_empty() {
+                refused = self.only_copies(&all)?;
+            }
+            if refused.is_empty() {
                 // A full-text table writes its index at a commit.
                 return run("COMMIT; BEGIN").map(|()| (wanted, all));
             }
             tries += 1;
             self.refuse(refused, &all, tries >= MOST_TRIES)?;
         }
+    }
+
+    /// The rows that have yet to be left, as the upgrade moved values to them that can't go back.
+    fn only_copies(&self, tried: &[Tried]) -> Result<Vec<(TableId, Id, String)>> {
+        let (app, version, mut found) = (self.app, self.upgrade.version, Vec::new());
+        for (source, tried) in self.tables.iter().zip(tried).filter(|it| !it.1.stranded.is_empty())
+        {
+            let (from, effects) = (source.rows.table, app.effects(version)?);
+            let before = app.version(Version(version.0 - 1)).expect("it upgraded from one");
+            let mut flow = Flow { table: from.id, ..Flow::default() };
+            flow.follow(&effects, &before.schema, &Lineage::default());
+            for heir in self.tables.iter().filter(|it| it.rows.table.id != from.id) {
+                let to = heir.rows.table.id;
+                if flow.reaches(to) || effects.passes_on([from.id, to]) {
+                    let (ends, is_filled) =
+                        ([&source.rows, &heir.rows], flow.inserts.contains(&to));
+                    let mut copies = moved::copies_of(&tried.stranded, ends, is_filled)?;
+                    copies.retain(|id| !heir.is_refused(id));
+                    let why = "it may be the only copy of a row that can't go back";
+                    found.extend(copies.into_iter().map(|id| (to, id, why.to_owned())));
+                }
+            }
+        }
+        Ok(found)
     }
 
     fn refuse(
@@ -253,8 +290,7 @@ impl<'a> Work<'a> {
                     "Version {version} added {name}.{column}, which keeps its values"
                 ));
             }
-            for later in self.app.changing_rows(version).take_while(|it| *it <= self.state.version)
-            {
+            for &later in &self.following {
                 if tried.reverted > 0 && self.app.effects(later)?.writes(rows.table.id) {
                     notes.push(format!(
                         "Version {later} changed {name} too, and doesn't run again on what goes back"

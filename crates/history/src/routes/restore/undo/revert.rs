@@ -47,6 +47,8 @@ pub struct Tried {
     /// Unless this is empty, the copy is of no use.
     pub refused: Vec<(Id, String)>,
     pub reverted: u64,
+    /// The rows that the upgrade deleted, and that don't go back.
+    pub stranded: Vec<Row>,
     /// The columns that the upgrade added and filled.
     pub filled: Vec<usize>,
     /// The id that each row had that has come back under another rowid, by its new one.
@@ -63,9 +65,13 @@ impl<'a> Reverting<'a> {
         Self { rows, later, refused: HashMap::new(), all_refused: None, listed, on_conflict }
     }
 
+    pub fn is_refused(&self, id: &Id) -> bool {
+        self.all_refused.is_some() || self.refused.contains_key(&id.digest())
+    }
+
     /// Leaves a row as it is in later tries, or else all rows. Says whether that is news.
     pub fn refuse(&mut self, id: &Id, why: String, all: bool) -> bool {
-        if self.all_refused.is_some() || self.refused.contains_key(&id.digest()) {
+        if self.is_refused(id) {
             return false;
         }
         self.all_refused =
@@ -163,6 +169,7 @@ impl<'a> Reverting<'a> {
             };
             let why = refusal.map_or(why, String::as_str);
             self.list(&mut tried.left, (change, now.as_ref()), &left, why);
+            tried.stranded.extend(change.old.iter().filter(|_| change.new.is_none()).cloned());
         }
         let mut target = now.clone();
         for part in &back {

@@ -58,13 +58,20 @@ pub fn digest(values: &[Value]) -> u64 {
 }
 
 /// The least that goes back by itself.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Part {
     Cell(usize),
     Row,
 }
 
 impl Part {
+    pub fn digest(self, row: &Row) -> u64 {
+        match self {
+            Self::Cell(place) => digest(&row[place..=place]),
+            Self::Row => digest(&row[1..]),
+        }
+    }
+
     pub fn is_alike(self, one: Option<&Row>, other: Option<&Row>) -> bool {
         let (Some(one), Some(other)) = (one, other) else {
             return one.is_none() == other.is_none();

@@ -90,7 +90,22 @@ impl Upgrade {
             copy.load(shared, |_, table| !table.shadow && written.contains(&table.id))?;
             stop(shared, app, &copy, state.version)
         };
-        Ok(Some(Sides { found: side(&self.before)?, left: side(&self.after)?, written }))
+        // The record's earlier versions changed no row, but what they added is not this one's.
+        let last = Version(self.version.0 - 1);
+        let columns = |version| {
+            let mut all = tables::stored(Some(app), &Database { version, ..self.before.clone() })?;
+            all.retain(|it| written.contains(&it.id));
+            let ids = all.iter().flat_map(|table| table.columns.iter().map(|it| (table.id, it.id)));
+            Ok::<_, Error>(BTreeSet::from_iter(ids))
+        };
+        let found = match columns(last)?.is_subset(&columns(self.before.version)?) {
+            true => side(&self.before)?,
+            false => {
+                let mut copy = Copy::new(shared, Arc::new(self.before.clone()))?;
+                self.reach((shared, app), &mut copy, last)?.0
+            }
+        };
+        Ok(Some(Sides { found, left: side(&self.after)?, written }))
     }
 
     /// A record has only the net changes of the migrations that `ran`, so those are run again apart.
@@ -100,30 +115,38 @@ impl Upgrade {
         app: &App,
         (ran, written): (&[Version], &BTreeSet<TableId>),
     ) -> Result<Sides> {
-        let inseparable = |cause: String| {
-            Code::Conflict.error(format!(
-                "{} took version {} in one step with others, and their changes can't be told apart \
-                 ({cause}): restore {} with --without-release {1}",
-                self.before.name,
-                self.version,
-                crate::routes::json::moment(&self.before, self.before.position().lsn),
-            ))
-        };
         for version in ran.iter().filter(|it| **it <= self.version && !app.draws_alike(**it)) {
             let effects = app.effects(*version)?;
             if written.iter().any(|table| effects.draws_for(*table)) {
-                return Err(inseparable(format!("version {version} draws random values")));
+                return Err(self.inseparable(&format!("version {version} draws random values")));
             }
         }
         let mut copy = Copy::new(shared, Arc::new(self.before.clone()))?;
-        let mut reach = |version| {
-            let migrated = copy.migrate(shared, Some(app), version, None)?;
-            migrated.failure.map_or(Ok(()), |(_, cause)| Err(inseparable(cause)))?;
-            Ok::<_, Error>((stop(shared, app, &copy, version)?, migrated.touched))
-        };
-        let (found, _) = reach(Version(self.version.0 - 1))?;
-        let (left, written) = reach(self.version)?;
+        let (found, _) = self.reach((shared, app), &mut copy, Version(self.version.0 - 1))?;
+        let (left, written) = self.reach((shared, app), &mut copy, self.version)?;
         Ok(Sides { found, left, written })
+    }
+
+    /// Takes a copy to a version. It gives the rows there, and the tables that were written on the way.
+    fn reach(
+        &self,
+        (shared, app): (&Shared, &App),
+        copy: &mut Copy,
+        version: Version,
+    ) -> Result<(Stop, BTreeSet<TableId>)> {
+        let migrated = copy.migrate(shared, Some(app), version, None)?;
+        migrated.failure.map_or(Ok(()), |(_, cause)| Err(self.inseparable(&cause)))?;
+        Ok((stop(shared, app, copy, version)?, migrated.touched))
+    }
+
+    fn inseparable(&self, cause: &str) -> Error {
+        Code::Conflict.error(format!(
+            "{} took version {} in one step with others, and their changes can't be told apart \
+             ({cause}): restore {} with --without-release {1}",
+            self.before.name,
+            self.version,
+            crate::routes::json::moment(&self.before, self.before.position().lsn),
+        ))
     }
 }
 

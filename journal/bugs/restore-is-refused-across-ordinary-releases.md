@@ -1,0 +1,16 @@
+# Restores were refused across ORMs' ordinary releases
+
+**Found by** an independent tester, which was a model.
+
+**How it showed.** Any release of Alembic "lost" a row. So did a rebuild of a table with text keys, once any of its columns was dropped.
+
+**Cause.** Alembic's version row is only a key, so nothing tied it to its new self. A rebuild's copy counted as a move of each column.
+
+**Fix.** A row that is only a key is not lost if the release can only update it, and doesn't blank it. That alone wasn't enough: Alembic's
+real output deletes a version row when it merges branches, and `--without-release` or an undo would put back an old revision under the new
+schema. So its table, which is known by its one column, goes with the schema. A rebuild moves a column only if another may be computed from it.
+
+**Test.** The two cases, and `stop_restores_and_undos_are_refused_across_what_orms_write`, whose statements came from Alembic 1.21.0 and
+drizzle-kit 0.31.11. Prisma's rebuild is written by hand after its form, and Django was not tried.
+
+**Not changed.** A fork with `--without-release` still has the revision of its moment.
