@@ -1,6 +1,6 @@
 // Calls to the cluster's public interface, with the user's token.
 
-import { zone } from "./format.js";
+import { isRecord, isSnapshot, isTime, zone } from "./format.js";
 import { ask } from "./node.js";
 import { fromHrana, parseExactly } from "./values.js";
 
@@ -146,4 +146,12 @@ export async function sqlAt({ name, at }, sql, ...texts) {
  */
 export async function resolveMoment(text) {
   return (await get("/console/moment", { text, zone: zone.get() })).moment;
+}
+
+/**
+ * A link may give its moment in words, such as "yesterday".
+ * @param {string} at
+ */
+export async function linkedMoment(at) {
+  return [isRecord, isSnapshot, isTime].some((is) => is(at)) ? at : resolveMoment(at);
 }

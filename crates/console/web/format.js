@@ -63,7 +63,7 @@ export function isRecord(moment) {
 
 /** @param {string} moment */
 export function isTime(moment) {
-  return !isSnapshot(moment) && !isRecord(moment);
+  return /^\d{4}-\d\d-\d\d[T ].*(Z|[+-]\d\d:\d\d)$/i.test(moment);
 }
 
 /**
@@ -73,6 +73,7 @@ export function isTime(moment) {
 export function describeMoment(moment, time) {
   if (isTime(moment)) return instant(moment, true);
   if (isSnapshot(moment)) return `snapshot ${moment}`;
+  if (!isRecord(moment)) return moment;
   const [record] = moment.split("-");
   return time ? `${instant(time, true)} (${record})` : record;
 }

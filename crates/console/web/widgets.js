@@ -79,7 +79,15 @@ export function action(label, work, className = "") {
  */
 function showBeneath(holder, error) {
   if (isSignedOut(error)) return askToSignIn(error);
-  const popup = h("div", "popup", errorNotice(error));
+  popUp(holder, errorNotice(error));
+}
+
+/**
+ * Shows a notice beneath the holder of a button or a field, until the user goes on.
+ * @type {(holder: HTMLElement, notice: HTMLElement) => void}
+ */
+export function popUp(holder, notice) {
+  const popup = h("div", "popup", notice);
   holder.querySelector(".popup")?.remove();
   holder.append(popup);
   const dismiss = (/** @type {Event} */ event) =>

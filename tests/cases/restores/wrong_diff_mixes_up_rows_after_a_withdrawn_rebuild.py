@@ -35,4 +35,6 @@ with cluster() as c:
         done = c.cli("db", *words)
         done.check_returncode()
         said += done.stdout
-finish("update" not in said, "only 'anchor' was deleted: " + " ".join(said.replace("─", "").split()))
+finish(
+    "update" not in said, "only 'anchor' was deleted: " + " ".join(said.replace("─", "").split())
+)

@@ -23,7 +23,9 @@ with cluster() as c:
     shop.write("acme", "INSERT INTO tags VALUES (1, 'urgent'), (2, 'paid')")
     shop.write("acme", "INSERT INTO links VALUES (10, 1), (20, 2)")
     had, before = c.rows("acme", TAGGED), moment()
-    shop.publish("DELETE FROM tags; INSERT INTO tags(name) VALUES ('cancelled'), ('unpaid')", ["acme"])
+    shop.publish(
+        "DELETE FROM tags; INSERT INTO tags(name) VALUES ('cancelled'), ('unpaid')", ["acme"]
+    )
     assert shop.upgrades("acme")
     if not IS_CONTROL:
         shop.withdraw()

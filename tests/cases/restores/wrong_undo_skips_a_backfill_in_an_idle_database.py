@@ -24,7 +24,9 @@ with cluster() as c:
     shop = Shop(c, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost INTEGER)", *ALL)
     for db in ALL:
         shop.write(db, "INSERT INTO jobs VALUES (1, 500), (2, 700)")
-    shop.publish("ALTER TABLE jobs ADD discount; CREATE TABLE refunds(job INTEGER PRIMARY KEY, sum)")
+    shop.publish(
+        "ALTER TABLE jobs ADD discount; CREATE TABLE refunds(job INTEGER PRIMARY KEY, sum)"
+    )
     for db in ALL if IS_CONTROL else ["busy"]:
         c.rows(db, "SELECT * FROM jobs")
     shop.publish("UPDATE jobs SET discount = 100; INSERT INTO refunds SELECT id, cost FROM jobs")

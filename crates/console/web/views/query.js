@@ -1,12 +1,12 @@
 // SQL across all of an app's databases, at one snapshot. A link holds the query and its snapshot.
 
-import { Refusal, get, post, scope } from "../api.js";
-import { saveCsv } from "../csv.js";
+import { Refusal, get, linkedMoment, post, scope } from "../api.js";
+import { csvButton } from "../csv.js";
 import { h, present } from "../dom.js";
 import { ago, count, describeMoment, instant, isSnapshot, number } from "../format.js";
 import { cell, row, table } from "../grid.js";
 import { go, here, params, pinner, refresh } from "../navigation.js";
-import { action, card, copyLinkButton, empty, momentField, orError, select } from "../widgets.js";
+import { card, copyLinkButton, empty, momentField, orError, select } from "../widgets.js";
 
 const ROWS_SHOWN = 500;
 const COLUMNS = `SELECT table_name, column_name FROM information_schema.columns
@@ -40,7 +40,8 @@ export async function query(overtaken) {
       content: [heading, card(null, empty("There are no apps yet", advice))],
     };
   }
-  const { app = apps[0].name, sql = "", at = String(lake.snapshot) } = params();
+  const { app = apps[0].name, sql = "", at: linked = String(lake.snapshot) } = params();
+  const at = await linkedMoment(linked);
   if (sql) pin({ app, at });
 
   // Text that has been run is in the browser's history. Any other is never overwritten.
@@ -50,8 +51,10 @@ export async function query(overtaken) {
     sessionStorage.removeItem(DRAFT);
     go(here({ app, sql: editor.value.trim(), ...changes }));
   };
+  const typed = momentField("moment", "Snapshot or time", (at) => run({ at }));
+  const submit = () => (typed.querySelector("input")?.value.trim() ? typed.requestSubmit() : run());
   editor.onkeydown = (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) run();
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) submit();
   };
   const changeApp = (/** @type {string} */ app) => {
     sessionStorage.setItem(DRAFT, editor.value);
@@ -60,12 +63,12 @@ export async function query(overtaken) {
   const names = apps.map((/** @type {{name: string}} */ { name }) => [name]);
   const tools = [
     select("App", names, app, changeApp),
-    ...snapshotPicker(lake, at, (at) => run({ at })),
+    ...snapshotPicker(lake, at, typed, (at) => run({ at })),
   ];
   const footer = h(
     "footer",
     "",
-    h("button", { className: "primary", onclick: () => run() }, "Run"),
+    h("button", { className: "primary", onclick: submit }, "Run"),
     h("span", "hint", "Ctrl+Enter. A table holds live rows, and history.TABLE every change."),
   );
   const [tables, age, answer] = [h("div", ""), h("div", "stack"), h("div", "stack")];
@@ -85,16 +88,17 @@ export async function query(overtaken) {
 /**
  * @param {{snapshot: number, oldest_snapshot: number}} lake
  * @param {string} at
+ * @param {HTMLElement} typed
  * @param {(at: string?) => void} choose
  */
-function snapshotPicker({ snapshot: max, oldest_snapshot: oldest }, at, choose) {
+function snapshotPicker({ snapshot: max, oldest_snapshot: oldest }, at, typed, choose) {
   const label = h("output", "", `At ${describeMoment(at)}`);
   const range = { type: "range", min: Math.max(oldest, 1), max, value: isSnapshot(at) ? at : max };
   const slider = h("input", { id: "snapshot", ariaLabel: "Snapshot", ...range });
   slider.oninput = () => (label.value = `At snapshot ${slider.value}`);
   slider.onchange = () => choose(slider.value);
   const newest = h("button", { onclick: () => choose(null) }, "Newest");
-  return [label, slider, momentField("moment", "Snapshot or time", choose), newest];
+  return [label, slider, typed, newest];
 }
 
 /**
@@ -179,7 +183,7 @@ async function result(request, holder, overtaken) {
     h("h2", "", count(rows.length, "row")),
     h("span", "hint", `at ${moment}, in ${number(performance.now() - start)} ms`),
     h("span", "spacer"),
-    action("Download CSV", async () => saveCsv(`${request.app}-${name}`, answer)),
+    csvButton(`${request.app}-${name}`, async () => answer),
   ];
   const lines = rows.slice(0, ROWS_SHOWN).map((values) => row(values.map((value) => cell(value))));
   const more = `These are the first ${ROWS_SHOWN}. The download has them all.`;

@@ -7,8 +7,9 @@ import { row, table } from "../grid.js";
 import { databaseLink } from "../navigation.js";
 import { badge, card, meter } from "../widgets.js";
 
-/** Each rollout asks every group. */
 const APPS_SHOWN = 12;
+/** Each rollout asks every group, so the apps that aren't shown take turns. */
+const APPS_ASKED = 36;
 const VERSIONS_SHOWN = 8;
 const FAILURES_SHOWN = 5;
 /** A group lists no more. */
@@ -16,16 +17,36 @@ const FAILURES_LISTED = 1000;
 
 /** @type {Record<string, string>} */
 const HOLDING = { staged: "Staged", paused: "Paused", stopped: "Stopped" };
+const HALTED = ["paused", "stopped"];
 
 const USE_IS_FORGOTTEN = "A group forgets its clients' use when its leader changes.";
+
+/** @type {Map<string, number>} How much each app needed attention when it was last asked about. */
+const urgencies = new Map();
+
+/** @param {any} app */
+function urgency({ rollout, failed_upgrades: failed }) {
+  if (rollout?.state === "stopped") return 3;
+  return failed.length > 0 ? 2 : Number(rollout?.state in HOLDING);
+}
 
 /** @param {AbortSignal} signal */
 export async function rollouts(signal) {
   /** @type {{apps: {name: string}[]}} */
   const { apps } = await get("/v1/apps", {}, signal);
-  const shown = await Promise.all(
-    apps.slice(0, APPS_SHOWN).map(({ name }) => get(`/v1/apps/${name}`, {}, signal)),
-  );
+  const names = apps.map(({ name }) => name);
+  const ranked = () => names.toSorted((a, b) => (urgencies.get(b) ?? 0) - (urgencies.get(a) ?? 0));
+  const longestUnasked = [...names.filter((name) => !urgencies.has(name)), ...urgencies.keys()];
+  const due = new Set([...ranked().slice(0, APPS_SHOWN), ...longestUnasked]);
+  const asked = [...due].slice(0, APPS_ASKED).filter((name) => names.includes(name));
+  const answers = await Promise.all(asked.map((name) => get(`/v1/apps/${name}`, {}, signal)));
+  for (const app of answers) {
+    urgencies.delete(app.name);
+    urgencies.set(app.name, urgency(app));
+  }
+  const shown = ranked()
+    .flatMap((name) => answers.filter((app) => app.name === name))
+    .slice(0, APPS_SHOWN);
   const more = apps.length - shown.length;
   const rest = `${count(more, "more app")}: see tidewater schema status APP.`;
   return [...shown.map(rollout), more > 0 && h("p", "hint", rest)];
@@ -66,19 +87,38 @@ function rollout(app) {
       app.rollout?.state in HOLDING && badge(HOLDING[app.rollout.state], "warn"),
       failed > 0 && badge(counted(app, "failed upgrade"), "warn"),
     ],
-    app.rollout && progress(app.rollout),
+    app.rollout && progress(name, app.rollout),
     table(["Version", "Databases on it", "Published", "Last used by a client"], shown.map(line)),
     failed > 0 && failures(app),
     h("footer", "", USE_IS_FORGOTTEN, silent.length > 0 && ` ${uncounted}`),
   );
 }
 
-/** @param {any} rollout */
-function progress({ version, state, reason, stage, upgraded, databases, rows_changed: rows }) {
+/**
+ * What the command line advises too.
+ * @type {(app: string, rollout: any) => (string | HTMLElement)[][]}
+ */
+function advice(app, { version, state, reason, stage }) {
+  const resume = h("code", "", `tidewater schema rollout ${app} --to ${stage?.percent ?? 100}%`);
+  if (state === "withdrawn") {
+    const undo = h("code", "", `tidewater db restore --app ${app} --undo-upgrade ${version}`);
+    const mend = ["Databases that took it keep their rows: mend those with ", undo, "."];
+    return reason ? [mend, ["End the pause with ", resume, "."]] : [mend];
+  }
+  return HALTED.includes(state) ? [["Resume it with ", resume, ", or withdraw it."]] : [];
+}
+
+/** @type {(app: string, rollout: any) => HTMLElement} */
+function progress(app, rollout) {
+  const { version, state, reason, stage, upgraded, databases, rows_changed: rows } = rollout;
   const share = stage?.percent ? [`${stage.percent}% of the databases`] : [];
   const members = [...(stage?.databases ?? []), ...share].join(", ") || "no database";
   const text = [
-    h("strong", "", `v${version} is ${state}${reason ? `, as ${reason}` : ""}`),
+    h(
+      "strong",
+      "",
+      `v${version} is ${state}${reason ? `, ${state === "withdrawn" ? "but" : "as"} ${reason}` : ""}`,
+    ),
     h(
       "p",
       "",
@@ -86,11 +126,12 @@ function progress({ version, state, reason, stage, upgraded, databases, rows_cha
       `It is on ${number(upgraded)} of ${count(databases, "database")}, `,
       `and has changed ${count(rows, "row")}.`,
     ),
+    ...advice(app, rollout).map((sentence) => h("p", "", sentence)),
   ];
   return h("div", reason ? "notice warn" : "notice", h("div", "", text));
 }
 
-/** @param {{name: string, failed_upgrades: any[]}} app */
+/** @param {{name: string, rollout: any, failed_upgrades: any[]}} app */
 function failures(app) {
   const { name, failed_upgrades: listed } = app;
   const failed = listed.length;
@@ -110,7 +151,9 @@ function failures(app) {
       "",
       "Each goes on serving its older version. Change the rows that don't fit, with any write or with ",
       h("code", "", "tidewater schema mend DB SQL"),
-      ", and it upgrades by itself.",
+      HALTED.includes(app.rollout?.state)
+        ? ". It takes the newest version only once the rollout is resumed."
+        : ", and it upgrades by itself.",
     ),
     h("ul", "sentences", items, failed > items.length && h("li", "", rest)),
   ];

@@ -129,6 +129,13 @@ impl Generation {
         }
     }
 
+    pub fn has_retyped_key(&self) -> bool {
+        let mut columns = self.definitions.iter().flat_map(|(_, table)| &table.columns);
+        columns.any(|was| {
+            self.key.iter().any(|it| it.id == was.id && it.declared_type != was.declared_type)
+        })
+    }
+
     /// As it last was.
     pub fn table(&self) -> &Table {
         &self.definitions.last().expect("it was defined").1

@@ -31,6 +31,7 @@ mod lineage;
 pub mod load;
 mod pairing;
 mod rebuilds;
+mod recast;
 mod renumbered;
 pub mod restore;
 pub mod row;

@@ -8,10 +8,12 @@
 //! key needs `rowid` beside it.
 //!
 //! The reply is `{"to", "table", "columns", "dropped", "key_columns", "changes", "truncated", "start",
-//! "end"}`, with the last `limit` changes, oldest first, under the last names that the table and its
+//! "end", "was", "became"}`, with the last `limit` changes, oldest first, under the last names that the table and its
 //! columns had. `dropped` has the places of the columns that were gone by then. `end` says why no later
 //! change could be followed: the table was `dropped`, or `replaced` by one in which the row can't be
 //! told. `start` is `replaced` if the row may be a copy from such an earlier table. Otherwise they are null.
+//! If a release converted the key to another type, `was` or `became` has `{"table", "key", "moment"}`
+//! for the rest of the row's history.
 //!
 //! A change is `{"op", "moment", "lsn", "time", "snapshot", "writer_version", "values", "changed",
 //! "absent"}`. `values` line up with `columns`, or are null for a delete. `changed` has the places
@@ -20,7 +22,7 @@
 
 use super::lineage::{self, Generation};
 use super::renumbered::Rebuilds;
-use super::{At, json};
+use super::{At, json, recast};
 use crate::{History, Shared, items, tables};
 use axum::Json;
 use axum::extract::{Query, State};
@@ -117,6 +119,10 @@ fn answer(
         listed.push(change);
     }
     listed.reverse();
+    let other_side = |change: Option<&Change>, op| match change.filter(|it| it.row.op == op) {
+        Some(Change { row, of }) => recast::other_side(shared, to, (row, of)),
+        None => Ok(None),
+    };
     let is_replaced = is_lost || last.id != generations[0].id || last.rekeyed_in.is_some();
     Ok(json!({
         "to": json::state(to),
@@ -126,6 +132,8 @@ fn answer(
         "key_columns": json::key_names(&last.key),
         "truncated": truncated || listed.len() < changes.len(),
         "changes": listed,
+        "was": other_side(changes.first(), Op::Insert)?,
+        "became": other_side(changes.last(), Op::Delete)?,
         "start": may_be_copy.then_some("replaced"),
         "end": is_replaced.then_some("replaced").or(last.is_dropped.then_some("dropped")),
     }))

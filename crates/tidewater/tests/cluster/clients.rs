@@ -172,6 +172,11 @@ fn the_console_works_in_a_browser() {
 }
 
 #[test]
+fn no_page_of_the_console_misleads() {
+    run("js", &["node", "--test", "js/console-wording.test.js"]);
+}
+
+#[test]
 fn the_console_says_what_is_wrong_when_things_fail() {
     run("js", &["node", "--test", "js/console-failures.test.js"]);
 }

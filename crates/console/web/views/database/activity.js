@@ -45,9 +45,11 @@ export async function activity({ past: { records }, log: { restores } }) {
 }
 
 /** @param {import("./log.js").Restore} restore */
-function restored({ who, at }) {
-  const then = h("a", { href: here({ tab: null, at }) }, describeMoment(at));
-  return h("div", "chips", badge("Restore", "restore"), h("span", "", "to ", then, `, by ${who}`));
+function restored({ who, at, undid }) {
+  const what = undid
+    ? [`to undo the upgrade to v${undid}`]
+    : ["to ", h("a", { href: here({ tab: null, at }) }, describeMoment(at))];
+  return h("div", "chips", badge("Restore", "restore"), h("span", "", what, `, by ${who}`));
 }
 
 /** @param {{kind: string, schema: string[], tables: any[]}} record */

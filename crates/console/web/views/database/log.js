@@ -16,7 +16,7 @@ import { Refusal, get, historyPath, resolveMoment } from "../../api.js";
  * @property {State} state
  * @property {any[]} records The last ones up to then, oldest first.
  */
-/** @typedef {{lsn: number, time: string, who: string, at: string}} Restore */
+/** @typedef {{lsn: number, time: string, who: string, at: string, undid?: number}} Restore */
 
 const BUCKETS = 120;
 export const SPANS = ["1 hour", "24 hours", "7 days", "30 days"];
@@ -97,6 +97,7 @@ async function loadRestores(name, state) {
     lsn: details.lsn,
     who: who.name || `token ${who.id}`,
     at: String(details.at),
+    undid: details.undo_upgrade,
   }));
 }
 

@@ -1,6 +1,6 @@
 // One database at one moment: its timeline, and beneath that the tab that the address names.
 
-import { Refusal, get, historyPath, send, withParams } from "../../api.js";
+import { Refusal, get, historyPath, linkedMoment, send, withParams } from "../../api.js";
 import { h, saveFile } from "../../dom.js";
 import { bytes, instant, isRecord, isTime } from "../../format.js";
 import { here, params, pinner } from "../../navigation.js";
@@ -29,10 +29,12 @@ const BEHIND =
 /** @param {string} name */
 export async function database(name) {
   const pin = pinner();
-  const { at: asked, against, tab = "tables", span = "" } = params();
+  const { at: linked, against, tab = "tables", span = "" } = params();
+  const asked = linked && (await linkedMoment(linked));
   const load = (/** @type {string} */ at) =>
     loadPast(name, at, tab === "activity").catch((/** @type {Error} */ error) => error);
   const early = asked ? await load(asked) : undefined;
+  if (early instanceof Refusal && early.code === "ERASED") return erased(name, early);
   const isUpToNow = !asked || tab === "row" || (tab === "changes" && !against);
   const state = early instanceof Error ? undefined : early?.state;
   const log = await loadLog(name, span, state, isUpToNow);
@@ -71,6 +73,25 @@ export async function database(name) {
   return { title: name, content };
 }
 
+function successor() {
+  return h("a", { href: location.pathname }, "Another database has this name now");
+}
+
+/**
+ * Nothing is left of it, so any facts or timeline under its name would be another's.
+ * @param {string} name
+ * @param {Refusal} refusal
+ */
+function erased(name, refusal) {
+  const facts = h("span", "chips", badge("Erased", "warn"));
+  get(`/v1/databases/${encodeURIComponent(name)}`).then(
+    () => facts.append(successor()),
+    () => {},
+  );
+  const content = [h("div", "heading", h("h1", "", name), facts), errorNotice(refusal)];
+  return { title: name, content };
+}
+
 /** @type {(name: string, at: string, log: any) => HTMLElement} */
 function heading(name, at, { to, deleted }) {
   const gone = [badge("Deleted", "warn"), h("span", "hint", deleted && instant(deleted))];
@@ -78,8 +99,7 @@ function heading(name, at, { to, deleted }) {
   // The past needs no home, so the page doesn't wait for one that is down.
   get(`/v1/databases/${encodeURIComponent(name)}`).then(
     ({ id, app, region, size_bytes: size }) => {
-      const successor = h("a", { href: location.pathname }, "Another database has this name now");
-      if (whose(to.moment) !== `-db${id}`) return facts.replaceChildren(...gone, successor);
+      if (whose(to.moment) !== `-db${id}`) return facts.replaceChildren(...gone, successor());
       if (app) facts.append(badge(app, "accent"));
       facts.append(badge(`Now in ${region}`), badge(bytes(size)));
     },

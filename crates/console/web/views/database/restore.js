@@ -17,7 +17,7 @@ import { forgetLog, whose } from "./log.js";
 /**
  * The restore that was just made, for the one view that follows it. It isn't in the address, so
  * that no link can claim one.
- * @type {{lsn: number, wasCancelled: boolean, tables?: any[]} | undefined}
+ * @type {{lsn: number, wasCancelled: boolean, tables?: any[], schema: string[]} | undefined}
  */
 let done;
 
@@ -65,7 +65,7 @@ export async function restore({ past }) {
     onRestored: (restored) => {
       forgetLog();
       if (location.href !== address) return;
-      done = { tables, ...restored };
+      done = { tables, schema, ...restored };
       refresh();
       // Only now, since any navigation, this one included, ends the last restore's notice.
       for (const type of ["popstate", NAVIGATED]) addEventListener(type, forget, { once: true });
@@ -197,12 +197,16 @@ function releaseNotice(release) {
  * @param {ReturnType<typeof choices> & {at: string}} request
  */
 function outcomeOf(name, then, request) {
-  return (/** @type {NonNullable<typeof done>} */ { lsn, wasCancelled, tables = [] }) => {
+  return (/** @type {NonNullable<typeof done>} */ { lsn, wasCancelled, schema, tables = [] }) => {
     const before = `r${lsn - 1}${whose(request.at)}`;
     // Tables that the restore left alone are left alone by its undoing.
     const written = tables.filter((it) => it.inserted + it.updated + it.deleted > 0);
     const isOne = request.only_deleted && written.length === 1;
-    const undo = { at: before, tab: "restore", only: isOne ? written[0].table : request.table };
+    const only = isOne ? written[0].table : request.table;
+    // Only a restore of everything drops a table.
+    const does = (/** @type {RegExp} */ what) => schema.some((sql) => what.test(sql));
+    const isMade = does(/^CREATE (VIRTUAL )?TABLE/i) && !does(/^DROP TABLE/i);
+    const undo = { at: before, tab: "restore", only: isMade ? null : only };
     const late = wasCancelled ? "It was too late to cancel. " : "";
     return h(
       "div",

@@ -5,7 +5,7 @@ import { h } from "../../dom.js";
 import { count, instant } from "../../format.js";
 import { OPERATIONS, cell, changedCell } from "../../grid.js";
 import { here, params } from "../../navigation.js";
-import { parseExactly, toText } from "../../values.js";
+import { parseExactly, rowParams, toText } from "../../values.js";
 import { badge, card, empty, linkButton } from "../../widgets.js";
 import { whose } from "./log.js";
 import { describeRecord } from "./timeline.js";
@@ -69,7 +69,22 @@ export async function rowHistory({ past, log }) {
   ];
   const entries = h("ol", "history", changes.map(entry).reverse());
   const end = reply.end && h("div", "notice warn", ENDINGS[reply.end]);
-  return card(heading, end, entries, reply.start && h("div", "notice warn", START));
+  /** @type {(other: {table: string, key: any[], moment: string}?, word: string) => HTMLElement?} */
+  const recast = (other, word) => {
+    if (!other) return null;
+    const href = here({ table: other.table, of: other.moment, ...rowParams(other.key, null) });
+    const words = "A release converted this row's key to another type.";
+    return h("div", "notice", words, linkButton(`Its ${word} history`, href));
+  };
+  const start = reply.start && h("div", "notice warn", START);
+  return card(
+    heading,
+    end,
+    recast(reply.became, "later"),
+    entries,
+    start,
+    recast(reply.was, "earlier"),
+  );
 }
 
 /** @type {(change: {lsn: number, writer_version: number}, log: any) => HTMLElement | false} */

@@ -2,7 +2,7 @@
 
 import { sqlAt } from "../../api.js";
 import { contains } from "../../caseless.js";
-import { saveCsv } from "../../csv.js";
+import { csvButton } from "../../csv.js";
 import { h } from "../../dom.js";
 import { count, number } from "../../format.js";
 import { SHOWN_CHARACTERS, cell, row, table } from "../../grid.js";
@@ -119,8 +119,7 @@ async function browse(past, name, hasRowid) {
     const history = key.length > 0 && h("a", { href, className: "row-link" }, "History");
     return row([...values.slice(0, columns.length).map((value) => cell(value)), history]);
   });
-  const download = async () =>
-    saveCsv(`${past.name}-${name}`, await sqlAt(past, `SELECT * ${from} ${order}`, ...args));
+  const download = () => sqlAt(past, `SELECT * ${from} ${order}`, ...args);
   const search = { id: "find", type: "search", ariaLabel: "Find rows", placeholder: "Find rows" };
   const heading = [
     h("h2", "", name),
@@ -128,7 +127,7 @@ async function browse(past, name, hasRowid) {
     isMore && action("Count them", countAll, "quiet"),
     h("span", "spacer"),
     field({ ...search, value: find, maxLength: 200 }, (find) => go(here({ find, page: null }))),
-    action("Download CSV", download),
+    csvButton(`${past.name}-${name}`, download),
   ];
   const footer = h(
     "footer",

@@ -23,9 +23,13 @@ pub fn name_dropped_tables(
         let Some(app) = &shared.release(state.app, state.version)?.app else { break };
         let stored =
             tables::stored(Some(app), state)?.into_iter().find(|it| it.name == table.table);
-        let name = |id| app.versions().rev().find_map(|it| Some(it.schema.table(id)?.name.clone()));
-        let last = stored.and_then(|it| name(it.id));
-        table.table = format!("{} (dropped)", last.as_deref().unwrap_or("a table"));
+        let named = tables::as_last_named(Some(app), state.version)?;
+        let both = stored.and_then(|it| Some((named.iter().find(|last| last.id == it.id)?, it)));
+        table.table = format!("{} (dropped)", both.as_ref().map_or("a table", |it| &it.0.name));
+        for (last, stored) in both.iter().flat_map(|it| it.0.columns.iter().zip(&it.1.columns)) {
+            let column = table.columns.iter_mut().find(|it| **it == stored.name);
+            column.into_iter().for_each(|it| it.clone_from(&last.name));
+        }
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ cases! {
     stop_restores_and_undos_are_refused_across_what_orms_write,
     stop_two_releases_cannot_be_undone_in_turn,
     stop_undo_leaves_out_deleted_rows_beside_a_computed_default,
+    wrong_console_dates_an_undone_upgrade_as_invalid,
     wrong_diff_mixes_up_rows_after_a_withdrawn_rebuild,
     wrong_only_deleted_doubles_rows_after_a_withdrawal,
     wrong_only_deleted_gives_children_to_strangers_after_a_withdrawal,
