@@ -20,4 +20,4 @@
 in an `IndexError` in some runs, which could not be repeated. It read the page after a budget of virtual time, whether or not that had loaded. It now waits for the table.
 
 **Still open, and not tried.** With a link cut during an evacuation, `status` and the overview counted 179 databases of 171, and advised
-writing off groups that were running.
+writing off groups that were running. The likely cause is that both groups count a database during its hand-over.

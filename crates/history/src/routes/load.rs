@@ -140,6 +140,13 @@ pub(super) async fn fork(
         let app = app.map(|version| version.app_name.clone());
         let versions = wait(versions(&shared.control, app.as_deref()))?;
         let newest = versions.open_to(&name, source.version, false);
+        let is_held = |it: &&Version| newest < **it && **it <= versions.newest();
+        if let Some(release) = without_releases.iter().find(is_held) {
+            return Err(Code::BadRequest.error(format!(
+                "release {release} is not rolled out to {name}, so it can't be left out. A fork \
+                 without that option lacks it too, until the rollout reaches it"
+            )));
+        }
         let Carried { file, version, releases, misfit, .. } =
             Carried::for_home(shared, &source, newest, &without_releases, None, &|_| true)?;
         // The copy would stay at an earlier version, and its home would then run all of the release.

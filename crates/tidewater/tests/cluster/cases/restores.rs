@@ -16,6 +16,7 @@ cases! {
     stop_undo_leaves_out_deleted_rows_beside_a_computed_default,
     wrong_console_dates_an_undone_upgrade_as_invalid,
     wrong_diff_mixes_up_rows_after_a_withdrawn_rebuild,
+    wrong_fork_outside_a_stage_denies_its_release,
     wrong_only_deleted_doubles_rows_after_a_withdrawal,
     wrong_only_deleted_gives_children_to_strangers_after_a_withdrawal,
     wrong_only_deleted_repeats_a_number_from_a_self_join,
