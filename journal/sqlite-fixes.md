@@ -7,7 +7,7 @@ SQL, and ran it on the amalgamation with our options, in defensive mode, under t
 A second model read the changes of the 77 that this left unsettled or open. Failing to show a fault doesn't rule it out, so each that SQL may
 reach has a patch. That includes those which need damaged shadow tables, since a session that is loading writes them as given.
 
-## Closed (67 commits)
+## Closed (63 commits)
 
 The patches are in `crates/sqlite/c/faults`. See the bugs for [the first](bugs/sqlite-damages-memory-and-answers-wrongly.md) and [the rest](bugs/sqlite-loops-repeats-rows-and-skips-the-guard.md).
 
@@ -51,7 +51,6 @@ The patches are in `crates/sqlite/c/faults`. See the bugs for [the first](bugs/s
 | `a15b130777` | `fts5-cut-column` | FTS5 read past a damaged list that ends within a column's number |
 | `50213e0d8d` | `fts5-endless-tokens` | With tokendata, FTS5 never got past a term of a damaged index |
 | `028c36f0c9` `ba0c2b9d4a` `932afe8238` | `fts5-forged-cursor` | Any number could stand for an FTS5 cursor |
-| `755bcffdef` | `fts5-in` | A search by IN ran once for each value, and repeated rows |
 | `7e4e637d65` | `fts5-rank-function` | ORDER BY rank ran any function that the rank named |
 | `42c971b623` | `fts5-returning` | RETURNING ran before a virtual table had chosen the rowid |
 | `9191c5ff86` | `fts5-unordered-terms` | FTS5 read past a term when it merged a damaged segment whose terms were out of order |
@@ -61,8 +60,6 @@ The patches are in `crates/sqlite/c/faults`. See the bugs for [the first](bugs/s
 | `0b2dd115a6` `a1b17323b4` | `jsonb-escapes` | JSONB with a broken escape passed for valid, and became text that isn't JSON |
 | `59a3e7b626` | `kept-index-entry` | An UPDATE kept an index's entry while its row was away, where the check of a foreign key found it |
 | `b0034c7a2a` | `matchinfo-near` | matchinfo() counted the rows of a NEAR by the whole search, whose other parts stood on other rows |
-| `9aabaa0b51` `108dfc9535` | `nested-using` | In a join in parentheses, the column that USING merges came after one of its parts, if their tables weren't neighbours |
-| `9c488afe63` | `rounded-twice` | printf() rounded a real twice when it gave 15 or 16 digits |
 | `75a566552a` | `rtree-shared-nodes` | Checking a damaged R*Tree followed each of the many paths to a node |
 | `b95bb0a82c` `1f7aae0fce` | `using-unauthorized` | The authorizer wasn't asked about the columns that USING and NATURAL compare |
 | `78835f8ea1` | `view-returning` | RETURNING saw a view's new values before their affinity |
@@ -97,12 +94,15 @@ transactions and joins gave the same answers with and without them, under the sa
 | `3273491cf1` | `fts5-unindexed-token` | With tokendata, FTS5 crashed on a word that its content had and its index lacked |
 | `81b41808b8` | `matchinfo-cut-totals` | matchinfo() read past a damaged record of totals |
 
-## Taken in part, or not at all (4 commits)
+## Taken in part, or not at all (8 commits)
 
 | Commits | What is left, and why |
 | --- | --- |
 | `002a9ab0b6` | A `STRICT` table takes -0.0 as 0 (`strict-negative-zero`). In any other integer column it stays a real, which equals 0 (`open/negative-zero.sql`). Stored rows and defaults have such values, and a rebuild or a replay would convert them with no record of it. That needs a rule by release, which was not tried |
 | `87c8959469` | FTS5's `categories` can't leave out CJK or Hangul letters (`open/fts5-categories.sql`). SQLite's fix damages each existing index with that option until it is rebuilt |
+| `9aabaa0b51` `108dfc9535` | `*` over a join in parentheses can give a `USING` column twice (`open/nested-using.sql`). Our patch was undone, since stored views and triggers that fitted those columns then failed |
+| `755bcffdef` | An FTS5 search by `IN` repeats a row that matches several values (`open/fts5-in.sql`). Our patch joined them into one search, and was undone: that took time by the square of their number, and couldn't be stopped. SQLite's refusal would end searches that work today |
+| `9c488afe63` | `printf()` rounds twice at 15 or 16 digits (`open/rounded-twice.sql`). Our patch was undone, since it also changed `'%.4f'` of 12.00305, so stored indexes missed rows and the past changed |
 | `6983525cf6` `1a469a8339` | An index no longer turns a virtual column's JSON into text (`virtual-column-subtype`). SQLite also makes it text behind a flattened view. That is left out, as it would change answers that programs have now |
 
 ## Ruled out by reading the change (15 commits)

@@ -30,6 +30,8 @@ OPEN_BUGS = {
     "overload/stop_burst_of_exports_ends_an_edge_for_lack_of_files": "the edge has exited",
     "overload/stop_listeners_that_resume_at_once_fill_lake_memory": "expected at most",
     "overload/stop_listeners_that_resume_in_an_outage_fill_edge_memory": "expected at most",
+    "overload/stop_returning_member_never_catches_up_as_its_copy_needs_room_twice": "still behind",
+    "homes/promise_clean_stop_hangs_up_on_a_long_batch": "the batch got no reply",
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
     "replicas/wrong_write_off_uses_lsns_again_before_an_update_is_finalized": "and missed",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",

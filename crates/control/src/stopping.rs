@@ -15,7 +15,7 @@ use tidewater_catalog::Timeouts;
 use tidewater_model::config::Role;
 use tidewater_model::home::{GroupStatus, NodeCall};
 use tidewater_model::{Code, GroupId, NodeId, Result};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Once a wait has begun, it outlasts this long with no sign of help, as during an election.
@@ -24,6 +24,10 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const DEATH_NOTICED_WITHIN: Duration = Duration::from_secs(1);
 /// The time that an operator has to signal a node, once it has said that it may stop.
 const LEAVE_LASTS: Duration = Duration::from_secs(15);
+/// A node that has had its leave for longer than that gives its peers this long to claim theirs.
+const PEERS_TURN: Duration = Duration::from_secs(5);
+/// How often a node looks for the claims that were made with its own to be withdrawn.
+const LOOKS_AT_RIVALS: usize = 3;
 
 /// Those of a node's `groups` that are not known to keep a working majority without it.
 pub(crate) fn groups_needing(
@@ -47,6 +51,18 @@ struct Duties {
     stopping: BTreeMap<NodeId, bool>,
 }
 
+impl Duties {
+    fn check_none_needs(&self) -> Result<()> {
+        match self.needing.len() {
+            0 => Ok(()),
+            groups => Err(Code::Unavailable.error(format!(
+                "{groups} groups would have no majority without this node, as other members are \
+                 down, stopping, or have just been told that they may stop: see `tidewater status`"
+            ))),
+        }
+    }
+}
+
 #[derive(PartialEq)]
 enum Outlook {
     Safe,
@@ -58,7 +74,8 @@ enum Outlook {
 #[derive(Default)]
 pub(crate) struct Leave {
     ends: parking_lot::Mutex<Option<Instant>>,
-    deciding: tokio::sync::Mutex<()>,
+    /// When it was first granted, before any renewals. Locked while the node decides.
+    began: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Leave {
@@ -70,24 +87,33 @@ impl Leave {
 impl Control {
     /// It claims before it looks for the last time, so of two that ask at once, at least one sees the other.
     pub(crate) async fn check_safe_to_stop(&self) -> Result<()> {
-        self.check_not_needed().await?;
         let leave = &self.0.readiness.leave_to_stop;
-        let _alone = leave.deciding.lock().await;
+        let mut began = leave.began.lock().await;
+        let ends = *leave.ends.lock();
+        if let Some(ends) = ends.filter(|_| began.is_some_and(|it| it.elapsed() > LEAVE_LASTS)) {
+            sleep_until(ends + PEERS_TURN).await;
+            *began = None;
+        }
+        self.duties().await?.check_none_needs()?;
         let earlier = leave.ends.lock().replace(Instant::now() + LEAVE_LASTS);
-        let verdict = self.check_not_needed().await;
+        let verdict = self.duties_after_rivals().await.and_then(|it| it.check_none_needs());
         *leave.ends.lock() =
             if verdict.is_ok() { Some(Instant::now() + LEAVE_LASTS) } else { earlier };
-        verdict
+        verdict.map(|()| _ = began.get_or_insert_with(Instant::now))
     }
 
-    async fn check_not_needed(&self) -> Result<()> {
-        match self.duties().await?.needing.len() {
-            0 => Ok(()),
-            groups => Err(Code::Unavailable.error(format!(
-                "{groups} groups would have no majority without this node, as other members are down, stopping, or have \
-                 just been told that they may stop: see `tidewater status`"
-            ))),
+    /// Of those that claim at once, the one with the lowest id waits for the others to withdraw.
+    async fn duties_after_rivals(&self) -> Result<Duties> {
+        let mut duties = self.duties().await?;
+        for _ in 0..LOOKS_AT_RIVALS {
+            if duties.needing.is_empty() || duties.stopping.range(..self.net().me()).any(|it| *it.1)
+            {
+                break;
+            }
+            sleep(LOOK_EVERY).await;
+            duties = self.duties().await?;
         }
+        Ok(duties)
     }
 
     /// Returns once no group needs this node, or waiting would not change that.

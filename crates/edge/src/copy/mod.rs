@@ -100,8 +100,6 @@ pub struct Copies {
     /// How many copies in a row have ended at damage.
     failures: u32,
     receiving: Option<Receiving>,
-    /// How many in a row this member has dropped for lack of room.
-    cramped: u32,
     /// The attempt that made this replica, whose sender may not have heard so.
     installed: Option<u64>,
 }

@@ -15,8 +15,6 @@ use tidewater_replication::{Base, Disk, LogId};
 
 /// How long a member that is still behind keeps its draft for another attempt.
 const DRAFT_LIFE: Duration = Duration::from_secs(600);
-/// A disk may be full for a moment, so it takes this many copies in a row to cost the old replica.
-const CRAMPED_ATTEMPTS: u32 = 2;
 
 pub struct Receiving {
     from: NodeId,
@@ -163,28 +161,13 @@ impl Group {
                 }
                 Err(Failure::Write(error)) => {
                     tracing::warn!(group = %id, %error, "a copy was dropped");
-                    let dropped = group.copies.receiving.take().expect("it stays while it writes");
-                    discard(env, replica::folder(id, generation));
-                    return group.make_room_for(env, &dropped, &error);
+                    group.copies.receiving = None;
+                    return discard(env, replica::folder(id, generation));
                 }
                 Err(Failure::Sync(error)) => return env.stop(error),
             };
             env.send(from, PeerMessage::new(id, Body::Copied { copy, chunk: next, wanted }));
         });
-    }
-
-    /// Gives up the old replica if copies keep failing for want of the room that it takes. The others have
-    /// committed all that it holds, and the sender has found its own sound so far.
-    fn make_room_for(&mut self, env: &mut Env, dropped: &Receiving, error: &io::Error) {
-        let (id, applied) = (self.replica.id, self.replica.last_applied());
-        let is_in_the_way = error.kind() == io::ErrorKind::StorageFull
-            && !dropped.may_be_damaged
-            && applied.index > 0
-            && dropped.base.continues(applied);
-        self.copies.cramped = if is_in_the_way { self.copies.cramped + 1 } else { 0 };
-        if self.copies.cramped >= CRAMPED_ATTEMPTS && env.raft.start_empty(id) {
-            tracing::warn!(group = %id, "its old replica is deleted, to make room for a copy");
-        }
     }
 
     fn salvage(&mut self, env: &mut Env, mut salvage: Box<Salvage>) {

@@ -157,9 +157,9 @@ fn a_copy_over_a_narrow_link_sends_each_chunk_once() {
 }
 
 #[test]
-fn a_member_frees_its_old_replica_for_a_copy_only_while_both_others_are_there() {
+fn a_member_with_no_room_for_a_copy_keeps_its_old_replica() {
     let (mut fleet, _) = large_fleet();
-    let (disk, other) = (fleet.disks[&MEMBER].clone(), NodeId(2));
+    let disk = fleet.disks[&MEMBER].clone();
     fleet.crash(MEMBER);
     let old = disk.list(&format!("groups/{A}")).unwrap();
     for part in 0..12 {
@@ -170,12 +170,10 @@ fn a_member_frees_its_old_replica_for_a_copy_only_while_both_others_are_there() 
     disk.set_capacity(Some((1 << 30) - disk.free_bytes().unwrap() + (4 << 20)));
     fleet.narrow_link = Some(Duration::from_millis(100));
     fleet.start(MEMBER);
-    fleet.wait(2.0);
-    fleet.cut.insert(other);
     fleet.wait(70.0);
     let kept = disk.list(&format!("groups/{A}")).unwrap();
     assert!(old.iter().all(|it| kept.contains(it)), "{old:?} became {kept:?}");
-    fleet.cut.clear();
+    disk.set_capacity(None);
     messages_to_catch_up(&mut fleet);
     fleet.check_members(A, DB);
 }

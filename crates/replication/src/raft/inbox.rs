@@ -151,7 +151,7 @@ impl Raft {
         self.cx.events.push_back(Event::Removed { group });
     }
 
-    pub(super) fn drop_group(&mut self, group: GroupId, base: Option<Base>) {
+    fn drop_group(&mut self, group: GroupId, base: Option<Base>) {
         self.groups.remove(&group);
         self.writing.retain(|&id| id != group);
         let base = self.left.remove(&group).into_iter().chain(base).max_by_key(|base| base.id);

@@ -446,20 +446,6 @@ impl Raft {
         self.cx.peers.take_group_of_floor(peer).map(|group| self.known_voters(group))
     }
 
-    /// Drops this node's log of a group, which it joins again as if its disk were empty. It doesn't unless
-    /// two other voters are heard and none is silent, since it then needs their floors.
-    pub fn start_empty(&mut self, group: GroupId) -> bool {
-        let mut others = self.known_voters(group);
-        others.retain(|node| *node != self.cx.config.me);
-        let is_fit = |node: &NodeId| self.cx.peers.condition(*node).is_some_and(|it| it.is_fit);
-        let may = others.len() >= 2 && others.iter().all(is_fit);
-        if may {
-            self.drop_group(group, None);
-            self.cx.events.push_back(Event::Removed { group });
-        }
-        may
-    }
-
     pub fn next_event(&mut self) -> Option<Event> {
         let event = self.cx.events.pop_front()?;
         match &event {

@@ -135,16 +135,21 @@ impl OtherCounters {
         // A subquery has no rowid, unless as a column.
         let is_named = |name: &&str| tokens.all().any(|at| tokens.names(at, name));
         let rowids = ["rowid", "_rowid_", "oid"].into_iter().filter(is_named);
-        let is_star =
-            |at| tokens.is(at, "*") && tokens.follows(at, &["SELECT", "DISTINCT", "ALL", ",", "."]);
+        let is_star = |at, alias: &str| {
+            tokens.is(at, "*")
+                && (tokens.follows(at, &["SELECT", "DISTINCT", "ALL", ","])
+                    || tokens.follows(at, &["."])
+                        && at >= 2
+                        && tokens.names(at - 2, &Tokens::new(alias).name(0)))
+        };
         let columns = commas(rowids.map(|name| format!("rowid AS {name}")).chain(["*".into()]));
         if self.0.is_empty() {
             return sql.to_owned();
         }
         let others = commas(self.0.iter().map(|name| literal(name)));
         // `*` would give that column too. A join in parentheses keeps its table's rowid instead.
-        let joins = columns != "*" && tokens.all().any(is_star);
-        replace_sources(&tokens, &[COUNTERS], |alias| match joins {
+        let joins = |alias: &str| columns != "*" && tokens.all().any(|at| is_star(at, alias));
+        replace_sources(&tokens, &[COUNTERS], |alias| match joins(alias) {
             true => format!(
                 "(main.{COUNTERS} AS {alias} JOIN (SELECT 1 AS {HIDDEN}one) \
                  ON ({alias}.name IN ({others})) IS NOT TRUE)"

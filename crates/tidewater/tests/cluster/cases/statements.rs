@@ -8,6 +8,7 @@ cases! {
     stop_older_client_cannot_rename_an_own_table_beside_a_newer_view,
     stop_own_column_computed_from_itself_breaks_every_export,
     wrong_alter_column_skips_a_check_on_another_column,
+    wrong_counters_beside_a_star_lose_their_rowid fails with "no such column",
     wrong_export_has_other_versions_counters,
     wrong_orphan_that_adopts_an_orphan_is_stored_after_a_rename fails with "an orphan got []",
     wrong_reads_of_our_own_change_a_statements_outcome,
