@@ -67,3 +67,6 @@ About 110 of the 193 promises had no judge in these runs.
 
 `scripts/test-update` took a release build of 0.4.0 to a test build of `d365cd76`, back, and forward again, and finalized. Every promise held, with 46,825
 acknowledged writes.
+
+An independent reader judged the mended copy of Together somewhat weaker than the original. It excuses a wrong refusal just after a reload, doesn't check deletions
+in a stream's gaps, and never stages or withdraws a `WITHOUT ROWID` release. That is not mended yet.

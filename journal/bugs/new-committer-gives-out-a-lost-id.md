@@ -16,4 +16,4 @@ special cases are gone: the flag that was set from outside, and the check for a 
 `wrong_snapshot_falls_if_its_only_witness_goes_with_the_store`. Only the dead node and the store knew of the later one.
 
 **Tests.** `wrong_new_committer_gives_a_lost_snapshots_id_to_another`, which failed before. The simulation's ledger used to demand that ids rise by
-one. It now demands that, with the same committer, or a jump.
+one. It now demands that, with the same committer, or a jump from the last id that adds no record. It doesn't see a needless jump.

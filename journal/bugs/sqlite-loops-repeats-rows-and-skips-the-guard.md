@@ -26,3 +26,5 @@ never wraps an exponent to a small one, so the number was searched for. The firs
 [are undone](../sqlite-fixes.md). The cases are `wrong_index_of_0_4_0_on_printf_misses_rows` and `stop_full_text_search_by_a_long_in_outlasts_its_limit`.
 So is the patch for nested `USING`. Its case, `wrong_view_of_0_4_0_over_a_nested_join_changes_its_columns`, still fails for another cause: the past computes
 a stored column anew, so a time with a zone and no date gets the mended value there. That patch stays, since wrong times are worse.
+
+That tester also judged `fts5-ended-cursor.sql` weaker: a later patch refuses its number sooner, so it would pass without its own.

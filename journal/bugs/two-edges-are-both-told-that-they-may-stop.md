@@ -16,3 +16,5 @@ other two voters were healthy and go on serving, and neither is told yes until t
   (`stop_two_edges_that_ask_to_stop_together_refuse_each_other`).
 - A probe that polled one edge renewed its claim without end. After 15 s a call now waits until the claim has lapsed and the peers have had a turn
   (`stop_caller_with_no_token_keeps_every_other_edge_from_stopping`). Asking for a token would have broken the manual's loop.
+
+That tester also judged the benchmark's wait weaker, as it now ends when either survivor may stop. Both can no longer be told so at once.

@@ -45,8 +45,9 @@ fn the_real_placement_keeps_residency_under_faults() {
 
 #[test]
 fn the_promises_hold_under_faults() {
-    let reached = run_all(0..QUICK_SEEDS);
-    // Seeds that stopped reaching these would pass, and show nothing.
+    let (mut reached, mut further) = (run_all(0..QUICK_SEEDS), QUICK_SEEDS..3 * QUICK_SEEDS);
+    // Seeds that stopped reaching these would pass, and show nothing. Any change to a protocol deals
+    // every seed's choices anew, so a rare path may take further seeds.
     for path in [
         "clocks: all wrong together",
         "counter: copies_installed",
@@ -94,7 +95,10 @@ fn the_promises_hold_under_faults() {
         "update: finalized",
         "update: finalizer killed half way",
     ] {
-        assert!(reached.contains_key(path), "no seed reached \"{path}\"");
+        while !reached.contains_key(path) {
+            assert!(!further.is_empty(), "no seed reached \"{path}\"");
+            reached.extend(run_all(further.by_ref().take(1)));
+        }
     }
 }
 

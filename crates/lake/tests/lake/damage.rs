@@ -335,6 +335,7 @@ fn files_without_checksums_are_written_again_with_the_same_rows() {
         let (new, _) = manifest(&node).await;
         let files = Vec::from_iter(new.lanes.values().flat_map(|lane| lane.files()));
         assert!(files.len() > 10 && files.iter().all(|file| file.tail.checksum.is_some()));
+        read_all(&node, &world, &moments).await.unwrap();
         node.lake.reshard(2).await.unwrap();
         read_all(&node, &world, &moments).await.unwrap();
     });

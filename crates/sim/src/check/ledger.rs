@@ -7,7 +7,7 @@ use tidewater_lake::protocol::{Claim, State};
 use tidewater_model::lineage::Link;
 use tidewater_model::record::{Event, Record};
 use tidewater_model::shipping::{Receipt, Shipment};
-use tidewater_model::{AppId, DbId, Epoch, GroupId, Lsn, Timestamp, Version};
+use tidewater_model::{AppId, DbId, Epoch, GroupId, Lsn, SnapshotId, Timestamp, Version};
 
 #[derive(Clone, Default)]
 pub struct Ledger {
@@ -150,10 +150,12 @@ impl Ledger {
     /// `added` are the records that `state` has and the snapshot before it lacked.
     pub fn commit<'a>(&mut self, state: &State, added: impl Iterator<Item = &'a Record>) {
         let (before, head) = (&self.newest.head, &state.head);
-        let snapshot = head.snapshot;
+        let (snapshot, mut added) = (head.snapshot, added.peekable());
         assert!(
             match head.has_jumped() {
-                true => snapshot > before.snapshot,
+                true =>
+                    head.at_or_before(SnapshotId(snapshot.0 - 1)) == before.snapshot
+                        && added.peek().is_none(),
                 false =>
                     snapshot == before.snapshot.next()
                         && (before.shards.is_empty() || head.committer == before.committer),
