@@ -6,5 +6,5 @@
 - **Cause:** They are stored under the copy's id. The preview listed it as a deleted fork, but nobody had ever had that
   database.
 - **Fix:** An erasure takes the forks that had failed, and is complete only when theirs are.
-- **Cost and limits:** A fork that is still loading is listed, and stays even if it fails later.
+- **What it missed:** [A fork that is given up later](fork-given-up-after-an-erasure-keeps-its-rows.md).
 - **Tests:** `leak_failed_fork_keeps_an_erased_databases_rows`, which rests on timing.

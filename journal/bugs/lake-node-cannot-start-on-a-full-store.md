@@ -9,7 +9,7 @@ snapshot the newest. Every chore waited for that snapshot.
 
 **Fix.** If the probe is refused for want of room, it is owed, and the first put that follows must pass it. The embedded store now says 507 for a
 full disk. A node that has yet to commit deletes what any `head` allows. Once its commit has failed, it reads the newest snapshot if some group's
-leader has run on since the lake last took a shipment of its, since the edges were then not put back.
+leader has seen the lake commit in its present term, since the edges were then not put back.
 
 **Not taken.** Reading with no such leader. A cluster that was restored into too small a bucket would give a lower id as the newest.
 

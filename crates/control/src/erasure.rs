@@ -66,6 +66,17 @@ impl Control {
         self.catalog().read(sql.bind(source), |row| row.get()).await
     }
 
+    /// The forks of erased databases that are neither whole nor erased: each one's source, its own id, and
+    /// whether it has been given up.
+    pub async fn unfinished_forks_of_erased(&self) -> Result<Vec<(DbId, DbId, bool)>> {
+        let sql = Sql::new(
+            "SELECT source, copy, state = 'deleted'
+             FROM erasures CROSS JOIN forks ON source = erasures.db CROSS JOIN databases ON id = copy
+             WHERE hidden AND copy NOT IN (SELECT db FROM erasures)",
+        );
+        self.catalog().read(sql, |row| (row.get(), row.get(), row.flag())).await
+    }
+
     /// Without an id, the name means the last database that has had it. A copy that failed comes last.
     pub async fn plan_erasure(&self, name: &str, id: Option<DbId>) -> Result<ErasurePlan> {
         check_name("database", name)?;

@@ -52,9 +52,7 @@ impl Replica {
         new.last_heard = self.state.time;
         let count = new.stored.extent.pages + pages.numbers().len() as u32;
         self.pages.commit(db, &mut new.stored, PageChange::Whole { count, pages });
-        let Some(Rebuilt { database, version, tokens_revoked_before, follows, failed_upgrade }) =
-            last
-        else {
+        let Some(Rebuilt { database, version, tokens_revoked_before, follows }) = last else {
             return;
         };
         let NewDatabase { name, app, .. } = database;
@@ -66,7 +64,7 @@ impl Replica {
             version,
             hidden: Hidden::No,
             tokens_revoked_before,
-            failed_upgrade: failed_upgrade.map(|it| it.into_inner().into()),
+            failed_upgrade: None,
             written_at: follows.time,
             changed_at: follows.time,
         };

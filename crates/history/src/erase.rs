@@ -67,14 +67,20 @@ pub(crate) async fn post(
 }
 
 async fn erase_failed_forks(history: &History, source: DbId) -> Result<()> {
+    for copy in history.0.control.failed_forks(source).await? {
+        erase_failed_fork(history, copy).await?;
+    }
+    Ok(())
+}
+
+async fn erase_failed_fork(history: &History, copy: DbId) -> Result<()> {
     let (control, lake) = (&history.0.control, &history.0.lake);
-    for copy in control.failed_forks(source).await? {
-        // A catalog that was put back may have missed that it became whole.
-        if lake.database(copy, None).await?.is_none_or(|it| it.first_lsn.is_none()) {
-            // Nothing reads it, so a node that this misses may hear of it later.
-            _ = control.spread_erasure(copy).await;
-            control.list_erasures(&[(copy, lake.now())]).await?;
-        }
+    // A catalog that was put back may have missed that it became whole.
+    if lake.database(copy, None).await?.is_none_or(|it| it.first_lsn.is_none()) {
+        // Nothing reads it, so a node that this misses may hear of it later.
+        _ = control.spread_erasure(copy).await;
+        control.list_erasures(&[(copy, lake.now())]).await?;
+        lake.commit_erasures().await?;
     }
     Ok(())
 }
@@ -188,6 +194,20 @@ impl History {
         Ok(())
     }
 
+    /// Erases the forks that have failed since their sources were erased. Gives the sources that must wait for one.
+    async fn settle_forks(&self) -> Result<Vec<DbId>> {
+        let mut unsettled = Vec::new();
+        for (source, copy, has_failed) in self.0.control.unfinished_forks_of_erased().await? {
+            if !has_failed {
+                unsettled.push(source);
+            } else if let Err(error) = erase_failed_fork(self, copy).await {
+                tracing::warn!(%copy, %error, "a failed fork has yet to be erased");
+                unsettled.push(source);
+            }
+        }
+        Ok(unsettled)
+    }
+
     /// A store that is not `in_step` can only show that bytes have come back.
     async fn note_what_left_the_lake(
         &self,
@@ -203,6 +223,10 @@ impl History {
         waiting.retain(|db| in_step && has_left(db));
         control.note_left(Place::Lake, &returned, false).await?;
         control.note_left(Place::Edges, &returned, false).await?;
+        if in_step {
+            let unsettled = self.settle_forks().await?;
+            waiting.retain(|db| !unsettled.contains(db));
+        }
         control.note_left(Place::Lake, &waiting, true).await
     }
 }

@@ -38,7 +38,6 @@ mod room;
 pub mod routes;
 mod stages;
 mod stamps;
-mod stops;
 mod synced;
 mod tables;
 mod taken;

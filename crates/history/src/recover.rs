@@ -5,7 +5,6 @@
 
 use crate::copy::{Copy, find_last_write};
 use crate::pages::Reader;
-use crate::stops::Stops;
 use crate::unexamined::is_unexamined;
 use crate::{History, Shared, failed, wait};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -78,21 +77,16 @@ impl Unrecovered {
 impl History {
     /// One that fails holds up none of the others.
     pub(crate) async fn recover(&self, mut recoveries: Vec<Recovery>) -> Result<Unrecovered> {
-        let apps = recoveries.iter().filter_map(|it| it.database.app).collect();
         // The catalog can't be asked while it is rebuilt, and no request to it outlasts that.
-        let (updated_at, stops) = match recoveries.iter().all(|it| it.database.db == DbId::CATALOG)
-        {
-            true => Default::default(),
-            false => {
-                (self.0.control.updated_at().await?, Arc::new(Stops::read(&self.0, apps).await?))
-            }
+        let updated_at = match recoveries.iter().all(|it| it.database.db == DbId::CATALOG) {
+            true => Timestamp(0),
+            false => self.0.control.updated_at().await?,
         };
         recoveries.sort_by_key(|it| (it.target, it.database.db));
         let batches =
             recoveries.chunk_by(|a, b| a.target == b.target).flat_map(|it| it.chunks(BATCH));
         let recover = |batch: Vec<_>| {
-            let stops = stops.clone();
-            self.on_thread(move |shared| Ok(recover_batch(shared, &batch, updated_at, &stops)))
+            self.on_thread(move |shared| Ok(recover_batch(shared, &batch, updated_at)))
         };
         let batches: Vec<_> = batches.map(<[_]>::to_vec).map(recover).collect();
         let batches: Vec<_> =
@@ -108,12 +102,7 @@ struct Waiting {
     last_writes: BTreeMap<DbId, Timestamp>,
 }
 
-fn recover_batch(
-    shared: &Shared,
-    batch: &[Recovery],
-    updated_at: Timestamp,
-    stops: &Stops,
-) -> Unrecovered {
+fn recover_batch(shared: &Shared, batch: &[Recovery], updated_at: Timestamp) -> Unrecovered {
     let (mut unrecovered, mut sent) = (Unrecovered::default(), Vec::new());
     let mut waiting = Waiting::default();
     let mut rest = batch.iter();
@@ -123,7 +112,7 @@ fn recover_batch(
         match rebuilt.and_then(|copy| Ok((copy, last_write(shared, database)?))) {
             Ok((copy, last_write)) => {
                 sent.push(recovery);
-                hand_over(shared, recovery, &copy, last_write, stops, &mut waiting)?;
+                hand_over(shared, recovery, &copy, last_write, &mut waiting)?;
             }
             Err(error) => unrecovered.add(&[recovery], &error),
         }
@@ -142,7 +131,6 @@ fn hand_over(
     Recovery { database, target, epoch, tokens_revoked_before }: &Recovery,
     copy: &Copy,
     last_write: Timestamp,
-    stops: &Stops,
     waiting: &mut Waiting,
 ) -> Result<()> {
     let Database { db, app, version, .. } = *database;
@@ -151,7 +139,6 @@ fn hand_over(
         version,
         tokens_revoked_before: *tokens_revoked_before,
         follows: database.last.link(),
-        failed_upgrade: stops.failed_upgrade(shared, database),
     };
     let (count, mut after) = (copy.store.count(), None);
     for first in (0..count).step_by(PAGES_AT_ONCE as usize) {

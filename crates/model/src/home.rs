@@ -418,7 +418,7 @@ pub struct NodeStatus {
     pub purged: Option<Purged>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub residue: Option<Since<3, Residue>>,
-    /// Whether the lake has accepted a shipment from one of its leaders in that leader's present term.
+    /// Whether the receipts of one of its leaders show that the lake has committed in that leader's present term.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_shipped: Option<Since<3, bool>>,
 }

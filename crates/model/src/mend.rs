@@ -7,7 +7,6 @@ use crate::home::{GroupRoute, NewDatabase};
 use crate::lineage::{Heard, Link};
 use crate::record::Record;
 use crate::schema::Schema;
-use crate::updates::Since;
 use crate::versions::StoredVersion;
 use crate::{AppId, DbId, Epoch, Lsn, Position, Timestamp, Version};
 use bytes::Bytes;
@@ -173,9 +172,6 @@ pub struct Rebuilt {
     pub tokens_revoked_before: Timestamp,
     /// The lake's last record of it.
     pub follows: Link,
-    /// With its cause. Under a rollout that has stopped, the home would not try that version to find out.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub failed_upgrade: Option<Since<3, (Version, String)>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -206,8 +206,7 @@ impl LakeTable {
         Self { in_stored_order: true, ..self.clone() }
     }
 
-    /// What computed columns of its live rows hold. It reads them all, but for erased databases'. Whether
-    /// the query would read one of those is for its own scans to say.
+    /// What computed columns of its live rows hold. It reads them all.
     pub async fn held_in(
         &self,
         columns: Vec<ColumnId>,
@@ -216,6 +215,7 @@ impl LakeTable {
         let moment = (self.view.cut, self.erased.to);
         let key = (moment, self.app.version.app, self.table.id, columns.clone());
         let mut scan = self.lake_scan(&[], &Bounds::default());
+        self.erased.check(&self.reader.lake, &scan, self.view).await?;
         let finding = async {
             let Some(computed) = self.computed(&columns, &mut scan).await? else {
                 return Ok(ClassesHeld::default());

@@ -135,7 +135,7 @@ impl Leader {
     }
 
     pub fn has_shipped(&self) -> bool {
-        self.rifts.is_checked()
+        self.rifts.has_seen_a_commit()
     }
 
     pub fn awaits_witness(&self, env: &Env, replica: &Replica) -> bool {

@@ -21,6 +21,9 @@ pub struct Rifts {
     /// Some witness has objected in this term, so the group stops.
     is_refuted: bool,
     is_checked: bool,
+    /// The first snapshot that the lake named in this term.
+    first_heard: Option<Heard>,
+    has_seen_a_commit: bool,
     has_recorded_vouching: bool,
     unlogged: Option<(Heard, Standing)>,
     /// Why the lake last turned a shipment away.
@@ -157,6 +160,11 @@ impl Rifts {
         self.is_checked
     }
 
+    /// Whether the lake has committed in this term. It accepts an empty shipment without that.
+    pub fn has_seen_a_commit(&self) -> bool {
+        self.has_seen_a_commit
+    }
+
     /// Passes a receipt on, unless it is a refusal. `as_of` is the group's time when it shipped.
     pub fn check_receipt(
         &mut self,
@@ -175,6 +183,10 @@ impl Rifts {
             Some(_) => {}
             None => {
                 self.is_checked = true;
+                if receipt.heard.snapshot.0 > 0 {
+                    let first = self.first_heard.get_or_insert(receipt.heard);
+                    self.has_seen_a_commit |= receipt.heard.snapshot > first.snapshot;
+                }
                 let news = (receipt.heard, receipt.standing);
                 self.unlogged = self.unlogged.filter(|known| known.0 > news.0).or(Some(news));
                 if replica.state.lineage.checked_at < env.started_at {

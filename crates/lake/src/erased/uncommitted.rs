@@ -2,6 +2,7 @@
 //!
 //! The node makes a register of its own, in which the erasures that the store lacks have a snapshot that is later
 //! than any real one. Its id means something only in this process, and only until the next such register.
+//! Each process starts its ids at random, so another node refuses its share of a spread query, which then runs here.
 
 use super::{Register, erased_meanwhile};
 use crate::Lake;
@@ -51,7 +52,10 @@ impl Lake {
         let mut made = self.objects.uncommitted.lock();
         let made_of = (stored.last(), self.net.erased().count());
         if made.made_of != made_of {
-            let snapshot = made.id.max(LAST_REAL).next();
+            let snapshot = match is_uncommitted(made.id) {
+                true => made.id.next(),
+                false => SnapshotId(LAST_REAL.0 + rand::random_range(1..LAST_REAL.0 / 2)),
+            };
             let (mut register, time) = (Register::clone(&stored), self.now());
             for db in self.net.erased().after(0) {
                 register.add(Erasure { db, snapshot, time, has_ended: false });

@@ -5,4 +5,5 @@ cases! {
     stop_restarted_cluster_reads_and_frees_nothing_in_a_full_store,
     wrong_damaged_shared_file_freezes_every_iceberg_table,
     wrong_new_committer_gives_a_lost_snapshots_id_to_another,
+    wrong_snapshot_id_falls_when_a_put_back_cluster_starts_on_a_full_store,
 }
