@@ -23,7 +23,7 @@ that had not yet read the catalog gave out notes (`stop_lake_node_that_starts_wi
 
 **Still open.**
 
-- By reading, the note is not sent in the first push after a pull if the file had pushed over 64 KiB before that. A retired version's push runs under the URL's.
+- By reading, the note is not sent in the first push after a pull if the file had pushed over 64 KiB before that.
   A pull before the push replays a temporary table's rows into the real one.
 - A file that has not pulled since 0.4.0 has no layout in its revision and no notes (`loss_first_pull_after`, `loss_upsert_that_waits`). Its replayed upsert is a delete and an insert,
   just as a true pair is. To fail its pull wherever any version has moved a column would stop the many files that stayed at one version.

@@ -231,8 +231,11 @@ impl Cursor {
         let removed = applied.filter(|_| moves_cursor).unwrap_or(changes.len() + 1);
         trail.file.learn(self.origin.as_ref(), changes);
         trail.file.is_finalized = !may_roll_back;
+        let (repeated, fresh) = changes.split_at(removed.min(changes.len()));
+        trail.file.learn_drops(repeated);
         let file = trail.file.clone();
-        trail.file.departures.add(changes.get(removed..).unwrap_or_default());
+        trail.file.learn_drops(fresh);
+        trail.file.departures.add(fresh);
         let mut storing = Vec::new();
         if trail != before {
             let (aside, batches) =

@@ -88,7 +88,7 @@ pub fn guards(steps: &[Step], file: &Pusher) -> HashMap<usize, Vec<Statement>> {
         match Ddl::of(&statement.sql) {
             Some((table, Ddl::Create(columns))) => {
                 add(at, converts_alike(&table, &columns), Vec::new());
-                if file.origin.as_ref().is_some_and(|it| it.has_table(&table)) {
+                if file.has_pulled_table(&table) {
                     add(at, is_not_temporary(&table), Vec::new());
                 }
                 made.insert(table.clone(), at);

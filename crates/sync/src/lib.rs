@@ -28,6 +28,7 @@ mod push;
 mod pushed;
 mod pusher;
 mod replayed;
+mod retired;
 mod shape;
 mod trail;
 pub mod turso;

@@ -5,6 +5,7 @@
 //! cursor, committed. Here each step comes to depend on the one before.
 
 use crate::pushed::{self, Ddl, Form, Verb};
+use crate::retired::Names;
 use crate::{Pusher, hazards, notes};
 use tidewater_model::schema::{CREATE_SYNC_CURSORS, SYNC_CURSORS};
 use tidewater_model::sql::{
@@ -20,6 +21,7 @@ type StepResult = Option<Result<Rows, SqlError>>;
 pub struct Push {
     /// For each of the client's steps, the one that says whether it worked.
     verdicts: Vec<u32>,
+    pub names: Names,
 }
 
 /// A batch in which nothing runs after a failure.
@@ -71,6 +73,7 @@ impl Push {
         let (mut push, mut chain) = (Self::default(), Chain::default());
         let changes = 2..steps.len() - 1;
         hazards::check_columns(&steps[changes.clone()])?;
+        push.names = Names::of(&steps[changes.clone()]);
         notes::mend(&mut steps[changes.clone()], &file.departures);
         let mut guards = hazards::guards(&steps[changes.clone()], file);
         for (place, Step { statement, .. }) in steps.drain(..).enumerate() {

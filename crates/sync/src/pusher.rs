@@ -21,6 +21,9 @@ pub struct Pusher {
     pub(crate) is_finalized: bool,
     /// The tables that it has made since its last pull, in lower case.
     made: BTreeSet<String>,
+    /// Those that its applied changes have dropped since then, and not made again.
+    #[serde(default)]
+    dropped: BTreeSet<String>,
 }
 
 impl Pusher {
@@ -30,7 +33,8 @@ impl Pusher {
     }
 
     pub(crate) fn after_pull(self) -> Self {
-        Self { origin: None, local_indexes: BTreeSet::new(), made: BTreeSet::new(), ..self }
+        let Self { takes_notes, departures, is_finalized, .. } = self;
+        Self { takes_notes, departures, is_finalized, ..Self::default() }
     }
 
     pub(crate) fn learn(&mut self, origin: Option<&Origin>, changes: &[Step]) {
@@ -43,6 +47,21 @@ impl Pusher {
                 self.made.insert(table);
             }
         }
+    }
+
+    /// Only applied changes count, as a push may also drop a temporary table that it must be refused for.
+    pub(crate) fn learn_drops(&mut self, applied: &[Step]) {
+        for bare in applied.iter().map(|it| &it.statement).filter(|it| it.args.is_empty()) {
+            match Ddl::of(&bare.sql) {
+                Some((table, Ddl::Drop)) => _ = self.dropped.insert(table),
+                Some((table, Ddl::Create(_))) => _ = self.dropped.remove(&table),
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn has_pulled_table(&self, table: &str) -> bool {
+        self.origin.as_ref().is_some_and(|it| it.has_table(table)) && !self.dropped.contains(table)
     }
 
     fn local_index_made_by(&self, sql: &str) -> Option<String> {

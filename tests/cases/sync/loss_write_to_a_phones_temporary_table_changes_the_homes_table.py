@@ -30,4 +30,6 @@ with cluster() as c:
     if "SQL_PARSE_ERROR" in refusal:
         finish(False, f"the edit is stranded, as the next push also gets: {phone.refusal('push')}")
     got = c.rows("acme", "SELECT * FROM jobs")
+    if refusal and ("temporary table" not in refusal or got != [[1, "open"], [7, "open"]]):
+        finish(False, f"the home has {got} after: {refusal}")
     finish(*verdict(refusal, got, [[1, "open"], [7, "done"]]))

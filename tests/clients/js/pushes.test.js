@@ -146,6 +146,31 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
       assert.deepEqual(rows, ["k 5 2 2", "l 5 1 2", "m 2 2 7", "new"]);
     });
 
+    test("upserts set only their own columns of a wide table", async (t) => {
+      const columns = Array.from({ length: 100 }, (_, at) => `c${at}`);
+      const ones = ["k", "l"].map((id) => `('${id}'${", 1".repeat(100)})`).join();
+      const { db, push } = await start(t, `(id TEXT PRIMARY KEY, ${columns.join()})`, ones);
+      await db.sql(`UPDATE t SET ${columns.join(" = 2, ")} = 2`);
+      const set = [0, 1, 31, 32, 38, 39, 40, 79, 99];
+      const rows = await push(
+        `INSERT INTO t (id) VALUES ('k'), ('l')
+          ON CONFLICT (id) DO UPDATE SET ${set.map((at) => `c${at} = 5`).join()}`,
+      );
+      const values = columns.map((_, at) => (set.includes(at) ? 5 : 2)).join(" ");
+      assert.deepEqual(rows, [`k ${values}`, `l ${values}`]);
+    });
+
+    test("with no primary key, upserts of several rows end as on the phone", async (t) => {
+      const { push } = await start(t, "(who TEXT UNIQUE, n INTEGER)", "('a', 1), ('b', 2)");
+      const rows = await push(
+        "INSERT INTO t VALUES ('c', 3), ('a', 4), ('b', 2) ON CONFLICT DO UPDATE SET n = excluded.n",
+        "INSERT INTO t VALUES ('d', 5)",
+        "INSERT OR IGNORE INTO t VALUES ('d', 6)",
+        "UPDATE t SET n = 5 WHERE who = 'd'",
+      );
+      assert.deepEqual(rows, ["a 4", "b 2", "c 3", "d 5"]);
+    });
+
     test("with no primary key, a row is found after the client's own foreign keys act", async (t) => {
       const table = `(job TEXT DEFAULT 'z' REFERENCES jobs ON UPDATE CASCADE ON DELETE SET DEFAULT, n);
         CREATE TABLE jobs (id TEXT PRIMARY KEY); INSERT INTO jobs VALUES ('a'), ('b'), ('z')`;
@@ -526,7 +551,30 @@ test("expected to fail: in JavaScript, a statement's second conflict is pushed",
     /UNIQUE/,
     GONE,
   );
-  const keyless = await start(t, "(id INTEGER UNIQUE, n INTEGER)", rows);
-  const upsert = "INSERT INTO t VALUES (1, 0), (2, 0) ON CONFLICT DO UPDATE SET n = 0";
-  await assert.rejects(keyless.push(upsert), /UNIQUE/, GONE);
+});
+
+test("expected to fail: a pull replays an upsert of several rows with no primary key", async (t) => {
+  const { push } = await starting(WRITING_OFFLINE[0], 1)(t, "(id UNIQUE, n)", "(1, 0), (2, 0)");
+  const upsert = "INSERT INTO t VALUES (2, 1), (1, 1), (1, 1) ON CONFLICT DO UPDATE SET n = 1";
+  await assert.rejects(push(upsert), /replay.*UNIQUE/, GONE);
+});
+
+test("an upsert takes no more notes for many columns than for one", async (t) => {
+  const db = await workspace("CREATE TABLE t (id INTEGER PRIMARY KEY, a, b, c, d)");
+  await db.sql("INSERT INTO t (id) VALUES (1)");
+  const changesOf = async (/** @type {string} */ sets) => {
+    let changes = 0;
+    const transform = () => {
+      changes++;
+      return null;
+    };
+    const { url, authToken } = db.at(1);
+    const phone = await connect({ path: newPath(), url, authToken, transform });
+    t.after(() => phone.close());
+    await phone.exec(`INSERT INTO t (id) VALUES (1) ON CONFLICT DO UPDATE SET ${sets}`);
+    await phone.push();
+    return changes;
+  };
+  assert.equal(await changesOf("a = 1, b = 1, c = 1, d = 1"), await changesOf("a = 2"));
+  assert.deepEqual(await db.sql("SELECT a, d FROM t"), [[2, 1]]);
 });

@@ -77,6 +77,12 @@ impl Call<'_> {
             let run = databases.run(admitted, &target, &self.rights, self.forward, request.clone());
             let answer = Box::pin(run).await;
             if target.version != self.target.version && is_unfit(&answer) {
+                if let Some(former) = target.version
+                    && answer.is_err_and(|it| it.code == Code::VersionRetired)
+                {
+                    let (router, Target { name, version, .. }) = (&databases.router, self.target);
+                    Box::pin(push.names.check(router, name, former, *version)).await?;
+                }
                 target.version = self.target.version;
                 continue;
             }

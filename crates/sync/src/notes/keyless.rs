@@ -35,11 +35,12 @@ pub fn mend(changes: &mut Changes<'_>, departed: &Departed) {
     if notes.is_empty() {
         return;
     }
-    let mut upserts = HashSet::new();
+    let (mut upserts, anywhere) = (HashSet::new(), first_edits_of_own_rows(changes));
+    let inserts = inserts_before_their_notes(changes);
     changes.places().for_each(|at| _ = take_by_rowid(changes, at, &mut tables));
     for (at, name) in &notes {
         if let Some(noted) = tables.get_mut(name).filter(|it| it.has_clashes)
-            && take_upserted(changes, *at, name)
+            && take_upserted(changes, *at, inserts.get(at).copied(), name)
         {
             noted.ignored_updates -= 1;
             upserts.insert(*at);
@@ -51,8 +52,32 @@ pub fn mend(changes: &mut Changes<'_>, departed: &Departed) {
             |(column, n): (&str, usize)| noted.set.contains(&row_name(column, &args[n..=n]));
         let is_made = upserts.contains(&at)
             || changes.form(at).is_some_and(|note| noted_changes(&note, args).all(is_set));
-        apply(changes, at, noted.ignored_updates > 0 || !is_made, departed);
+        apply(changes, at, noted.ignored_updates > 0 || !is_made, anywhere.contains(&at), departed);
     }
+}
+
+/// The notes of updates whose row another writer may have changed, under a rowid that is not known.
+/// None comes between two changes of one push. Deletes are left out, as their rows are often gone.
+fn first_edits_of_own_rows(changes: &Changes<'_>) -> HashSet<usize> {
+    let (mut met, mut edits) = (HashSet::new(), HashSet::new());
+    for at in changes.places() {
+        let is_keyless = |it: &Rc<Form>| it.verb == Verb::Insert && it.key.is_empty();
+        let Some(form) = changes.form(at).filter(is_keyless) else { continue };
+        let args = changes.args(at);
+        let Some(table) = form.table.strip_prefix(ROWS) else {
+            met.insert(row_name(&form.table, args));
+            continue;
+        };
+        let [old, new] = noted_rows(table, args);
+        if old == new && !deletes(args) {
+            continue;
+        }
+        if met.insert(old) && has_flag(args, IS_OWN) && !deletes(args) {
+            edits.insert(at);
+        }
+        met.insert(new);
+    }
+    edits
 }
 
 fn deletes(note: &[Value]) -> bool {
@@ -83,18 +108,58 @@ fn take_by_rowid(
 }
 
 /// An upsert's update comes as an insert of the whole new row, which a replay puts after a delete.
-fn take_upserted(changes: &mut Changes<'_>, note: usize, table: &str) -> bool {
-    let at = note + if changes.form(note + 1).is_some() { 1 } else { 2 };
-    let is_its = !deletes(changes.args(note))
-        && changes.such(at, Verb::Insert, table).is_some()
-        && changes.args(note).iter().skip(3).step_by(2).eq(changes.args(at));
-    is_its.then(|| changes.take(at)).is_some()
+fn take_upserted(
+    changes: &mut Changes<'_>,
+    note: usize,
+    earlier: Option<usize>,
+    table: &str,
+) -> bool {
+    let next = note + if changes.form(note + 1).is_some() { 1 } else { 2 };
+    let its = [Some(next), earlier].into_iter().flatten().find(|at| {
+        !deletes(changes.args(note))
+            && changes.such(*at, Verb::Insert, table).is_some()
+            && changes.args(note).iter().skip(3).step_by(2).eq(changes.args(*at))
+    });
+    its.map(|at| changes.take(at)).is_some()
+}
+
+/// Turso 0.7 records the notes of an upsert's later rows after all of its inserts. Each follows the note
+/// of its row's clash, and no update follows it. This gives their inserts' places, by their own.
+fn inserts_before_their_notes(changes: &Changes<'_>) -> HashMap<usize, usize> {
+    let (mut inserts, mut found) = (HashMap::<String, Vec<usize>>::new(), HashMap::new());
+    for at in changes.places() {
+        let Some(form) = changes.form(at) else { continue };
+        let (args, before) = (changes.args(at), at.saturating_sub(1));
+        if !changes.is_note(at) {
+            if changes.is_note(before) {
+                inserts = HashMap::new();
+            }
+            if form.key.is_empty() {
+                inserts.entry(row_name(&form.table, args)).or_default().push(at);
+            }
+        } else if let Some(table) = form.table.strip_prefix(ROWS)
+            && changes.such(before, Verb::Insert, CLASHES).is_some()
+            && changes.args(before).get(1) == args.first()
+            && changes.such(at + 1, Verb::Update, table).is_none()
+        {
+            let [_, new] = noted_rows(table, args);
+            found.extend(inserts.get_mut(&new).and_then(Vec::pop).map(|insert| (at, insert)));
+        }
+    }
+    found
+}
+
+/// The [names](row_name) of a note's old and new values.
+fn noted_rows(table: &str, note: &[Value]) -> [String; 2] {
+    [2, 3]
+        .map(|first| row_name(table, &Vec::from_iter(note.iter().skip(first).step_by(2).cloned())))
 }
 
 fn apply(
     changes: &mut Changes<'_>,
     at: usize,
     may_be_ignored: bool,
+    may_be_anywhere: bool,
     departed: &Departed,
 ) -> Option<()> {
     let (note, mut args) = (changes.form(at)?, changes.take(at));
@@ -120,7 +185,7 @@ fn apply(
     ));
     // If the row is gone, or is as the client wants it already, there is nothing to do.
     let is_done = format!("NOT ?2 & {DELETES} AND {}", new.test("r.", true));
-    let may_be_it = match has_flag(&args, IS_OWN) {
+    let may_be_it = match may_be_anywhere {
         true => format!("r.{rowid} = ?1 OR {}", has_half(&old)),
         false => format!("r.{rowid} = ?1"),
     };

@@ -68,7 +68,7 @@ enum Fate {
     Upserted,
     /// A later statement updates or deletes it, so no earlier note is about that change.
     Apart,
-    /// The upsert whose note follows sets a column. In place of a key, this has that column's place,
+    /// The upsert whose note follows sets columns. In place of a key, this has a bit for each,
     /// and the number and a digest of the table's columns.
     Sets,
 }

@@ -4,7 +4,7 @@
 use super::changes::{Changes, row_name};
 use super::keys::has_key;
 use super::upserts::SetColumns;
-use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, ROWS};
+use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, Pulled, ROWS};
 use crate::pushed::Verb;
 use std::collections::{BTreeMap, HashMap};
 use std::mem::take;
@@ -51,7 +51,8 @@ fn find(changes: &Changes<'_>) -> BTreeMap<usize, Insert> {
             }
             let (clash, sets) = (clash(changes, at), take(&mut sets));
             let begins_another = clash.as_ref().is_some_and(|it| it.1 == Fate::Apart)
-                || form.as_ref().is_some_and(|it| it.table.starts_with(ROWS));
+                || form.as_ref().is_some_and(|it| it.table.starts_with(ROWS))
+                || form.as_ref().is_some_and(|it| Pulled::of(it, changes.args(at)).is_some());
             if !begins_another {
                 if let Some((row, fate)) = clash {
                     let clashes = noted.entry(row).or_default();

@@ -5,6 +5,9 @@ use super::{CLASHES, Fate};
 use crate::pushed::{Form, Verb};
 use tidewater_model::Value;
 
+/// A note has a bit for each, below the number of their group. That must fit one of JavaScript's numbers.
+pub const COLUMNS_PER_NOTE: usize = 40;
+
 #[derive(Default)]
 pub struct SetColumns {
     places: Vec<i64>,
@@ -17,11 +20,13 @@ impl SetColumns {
     pub fn add(&mut self, changes: &Changes<'_>, at: usize) -> bool {
         use Value::Integer;
         match *changes.args(at) {
-            [_, Integer(place), Integer(count), Integer(digest), _, Integer(fate)]
+            [_, Integer(bits), Integer(count), Integer(digest), _, Integer(fate)]
                 if fate == Fate::Sets as i64
                     && changes.such(at, Verb::Insert, CLASHES).is_some() =>
             {
-                self.places.push(place);
+                let set = (0..COLUMNS_PER_NOTE as i64).filter(|it| (bits >> it) & 1 == 1);
+                let first = (bits >> COLUMNS_PER_NOTE) * COLUMNS_PER_NOTE as i64;
+                self.places.extend(set.map(|it| first + it));
                 self.among = (count, digest);
                 true
             }

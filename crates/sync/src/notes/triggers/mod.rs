@@ -5,7 +5,7 @@ mod nulls;
 mod rows;
 
 use super::layout::{Layout, rows};
-use super::upserts::digest_of_names;
+use super::upserts::{COLUMNS_PER_NOTE, digest_of_names};
 use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, any, unsynced, unsynced_view};
 use crate::Shape;
 use rusqlite::{Connection, Result};
@@ -26,6 +26,8 @@ const MOST_COLUMNS: usize = 999;
 
 /// A view, so that no trigger need name a rowid.
 const LAST_CLASH: &str = "__tw_sync_last_clash";
+/// The same for the last note, if that is of [`Fate::Sets`].
+const LAST_SETS: &str = "__tw_sync_last_sets";
 /// For each table with no primary key, the least rowid that the client has given out since its pull.
 const OWN_ROWS: &str = "__tw_sync_own_rows";
 /// Such a trigger outlasts its table, and the client then names it as it refuses an `ALTER TABLE`.
@@ -34,6 +36,8 @@ const REPLAY: &str = "replay (sync between DROP TABLE and ALTER TABLE)";
 const CHANGES: &str =
     "turso_cdc(change_id, change_time, change_txn_id, change_type, table_name, id, after)";
 const BLANK: &str = "0, 0, 1, 'sqlite_gap', 0, x'0200'";
+/// The last in that list that is not a commit.
+const LAST_RECORD: &str = "FROM turso_cdc WHERE change_type != 2 ORDER BY change_id DESC LIMIT 1";
 
 pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     if !shape.takes_notes {
@@ -45,7 +49,9 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     copy.execute_batch(&format!(
         "BEGIN; CREATE TABLE {CLASHES}(name, {key}, fate);
          CREATE VIEW {LAST_CLASH} AS SELECT k0 || name || fate FROM {CLASHES} \
-           WHERE fate IS NOT {} ORDER BY rowid DESC LIMIT 1;
+           WHERE fate IS NOT {0} ORDER BY rowid DESC LIMIT 1;
+         CREATE VIEW {LAST_SETS} AS SELECT CASE fate WHEN {0} THEN k0 END \
+           FROM {CLASHES} ORDER BY rowid DESC LIMIT 1;
          CREATE TABLE {OWN_ROWS}(name, least);
          INSERT INTO {CLASHES}(rowid) VALUES ({FIRST_CLASH})",
         Fate::Sets as u8
@@ -143,11 +149,12 @@ impl Table<'_> {
         };
         let when = exists(rows(table.clone()));
         // A trigger's insert inherits a policy of `REPLACE`, and only under it does the second one count.
+        // A key with no clash records nothing, so that a note is the last thing recorded.
         let notes = rows(self.with_key()).map(|it| {
             format!(
-                "{}; INSERT OR IGNORE INTO {CHANGES} VALUES (last_insert_rowid(), {BLANK}); \
+                "INSERT INTO {CHANGES} SELECT NULL, {BLANK} {it}; \
+                 INSERT OR IGNORE INTO {CHANGES} SELECT last_insert_rowid(), {BLANK} {it}; \
                  INSERT INTO {CLASHES} SELECT {name}, {}, CASE WHEN changes() THEN {} ELSE {} END {it}",
-                blank_change("NULL"),
                 key("r"),
                 Fate::Replaced as u8,
                 Fate::Open as u8
@@ -186,8 +193,15 @@ impl Table<'_> {
         let places = others.map(|(place, it)| (place, quote(&it.name)));
         // The last is for an upsert that sets only the key.
         String::from_iter(places.chain([(count, commas(self.key()))]).map(|(place, names)| {
+            let (group, bit) = (place / COLUMNS_PER_NOTE, 1u64 << (place % COLUMNS_PER_NOTE));
+            let last = format!("(SELECT * FROM {LAST_SETS})");
+            // It takes the place of its group's note so far, as each is a long statement in a push.
             let note = format!(
-                "INSERT INTO {CLASHES}(k0, k1, k2, fate) VALUES ({place}, {count}, {digest}, {})",
+                "DELETE FROM turso_cdc WHERE change_id = (SELECT change_id {LAST_RECORD}) \
+                 AND ({last} >> {COLUMNS_PER_NOTE}) = {group}; \
+                 INSERT INTO {CLASHES}(k0, k1, k2, fate) \
+                 VALUES (iif(changes(), {last}, {}) | {bit}, {count}, {digest}, {})",
+                (group as u64) << COLUMNS_PER_NOTE,
                 Fate::Sets as u8
             );
             let (purpose, event) = (format!("sets {place}"), format!("BEFORE UPDATE OF {names}"));
@@ -334,10 +348,7 @@ fn exists(rows: impl Iterator<Item = String>) -> String {
 }
 
 fn follows_clash() -> String {
-    format!(
-        "(SELECT table_name FROM turso_cdc WHERE change_type != 2 ORDER BY change_id DESC LIMIT 1) \
-         IS '{CLASHES}'"
-    )
+    format!("(SELECT table_name {LAST_RECORD}) IS '{CLASHES}'")
 }
 
 fn follows_replayed(first_note: i64) -> String {
