@@ -6,7 +6,9 @@ mod rows;
 
 use super::layout::{Layout, rows};
 use super::upserts::{COLUMNS_PER_NOTE, digest_of_names};
-use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, any, unsynced, unsynced_view};
+use super::{
+    CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, UNSYNCED, any, unsynced, unsynced_view,
+};
 use crate::Shape;
 use rusqlite::{Connection, Result};
 use std::collections::BTreeSet;
@@ -28,6 +30,8 @@ const MOST_COLUMNS: usize = 999;
 const LAST_CLASH: &str = "__tw_sync_last_clash";
 /// The same for the last note, if that is of [`Fate::Sets`].
 const LAST_SETS: &str = "__tw_sync_last_sets";
+/// It stays empty. An insert into it takes the note of a clash.
+const CLASHING: &str = "__tw_sync_clashing";
 /// For each table with no primary key, the least rowid that the client has given out since its pull.
 const OWN_ROWS: &str = "__tw_sync_own_rows";
 /// Such a trigger outlasts its table, and the client then names it as it refuses an `ALTER TABLE`.
@@ -56,6 +60,7 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
          INSERT INTO {CLASHES}(rowid) VALUES ({FIRST_CLASH})",
         Fate::Sets as u8
     ))?;
+    copy.execute_batch(&take_clashes())?;
     tables.iter().try_for_each(|table| add_to_table(copy, shape, table))?;
     super::pulls::add_to_copy(copy)?;
     copy.execute_batch(&nulls::add_to_copy())?;
@@ -148,20 +153,15 @@ impl Table<'_> {
             self.clash_tests("r.", "new").map(move |it| format!("FROM {of} r WHERE {it}"))
         };
         let when = exists(rows(table.clone()));
-        // A trigger's insert inherits a policy of `REPLACE`, and only under it does the second one count.
-        // A key with no clash records nothing, so that a note is the last thing recorded.
-        let notes = rows(self.with_key()).map(|it| {
-            format!(
-                "INSERT INTO {CHANGES} SELECT NULL, {BLANK} {it}; \
-                 INSERT OR IGNORE INTO {CHANGES} SELECT last_insert_rowid(), {BLANK} {it}; \
-                 INSERT INTO {CLASHES} SELECT {name}, {}, CASE WHEN changes() THEN {} ELSE {} END {it}",
-                key("r"),
-                Fate::Replaced as u8,
-                Fate::Open as u8
-            )
-        });
-        let body = take_notes(&Vec::from_iter(notes).join("; "));
-        let clash = self.trigger("clash", "BEFORE INSERT", table, &when, &body);
+        let clashes = rows(self.with_key()).map(|it| format!("SELECT {name}, {} {it}", key("r")));
+        let body =
+            format!("INSERT INTO {CLASHING} {}", Vec::from_iter(clashes).join(" UNION ALL "));
+        // Outside a transaction, that insert records a commit too.
+        let is_parted = format!(
+            "{when} AND (SELECT change_type FROM turso_cdc ORDER BY change_id DESC LIMIT 1) = 2"
+        );
+        let clash = self.trigger("join", "BEFORE INSERT", table, &is_parted, &join_notes())
+            + &self.trigger("clash", "BEFORE INSERT", table, &when, &body);
         // With no key, the notes of rows say the rest.
         let Some(first) = self.layout.primary_key.first() else { return clash };
         let note =
@@ -304,6 +304,27 @@ impl Table<'_> {
         self.trigger("update", "BEFORE UPDATE", &self.quoted, "1", &refusal)
             + &self.trigger("delete", "BEFORE DELETE", &self.quoted, "1", &refusal)
     }
+}
+
+/// Turso 0.7 keeps a trigger's cursors open unless it ends with `RAISE(IGNORE)`. If the insert then fails
+/// with one of them on a new page, the client aborts.
+fn take_clashes() -> String {
+    let key = |row: &str| commas((0..NOTED_KEY_COLUMNS).map(|it| format!("{row}k{it}")));
+    // A trigger's insert inherits a policy of `REPLACE`, and only under it does the second one count.
+    let note = take_notes(&format!(
+        "{}; INSERT OR IGNORE INTO {CHANGES} VALUES (last_insert_rowid(), {BLANK}); \
+         INSERT INTO {CLASHES} VALUES (new.name, {}, CASE WHEN changes() THEN {} ELSE {} END)",
+        blank_change("NULL"),
+        key("new."),
+        Fate::Replaced as u8,
+        Fate::Open as u8
+    ));
+    format!(
+        "CREATE TABLE {CLASHING}(name, {});
+         CREATE TRIGGER {UNSYNCED}clashing BEFORE INSERT ON {CLASHING} \
+           BEGIN {note}; SELECT RAISE(IGNORE); END",
+        key("")
+    )
 }
 
 fn take_notes(inserts: &str) -> String {
