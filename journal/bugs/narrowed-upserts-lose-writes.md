@@ -19,4 +19,5 @@ In 120 random runs of upserts, replaces, deletes and pulls on tables with a prim
 
 **What failed.** A trigger that named a view's columns broke every `DROP COLUMN`, so the bits and their group share one value.
 
-**Still open,** by reading. An upsert isn't narrowed if its keys clash with two different rows and it updates the first that was noted.
+**Still open.** An upsert gets no note of its columns if its keys clash with two different rows, and it updates the first that was noted. It then resets the others, and after a pull deletes
+the row's children. No fix was tried, and `loss_upsert_that_clashes_with_two_rows` is marked.

@@ -33,6 +33,7 @@ cases! {
     loss_unpushed_values_shift_columns_after_a_release,
     loss_upsert_by_a_unique_column_after_one_of_several_rows_is_lost,
     loss_upsert_by_a_unique_column_still_resets_columns_and_deletes_children,
+    loss_upsert_that_clashes_with_two_rows_resets_columns fails with "[1, 'new', 0]",
     loss_user_version_that_a_phone_sets_vanishes fails with "gave [[0]]",
     loss_value_of_a_phones_new_column_overwrites_the_homes_new_column,
     loss_write_to_a_phones_temporary_table_changes_the_homes_table,
