@@ -10,11 +10,13 @@ use tidewater_model::{AppId, DbId, Version};
 
 impl Replica {
     /// The newest version of the database's app, if that has a stage and the database has failed to reach it.
-    fn stage_failed_by(&self, db: DbId) -> Option<Version> {
+    /// With it comes the number of failures that its rollout has accepted.
+    fn stage_failed_by(&self, db: DbId) -> Option<(Version, u64)> {
         let database = self.state.databases.get(&db)?;
         let last = self.state.versions.apps.get(&database.identity.app?)?.last()?;
-        let has_stage = last.rollout.as_ref()?.stage.is_some();
-        failed_version(database).filter(|it| has_stage && *it == last.version)
+        let rollout = last.rollout.as_ref().filter(|it| it.stage.is_some())?;
+        let failed = failed_version(database).filter(|it| *it == last.version)?;
+        Some((failed, rollout.accepted_failures))
     }
 
     pub(crate) fn set_upgrade_failure(&mut self, db: DbId, failure: Option<(Version, String)>) {
@@ -46,5 +48,38 @@ impl Replica {
             let noted = self.state.databases[db].identity.newly_failed;
             noted.is_some_and(|it| Some(*it) == self.stage_failed_by(*db))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tidewater_model::rollout::{Rollout, Stage};
+    use tidewater_model::updates::ClusterVersion;
+    use tidewater_model::{GroupId, Timestamp};
+    use tidewater_schema::{App, Migration};
+
+    #[test]
+    fn a_failure_that_was_accepted_during_its_move_is_not_new() {
+        let (app, db) = (AppId(1), DbId(1));
+        let migration = Migration { app, sql: "CREATE TABLE t(a)".into(), ..Migration::default() };
+        let made = tidewater_engine::Engine::new().publish(&App::default(), &migration).unwrap();
+        let home = |accepted_failures, database| {
+            let (changed_at, stage) = (Timestamp(1), Stage::of_percent(50.0));
+            let mut version = StoredVersion::clone(made.last().unwrap());
+            version.rollout =
+                Some(Rollout { changed_at, stage, halt: None, accepted_failures }.into());
+            let mut replica = Replica::empty(GroupId(2), 1);
+            replica.state.cluster_version = ClusterVersion(3);
+            replica.add_version(&version.into());
+            replica.insert(db, database);
+            replica
+        };
+        let mut database = crate::earlier::tests::database(db);
+        database.identity.app = Some(app);
+        let mut first = home(0, database);
+        first.set_upgrade_failure(db, Some((Version(1), "UNIQUE constraint failed".into())));
+        let moved = |accepted| home(accepted, first.state.databases[&db].clone());
+        assert_eq!([0, 1].map(|it| moved(it).newly_failed(app).count()), [1, 0]);
     }
 }

@@ -82,8 +82,9 @@ pub struct Identity {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previewed: Option<Since<3, Version>>,
     /// The staged version that it can't reach, unless that rollout has been resumed in spite of it.
+    /// The number of failures that were accepted by then shows up a resumption that it missed in a move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub newly_failed: Option<Since<3, Version>>,
+    pub newly_failed: Option<Since<3, (Version, u64)>>,
 }
 
 impl Identity {

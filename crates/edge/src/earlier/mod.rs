@@ -8,7 +8,7 @@
 
 pub mod loose;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 pub mod versions;
 
 use crate::Config;

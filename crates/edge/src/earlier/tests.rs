@@ -12,7 +12,7 @@ const GROUP: GroupId = GroupId(2);
 const DATABASES: u64 = 2;
 const PAGES: u32 = 300;
 
-fn database(db: DbId) -> Database {
+pub(crate) fn database(db: DbId) -> Database {
     let identity = Identity {
         previewed: None,
         newly_failed: None,
