@@ -5,6 +5,13 @@
 - **Cause:** The withdrawal only tested that each child found some parent.
 - **Fix:** Where a foreign key goes back from a table that the withdrawn version made, the withdrawal's plan has a step that fails the upgrade if a
   child's two parents differ. Refusing every child would have stopped the withdrawal of a refilled table of constants.
-- **Left:** If the release filled the new table from the old, rows with one key count as the same, even if clients of the two versions added them
-  separately. Withdrawals that are already stored have no such step.
-- **Tests:** `wrong_withdrawal_gives_children_to_the_old_tables_rows` and `a_withdrawal_gives_children_back_only_to_the_same_parents`.
+- **What that broke:** A second tester found that a refilled table of constants failed every database all the same, if a timestamp or a label
+  differed. The step now leaves out the keys that the release inserts itself, which are read from a new database.
+- **Cost:** Staging or withdrawing such a release runs it once more on a new database.
+- **Still open:** If the release filled the new table from the old, rows with one key count as the same, even if clients of the two versions added them
+  separately. Nothing records which rows were copied, and comparing values would fail each database that has edited one. A constant counts as
+  the old row with its key, whatever it holds. There is no step if the constants' keys take over 100 kB or the new database can't be made, nor in
+  withdrawals that are already stored.
+- **Tests:** `wrong_withdrawal_gives_children_to_the_old_tables_rows`, `a_withdrawal_gives_children_back_only_to_the_same_parents`,
+  `a_withdrawal_knows_constants_by_all_columns_of_their_key` and `stop_withdrawal_of_a_refilled_lookup_table_strands_its_databases`.
+  `wrong_withdrawal_of_a_copied_parent_gives_children_to_other_rows` is marked to fail.

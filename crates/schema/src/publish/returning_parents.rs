@@ -1,16 +1,22 @@
 //! A withdrawal must not give the children of a table that it takes away to other rows with the same keys.
 
+use super::samples;
+use crate::App;
 use crate::effects::Effects;
 use crate::keys::ForeignKey;
 use crate::names::Names;
 use crate::plan::Action;
-use crate::sql::quote;
+use crate::sql::{commas, quote};
 use crate::storage::Storage;
 use tidewater_model::schema::{Column, Schema};
 
+/// The most bytes of keys that a test lists.
+const MOST_LISTED: usize = 100_000;
+
 /// Tests for each foreign key that goes back from a table which the withdrawn version made. They run
-/// under that version, which has the storage `had` and these effects.
+/// under that version, which is the newest of `app`, and has the storage `had` and these effects.
 pub fn tests(
+    app: &App,
     [taken, wanted]: [&Schema; 2],
     [had, has]: [&Storage; 2],
     effects: &Effects,
@@ -23,15 +29,38 @@ pub fn tests(
         };
         // The rows of a copy count as the original's, whatever has been written to them since.
         let is_copied = |it: &ForeignKey| effects.fills_from(leaving.parent, it.parent);
-        let returning = ForeignKey::all(has).filter(|it| returns(it) && !is_copied(it));
-        tests.extend(returning.filter_map(|it| test([taken, wanted], [&leaving, &it])));
+        for returning in ForeignKey::all(has).filter(|it| returns(it) && !is_copied(it)) {
+            let seeds = match effects.writes(leaving.parent) {
+                true => seeded_keys(app, taken, &leaving),
+                false => Some(String::new()),
+            };
+            tests.extend(seeds.and_then(|it| test([taken, wanted], [&leaving, &returning], &it)));
+        }
     }
     tests
 }
 
-/// Finds a child whose two parents differ in a column that both tables have. They don't if the release
-/// has only filled a table of constants again.
-fn test([taken, wanted]: [&Schema; 2], [leaving, returning]: [&ForeignKey; 2]) -> Option<Action> {
+/// The parents' keys in a new database, as the rows of a `VALUES`. `None` if they can't be listed.
+fn seeded_keys(app: &App, schema: &Schema, key: &ForeignKey) -> Option<String> {
+    let names = Names::of(schema);
+    let literal = |id: &_| format!("quote({})", quote(&names.column(key.parent, *id)));
+    let select = format!(
+        "SELECT ifnull(group_concat('(' || {} || ')'), '') FROM {}",
+        Vec::from_iter(key.parent_columns.iter().map(literal)).join(" || ',' || "),
+        quote(&names.table(key.parent))
+    );
+    let database = samples::new_database(app, None).ok()?.ok()?;
+    let keys = database.query_row(&select, [], |row| row.get::<_, String>(0));
+    keys.ok().filter(|it| it.len() <= MOST_LISTED)
+}
+
+/// Finds a child whose two parents differ in a column that both tables have. The rows that the release
+/// inserts itself, which have the keys `seeds`, are constants that it states again, and may differ.
+fn test(
+    [taken, wanted]: [&Schema; 2],
+    [leaving, returning]: [&ForeignKey; 2],
+    seeds: &str,
+) -> Option<Action> {
     let names = Names::of(taken);
     let (new, old) = (taken.table(leaving.parent)?, wanted.table(returning.parent)?);
     let column = |table, id| quote(&names.column(table, id));
@@ -50,13 +79,17 @@ fn test([taken, wanted]: [&Schema; 2], [leaving, returning]: [&ForeignKey; 2]) -
     // A row that is nothing but its key is the same row.
     values.clone().next()?;
     let differences = Vec::from_iter(values.filter_map(differs));
-    let select = format!(
-        "SELECT 1 FROM {} AS c {} {} WHERE {}",
+    let mut select = format!(
+        "SELECT 1 FROM {} AS c {} {} WHERE ({})",
         quote(&names.table(leaving.child)),
         join(leaving, "n"),
         join(returning, "o"),
         if differences.is_empty() { "1".into() } else { differences.join(" OR ") }
     );
+    if !seeds.is_empty() {
+        let key = leaving.parent_columns.iter().map(|it| format!("n.{}", column(new.id, *it)));
+        select += &format!(" AND (({}) IN (VALUES {seeds})) IS NOT 1", commas(key));
+    }
     let cause = format!(
         "FOREIGN KEY constraint failed: rows of {} refer to the withdrawn version's {}, and would \
          belong to other rows of the {} that returns: delete or change those first",

@@ -52,7 +52,7 @@ pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> 
     plan.ids.trim(&instead.schema);
     let effects = earlier.effects(last.version).map_err(|error| Mistake::new(error.message))?;
     let (schemas, storages) = ([&last.schema, &instead.schema], [&taken.storage, &plan.storage]);
-    let tests = returning_parents::tests(schemas, storages, &effects);
+    let tests = returning_parents::tests(earlier, schemas, storages, &effects);
     plan.stages.extend(stage(&last.schema, &taken.storage, tests));
     plan.stages.extend(dropping_virtual_tables(&last.schema, &taken.storage, &instead.schema));
     plan.stages.extend(testing_children(

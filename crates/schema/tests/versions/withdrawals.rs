@@ -149,6 +149,8 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
     for (file, write, is_same) in [
         (anew.clone(), "INSERT INTO t VALUES (1, 'South')", false),
         (anew + "INSERT INTO t VALUES (1, 'North')", "INSERT INTO t VALUES (2, 'South')", true),
+        (other("name") + "INSERT INTO u VALUES (1, 'N')", "INSERT INTO u VALUES (2, 'S')", true),
+        (other("name") + "INSERT INTO u VALUES (2, 'E')", "INSERT INTO u VALUES (1, 'S')", false),
         (other("title"), "INSERT INTO u VALUES (1, 'South')", false),
         (other("name") + "INSERT INTO u SELECT * FROM t", "UPDATE u SET name = 'N'", true),
     ] {
@@ -164,6 +166,26 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
         }
         let parents = fleet.sql(3, "SELECT name FROM c JOIN t ON id = a");
         assert_eq!(parents, if is_same { "'North'" } else { "" }, "{file}");
+    }
+}
+
+#[test]
+fn a_withdrawal_knows_constants_by_all_columns_of_their_key() {
+    let table = |name| {
+        format!(
+            "CREATE TABLE t(a, b, name, UNIQUE (a, b));
+             INSERT INTO t VALUES ('it''s', x'01', '{name}'), (NULL, 2, '{name}');"
+        )
+    };
+    for (key, is_same) in [("'it''s', x'01'", true), ("'it''s', 2", false)] {
+        let child = "CREATE TABLE c(a, b, FOREIGN KEY (a, b) REFERENCES t(a, b))";
+        let mut fleet = Fleet::new(&(table("Done") + child));
+        fleet.sql(1, "INSERT INTO t VALUES ('it''s', 2, 'North')");
+        fleet.publish(&format!("DELETE FROM c; DROP TABLE t; {}", table("Finished")));
+        fleet.sql(2, "INSERT INTO t VALUES ('it''s', 2, 'South')");
+        fleet.sql(2, &format!("INSERT INTO c VALUES ({key})"));
+        fleet.withdraw();
+        assert_eq!(fleet.upgrade().is_ok(), is_same, "{key}");
     }
 }
 
