@@ -1,10 +1,12 @@
-# A database's own view silently lost a dropped column
+# A database's own view silently loses a dropped column
 
 - **Found by:** an independent tester, which was a model
-- **How it showed:** `SELECT *` from a view of three columns gave two.
-- **Cause:** The view's column took the hidden name of the one that it reads, and `*` leaves such names out. Subqueries and common tables did the
+- **How it shows:** `SELECT *` from a view of three columns gives two to the newest version.
+- **Cause:** The view's column takes the hidden name of the one that it reads, and `*` leaves such names out. Subqueries and common tables do the
   same.
-- **Fix:** The upgrade gives each such result its old name with `AS`. If the view also reads a column that takes that name, the alias could change its
-  `ORDER BY`, so the upgrade fails instead.
-- **Left:** An upgrade to a version from before cluster version 3 leaves views as it did then.
-- **Tests:** `wrong_own_view_silently_loses_a_dropped_column` and `a_view_keeps_a_dropped_column_that_it_names`.
+- **Tried and undone:** The upgrade gave each such result its old name with `AS`. A second tester showed that this did more harm than the bug,
+  since no rename follows an alias. After a rename and a drop, a live older client lost its name for the column. After a drop and a rename to the
+  same name, the view silently gave the dropped column's stale values. And the guard against that clash failed upgrades for renames in unrelated tables.
+- **Still open:** A fix must name the column for each version, in its lens, and not once in the stored text.
+- **Tests:** `wrong_own_view_silently_loses_a_dropped_column` is marked to fail. A fix must keep `stop_older_client_loses_its_name_for_an_own_views_column`,
+  `wrong_own_view_gives_a_dropped_column_under_its_successors_name` and `stop_rename_in_another_table_fails_an_upgrade_for_an_own_view` passing.

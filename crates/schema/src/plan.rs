@@ -23,8 +23,6 @@ const PLAIN: u8 = 5;
 pub const KEYED: u8 = 4;
 /// Before this, a migration kept whole the foreign keys that a withdrawn version had dropped.
 pub const STANDING_DROPS: ClusterVersion = ClusterVersion(3);
-/// Before this, an own view's column took the hidden name of the dropped one that it reads.
-pub const NAMED_RESULTS: ClusterVersion = ClusterVersion(3);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Plan {

@@ -2,7 +2,6 @@
 
 mod older;
 mod renaming;
-mod results;
 
 pub use older::own_views_for;
 
@@ -16,14 +15,12 @@ pub struct OwnRows<'a> {
     own: Vec<&'a mut Row>,
     /// The app's virtual tables, which own objects may name.
     modules: Vec<String>,
-    /// Whether a result column keeps its name when the column that it repeats is dropped.
-    pub names_results: bool,
 }
 
 impl<'a> OwnRows<'a> {
     pub fn new(rows: &'a mut [Row], of_app: &[Entry], is_apps: &dyn Fn(&str) -> bool) -> Self {
         let (is_listed, mut found) =
-            (listed(of_app), Self { own: Vec::new(), modules: Vec::new(), names_results: false });
+            (listed(of_app), Self { own: Vec::new(), modules: Vec::new() });
         for row in rows.iter_mut().filter(|row| !row.name.starts_with("sqlite_") && !is_listed(row))
         {
             match &row.sql {

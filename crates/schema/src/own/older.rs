@@ -20,7 +20,7 @@ pub fn own_views_for(older: &Schema, newest: &Schema, own: &Schema) -> rusqlite:
     rows.extend(own.tables.iter().map(|it| row("table", &it.name, &it.sql)));
     let modules = newest.objects.iter().filter(|it| it.kind == ObjectKind::VirtualTable);
     let modules = modules.map(|it| it.sql.clone()).collect();
-    OwnRows { own: rows.iter_mut().collect(), modules, names_results: false }
+    OwnRows { own: rows.iter_mut().collect(), modules }
         .follow(&entries(newest), &entries(older))?;
     views.iter_mut().zip(rows).for_each(|(view, row)| view.sql = row.sql.unwrap_or_default());
     Ok(own)

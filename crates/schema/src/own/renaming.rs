@@ -3,7 +3,7 @@
 //! SQLite doesn't follow a rename through a view's columns. So there each view that an object reads
 //! stands as a table, whose columns are renamed as the view's turn out to be.
 
-use super::{OwnRows, as_names, is_virtual, results, text};
+use super::{OwnRows, as_names, is_virtual, text};
 use crate::names::{HIDDEN, INTERNAL, Names};
 use crate::sql::{Edits, Tokens, cause, commas, mentioned, mentions, quote};
 use crate::text::{Entry, Rename, renames};
@@ -90,16 +90,8 @@ impl OwnRows<'_> {
         }
         let after = Vec::from_iter(places.iter().map(read));
         let mut lost = Vec::new();
-        for (at, ((old, had), (new, mut has))) in places.iter().zip(before.into_iter().zip(after)) {
+        for (at, ((old, had), (new, has))) in places.iter().zip(before.into_iter().zip(after)) {
             let (row, Some((old, mut new))) = (&mut self.own[*at], old.zip(new)) else { continue };
-            if self.names_results && old != new {
-                match results::named(&new, &scene.renames) {
-                    Some(named) => new = named,
-                    None => lost.extend((row.kind == "view").then(|| row.name.clone())),
-                }
-                let kept = has.iter_mut().zip(&had).filter(|(it, _)| it.starts_with(HIDDEN));
-                kept.for_each(|(has, had)| has.clone_from(had));
-            }
             if is_spoiled(&old, &new) {
                 lost.push(row.name.clone());
                 new = as_names(&old, |_| true).unwrap_or(old);

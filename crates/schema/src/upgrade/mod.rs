@@ -32,7 +32,7 @@ use crate::App;
 use crate::keys::{Dropped, Fates, LooseKey};
 use crate::lens::{Captured, Lens};
 use crate::names::Names;
-use crate::plan::{NAMED_RESULTS, Plan, Stage};
+use crate::plan::{Plan, Stage};
 use crate::seeing::Columns;
 use crate::sql::quote;
 use crate::storage::{Storage, StoredTable};
@@ -349,9 +349,6 @@ impl<'a> Upgrader<'a> {
             missed,
             numbering,
             counts_empty_copies: is_converted(to),
-            names_results: Version(0) < from
-                && from < to
-                && plan(to)?.cluster_version >= NAMED_RESULTS,
         };
         if spares && from > Version(0) && from < to {
             own_names::check(&crate::text::read(self.connection)?, app, &shape.lens, [from, to])?;

@@ -33,8 +33,6 @@ pub struct ReshapeOptions<'a> {
     pub numbering: Numbering,
     /// Up to 0.3.1, copying an empty table gave it a counter of 0, which a replay must find again.
     pub counts_empty_copies: bool,
-    /// As [`OwnRows::names_results`].
-    pub names_results: bool,
 }
 
 /// Which rowids the rows of `sqlite_schema` get.
@@ -122,7 +120,7 @@ pub fn reshape(
     counters.write(connection)?;
     let had = text::read(connection)?;
     let mut rows = had.clone();
-    follow_in_own(&mut rows, &present, [from, to], way.spares, way.names_results)?;
+    follow_in_own(&mut rows, &present, [from, to], way.spares)?;
     rows = text::exchange(rows, &present, &to.lens.entries);
     way.numbering.write(connection, &had, &mut rows)?;
     let cookie: i32 = connection.query_row("PRAGMA schema_version", [], |row| row.get(0))?;
@@ -150,18 +148,16 @@ pub fn follow_in_own(
     present: &[text::Entry],
     [from, to]: [&NamedStorage; 2],
     spares: bool,
-    names_results: bool,
 ) -> rusqlite::Result<()> {
     let mut own = OwnRows::new(rows, present, &|name| from.lens.has(name) || to.lens.has(name));
-    own.names_results = names_results;
     let (old, new) = (from.entries_for_own(), to.entries_for_own());
     let dropped = old.iter().filter(|it| it.table.is_some_and(|id| to.storage.table(id).is_none()));
     own.forget_parents(&old, &Vec::from_iter(dropped.map(|entry| entry.name.clone())));
     own.expose_hidden_names();
     match own.follow(&old, &new)?.first().filter(|_| spares) {
         Some(name) => Err(misfit(format!(
-            "the database's own {name} can't follow a column that is renamed or dropped: give its \
-             columns and those of its subqueries names with AS, join with ON, or drop it"
+            "the database's own {name} can't follow a column that is renamed or dropped: give the \
+             columns of its subqueries names with AS, join with ON, or drop it"
         ))),
         None => Ok(()),
     }

@@ -2,7 +2,6 @@
 
 use rusqlite::Connection;
 use std::sync::Arc;
-use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{Timestamp, Value, Version};
 use tidewater_schema::{App, Failure, Inputs, Migration, Mistake, from_sqlite, publish, upgrade};
 use tidewater_stock::{Rows, Stock};
@@ -13,22 +12,14 @@ pub struct Fleet {
     pub stored: Version,
     pub is_home: bool,
     pub entropy: u128,
-    /// The one that it publishes under.
-    pub cluster_version: ClusterVersion,
 }
 
 impl Fleet {
     pub fn new(sql: &str) -> Self {
         let connection = Connection::open_in_memory().unwrap();
         connection.execute_batch("PRAGMA auto_vacuum = INCREMENTAL").unwrap();
-        let mut fleet = Self {
-            app: App::default(),
-            connection,
-            stored: Version(0),
-            is_home: true,
-            entropy: 0,
-            cluster_version: ClusterVersion(3),
-        };
+        let mut fleet =
+            Self { app: App::default(), connection, stored: Version(0), is_home: true, entropy: 0 };
         fleet.publish(sql);
         fleet
     }
@@ -41,7 +32,6 @@ impl Fleet {
             published_at: Timestamp(
                 1_800_000_000_000_000 + 1_000_000 * i64::from(self.app.newest().0),
             ),
-            cluster_version: self.cluster_version,
             ..Migration::default()
         };
         let version = publish(&self.app, &migration)?;

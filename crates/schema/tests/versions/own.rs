@@ -1,7 +1,6 @@
 //! A database's own objects, beside the versions of its app.
 
 use crate::fleet::Fleet;
-use tidewater_model::updates::ClusterVersion;
 
 const JOBS: &str = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title TEXT)";
 
@@ -199,48 +198,4 @@ fn a_virtual_table_is_not_renamed_if_that_breaks_a_view_or_a_trigger() {
         let failure = fleet.upgrade().unwrap_err();
         assert!(failure.cause.contains("ambiguous column name: search"), "{failure}");
     }
-}
-
-fn with_report(select: &str) -> Fleet {
-    let mut fleet = Fleet::new("CREATE TABLE jobs(id INTEGER PRIMARY KEY, cost, hours)");
-    fleet.sql(1, "INSERT INTO jobs VALUES (1, 500, 3)");
-    fleet.sql(1, &format!("CREATE VIEW report AS {select}"));
-    fleet
-}
-
-#[test]
-fn a_view_keeps_a_dropped_column_that_it_names() {
-    for select in [
-        "SELECT cost, hours FROM jobs",
-        "SELECT DISTINCT main.jobs.\"cost\", hours FROM jobs ORDER BY cost",
-        "SELECT (j.cost) COLLATE NOCASE, (hours) + (cost) - cost AS hours FROM jobs j",
-        "SELECT * FROM (SELECT cost, hours FROM jobs)",
-        "WITH w AS (SELECT cost, hours FROM jobs) SELECT * FROM w",
-        "SELECT cost cost, hours FROM jobs UNION SELECT cost, hours FROM jobs",
-    ] {
-        let mut fleet = with_report(select);
-        fleet.sql(1, "CREATE VIEW above AS SELECT hours, cost FROM report");
-        fleet.publish("ALTER TABLE jobs DROP cost");
-        for version in [1, 2] {
-            assert_eq!(fleet.sql(version, "SELECT *, cost FROM report"), "500|3|500", "{select}");
-            assert_eq!(fleet.sql(version, "SELECT * FROM above"), "3|500", "{select}");
-        }
-        fleet.try_publish("", Some(2)).unwrap();
-        assert!(fleet.try_sql(3, "SELECT * FROM report").is_err(), "{select}");
-    }
-}
-
-#[test]
-fn a_view_of_a_dropped_column_and_the_one_that_takes_its_name_fails_the_upgrade() {
-    let mut fleet = with_report("SELECT cost, hours FROM jobs ORDER BY hours");
-    fleet.publish("ALTER TABLE jobs DROP cost; ALTER TABLE jobs RENAME hours TO cost");
-    assert!(fleet.upgrade().unwrap_err().cause.contains("names with AS"));
-}
-
-#[test]
-fn a_drop_of_an_earlier_cluster_version_leaves_a_view_as_it_did_then() {
-    let mut fleet = with_report("SELECT cost, hours FROM jobs");
-    fleet.cluster_version = ClusterVersion(2);
-    fleet.publish("ALTER TABLE jobs DROP cost");
-    assert_eq!(fleet.sql(2, "SELECT * FROM report"), "3");
 }

@@ -49,7 +49,7 @@ fn survey(leg: &Leg, rows: &mut Cow<[Row]>, page_bytes: u32) -> rusqlite::Result
         let own = Vec::from_iter(text::others(rows, &from.lens.entries).cloned());
         reshape::check_names_are_free(&own, from, to)?;
         let mut followed = own.clone();
-        reshape::follow_in_own(&mut followed, &[], [from, to], true, false)?;
+        reshape::follow_in_own(&mut followed, &[], [from, to], true)?;
         require(followed == own, "the database's own objects change")?;
 
         let mut made = leg.made.clone();
