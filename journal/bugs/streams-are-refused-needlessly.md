@@ -10,6 +10,7 @@ An independent tester, which was a model, found these. None in the table was in 
 | An idle database's listener was refused for an old key | The record at the cursor had expired, so every version was suspected | From cluster version 3, the lake gives the version of the state that the record left |
 | Each insert after a failed upgrade ended the app's stream | Two rows might share the released key | The insert is sent, since loading again would give the same two rows |
 | So did each update | A change has no old row, so it might have changed that key | The lake is asked for the old row, and the update is sent if its key is the same |
+| That stream ended with `ERASED` | The old row's database had been erased | It ends with `PAST_RETENTION`, at which its consumer loads again |
 | Under a reused name, a plain LSN was refused while the catalog was away | Only first names were learned ahead | So are the namesakes of up to 65,536 databases |
 
 **Cost.** Each node reads the catalog once a second, for the next 2,000 databases that it has not looked at. An app's stream reads the lake again

@@ -19,6 +19,8 @@ pub struct LeftOff<'a> {
     seen: Vec<Since>,
     /// The others, at which it may have left off later.
     unseen: Vec<Since>,
+    /// The times of those that are LSNs. It may have read the table at any time since.
+    lsn_times: Vec<Timestamp>,
 }
 
 impl<'a> LeftOff<'a> {
@@ -29,13 +31,22 @@ impl<'a> LeftOff<'a> {
         scan: &'a Scan,
         unseen: &Unseen,
     ) -> Result<Self> {
-        let mut this =
-            Self { lake, app, view, scan, seen: Since::seen_by(scan), unseen: Vec::new() };
+        let mut this = Self {
+            lake,
+            app,
+            view,
+            scan,
+            seen: Since::seen_by(scan),
+            unseen: Vec::new(),
+            lsn_times: Vec::new(),
+        };
         for since in unseen {
             let since = match *since {
                 Since::ChosenLsns | Since::Lsn(Lsn(0)) => continue,
                 Since::Lsn(lsn) => {
-                    this.time_of(lsn).await?.map_or(Since::AnyTimeOrLsn, Since::Time)
+                    let time = this.time_of(lsn).await?;
+                    this.lsn_times.extend(time);
+                    time.map_or(Since::AnyTimeOrLsn, Since::Time)
                 }
                 other => other,
             };
@@ -103,7 +114,14 @@ impl<'a> LeftOff<'a> {
                 table.name
             ))
         };
-        for version in &self.stages(|_| true).await? & &self.app.never_released {
+        let mut suspects = self.stages(|_| true).await?;
+        if self.seen.is_empty()
+            && let Some(&time) = self.lsn_times.iter().min()
+            && let Some(then) = Since::Time(time).app(self.lake, self.app, self.scan.cut).await?
+        {
+            suspects.extend(&self.app.never_released - &then.never_released);
+        }
+        for version in &suspects & &self.app.never_released {
             let withdrawn = self.lake.version(self.scan.app, version).await?;
             if let Some(column) = recomputed(&withdrawn, table, &read) {
                 return Err(refusal(version, &column.name));

@@ -9,7 +9,7 @@ use tidewater_lake::{Finding, Found, Lake, Window};
 use tidewater_model::changes::Op;
 use tidewater_model::record::Cause;
 use tidewater_model::schema::{AppVersion, Table};
-use tidewater_model::{DbId, Error, Lsn, Moment, Result, TableId, Version};
+use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, TableId, Version};
 use tidewater_schema::following::tells_row;
 
 /// The versions under whose keys some changes were made.
@@ -57,8 +57,10 @@ impl Keys {
                 return Err(refusal(table, version));
             }
             for db in &self.updaters[&(version, table.id)] {
-                if !are_kept(lake, window, *db, table, version).await? {
-                    return Err(refusal(table, version));
+                match are_kept(lake, window, *db, table, version).await {
+                    Ok(true) => {}
+                    Err(error) if error.code != Code::Erased => return Err(error),
+                    _ => return Err(refusal(table, version)),
                 }
             }
         }
