@@ -3,10 +3,22 @@
 - **Found by:** an independent tester, which was a model.
 - **How it showed:** After a change of type, `LIMIT 10` failed for good, the text protocol read 1.5 as 2, and a prepared `postgres_query` read 10 as a huge integer.
 - **Cause:** None of these says which types it expects. The first was always refused, the second never checked, and the third went by the newest description.
-- **Fix:** Generations are given out in order, and a connection remembers the latest that it has met. Text scans are checked as binary ones are.
-  A `postgres_query` with no description of its own is refused if its connection's descriptions have differed.
-- **Cost:** Such a query can't be prepared again on that connection. A connection that has not read the catalogs may be refused a text scan.
-- **Open:** A query that was prepared on one connection, and has run unprepared on another, can still be misread on that other one. After 32
+- **Fix:** Generations are given out in order, and a connection remembers the latest that it has met. Text scans are checked on a connection that has listed all tables.
+  A `postgres_query` with no description in its transaction is refused if its connection's descriptions have differed.
+- **Cost:** Such a query can't be prepared again on that connection. A connection that listed the tables only before a change may be refused a text scan.
+- **Open:** A query that was prepared on one connection, and has run unprepared on another, can still be misread on that other one,
+  and so can one that runs both ways in one transaction. A text scan on a connection that has not listed the tables still rounds. After 32
   generations, earlier ones are used again, and a `LIMIT` is refused as before.
 - **Tests:** `stop_duckdb_cannot_limit_a_table_once_a_type_has_changed`, `wrong_duckdbs_text_protocol_rounds_a_new_fraction` and
   `wrong_duckdbs_prepared_query_reads_ten_as_a_huge_integer`.
+
+Another tester, also a model, found that the first form of this fix made these bugs. None was in 0.4.0.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Knex's query was refused | Its `BEGIN` was taken for DuckDB's | Only a listing of all tables marks a connection | `stop_knex_query_is_refused_as_duckdbs_scan` |
+| So was a text `postgres_scan`, for good | Its connection never learns a generation | The same | `stop_text_protocol_scan_is_refused_for_good_once_a_type_has_changed` |
+| So was a `postgres_query` with quoted names | Its description was taken for a scan | Only a simple query is one | `stop_postgres_query_with_quoted_names_is_refused` |
+| So was a recursion | It copies once in each round | A description lasts for its transaction | `stop_unprepared_recursive_query_is_refused_as_prepared` |
+| So was each new DuckDB after 32 generations | The one with one page was given out again | Only later ones are | `stop_new_duckdb_is_refused_after_many_attach_to_the_past` |
+| A view was misread | A look-up in another schema counted as meeting its generation | Look-ups of one name don't count | `wrong_duckdb_misreads_a_view_after_asking_for_its_history` |

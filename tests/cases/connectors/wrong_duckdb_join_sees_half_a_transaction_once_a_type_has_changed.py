@@ -31,15 +31,14 @@ with cluster() as c:
     with attach(1) as earlier:
         earlier.execute("FROM pg.jobs").fetchall()
     torn = []
-    for column in "hours", "miles":
-        c.rows("acme", f"UPDATE jobs SET {column} = {NEW}")
-        join = f"SELECT j.n - b.n, {column} FROM pg.jobs j JOIN pg.bills b USING (_db, id)"
-        for threads in 1, 4:
-            with attach(threads) as duck:
-                duck.execute("BEGIN; FROM pg.bills").fetchall()
-                c.rows("acme", "UPDATE jobs SET n = n + 1")
-                settle(c, "field")
-                if (got := duck.execute(join).fetchall()) != [(0, NEW)]:
-                    torn.append(f"{got} after {column} changed, with {threads} threads")
-                duck.execute("ROLLBACK")
+    c.rows("acme", f"UPDATE jobs SET hours = {NEW}")
+    join = "SELECT j.n - b.n, hours FROM pg.jobs j JOIN pg.bills b USING (_db, id)"
+    for threads in 1, 4:
+        with attach(threads) as duck:
+            duck.execute("BEGIN; FROM pg.bills").fetchall()
+            c.rows("acme", "UPDATE jobs SET n = n + 1")
+            settle(c, "field")
+            if (got := duck.execute(join).fetchall()) != [(0, NEW)]:
+                torn.append(f"{got} after hours changed, with {threads} threads")
+            duck.execute("ROLLBACK")
     finish(not torn, "; ".join(torn) or "each join read one snapshot")

@@ -29,7 +29,6 @@ use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidewater_auth::Grant;
@@ -48,8 +47,6 @@ pub struct Connection {
     pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
     pub described: Mutex<Described>,
-    /// Whether it has begun a transaction in DuckDB's words.
-    pub may_be_duckdb: AtomicBool,
     generations: duckdb::Met,
     /// What the catalogs last told it.
     catalogued: Mutex<Option<(Arc<Catalogued>, Arc<Sight>)>>,
@@ -80,6 +77,8 @@ pub enum Ready {
 #[derive(Clone, Copy)]
 pub enum Purpose {
     Query,
+    /// A query of the simple protocol, as DuckDB's text scans are.
+    Simple,
     /// Finding which parameters may have fractions.
     Parameters(Room),
     DuckDb,
@@ -118,7 +117,6 @@ impl Connection {
             statements,
             cursors,
             described,
-            may_be_duckdb: false.into(),
             generations: duckdb::Met::default(),
             catalogued,
             catalog,
@@ -159,6 +157,15 @@ impl Connection {
         statement: &ClientStatement,
         parameters: ParamValues,
     ) -> PgWireResult<Ready> {
+        self.prepare_for(statement, parameters, Purpose::Query).await
+    }
+
+    pub async fn prepare_for(
+        &self,
+        statement: &ClientStatement,
+        parameters: ParamValues,
+        purpose: Purpose,
+    ) -> PgWireResult<Ready> {
         self.check_not_failed(statement.ast())?;
         self.begin_cycle()?;
         if let Some((copy, query)) = CopyOut::of(statement).map_err(failure)? {
@@ -170,7 +177,7 @@ impl Connection {
                     _ if copy.is_duckdbs && planned.only_table(ast).is_some() => {}
                     Some(told) => {
                         if copy.is_duckdbs {
-                            self.described.lock().use_once(ast).map_err(failure)?;
+                            self.described.lock().check_described(ast).map_err(failure)?;
                         }
                         planned.copy_as(told)?;
                     }
@@ -196,13 +203,15 @@ impl Connection {
                 name: stmts[0].names.iter().map(|name| &*name.value).collect(),
                 hold: stmts[0].hold == Some(true),
                 binary: stmts[0].binary == Some(true),
-                query: self.plan_result(&statement.inner_query(), parameters).await?,
+                query: self
+                    .plan_result(&statement.inner_query(), parameters, Purpose::Query)
+                    .await?,
             }),
             Some(ast::Statement::Fetch { name, direction, .. }) => {
                 let cursor = self.cursors.lock().get(&name.value).map_err(failure)?;
                 Ok(Ready::Fetch(cursor, rows_to_fetch(direction).map_err(failure)?))
             }
-            _ => self.plan_result(statement, parameters).await.map(Ready::Query),
+            _ => self.plan_result(statement, parameters, purpose).await.map(Ready::Query),
         }
     }
 
@@ -211,8 +220,9 @@ impl Connection {
         &self,
         statement: &ClientStatement,
         parameters: ParamValues,
+        purpose: Purpose,
     ) -> PgWireResult<Box<Query>> {
-        let query = self.plan(statement, parameters, Purpose::Query).await?;
+        let query = self.plan(statement, parameters, purpose).await?;
         if let Some(sight) = self.sight(&query, statement).map_err(failure)? {
             let noting = self.server.results.note(&self.server.engine, &sight);
             self.interruptible(noting).await?.map_err(failure)?;
@@ -289,14 +299,7 @@ impl Connection {
     ) -> Result<(Planner, Option<AppAt>)> {
         let (login, engine) = (self.login()?, &self.server.engine);
         let caller = self.server.authority.verify(login.token.as_deref())?;
-        let mut moment = self.settings.lock().moment();
-        if moment.is_none()
-            && matches!(purpose, Purpose::DuckDb)
-            && self.settings.lock().transaction.status == TransactionStatus::Idle
-            && statement.ast().is_some_and(duckdb::is_last_of_tasks)
-        {
-            moment = self.server.exports.moment_for(login)?;
-        }
+        let moment = self.settings.lock().moment();
         let met = &self.generations;
         let app = AppAt::resolve(engine.reader(), &login.app, moment).await?;
         let without_erased = self.settings.lock().is_without_erased() || caller.is_without_erased();
@@ -312,7 +315,6 @@ impl Connection {
                     None => app.relations().map(|it| Relation::of(&app, it)).collect(),
                 };
                 let catalog = self.catalog.get_or_init(|| {
-                    self.server.exports.watch(login, &self.settings);
                     PgCatalog::new(engine.session(), &login.app, self.settings.clone())
                 });
                 let catalog = catalog.as_ref().map_err(Clone::clone)?;
@@ -321,13 +323,14 @@ impl Connection {
             None => {
                 let mut exact = statement.exact.clone()?;
                 let app = match purpose {
-                    Purpose::Query
-                        if self.may_be_duckdb.load(Ordering::Relaxed)
-                            && duckdb::is_text_scan(&app, &exact.ast) =>
+                    Purpose::Simple
+                        if met.has_listed() && duckdb::is_text_scan(&app, &exact.ast) =>
                     {
                         duckdb::adapt_scan(engine, app, &mut exact, met, Protocol::Text).await?
                     }
-                    Purpose::Query => duckdb::adapt_text_scan(engine, app, &mut exact).await?,
+                    Purpose::Query | Purpose::Simple => {
+                        duckdb::adapt_text_scan(engine, app, &mut exact).await?
+                    }
                     Purpose::Parameters(room) => app.typed(Typing::Roomy(room)),
                     Purpose::DuckDb => {
                         duckdb::adapt_scan(engine, app, &mut exact, met, Protocol::Binary).await?

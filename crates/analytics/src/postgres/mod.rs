@@ -68,7 +68,6 @@ struct Server {
     cancels: Arc<ConnectionManager>,
     lister: listing::Lister,
     results: results::Results,
-    exports: duckdb::Exports,
 }
 
 /// Serves clients until the process ends, on the engine's threads.
@@ -80,17 +79,9 @@ pub fn serve(
     queries: PostgresQueries,
 ) {
     let threads = engine.threads().clone();
-    let (needs_tls, (cancels, lister, results, exports)) = (tls.is_some(), Default::default());
-    let server = Arc::new(Server {
-        engine,
-        authority,
-        needs_tls,
-        queries,
-        cancels,
-        lister,
-        results,
-        exports,
-    });
+    let (needs_tls, (cancels, lister, results)) = (tls.is_some(), Default::default());
+    let server =
+        Arc::new(Server { engine, authority, needs_tls, queries, cancels, lister, results });
     // Idle sessions stay for ever, so they leave a third of the files to HTTP, which edges use too.
     let limit = CONNECTIONS.min(client_files::limit() * 2 / 3 / FILES_PER_SESSION as usize);
     let refused = REFUSALS.min(limit.div_ceil(16));

@@ -99,10 +99,9 @@ impl Settings {
     }
 
     /// What `SET TRANSACTION SNAPSHOT` takes, to read the same moment on another connection.
-    pub fn exported_snapshot(&mut self) -> Result<String> {
+    pub fn exported_snapshot(&self) -> Result<String> {
         let picked = self.value("tidewater.at").filter(|it| !it.is_empty()).map(String::from);
         let picked = picked.or(self.transaction.imported.map(|it| it.to_string()));
-        self.transaction.exported = self.transaction.pinned.filter(|_| picked.is_none());
         picked.or(self.transaction.pinned.map(|it| it.to_string())).ok_or_else(|| {
             Code::BadRequest.error("only a REPEATABLE READ transaction has a snapshot to export")
         })

@@ -1,7 +1,7 @@
 //! The simple query protocol. Each statement is answered before the next begins, and the first
 //! error ends the message.
 
-use super::connection::{Connection, Outcome, Wire};
+use super::connection::{Connection, Outcome, Purpose, Wire};
 use super::reading::ClientStatement;
 use super::{failure, rows, told};
 use async_trait::async_trait;
@@ -14,7 +14,6 @@ use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
 use pgwire::messages::PgWireBackendMessage as Message;
 use pgwire::messages::response::EmptyQueryResponse;
 use pgwire::messages::simplequery::Query;
-use std::sync::atomic::Ordering;
 
 #[async_trait]
 impl SimpleQueryHandler for Connection {
@@ -45,11 +44,12 @@ impl Connection {
             return wire.feed(Message::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
         if super::duckdb::is_its_begin(sql) {
-            self.may_be_duckdb.store(true, Ordering::Relaxed);
             self.described.lock().begin();
         }
         for statement in statements {
-            let ready = self.prepare(&statement, ParamValues::List(Vec::new())).await?;
+            let ready = self
+                .prepare_for(&statement, ParamValues::List(Vec::new()), Purpose::Simple)
+                .await?;
             let format =
                 if ready.is_binary() { Format::UnifiedBinary } else { Format::UnifiedText };
             let fields = ready.fields(&format)?;

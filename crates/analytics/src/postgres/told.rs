@@ -157,8 +157,8 @@ struct Trail {
     query: u64,
     first_columns: u64,
     has_changed: bool,
-    /// The descriptions that no `COPY` has followed yet.
-    unused: usize,
+    /// Whether the transaction that copied its last description is over.
+    is_spent: bool,
     is_copied: bool,
 }
 
@@ -169,11 +169,8 @@ impl Described {
             let place = self.trails.iter().position(|it| it.query == query);
             let known = place.and_then(|it| self.trails.remove(it));
             let mut trail = known.unwrap_or(Trail { query, first_columns, ..Trail::default() });
-            let is_as_last =
-                self.last.iter().find(|it| it.0 == query).is_some_and(|it| it.1 == columns);
             trail.has_changed |= trail.first_columns != first_columns;
-            trail.unused = if is_as_last && !trail.is_copied { trail.unused + 1 } else { 1 };
-            trail.is_copied = false;
+            (trail.is_spent, trail.is_copied) = (false, false);
             self.trails.truncate(REMEMBERED_TRAILS - 1);
             self.trails.push_front(trail);
             self.last.truncate(REMEMBERED_QUERIES - 1);
@@ -181,13 +178,13 @@ impl Described {
         }
     }
 
-    /// A statement of DuckDB may describe a query more often than it copies it.
+    /// A statement of DuckDB may copy a query many times for one description, as a recursion does.
     pub fn begin(&mut self) {
-        self.trails.iter_mut().filter(|it| it.is_copied).for_each(|it| it.unused = 0);
+        self.trails.iter_mut().for_each(|it| it.is_spent = it.is_copied);
     }
 
-    /// A `postgres_query` with no description of its own was prepared, and may go by any earlier one.
-    pub fn use_once(&mut self, statement: &ast::Statement) -> Result<()> {
+    /// A `postgres_query` with no description in its transaction was prepared, and may go by any earlier one.
+    pub fn check_described(&mut self, statement: &ast::Statement) -> Result<()> {
         let Some((_, TableFactor::Derived { subquery, .. })) = only_source(statement) else {
             return Ok(());
         };
@@ -195,13 +192,13 @@ impl Described {
         let Some(trail) = self.trails.iter_mut().find(|it| it.query == query) else {
             return Ok(());
         };
-        if trail.has_changed && trail.unused == 0 {
+        if trail.has_changed && trail.is_spent {
             return Err(Code::BadRequest.error(
                 "this query's columns may have changed their types since DuckDB prepared it: run it \
                  unprepared, or attach the database again and prepare it anew",
             ));
         }
-        (trail.unused, trail.is_copied) = (trail.unused.saturating_sub(1), true);
+        trail.is_copied = true;
         Ok(())
     }
 

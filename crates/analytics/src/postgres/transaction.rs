@@ -26,8 +26,6 @@ pub struct Transaction {
     pub pinned: Option<SnapshotId>,
     /// From `SET TRANSACTION SNAPSHOT`. It takes the place of `pinned`.
     pub imported: Option<Moment>,
-    /// `pinned`, once `pg_export_snapshot()` has given it.
-    pub exported: Option<SnapshotId>,
     before: HashMap<String, String>,
     savepoints: Vec<(String, Values)>,
 }
@@ -47,7 +45,6 @@ impl Transaction {
             repeatable: None,
             pinned: None,
             imported: None,
-            exported: None,
             savepoints: Vec::new(),
         }
     }

@@ -54,8 +54,9 @@ pub async fn list(
     };
     let store = engine.reader().lake.store();
     let generations = notes::update(&**store, &Generations::path(app), note).await?;
-    for ((table, _), generation) in told.iter().zip(&generations) {
-        met.raise(table, *generation);
+    // A look-up of one name may find nothing in its schema, and DuckDB then keeps what it had.
+    if only.is_none() {
+        met.note_listing(told.iter().map(|it| &it.0).zip(&generations));
     }
     let in_force = engine.reader().lake.head_version();
 

@@ -16,6 +16,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use tidewater_formats::{Format, stored};
 use tidewater_lake::manifest::Stored;
 use tidewater_model::Result;
@@ -28,7 +29,7 @@ pub const PAGES_A_TASK: u64 = 1000;
 const IN_ORDER: usize = 32;
 
 /// For any generation but the first. In a join, DuckDB doesn't split a table of under two whole tasks, and
-/// reads any other [outside its transaction](super::Exports). The second generation is known by having pages
+/// reads any other outside its transaction. The second generation is known by having pages
 /// at all, though not to nodes that speak only cluster version 2.
 pub fn pages_of(generation: usize, in_force: Option<ClusterVersion>) -> u64 {
     match generation {
@@ -46,11 +47,26 @@ pub enum Generation {
 
 /// The latest generation of each table that one connection has met.
 #[derive(Default)]
-pub struct Met(Mutex<BTreeMap<String, usize>>);
+pub struct Met {
+    latest: Mutex<BTreeMap<String, usize>>,
+    has_listed: AtomicBool,
+}
 
 impl Met {
+    /// Only an attached DuckDB lists all tables.
+    pub fn note_listing<'a>(&self, all: impl Iterator<Item = (&'a String, &'a usize)>) {
+        self.has_listed.store(true, Ordering::Relaxed);
+        for (table, generation) in all {
+            self.raise(table, *generation);
+        }
+    }
+
+    pub fn has_listed(&self) -> bool {
+        self.has_listed.load(Ordering::Relaxed)
+    }
+
     pub fn raise(&self, table: &str, generation: usize) -> usize {
-        let mut all = self.0.lock();
+        let mut all = self.latest.lock();
         let latest = all.entry(table.into()).or_default();
         *latest = generation.max(*latest);
         *latest
@@ -74,14 +90,14 @@ impl Generations {
         Ok(notes::read(store, &Self::path(app)).await?.0.unwrap_or_default())
     }
 
-    /// Gives the generation that has these types. The first has no pages, and its scans look like
-    /// those that aren't split at all. So it is given out only while it is the only one.
+    /// Gives the generation that has these types. The scans of the first two look like those that
+    /// aren't split at all. So each of them is given out only while it is the last.
     pub fn note(&mut self, table: &str, types: &ColumnTypes) -> usize {
         let all = self.0.entry(table.into()).or_default();
         let agrees = |known: &ColumnTypes| {
             types.iter().all(|(name, of)| known.get(name).is_none_or(|it| it == of))
         };
-        let first = if all.len() < IN_ORDER { all.len().saturating_sub(1) } else { 1 };
+        let first = if all.len() < IN_ORDER { all.len().saturating_sub(1) } else { 2 };
         let generation = (first..all.len()).find(|it| agrees(&all[*it])).unwrap_or(all.len());
         all.resize_with(all.len().max(generation + 1), ColumnTypes::new);
         all[generation].extend(types.clone());

@@ -8,14 +8,12 @@
 //! - A table's size in pages stands for the [`generations`] of its other columns' types.
 
 mod catalog;
-mod exports;
 mod generations;
 mod scan;
 
 pub use catalog::list;
-pub use exports::Exports;
 pub use generations::Met;
-pub use scan::{Protocol, adapt_scan, adapt_text_scan, is_last_of_tasks, is_text_scan};
+pub use scan::{Protocol, adapt_scan, adapt_text_scan, is_text_scan};
 
 use crate::sql::AppAt;
 use crate::tables::Listed;

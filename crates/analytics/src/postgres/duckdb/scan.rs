@@ -29,13 +29,6 @@ pub enum Protocol {
     Text,
 }
 
-/// Whether this is the task that gets the rows of a scan that has several.
-pub fn is_last_of_tasks(scan: &ast::Statement) -> bool {
-    let ast::Statement::Query(query) = scan else { return false };
-    let pages = query.body.as_select().and_then(|it| take_pages(&mut it.clone()));
-    matches!(pages, Some((1.., LAST_PAGE)))
-}
-
 /// Whether a plain query has the form of its scans, in which every name is quoted.
 pub fn is_text_scan(app: &AppAt, scan: &ast::Statement) -> bool {
     let Some((select, (schema, _, table))) = only_table(scan, app) else { return false };
@@ -88,7 +81,7 @@ pub async fn adapt_scan(
     let now = engine.with_computed_types(app.clone(), &scan.words).await?;
     let held = Relation::of(&now, (schema, kind, table)).columns;
     let known = Generations::read(&**engine.reader().lake.store(), &app).await?;
-    // No DuckDB has listed the table, so this is another client's query.
+    // No DuckDB has listed the table, so it was told no types.
     if protocol == Protocol::Text && !known.has(&path) {
         return Ok(app);
     }
