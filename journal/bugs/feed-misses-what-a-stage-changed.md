@@ -15,3 +15,5 @@
 column that it reads. While a formula is staged, a feed of its column lists the staged databases twice more.
 
 **Not chosen.** NULL for the failed formula. SQLite computes all of a row's formulas at once, so sound columns would have been NULL too.
+
+**A lead.** A tester once saw `_lsn IN (SELECT * FROM generate_series(...))` pass the end of a stage with neither its updates nor a refusal. It has no test.

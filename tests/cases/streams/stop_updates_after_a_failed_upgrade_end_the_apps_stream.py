@@ -27,7 +27,8 @@ with cluster() as c:
     except Failure as failure:
         finish(False, f"an update was refused: {failure}")
     rows = [it["row"] for _, _, event in sent for it in event.get("changes", [])]
-    assert rows == [{"a": 3, "b": 1}], rows
+    if rows != [{"a": 3, "b": 1}]:
+        finish(False, f"the update was sent as {rows}")
 
     # An event can't say that a row has left its key, whether the old row is in its window or before it.
     c.rows("untidy/schema/1", "UPDATE t SET a = 4 WHERE a = 3")
