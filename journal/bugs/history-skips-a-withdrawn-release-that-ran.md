@@ -19,3 +19,7 @@ version that it passes. An undo across a later rebuild still leaves, and lists, 
 
 **Not changed.** `--table` of the parent alone still gives it its old keys back, whatever its children hold. That is how a release is mended
 that changed keys and forgot the children.
+
+**What the fix broke.** Its tester found `--only-deleted` refused where a withdrawn release had only renumbered or deleted rows with no key, as both
+read as overwriting. The home's rows before and after it are now compared by their values before a refusal, which costs two more copies. The tests are
+`stop_only_deleted_is_refused_after_a_withdrawn_plain_rebuild` and `stop_only_deleted_cannot_bring_back_what_a_withdrawn_release_deleted`.

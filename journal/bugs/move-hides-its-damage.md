@@ -8,3 +8,8 @@
   the old value. Now each row's result must contain its old value, as it does when columns are joined. Otherwise, or if the rows can't be paired,
   the restore asks for `--with-release`. That also asks after a sound `price * rate`, which nothing can tell from damage.
 - **Test:** `wrong_restore_replays_a_move_that_loses_values` and `wrong_restore_replays_a_move_that_hides_its_damage_in_other_values`.
+- **What that broke:** An independent tester, which was a model, found six sound conversions refused
+  (`stop_restore_is_refused_across_a_sound_conversion_of_one_column`). A column no longer counts as mixed with itself or with what a copy is sorted by.
+  The refusal was undone for rows that can't be paired, and for statements whose inputs are unknown, as it stopped ordinary restores.
+- **Still open:** Joins, upserts, triggers and unpaired rows are thus judged by counts alone, as in 0.4.0
+  (`wrong_restore_replays_an_upsert_that_hides_its_damage`, marked to fail).

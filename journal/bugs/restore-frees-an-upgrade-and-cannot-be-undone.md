@@ -14,3 +14,7 @@ and the row's fault, and `--with-release` goes ahead. A whole restore whose own 
 (`stop_restore_of_one_table_is_refused_for_another_tables_rows`). It now asks only for a table that the upgrade uses.
 
 **Test.** `loss_restore_into_a_withdrawn_stage_cannot_be_undone`.
+
+**Own tables.** That narrowing missed an own table whose foreign key or trigger fails the upgrade, as another tester found
+(`loss_restore_of_an_own_table_unblocks_an_upgrade_unasked`). If the upgrade writes rows, the restore now asks for any own table that a key or
+trigger may reach, even if another table is at fault.

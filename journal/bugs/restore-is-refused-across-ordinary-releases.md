@@ -13,4 +13,9 @@ schema. So its table, which is known by its one column, goes with the schema. A 
 **Test.** The two cases, and `stop_restores_and_undos_are_refused_across_what_orms_write`, whose statements came from Alembic 1.21.0 and
 drizzle-kit 0.31.11. Prisma's rebuild is written by hand after its form, and Django was not tried.
 
-**Not changed.** A fork with `--without-release` still has the revision of its moment.
+**What the fix broke.** Its tester found that an app's table with only a `version_num` was never put back
+(`loss_any_table_with_only_version_num_is_never_put_back`), so the table's name must now contain `alembic`. Naming a withdrawn release kept its
+revision (`wrong_restore_keeps_a_withdrawn_revision_of_alembic`), so only a release that stands does that now.
+
+**Still open.** A fork with `--without-release` has the revision of its moment, and `--only-deleted` from within a withdrawn stage adds a second one.
+Both are in `wrong_alembics_revision_differs_from_the_schema`, which is marked to fail. No fix was tried.

@@ -274,7 +274,7 @@ impl Carried {
 }
 
 /// The database's own tables that a foreign key or a trigger may write along with the app's.
-fn within_reach(database: &Database) -> impl Iterator<Item = TableId> {
+pub fn within_reach(database: &Database) -> impl Iterator<Item = TableId> {
     database.own_schema.iter().flat_map(|own| {
         let has_trigger = own.objects.iter().any(|it| it.kind == ObjectKind::Trigger);
         let tables = own.tables.iter().filter(|it| !it.shadow);

@@ -9,9 +9,11 @@ use tidewater_schema::sql::quote;
 use tidewater_schema::to_sqlite;
 use tidewater_transfer::each_row;
 
-/// A project may choose the table's name, but not its column's.
+/// An app's own table may have the same column, so the table's name must say whose it is.
 pub fn is_stamp(table: &Table) -> bool {
-    table.id.belongs_to_app() && matches!(&table.columns[..], [only] if only.name == "version_num")
+    table.id.belongs_to_app()
+        && table.name.to_ascii_lowercase().contains("alembic")
+        && matches!(&table.columns[..], [only] if only.name == "version_num")
 }
 
 /// Gives the second of two files with these tables the first one's stamps.

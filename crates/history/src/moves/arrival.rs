@@ -228,11 +228,13 @@ impl<'a> Search<'a> {
 
     /// Whether a conversion may have given two of the column's values one result, though the counts agree.
     fn blurs(&self, column: &Column, place: &Place<'_>) -> Result<bool> {
-        let is_alone = place.columns.iter().all(|(heir, new)| self.is_from((heir, new), column));
-        // Other columns or tables make results differ, whatever is left of this one in them.
-        let is_mixed = !is_alone && !place.is_id() && !self.is_key(column);
-        let [(heir, new)] = place.columns[..] else { return Ok(is_mixed) };
-        let Some([old_key, new_key]) = self.kept_key(heir) else { return Ok(is_mixed) };
+        let [(heir, new)] = place.columns[..] else { return Ok(false) };
+        let Some([old_key, new_key]) = self.kept_key(heir) else { return Ok(false) };
+        let Some(inputs) = self.moved.lineage.inputs(heir.id, new.id) else { return Ok(false) };
+        let is_alone = self.is_from((heir, new), column);
+        // Other columns make results differ, whatever is left of this one in them.
+        let is_other = |it: &ColumnId| *it != column.id && (self.old.id, *it) != (heir.id, new.id);
+        let is_mixed = inputs.iter().any(is_other) && !place.is_id() && !self.is_key(column);
         let sides = [(&self.before.file.connection, self.old), (&self.after.file.connection, heir)];
         if is_mixed {
             return Ok(!quotes_all([(sides[0], column, &old_key), (sides[1], new, &new_key)])?);

@@ -135,7 +135,11 @@ fn copied(sql: &str, old: &Table, new: &Table) -> Option<Vec<(ColumnId, Vec<Colu
     {
         return None;
     }
-    let copy = CopyStatement::read(sql, old, new);
+    let mut copy = CopyStatement::read(sql, old, new);
+    // An order alone changes no value.
+    if !tokens.all().any(|at| tokens.is_any(at, &["WHERE", "GROUP", "HAVING", "WINDOW", "LIMIT"])) {
+        copy.in_clauses.clear();
+    }
     let read = |id| match copy.sources.iter().find(|it| it.0 == id).map(|it| &it.1) {
         None => Some(Vec::new()),
         Some(Source::Plain(id) | Source::Filled(id) | Source::Cast(id, _)) => Some(vec![*id]),

@@ -75,6 +75,20 @@ impl Effects {
         self.statements.iter().any(|it| it.all.sources.contains(&from) && it.all.writes(to))
     }
 
+    /// Whether the rows that it removes from the first table are gone before they could reach the second.
+    pub fn removes_first(&self, [from, to]: [TableId; 2]) -> bool {
+        let last = self.statements.iter().rposition(|it| it.all.removes.contains(&from));
+        let Some(last) = last.filter(|_| !self.copies(from)) else { return false };
+        let mut holders = BTreeSet::new();
+        for (at, Effect { all, .. }) in self.statements.iter().enumerate() {
+            if (at <= last && all.sources.contains(&from)) || !all.sources.is_disjoint(&holders) {
+                let updated = all.updates.iter().map(|it| &it.0);
+                holders.extend(all.inserts.iter().chain(updated).copied().filter(|it| *it != from));
+            }
+        }
+        !holders.contains(&to)
+    }
+
     /// Whether it may update the column.
     pub fn sets(&self, table: TableId, column: ColumnId) -> bool {
         self.statements.iter().any(|it| it.all.updates.contains(&(table, column)))

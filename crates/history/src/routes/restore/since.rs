@@ -7,6 +7,7 @@ use super::rekeyed::at_the_home;
 use super::reuse::{note_reused, records_of, rowid_of};
 use crate::rehearsals::Rows;
 use crate::releases::{Carried, TableReport};
+use crate::replays::Upgrades;
 use crate::routes::former_names::FormerNames;
 use crate::routes::json;
 use crate::{items, tables, taken};
@@ -15,7 +16,7 @@ use tidewater_lake::{Database, StoredRow};
 use tidewater_model::changes::Op;
 use tidewater_model::record::Event;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Result, TableId, ValueRef, Version};
+use tidewater_model::{Code, Lsn, Result, TableId, ValueRef, Version};
 use tidewater_schema::sequence_table;
 use tidewater_transfer::{Since, Summary};
 
@@ -166,7 +167,9 @@ fn misses_changes(source: Source<'_>, files: &Files, table: &Table) -> Result<bo
         let reports = at_the_home(source, &files.state, *version)?;
         let is_set = table.columns.iter().any(|it| effects.sets(table.id, it.id));
         let changes = |it: &TableReport| it.overwrites || (is_set && it.updated > 0);
-        if reports.is_none_or(|all| all.iter().any(|it| it.id == table.id && changes(it))) {
+        if reports.is_none_or(|all| all.iter().any(|it| it.id == table.id && changes(it)))
+            && !left_rows_alike(source, &files.state, *version, table)?
+        {
             return Ok(true);
         }
     }
@@ -179,6 +182,27 @@ fn misses_changes(source: Source<'_>, files: &Files, table: &Table) -> Result<bo
     }
     let rows = Rows::beyond([&files.wanted.connection, &whole.file.connection], table)?;
     Ok(rows.has_surplus() && rows.has_shortfall())
+}
+
+/// Whether a withdrawn release is known to have turned none of the home's rows into others. Its report
+/// can't tell, as that pairs rows with no key by their rowids.
+fn left_rows_alike(
+    Source { shared, past, scope, .. }: Source<'_>,
+    current: &Database,
+    version: Version,
+    table: &Table,
+) -> Result<bool> {
+    let upgrades = Upgrades::between(shared, [past, current], scope)?;
+    let Some(record) = upgrades.reaching(version) else { return Ok(false) };
+    let carry = |lsn| match upgrades.state(lsn) {
+        Err(error) if error.code == Code::NotFound => Ok(None),
+        state => Carried::toward(shared, &state?, current.version, &[], None)
+            .map(|it| it.misfit.is_none().then_some(it.file)),
+    };
+    let lsn = record.position.lsn;
+    let Some((before, after)) = carry(Lsn(lsn.0 - 1))?.zip(carry(lsn)?) else { return Ok(false) };
+    let rows = Rows::beyond([&before.connection, &after.connection], table)?;
+    Ok(!(rows.has_surplus() && rows.has_shortfall()))
 }
 
 /// Once a table is numbered anew, a row with no key, or a NULL in it, is known only by its values. One

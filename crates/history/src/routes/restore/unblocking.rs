@@ -3,7 +3,7 @@
 //! The upgrade would then run, and those rows would fit no more, so the restore couldn't be undone.
 
 use super::files::Source;
-use crate::releases::Carried;
+use crate::releases::{Carried, within_reach};
 use crate::{tables, wait};
 use tidewater_lake::Database;
 use tidewater_model::{Code, Result, Version};
@@ -48,7 +48,11 @@ pub fn check(
 
 fn bears_on_upgrade(source: Source<'_>, current: &Database, to: Version) -> Result<bool> {
     let Some(app) = &source.shared.release(current.app, to)?.app else { return Ok(false) };
-    let used = app.pending(current.version)?.tables;
+    let pending = app.pending(current.version)?;
+    let mut used = pending.tables;
+    if !(pending.inserts.is_empty() && pending.updates.is_empty() && pending.removes.is_empty()) {
+        used.extend(within_reach(current));
+    }
     let stored =
         tables::stored(source.shared.release(current.app, current.version)?.app.as_ref(), current)?;
     Ok(stored.iter().any(|it| source.scope.has(&it.name) && used.contains(&it.id)))

@@ -208,12 +208,13 @@ impl<'a> Work<'a> {
             let before = app.version(Version(version.0 - 1)).expect("it upgraded from one");
             let mut flow = Flow { table: from.id, ..Flow::default() };
             flow.follow(&effects, &before.schema, &Lineage::default());
+            let lineage = Lineage::of(&app.up_to(version), from.id, [version; 2])?;
             for heir in self.tables.iter().filter(|it| it.rows.table.id != from.id) {
                 let to = heir.rows.table.id;
-                if flow.reaches(to) || effects.passes_on([from.id, to]) {
-                    let (ends, is_filled) =
-                        ([&source.rows, &heir.rows], flow.inserts.contains(&to));
-                    let mut copies = moved::copies_of(&tried.stranded, ends, is_filled)?;
+                let (ids, ends) = ([from.id, to], [&source.rows, &heir.rows]);
+                if (flow.reaches(to) || effects.passes_on(ids)) && !effects.removes_first(ids) {
+                    let is_filled = flow.inserts.contains(&to);
+                    let mut copies = moved::copies_of(&tried.stranded, ends, &lineage, is_filled)?;
                     copies.retain(|id| !heir.is_refused(id));
                     let why = "it may be the only copy of a row that can't go back";
                     found.extend(copies.into_iter().map(|id| (to, id, why.to_owned())));

@@ -8,6 +8,7 @@ use crate::releases::is_blank;
 use itertools::Itertools;
 use std::collections::{BTreeSet, HashSet};
 use tidewater_model::Result;
+use tidewater_schema::Lineage;
 
 /// A digest for each place in a row.
 type Cells = Vec<u64>;
@@ -26,6 +27,7 @@ fn picked(row: &Cells, pairs: &[[usize; 2]], side: usize) -> Cells {
 pub fn copies_of(
     stranded: &[Row],
     [source, heir]: [&UpgradedTable<'_>; 2],
+    lineage: &Lineage,
     is_filled: bool,
 ) -> Result<Vec<Id>> {
     let mut originals = Vec::new();
@@ -45,7 +47,7 @@ pub fn copies_of(
             }
             Ok(())
         })?;
-        let pairs = pair_columns([source, heir], [&originals, &copies], &written);
+        let pairs = pair_columns([source, heir], [&originals, &copies], &written, lineage);
         if !pairs.is_empty() || (is_inserted && is_filled) {
             let sought: HashSet<_> =
                 stranded.iter().map(|row| picked(&cells(row), &pairs, 0)).collect();
@@ -61,6 +63,7 @@ fn pair_columns(
     [source, heir]: [&UpgradedTable<'_>; 2],
     rows: [&[Cells]; 2],
     written: &BTreeSet<usize>,
+    lineage: &Lineage,
 ) -> Vec<[usize; 2]> {
     let is_namesake = |[from, to]: [usize; 2]| {
         source.column(from).name.eq_ignore_ascii_case(&heir.column(to).name)
@@ -71,6 +74,11 @@ fn pair_columns(
     for pair in all.sorted_by_key(|it| (is_id(*it), !is_namesake(*it))) {
         // A few values may be among many by chance, as new ids may be among the old.
         if rows[0].len() != rows[1].len() && (is_id(pair) || !is_namesake(pair)) {
+            continue;
+        }
+        // New ids may be the old ones in another order.
+        let inputs = lineage.inputs(heir.table.id, heir.column(pair[1]).id);
+        if is_id(pair) && !inputs.is_some_and(|it| it.contains(&source.column(pair[0]).id)) {
             continue;
         }
         pairs.push(pair);
