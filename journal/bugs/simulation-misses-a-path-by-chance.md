@@ -8,3 +8,4 @@
 tosses every coin again.
 
 **Fix.** The 200 seeds run as before. While a path is missing, further seeds run too, up to 600, and each must keep every promise.
+An independent reader noted that this is looser in one way: a path may now take 600 seeds to be reached.
