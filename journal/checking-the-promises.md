@@ -68,5 +68,7 @@ About 110 of the 193 promises had no judge in these runs.
 `scripts/test-update` took a release build of 0.4.0 to a test build of `d365cd76`, back, and forward again, and finalized. Every promise held, with 46,825
 acknowledged writes.
 
+A whole run of CI at `3697e420`, beside builds and testers, failed 1 of 2,655 tests: [the simulation's list of paths](bugs/simulation-misses-a-path-by-chance.md).
+
 An independent reader judged the mended copy of Together somewhat weaker than the original. It excuses a wrong refusal just after a reload, doesn't check deletions
 in a stream's gaps, and never stages or withdraws a `WITHOUT ROWID` release. That is not mended yet.

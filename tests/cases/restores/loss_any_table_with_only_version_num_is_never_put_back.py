@@ -4,7 +4,7 @@ A release empties it. The undo, a restore and a restore `--without-release` all 
 
 Promise: ST7 ("lists what it leaves"), and C5: a restore never loses values to a release silently.
 Cause: `is_stamp` in crates/history/src/stamps.rs goes by the column's name alone. Alembic's is a VARCHAR(32).
-tidewater-start and 0.4.0 pass. With --control the column is called `version`.
+819c7a5b and 0.4.0 pass. With --control the column is called `version`.
 """
 
 from harness import Rows, cluster, finish

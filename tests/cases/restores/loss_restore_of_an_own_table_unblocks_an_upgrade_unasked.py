@@ -2,7 +2,7 @@
 
 Promise: docs/support.md: "a restore that may remove them needs `--with-release N`". The whole restore does ask.
 Cause: `bears_on_upgrade` in crates/history/src/routes/restore/unblocking.rs (730c471b) knows only the app's tables,
-but an own table's foreign key can fail an upgrade too. tidewater-start has that commit, and 0.4.0 never asks.
+but an own table's foreign key can fail an upgrade too. 819c7a5b has that commit, and 0.4.0 never asks.
 With --control the table is the app's. A refusal passes.
 """
 

@@ -4,7 +4,7 @@ Promise: docs/support.md: a converted column need only "be computed from the old
 or hold each old value whole. The refusal says that values "can't all be found", which is untrue (E2).
 Cause: `blurs` in crates/history/src/moves/arrival.rs (730c471b) counts as mixed any conversion whose lineage is
 unknown or names the new column itself, and gives up on joined columns if the table has no key.
-0.4.0 passes. tidewater-start has that commit, and fails. With --control each release is the bare UPDATE.
+0.4.0 passes. 819c7a5b has that commit, and fails. With --control each release is the bare UPDATE.
 """
 
 from harness import cluster, finish

@@ -5,7 +5,7 @@ deleted id. The undo leaves all the fees, as each "may be the only copy" of a jo
 
 Promise: ST7. Only a moved row's copy stays (docs/schema-changes.md), and nothing was moved.
 Cause: `copies_of` in crates/history/src/routes/restore/undo/moved.rs takes all inserted rows if no columns pair, and
-`only_copies` asks only whether some statement fills the one table from the other. tidewater-start and 0.4.0 pass.
+`only_copies` asks only whether some statement fills the one table from the other. 819c7a5b and 0.4.0 pass.
 With --control no job is added.
 """
 
