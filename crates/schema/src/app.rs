@@ -2,6 +2,7 @@
 
 use crate::effects::Effects;
 use crate::flaws::Flaws;
+use crate::following::has_other_formulas;
 use crate::keys::ForeignKey;
 use crate::lens::Lens;
 use crate::plan::{KEYED, Plan};
@@ -350,15 +351,17 @@ impl App {
             || self.is_withdrawn(from) && self.changes_rows(from.next())
     }
 
-    /// Whether upgrading from `from` changes rows, restates them, or tests them against a new rule.
-    /// Even an idle database should then try, so that the feed has its rows as they now read, and a
+    /// Whether upgrading from `from` changes rows, restates or recomputes them, or tests them against a new
+    /// rule. Even an idle database should then try, so that the lake has its rows as they now read, and a
     /// failure is known before its version is retired. So should one whose version was withdrawn.
     pub fn reads_rows(&self, from: Version) -> bool {
         self.is_known_to_read_rows(from).unwrap_or_else(|| {
             let storage = |version| Plan::storage_of(&*self.version(version)?).ok();
             let storages = || storage(from).zip(storage(self.newest()));
+            let versions = || self.version(from).zip(self.version(self.newest()));
             let mut later = self.path(from, self.newest()).filter_map(|it| self.stored(it));
             let reads = later.any(|it| !it.restated.is_empty())
+                || versions().is_some_and(|(old, new)| has_other_formulas(&old, &new))
                 || storages().is_some_and(|(old, new)| may_fail(&old, &new));
             self.0.tested.lock().insert(from, reads);
             reads

@@ -102,17 +102,23 @@ impl<'a> NewNames<'a> {
     }
 }
 
-/// One of these virtual columns that a database computes otherwise once it has taken a staged version.
+/// One of these virtual columns that a database computes otherwise if it is at another version.
 pub fn recomputed<'a>(
-    staged: &AppVersion,
+    home: &AppVersion,
     table: &Table,
     columns: &[&'a Column],
 ) -> Option<&'a Column> {
-    let other = staged.schema.table(table.id)?;
+    let other = home.schema.table(table.id)?;
     columns.iter().copied().find(|ours| {
         let theirs = other.columns.iter().find(|it| it.id == ours.id);
         theirs.is_some_and(|it| it.generated.is_some() && is_replaced((other, it), (table, ours)))
     })
+}
+
+/// Whether any virtual column of `reader` is [`recomputed`].
+pub fn has_other_formulas(home: &AppVersion, reader: &AppVersion) -> bool {
+    let mut tables = reader.schema.tables.iter();
+    tables.any(|it| recomputed(home, it, &Vec::from_iter(&it.columns)).is_some())
 }
 
 pub fn is_same_key(one: &[ColumnId], other: &[ColumnId]) -> bool {

@@ -209,9 +209,12 @@ impl Copied {
         }
         stored.sort_by_key(|it| it.0);
         let mut types = retyped_columns(version, table)?;
+        // A database that is behind knows nothing of later retypes.
+        let is_behind = version.version < app.version.version;
         for column in &table.columns {
-            let newer = home.columns.iter().find(|it| it.id == column.id && it.generated.is_some());
-            let (source, strict) = newer.map_or((column, was_strict), |it| (it, is_strict));
+            let own = home.columns.iter().find(|it| it.id == column.id);
+            let own = own.filter(|it| is_behind || it.generated.is_some());
+            let (source, strict) = own.map_or((column, was_strict), |it| (it, is_strict));
             // Outside a STRICT table, ANY would convert text to numbers.
             let is_untyped = strict && source.declared_type.eq_ignore_ascii_case("ANY");
             if is_untyped && was_strict != is_strict {

@@ -35,6 +35,11 @@ impl Since {
         matches!(self, Self::Snapshot(_) | Self::Time(_))
     }
 
+    /// Whether it leaves out the updates that a snapshot adds to earlier records.
+    pub(super) fn is_by_record(self) -> bool {
+        matches!(self, Self::Time(_) | Self::AnyTimeOrLsn)
+    }
+
     /// The app as it was there, if the place is known and the app had a version.
     pub(super) async fn app(self, lake: &Lake, app: &App, to: Cut) -> Result<Option<App>> {
         let cut = match self {

@@ -189,11 +189,13 @@ impl Lake {
         let unended = index.staged.range(..version.version).filter(|(_, end)| end.is_none());
         let never_released = unended.map(|(version, _)| *version).collect();
         let once_staged = index.staged.range(..=version.version).map(|it| *it.0).collect();
+        let holds = index.holds().filter(|(_, since)| since.holds_at(cut));
         let mut app = App {
             version,
             staged,
             never_released,
             once_staged,
+            held_back: holds.map(|it| it.0).max().unwrap_or_default(),
             shreds: <_>::default(),
             wide_columns: <_>::default(),
         };
