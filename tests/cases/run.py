@@ -50,7 +50,6 @@ OPEN_BUGS = {
     "sync/loss_first_pull_after_the_update_moves_an_unpushed_edit_to_another_column": "'555'",
     "sync/loss_upsert_that_waits_through_the_update_deletes_its_rows_children": "(0, 'no error')",
     "sync/stop_replica_killed_in_a_sync_never_syncs_again": "WalConflict",
-    "rollouts/wrong_analysts_compute_a_paused_databases_column_by_the_new_formula": "[[121]]",
 }
 
 

@@ -28,7 +28,7 @@ cases! {
     stop_second_withdrawn_file_is_taken_for_the_first,
     stop_staged_release_makes_a_strict_tables_formula_unreadable,
     stop_withdrawal_of_a_refilled_lookup_table_strands_its_databases,
-    wrong_analysts_compute_a_failed_databases_column_by_the_new_formula fails with "the home's formula gives",
+    wrong_analysts_compute_a_failed_databases_column_by_the_new_formula,
     wrong_analysts_compute_a_staged_databases_column_by_the_old_formula,
     wrong_analysts_go_by_one_formula_for_all_databases,
     wrong_analysts_miss_a_staged_collation_in_a_formula,
