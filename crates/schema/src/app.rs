@@ -496,7 +496,7 @@ impl App {
             false => self.version(client).expect("it is published"),
         };
         let mut lens = Lens::of_client(self, &Plan::storage_of(&newest)?, [&newest, &spoken])?;
-        self.between(newest.oldest_live, stored).for_each(|live| lens.claim_names(&live.schema));
+        self.between(newest.oldest_live, stored).for_each(|live| lens.note_live(&live.schema));
         lens.identify(&newest, &spoken, client < stored && self.is_withdrawn(stored));
         Ok(lens)
     }

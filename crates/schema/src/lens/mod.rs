@@ -54,6 +54,8 @@ pub struct Lens {
     differences: TableMappings,
     /// In lower case.
     pub(crate) app_names: HashSet<String>,
+    /// For each hidden column, its name in the newest live version that has it.
+    last_names: HashMap<String, String>,
     /// Those of the virtual tables, and of the tables behind them.
     module_names: Vec<String>,
     /// The full-text tables with columns that this version doesn't know, and that can't be read back.
@@ -140,6 +142,18 @@ impl Lens {
         self.app_names.extend(tables.chain(objects).map(|name| name.to_ascii_lowercase()));
     }
 
+    /// Takes each live version in turn, the oldest first.
+    pub(crate) fn note_live(&mut self, live: &Schema) {
+        self.claim_names(live);
+        for entry in &self.entries {
+            for (id, hidden) in entry.columns.iter().filter(|it| it.1.starts_with(HIDDEN)) {
+                let table = entry.table.and_then(|table| live.table(table));
+                let known = table.and_then(|it| it.columns.iter().find(|it| it.id == *id));
+                self.last_names.extend(known.map(|it| (hidden.clone(), it.name.clone())));
+            }
+        }
+    }
+
     pub(crate) fn identify(
         &mut self,
         stored: &AppVersion,
@@ -209,9 +223,12 @@ impl Lens {
         let rows = text::read(connection)?;
         let mut renamed = rows.clone();
         let mut own = OwnRows::new(&mut renamed, stored, &|name| self.has(name));
-        let mended = own.forget_parents(stored, &[]) | own.expose_hidden_names();
+        let mut mended = own.forget_parents(stored, &[]) | own.expose_hidden_names();
         if self.stored.is_some() {
             own.follow(stored, &self.entries)?;
+        }
+        if !self.last_names.is_empty() {
+            mended |= own.name_hidden_results(&self.entries, &self.last_names)?;
         }
         let others = self.other_counters.as_ref().filter(|_| self.serves_clients);
         let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences)
