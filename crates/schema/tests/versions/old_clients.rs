@@ -359,3 +359,18 @@ fn triggers_and_own_views_find_each_counter_once() {
         }
     }
 }
+
+#[test]
+fn a_hidden_trigger_leaves_no_trace_in_a_clients_counts() {
+    for (version, table) in [(1, "jobs"), (2, "tasks")] {
+        let mut fleet = Fleet::new(
+            "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, up REFERENCES jobs)",
+        );
+        fleet.publish("ALTER TABLE jobs RENAME TO tasks");
+        fleet.sql(version, "SELECT 1");
+        let (connection, before) = (&fleet.connection, fleet.connection.total_changes());
+        connection.execute_batch(&format!("INSERT INTO {table} VALUES (7, NULL)")).unwrap();
+        connection.execute_batch(&format!("INSERT INTO {table} VALUES (8, 9)")).unwrap_err();
+        assert_eq!((connection.total_changes() - before, connection.last_insert_rowid()), (1, 7));
+    }
+}
