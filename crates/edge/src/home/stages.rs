@@ -8,7 +8,7 @@ use super::Home;
 use crate::census::failed_version;
 use crate::leader::is_put_off;
 use std::borrow::Cow;
-use tidewater_engine::{App, not_rolled_out, was_withdrawn};
+use tidewater_engine::{App, not_rolled_out};
 use tidewater_model::home::NewDatabase;
 use tidewater_model::planted::planted;
 use tidewater_model::{AppId, Code, DbId, Error, Result, Version};
@@ -59,8 +59,8 @@ impl Home<'_> {
         if let Some(rollout) = &last.rollout {
             open = self.begin_work(db).newest;
             if let Some(asked) = asked.filter(|it| open < *it && *it <= last.version) {
-                if self.leader.apps.get(app).is_some_and(|it| it.is_withdrawn(asked)) {
-                    return Err(was_withdrawn(&last.app_name, asked));
+                if let Some(app) = self.leader.apps.get(app).filter(|it| it.is_withdrawn(asked)) {
+                    return Err(app.was_withdrawn(asked));
                 }
                 return Err(not_rolled_out(
                     rollout,

@@ -234,7 +234,8 @@ impl Draft {
                 index.restated.extend(version.restated.iter().map(|it| (version.version, *it)));
                 let has_stage = version.rollout.as_ref().is_some_and(|it| it.stage.is_some());
                 index.staged.extend(has_stage.then_some((version.version, None)));
-                index.withdrawn.extend(version.withdraws.then_some(Version(place as u32)));
+                let first = version.withdrawn_release().unwrap_or(version.version);
+                index.withdrawn.extend((first.0..version.version.0).map(Version));
                 self.objects.extend(index.keep(version.clone()));
             }
         }

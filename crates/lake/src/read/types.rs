@@ -81,7 +81,10 @@ pub struct App {
 pub enum Standing {
     Staged,
     Released,
-    Withdrawn,
+    /// With the nearest versions that are not.
+    Withdrawn {
+        between: [Version; 2],
+    },
 }
 
 /// One shard's part of an app's table.

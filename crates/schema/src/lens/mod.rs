@@ -74,7 +74,13 @@ pub struct Lens {
 impl Lens {
     /// The lens of a version on its own storage.
     pub(crate) fn new(storage: &Storage, schema: &Schema, writer: Version) -> Self {
-        Self::with_entries(storage, [schema, schema], writer, entries(storage, schema, schema))
+        Self::with_entries(
+            storage,
+            [schema, schema],
+            writer,
+            entries(storage, schema, schema),
+            false,
+        )
     }
 
     /// The lens of `client` on the storage of `newest`.
@@ -88,10 +94,12 @@ impl Lens {
         entries.extend(rules.triggers.into_iter().chain(strays::guards(app, newest, client)));
         OtherCounters::hide_in_app(&mut entries, storage, [&newest.schema, &client.schema]);
         let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
+        let schemas = [&newest.schema, &client.schema];
+        let is_relaxed = app.returning_for([newest, client]).is_some();
         Ok(Self {
             loose_keys: LooseKey::among(&dropped, storage, &client.schema),
             serves_clients: true,
-            ..Self::with_entries(storage, [&newest.schema, &client.schema], client.version, entries)
+            ..Self::with_entries(storage, schemas, client.version, entries, is_relaxed)
         })
     }
 
@@ -100,6 +108,7 @@ impl Lens {
         [newest, client]: [&Schema; 2],
         writer: Version,
         own_entries: Vec<Entry>,
+        is_relaxed: bool,
     ) -> Self {
         let names = Names::of(client);
         let stored = storage.tables.iter().map(|t| Captured::stored(t, &names, client.table(t.id)));
@@ -121,7 +130,7 @@ impl Lens {
         lens.claim_names(client);
         if may_lack_marks(storage) {
             lens.stored = Some(entries(storage, newest, newest));
-        } else if !lens.is_newest || lens.other_counters.is_some() {
+        } else if !lens.is_newest || is_relaxed || lens.other_counters.is_some() {
             lens.stored = Some(entries(storage, newest, newest)).filter(|e| *e != lens.entries);
         }
         if lens.stored.is_some() {
@@ -158,11 +167,11 @@ impl Lens {
         &mut self,
         stored: &AppVersion,
         client: &AppVersion,
-        is_withdrawn: bool,
+        returning: Option<Version>,
     ) {
-        let hash = blake3::hash(
-            &postcard::to_stdvec(&(stored, client, is_withdrawn)).expect("it encodes"),
-        );
+        let ahead = returning.map_or(0, |it| it.0 - stored.version.0);
+        let hash =
+            blake3::hash(&postcard::to_stdvec(&(stored, client, ahead)).expect("it encodes"));
         self.id = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
     }
 

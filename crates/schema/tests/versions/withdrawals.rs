@@ -229,3 +229,34 @@ fn a_pause_holds_only_the_lock_of_its_own_version() {
         assert_eq!(fleet.app.up_to(Version(2)).locked(), locks[0]);
     }
 }
+
+#[test]
+fn releases_are_withdrawn_in_turn_from_whichever_version_a_database_has() {
+    for reached in 1..=4 {
+        let mut fleet = Fleet::new("CREATE TABLE t(a, b TEXT, c); CREATE TABLE u(t)");
+        fleet.sql(1, "INSERT INTO t VALUES (1, '2', 3)");
+        fleet.publish(
+            "UPDATE t SET a = a + 1; ALTER TABLE t DROP c; CREATE VIRTUAL TABLE f USING fts5(a)",
+        );
+        for step in 2..=4 {
+            if step == reached {
+                fleet.upgrade().unwrap();
+            }
+            match step {
+                2 => fleet.publish(
+                    "ALTER TABLE t ALTER COLUMN b TO b INT; DROP TABLE u; CREATE VIRTUAL TABLE g USING fts5(a)",
+                ),
+                _ => fleet.withdraw(),
+            }
+        }
+        assert!(!backfills_on_the_way(&fleet.app));
+        let live = [1, 2, 3, 4, 5].map(|it| fleet.app.admit(Version(it)).is_ok());
+        assert_eq!(live, [true, false, false, false, true]);
+        fleet.app.past_lens(Version(4), Version(2)).unwrap();
+        let row = if reached == 1 { "1|'2'|3" } else { "2|'2'|3" };
+        assert_eq!(fleet.sql(5, "SELECT * FROM t"), row, "from version {reached}");
+        assert_eq!(fleet.sql(5, "SELECT name FROM sqlite_schema ORDER BY 1"), "'t' 'u'");
+        fleet.publish("ALTER TABLE t ADD d; CREATE VIRTUAL TABLE f USING fts5(a)");
+        assert_eq!(fleet.sql(1, "SELECT * FROM t"), row);
+    }
+}

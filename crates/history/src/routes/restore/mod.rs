@@ -188,8 +188,10 @@ async fn upgrade_to(
     let current = at_least(lake, home.id, home.lsn).await?;
     let upgrade = Upgrade::find(lake, &current, version).await?;
     // A record that goes past a withdrawn version has not run it.
-    let is_skipped = upgrade.as_ref().is_some_and(|it| it.after.version > version)
-        && control.versions(app).await?.is_withdrawn(version);
+    let is_skipped = match upgrade.as_ref().map(|it| it.after.version).filter(|it| *it > version) {
+        Some(reached) => control.versions(app).await?.is_withdrawn_by(version, reached),
+        None => false,
+    };
     Ok((upgrade.filter(|_| !is_skipped), current))
 }
 
