@@ -35,7 +35,6 @@ OPEN_BUGS = {
     "overload/stop_returning_member_never_catches_up_as_its_copy_needs_room_twice": "still behind",
     "homes/promise_clean_stop_hangs_up_on_a_long_batch": "the batch got no reply",
     "homes/promise_reads_wait_after_a_release_of_an_empty_foreign_key": "gave UNAVAILABLE",
-    "homes/wrong_older_writes_still_get_ahead_of_a_put_off_upgrade": "child: previewed",
     "statements/wrong_view_of_0_4_0_over_a_nested_join_changes_its_columns": "FROM shifts",
     "replicas/stop_move_over_a_narrow_link_seals_a_busy_database_for_over_30_s": "UNAVAILABLE",
     "replicas/stop_move_round_a_cut_link_blocks_other_databases_requests": "UNAVAILABLE",

@@ -10,7 +10,7 @@ cases! {
     wrong_alter_column_skips_a_check_on_another_column,
     wrong_counters_beside_a_star_lose_their_rowid fails with "no such column",
     wrong_export_has_other_versions_counters,
-    wrong_orphan_that_adopts_an_orphan_is_stored_after_a_rename fails with "an orphan got []",
+    wrong_orphan_that_adopts_an_orphan_is_stored_after_a_rename,
     wrong_reads_of_our_own_change_a_statements_outcome,
     wrong_statement_keeps_the_columns_of_a_rolled_back_schema,
     wrong_table_list_shows_other_versions_tables,
