@@ -3,7 +3,7 @@
 The second withdrawal names its version, as a request that is only repeated must take back nothing more.
 """
 
-from harness import Failure, cluster, finish
+from harness import Failure, cluster, finish, until
 from rollouts_kit import Shop, moment
 
 SCHEMA = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, price UNIQUE, note);"
@@ -36,8 +36,7 @@ with cluster() as c:
     if withdrawn() != [2, 3, 4]:
         finish(False, f"two withdrawals took back only {withdrawn()}: {said.stderr}")
     assert "withdrawn by version 5" in said.stdout, said.stdout
-    shop.newest = 5
-    assert shop.upgrades("took") and shop.upgrades("failed")
+    assert until(lambda: shop.version("took") == shop.version("failed") == 5, 60)
     assert read(f"took/at/{then}") == [[1, 0, None]]
     assert read(f"took/at/{then}/schema/2") == [[1, 0]]
     assert {read(f"took/schema/{it}") for it in (2, 3, 4)} == {"VERSION_RETIRED"}
