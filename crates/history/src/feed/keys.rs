@@ -1,8 +1,9 @@
-//! Ends an app's stream before a change that it can't [tell](tells_row) by the released version's key.
+//! Finds the released version's key for the changes that don't [tell](tells_row) their rows by it, or else
+//! ends an app's stream before them.
 //!
 //! A database may take a version in a stage before its release, long after it, or never.
 
-use super::kept_keys::are_kept;
+use super::old_keys::{self, OldKeys};
 use super::releases::load_again;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use tidewater_lake::{Finding, Found, Lake, Window};
@@ -17,8 +18,8 @@ use tidewater_schema::following::tells_row;
 pub struct Keys {
     /// Each with whether it added its row, which one that is only restated did not.
     made: HashSet<(Version, TableId, Op, bool)>,
-    /// The databases that made those of them that are updates.
-    updaters: HashMap<(Version, TableId), BTreeSet<DbId>>,
+    /// The databases that made those of them that are updates or deletes.
+    writers: HashMap<(Version, TableId), BTreeSet<DbId>>,
     /// The upgrades that changed a table's older rows, which had the key of the record before.
     upgrades: HashMap<TableId, BTreeSet<(Version, DbId, Lsn)>>,
 }
@@ -29,8 +30,8 @@ impl Keys {
             let op = if row.is_restated() { Op::Insert } else { change.op };
             let is_new = op == Op::Insert && !row.is_restated();
             self.made.insert((row.version, change.table, op, is_new));
-            if op == Op::Update {
-                self.updaters.entry((row.version, change.table)).or_default().insert(*db);
+            if op != Op::Insert {
+                self.writers.entry((row.version, change.table)).or_default().insert(*db);
             }
             if row.cause == Some(Cause::Upgrade) && op != Op::Insert {
                 self.upgrades.entry(change.table).or_default().insert((row.version, *db, row.lsn));
@@ -38,7 +39,12 @@ impl Keys {
         }
     }
 
-    pub async fn check(self, lake: &Lake, app: &AppVersion, window: Window) -> Result<()> {
+    pub async fn check(
+        self,
+        lake: &Lake,
+        app: &AppVersion,
+        window: Window,
+    ) -> Result<HashMap<(DbId, TableId), OldKeys>> {
         let tells = async |table: &Table, version: Version, op: Op, is_new: bool| -> Result<bool> {
             if [Version(0), app.version].contains(&version) {
                 return Ok(true);
@@ -47,22 +53,27 @@ impl Keys {
             let is_told = |it| tells_row(table, it, op) || (is_new && has_key_of(table, it));
             Ok(stored.schema.table(table.id).is_none_or(is_told))
         };
+        let mut untold = HashMap::<_, BTreeSet<_>>::new();
         for (version, table, op, is_new) in self.made {
             let Some(table) = shown(app, table) else { continue };
             if tells(table, version, op, is_new).await? {
                 continue;
             }
-            // An update that leaves the followed key alone is as good as an insert.
-            if op != Op::Update || !tells(table, version, op, true).await? {
+            if op == Op::Insert || !tells(table, version, op, true).await? {
                 return Err(refusal(table, version));
             }
-            for db in &self.updaters[&(version, table.id)] {
-                match are_kept(lake, window, *db, table, version).await {
-                    Ok(true) => {}
-                    Err(error) if error.code != Code::Erased => return Err(error),
-                    _ => return Err(refusal(table, version)),
-                }
+            for db in &self.writers[&(version, table.id)] {
+                untold.entry((*db, table.id)).or_default().insert(version);
             }
+        }
+        let mut found = HashMap::new();
+        for ((db, id), versions) in untold {
+            let (Some(table), Some(version)) = (shown(app, id), versions.first()) else { continue };
+            match old_keys::find(lake, window, db, table, &versions).await {
+                Ok(Some(keys)) => found.insert((db, id), keys),
+                Err(error) if error.code != Code::Erased => return Err(error),
+                _ => return Err(refusal(table, *version)),
+            };
         }
         for (table, upgrades) in self.upgrades {
             let Some(table) = shown(app, table) else { continue };
@@ -84,7 +95,7 @@ impl Keys {
                 }
             }
         }
-        Ok(())
+        Ok(found)
     }
 }
 

@@ -5,8 +5,8 @@
 
 pub mod app;
 mod cursor;
-mod kept_keys;
 mod keys;
+mod old_keys;
 pub mod recall;
 mod releases;
 mod sorter;

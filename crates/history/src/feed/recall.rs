@@ -118,7 +118,7 @@ fn next(window: &mut Transactions, after: Lsn) -> Result<Record> {
         return Err(reseeded(after));
     }
     let mut changes = Vec::new();
-    while let Some(change) = window.next_change()? {
+    while let Some((_, change)) = window.next_change()? {
         changes.extend_from_slice(&change.0);
         if changes.len() > RECORD_BYTES {
             return Err(too_large(record.lsn));

@@ -1,15 +1,17 @@
 //! A window's records in order of snapshot, database and LSN, each followed by its changes.
 
 use super::keys::Keys;
+use super::old_keys::OldKeys;
 use super::sorter::{Key, Sorted, Sorter};
 use crate::{Shared, wait};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
+use std::collections::HashMap;
 use std::iter::Peekable;
 use tidewater_lake::{App, Finding, Found, Window};
 use tidewater_model::changes::Changes;
 use tidewater_model::record::Record;
-use tidewater_model::{Code, DbId, Error, Lsn, Result, SnapshotId, Timestamp};
+use tidewater_model::{Code, DbId, Error, Lsn, Result, SnapshotId, TableId, Timestamp};
 
 /// A key ends with one of these, or with a change's place after them.
 const RECORD: u64 = 0;
@@ -22,6 +24,8 @@ pub struct Transactions {
     last: [u64; 3],
     pub bytes: usize,
     pub keys: Keys,
+    /// What checking those has found.
+    pub old_keys: HashMap<(DbId, TableId), OldKeys>,
 }
 
 /// A record without its changes.
@@ -50,6 +54,7 @@ impl Transactions {
         Ok(Self {
             bytes: sorter.total_bytes,
             keys,
+            old_keys: HashMap::new(),
             last: [0; 3],
             entries: sorter.finish().peekable(),
         })
@@ -78,9 +83,10 @@ impl Transactions {
         Ok(Some(Heading { snapshot: SnapshotId(key[0]), name, record }))
     }
 
-    /// One change of the last record.
-    pub fn next_change(&mut self) -> Result<Option<Changes>> {
-        Ok(self.next_if(|place| place != RECORD)?.map(|it| Changes(it.1)))
+    /// One change of the last record, with its place there.
+    pub fn next_change(&mut self) -> Result<Option<(u32, Changes)>> {
+        let next = self.next_if(|place| place != RECORD)?;
+        Ok(next.map(|(key, bytes)| (((key[3] - FIRST_CHANGE) >> 32) as u32, Changes(bytes))))
     }
 
     fn next_if(&mut self, is_wanted: fn(u64) -> bool) -> Result<Option<(Key, Bytes)>> {
