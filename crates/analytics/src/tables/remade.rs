@@ -17,7 +17,7 @@ pub enum Since {
     Lsn(Lsn),
     AnySnapshot,
     AnyTimeOrLsn,
-    /// It picks records by an equality, as a look-up does.
+    /// It names a record by a constant, as a look-up does.
     ChosenLsns,
 }
 
