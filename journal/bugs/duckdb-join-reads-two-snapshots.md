@@ -16,5 +16,3 @@
 - **Open:** After a second change, or the first before cluster version 3, the join is still torn, as in 0.4.0
   (`wrong_duckdb_join_sees_half_a_transaction_once_two_types_have_changed`, marked to fail).
 - **Test:** `wrong_duckdb_join_sees_half_a_transaction_once_a_type_has_changed`.
-- **A lead:** For `ORDER BY c NULLS FIRST LIMIT 10`, DuckDB 1.5.5 itself sends `WHERE ("c" IS NULL)`. That query is answered rightly, so the fault is the extension's
-  (`wrong_duckdb_loses_rows_with_nulls_first_and_a_limit`, marked to fail).

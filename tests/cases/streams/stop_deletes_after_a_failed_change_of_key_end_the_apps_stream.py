@@ -40,7 +40,9 @@ with cluster() as c:
                 finish(False, f"the consumer has {held}, and the home {home}")
     for table in OLD:
         cursor = shop.query("SELECT * FROM t")["snapshot"]
-        shop.write("acme", f"INSERT INTO {table} VALUES (0, -3)", f"DELETE FROM {table} WHERE b = -1")
+        shop.write(
+            "acme", f"INSERT INTO {table} VALUES (0, -3)", f"DELETE FROM {table} WHERE b = -1"
+        )
         if shop.events(cursor) is not None:
             finish(False, "a delete was sent with a key that other rows still have")
     finish(True, "each delete was sent by the released key")
