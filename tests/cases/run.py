@@ -26,7 +26,6 @@ CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 # The open bugs among the cases that CI leaves out, each with the text that it must fail with.
 OPEN_BUGS = {
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
-    "connectors/stop_cancelled_median_over_a_frame_keeps_a_core_busy": "computing: True",
     "erasure/leak_backup_brings_back_bytes_that_0_4_0_erased": "complete: True",
     "overload/slow_listeners_past_eight_gather_their_backlog_again_for_each_page": "an event costs",
     "overload/stop_burst_of_exports_ends_an_edge_for_lack_of_files": "the edge has exited",
