@@ -169,7 +169,7 @@ impl Connection {
 
     /// The node at the other end of the socket.
     pub fn next_hop(&self) -> NodeId {
-        if let Traffic::Through(node) = self.traffic { node } else { self.peer }
+        self.traffic.go_between().unwrap_or(self.peer)
     }
 
     /// Asks for a sign of life, unless one is due.
