@@ -158,6 +158,7 @@ impl Control {
         };
         findings.check_links(self.net().me(), &peers);
         findings.check_disputes();
+        findings.check_parted();
         findings.check_vouching();
         findings.check_leases();
         findings.check_lake();
