@@ -438,6 +438,8 @@ impl Core {
             let engine = self.env.engine.clone();
             self.env.spawn(JobKind::Any, move |_| engine.close_unused(), |_, ()| {});
         }
+        // It comes last, since Raft then lacks a group that is not closed yet.
+        self.groups.values_mut().for_each(|group| group.make_room_for_a_copy(&mut self.env));
     }
 
     fn measure(&mut self) {

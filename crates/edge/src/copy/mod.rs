@@ -283,6 +283,5 @@ impl Group {
         env.raft.set_being_sent(id, copies.sending.keys().any(takes_it));
         copies.drop_if_stalled(env, &self.replica);
         env.raft.set_being_copied(id, copies.receiving.is_some());
-        self.make_room_for_a_copy(env);
     }
 }

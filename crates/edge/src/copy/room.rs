@@ -37,7 +37,7 @@ impl Group {
         }
     }
 
-    pub(super) fn make_room_for_a_copy(&mut self, env: &mut Env) {
+    pub fn make_room_for_a_copy(&mut self, env: &mut Env) {
         let id = self.replica.id;
         self.copies.cramped.take_if(|it| {
             env.raft.status(id).is_none_or(|status| !it.audit.is_beyond(status.last))

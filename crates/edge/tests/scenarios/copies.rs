@@ -222,3 +222,19 @@ fn pages_that_are_lent_over_a_narrow_link_are_not_sent_again_on_their_way() {
     fleet.until("the page is repaired", |fleet| has(fleet, MEMBER, &row));
     assert!(fleet.on_narrow_link.len() <= 2, "{} are queued", fleet.on_narrow_link.len());
 }
+
+#[test]
+fn a_member_catches_up_if_its_power_is_cut_as_it_frees_its_old_replica() {
+    for steps in [0, 1, 3] {
+        let (mut fleet, _) = large_fleet();
+        outgrow_the_member(&mut fleet);
+        fleet.start(MEMBER);
+        let checkpoint = format!("groups/{A}/checkpoint");
+        fleet.until("it frees it", |fleet| fleet.disks[&MEMBER].open(&checkpoint).is_err());
+        (0..steps).for_each(|_| fleet.step());
+        fleet.crash(MEMBER);
+        fleet.start(MEMBER);
+        messages_to_catch_up(&mut fleet);
+        fleet.check_members(A, DB);
+    }
+}
