@@ -6,7 +6,8 @@
 
 use crate::Pusher;
 use crate::aside::Aside;
-use crate::notes::Origin;
+use crate::notes::{Origin, Placed, refused};
+use crate::retired::Names;
 use crate::trail::{Batch, Trail, overtaken};
 use serde::de::DeserializeOwned;
 use std::iter::repeat_n;
@@ -15,7 +16,7 @@ use tidewater_model::schema::SYNC_CURSORS;
 use tidewater_model::sql::{
     Command, Condition, Output, Rows, SqlError, SqlRequest, Statement, Step,
 };
-use tidewater_model::{Code, DbId, Result, Value, ValueRef};
+use tidewater_model::{Code, DbId, Error, Result, Value, ValueRef, Version};
 
 const READ_CURSOR: &str =
     "SELECT pull_gen, change_id FROM turso_sync_last_change_id WHERE client_id = ?";
@@ -99,7 +100,8 @@ pub struct Stored {
 pub struct Trimmed {
     removed: usize,
     added: usize,
-    is_in_doubt: bool,
+    /// Why nothing but the trail was stored, if the client must push again.
+    refusal: Option<Error>,
     pub file: Pusher,
 }
 
@@ -204,6 +206,34 @@ impl Cursor {
         }
     }
 
+    /// A client sends its origin only if it is told no cursor. So the version of its pages may be unknown,
+    /// which matters if the push has a name that means another table or column under the `url`'s.
+    pub async fn needs_origin(
+        &self,
+        router: &Router,
+        request: &SqlRequest,
+        (db, stored): (DbId, &Stored),
+        (database, url): (&str, Option<Version>),
+    ) -> Result<bool> {
+        let trail = self.origin.is_none().then(|| stored.trail(db));
+        let unknown = trail.filter(|it| !it.asks_for_all()).and_then(|it| {
+            let has_pulled = it.generation < self.generation;
+            let file = if has_pulled { it.file.after_pull() } else { it.file };
+            file.former_version.filter(|former| file.origin.is_none() && Some(*former) != url)
+        });
+        let Some(former) = unknown else { return Ok(false) };
+        Names::of(self.changes(request)).are_reused_since(router, database, former, url).await
+    }
+
+    /// Has the push change nothing but the trail, so that the client's next try begins with its origin.
+    pub fn ask_for_origin(&self, request: &mut SqlRequest, db: DbId, stored: Stored) -> Trimmed {
+        let mut trail = stored.trail(db);
+        trail.ask_for_all_again();
+        let (all, storing) = (self.changes(request).len() + 1, self.store(&trail, stored));
+        let refusal = Some(refused("this file has yet to say its schema version: push again"));
+        Trimmed { refusal, ..self.splice(request, all, storing.into()) }
+    }
+
     /// Takes out of the push what has been applied, and has it store its trail.
     pub fn trim(
         &self,
@@ -233,7 +263,9 @@ impl Cursor {
         trail.file.is_finalized = !may_roll_back;
         let (repeated, fresh) = changes.split_at(removed.min(changes.len()));
         trail.file.learn_drops(repeated);
-        let file = trail.file.clone();
+        let mut file = trail.file.clone();
+        file.placed =
+            (!may_roll_back).then(|| Placed::new(&self.client, self.generation, self.change));
         trail.file.learn_drops(fresh);
         trail.file.departures.add(fresh);
         let mut storing = Vec::new();
@@ -245,7 +277,7 @@ impl Cursor {
             storing.extend(batches.into_iter().flat_map(|(end, it)| aside.add(end, &it)));
         }
         Ok(Trimmed {
-            is_in_doubt: applied.is_none(),
+            refusal: applied.is_none().then(overtaken),
             file,
             ..self.splice(request, removed, storing)
         })
@@ -307,8 +339,8 @@ impl Stored {
 
 impl Trimmed {
     pub fn restore(self, results: &mut Results) -> Result<()> {
-        if self.is_in_doubt {
-            return Err(overtaken());
+        if let Some(refusal) = self.refusal {
+            return Err(refusal);
         }
         let [Ok(Output::Batch(ran))] = results else { return Ok(()) };
         let added = OPENING..OPENING + self.added;

@@ -19,6 +19,8 @@ const MOST_SKIPPED: u32 = 100_000;
 /// How long a client that could stay in its generation waits for the catalog to give another.
 pub const CLAIM_TIME: Duration = Duration::from_secs(3);
 const FOLLOW_UP_TIME: Duration = Duration::from_secs(1);
+/// A download has this long for each frame as well, before it counts as given up.
+const FRAME_TIME: Duration = Duration::from_millis(20);
 /// A client asks on until it gets nothing, which a busy database would never allow. So one sync gets this
 /// many transactions. If it breaks off after just that many, the next is taken for its end.
 const MOST_IN_A_ROW: u32 = 4;
@@ -33,6 +35,8 @@ pub struct Generations {
 /// Where a transaction has left clients, by the frame that they will ask for.
 struct Stop {
     revision: Revision,
+    /// The frame that began the transaction.
+    from: u32,
     /// When the first was sent there, until one has asked.
     sent_at: Option<Instant>,
     /// How many transactions its sync had had by then.
@@ -93,11 +97,18 @@ impl Generations {
             None => return onward,
         };
         let Some(&last_page) = delta.pages.last() else { return Next::GoTo(generation) };
-        if frame > self.prolonged_to.max(2 * delta.page_count + SPARE_FRAMES) {
+        // A client that is killed as it takes frames may keep them uncounted, and then refuses others in
+        // their place. That leaves a second transaction with no follow-up. A new generation empties its log.
+        let given_up = stops.iter().filter(|(end, stop)| {
+            let is_overdue = |at| now > at + FOLLOW_UP_TIME + FRAME_TIME * (**end - frame);
+            stop.from == frame && stop.sent_at.is_some_and(is_overdue)
+        });
+        let has_ended = frame > 2 * delta.page_count + SPARE_FRAMES || given_up.count() > 1;
+        if has_ended && frame > self.prolonged_to {
             return onward;
         }
         loop {
-            let stop = Stop { revision: delta.revision, sent_at: Some(now), in_a_row };
+            let stop = Stop { revision: delta.revision, from: frame, sent_at: Some(now), in_a_row };
             let end = frame + delta.pages.len() as u32;
             if stops.entry(end).or_insert(stop).revision == delta.revision {
                 return Next::Send(delta);

@@ -46,6 +46,8 @@ pub struct Shape {
     set_by_triggers: HashSet<[String; 2]>,
     /// The same for foreign keys that have an action.
     following: HashSet<[String; 2]>,
+    /// The tables whose deletes those may act on.
+    followed: HashSet<String>,
     app_tables: HashSet<String>,
 }
 
@@ -67,6 +69,7 @@ impl Shape {
             loosened: Vec::new(),
             origin,
             set_by_triggers,
+            followed: tables.clone().flat_map(parents_followed_by).collect(),
             following: tables.flat_map(columns_that_follow).collect(),
             app_tables,
         }
@@ -90,6 +93,10 @@ impl Shape {
 
     pub(crate) fn follows_parent(&self, table: &str, column: &str) -> bool {
         self.following.contains(&[table, column].map(str::to_ascii_lowercase))
+    }
+
+    pub(crate) fn has_followers(&self, table: &str) -> bool {
+        self.followed.contains(&table.to_ascii_lowercase())
     }
 
     /// A later version may have dropped a constraint, and stored rows that break it. This takes such
@@ -197,6 +204,17 @@ fn columns_that_follow(table: &Table) -> Vec<[String; 2]> {
         .map(|it| tokens.name(it.span.start))
         .chain(lists.flat_map(|at| tokens.names_in(at)));
     names.map(|name| [&table.name, &name].map(|it| it.to_ascii_lowercase())).collect()
+}
+
+/// Those of its foreign keys that have an action `ON DELETE`.
+fn parents_followed_by(table: &Table) -> Vec<String> {
+    let tokens = Tokens::new(&table.sql);
+    let acts = |at: &usize| tokens.is(*at, "DELETE") && tokens.is_any(at + 1, &["CASCADE", "SET"]);
+    let parent = |action: usize| {
+        let references = (0..action).rfind(|at| tokens.is(*at, "REFERENCES"))?;
+        Some(tokens.name(references + 1).to_ascii_lowercase())
+    };
+    tokens.all().filter(acts).filter_map(parent).collect()
 }
 
 fn columns_set_by(trigger: &str) -> Vec<[String; 2]> {

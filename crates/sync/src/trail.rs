@@ -188,6 +188,16 @@ impl Trail {
         from(expected).map(|_| Some(expected)).ok_or_else(put_back)
     }
 
+    pub fn asks_for_all(&self) -> bool {
+        self.marks[0].change == 0
+    }
+
+    /// For a trail that began with its generation.
+    pub fn ask_for_all_again(&mut self) {
+        self.marks.insert(0, Mark { change: 0, count: 0, digest: 0, outline: 0 });
+        (self.reached, self.sent_bytes) = (self.reached + 1, 0);
+    }
+
     pub fn ask_for_none_again(&mut self) {
         (self.marks, self.reached, self.sent_bytes) = (vec![self.last()], 0, 0);
     }

@@ -55,7 +55,12 @@ impl Call<'_> {
                 databases.send(admitted, self.target, &self.rights, self.forward, look).await?;
             stored.read_aside(found.reply.results.remove(0))?;
         }
-        let trimmed = cursor.trim(&mut request, db, stored, may_roll_back)?;
+        let url = (&*self.target.name, self.target.version);
+        let trimmed =
+            match cursor.needs_origin(&databases.router, &request, (db, &stored), url).await? {
+                true => cursor.ask_for_origin(&mut request, db, stored),
+                false => cursor.trim(&mut request, db, stored, may_roll_back)?,
+            };
         let mut answer = self.run_whole(databases, admitted, request, &trimmed.file).await?;
         trimmed.restore(&mut answer.reply.results).map(|()| answer)
     }

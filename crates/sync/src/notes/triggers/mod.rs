@@ -3,11 +3,13 @@
 mod keys;
 mod nulls;
 mod rows;
+mod unnoted;
 
 use super::layout::{Layout, rows};
 use super::upserts::{COLUMNS_PER_NOTE, digest_of_names};
 use super::{
-    CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, UNSYNCED, any, unsynced, unsynced_view,
+    CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, TWICE, UNSYNCED, any, looked_up, unsynced,
+    unsynced_view,
 };
 use crate::Shape;
 use rusqlite::{Connection, Result};
@@ -23,10 +25,11 @@ const FIRST_CLASH: i64 = -(3 << 61);
 const FIRST_ROW: i64 = -(2 << 61);
 const MOST_CHANGES_AT_ONCE: i64 = 1 << 24;
 const MOST_NOTES: i64 = 1 << 32;
+const MOST_UNIQUE_KEYS: usize = 32;
 /// A note has two columns for each of these, and SQLite allows 2,000.
 const MOST_COLUMNS: usize = 999;
 
-/// A view, so that no trigger need name a rowid.
+/// A view, so that no trigger need name a rowid. Earlier ones follow its first row.
 const LAST_CLASH: &str = "__tw_sync_last_clash";
 /// The same for the last note, if that is of [`Fate::Sets`].
 const LAST_SETS: &str = "__tw_sync_last_sets";
@@ -40,8 +43,9 @@ const REPLAY: &str = "replay (sync between DROP TABLE and ALTER TABLE)";
 const CHANGES: &str =
     "turso_cdc(change_id, change_time, change_txn_id, change_type, table_name, id, after)";
 const BLANK: &str = "0, 0, 1, 'sqlite_gap', 0, x'0200'";
-/// The last in that list that is not a commit.
-const LAST_RECORD: &str = "FROM turso_cdc WHERE change_type != 2 ORDER BY change_id DESC LIMIT 1";
+/// Those in that list that are not commits.
+const RECORDS: &str = "FROM turso_cdc WHERE change_type != 2";
+const LAST: &str = "ORDER BY change_id DESC LIMIT 1";
 
 pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     if !shape.takes_notes {
@@ -52,18 +56,19 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     let key = commas((0..NOTED_KEY_COLUMNS).map(|it| format!("k{it}")));
     copy.execute_batch(&format!(
         "BEGIN; CREATE TABLE {CLASHES}(name, {key}, fate);
-         CREATE VIEW {LAST_CLASH} AS SELECT k0 || name || fate FROM {CLASHES} \
-           WHERE fate IS NOT {0} ORDER BY rowid DESC LIMIT 1;
+         CREATE VIEW {LAST_CLASH} AS SELECT fate || name || k0 FROM {CLASHES} \
+           WHERE fate IS NOT {0} ORDER BY rowid DESC LIMIT {MOST_UNIQUE_KEYS};
          CREATE VIEW {LAST_SETS} AS SELECT CASE fate WHEN {0} THEN k0 END \
            FROM {CLASHES} ORDER BY rowid DESC LIMIT 1;
          CREATE TABLE {OWN_ROWS}(name, least);
+         CREATE TABLE {TWICE}(reads); INSERT INTO {TWICE} VALUES (1), (0);
          INSERT INTO {CLASHES}(rowid) VALUES ({FIRST_CLASH})",
         Fate::Sets as u8
     ))?;
     copy.execute_batch(&take_clashes())?;
     tables.iter().try_for_each(|table| add_to_table(copy, shape, table))?;
     super::pulls::add_to_copy(copy)?;
-    copy.execute_batch(&nulls::add_to_copy())?;
+    copy.execute_batch(&(nulls::add_to_copy() + &unnoted::add_to_copy()))?;
     Origin::write(copy, shape)?;
     copy.execute_batch("COMMIT")
 }
@@ -94,8 +99,9 @@ fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> {
         _ => table.note_keys(is_of_app) + &table.refuse_lossy_replays(),
     };
     let finite = if is_of_app { table.refuse_infinity() } else { String::new() };
+    let remade = if shape.has_followers(name) { table.refuse_remaking() } else { String::new() };
     // The last to be made runs first.
-    let scripts = [table.note_clashes(), by_key, table.delete_displaced(), finite];
+    let scripts = [table.note_clashes(), by_key, table.delete_displaced(), finite, remade];
     copy.execute_batch(&(scripts.concat() + &table.record_renamings()))
 }
 
@@ -142,30 +148,31 @@ impl Table<'_> {
     /// A `REPLACE` is pushed just as a delete and an insert are, and so is an upsert that was replayed.
     fn note_clashes(&self) -> String {
         let (table, name) = (&self.quoted, literal(self.name));
-        let key = |row: &str| {
-            let key = self.key().map(|it| format!("{row}.{it}")).chain(repeat("NULL".into()));
-            commas(key.take(NOTED_KEY_COLUMNS))
+        let key = |read: &dyn Fn(String) -> String| {
+            commas(self.key().map(read).chain(repeat("NULL".into())).take(NOTED_KEY_COLUMNS))
         };
         if self.layout.unique_keys.is_empty() {
             return String::new();
         }
-        let rows = |of: String| {
-            self.clash_tests("r.", "new").map(move |it| format!("FROM {of} r WHERE {it}"))
-        };
-        let when = exists(rows(table.clone()));
-        let clashes = rows(self.with_key()).map(|it| format!("SELECT {name}, {} {it}", key("r")));
+        let tests = || self.clash_tests("r.", "new");
+        let when = exists(tests().map(|it| format!("FROM {table} r WHERE {it}")));
+        let clashes = tests().map(|test| {
+            let read =
+                |it: &str, of: &str| looked_up(&format!("{it} FROM {of} r WHERE {test}"), "");
+            let key = key(&|it| read(&format!("r.{it}"), &self.with_key()));
+            format!("SELECT {}, {key}", read(&name, table))
+        });
         let body =
             format!("INSERT INTO {CLASHING} {}", Vec::from_iter(clashes).join(" UNION ALL "));
         // Outside a transaction, that insert records a commit too.
-        let is_parted = format!(
-            "{when} AND (SELECT change_type FROM turso_cdc ORDER BY change_id DESC LIMIT 1) = 2"
-        );
+        let is_parted =
+            format!("{when} AND {} = 2", looked_up("change_type FROM turso_cdc WHERE 1", LAST));
         let clash = self.trigger("join", "BEFORE INSERT", table, &is_parted, &join_notes())
             + &self.trigger("clash", "BEFORE INSERT", table, &when, &body);
         // With no key, the notes of rows say the rest.
         let Some(first) = self.layout.primary_key.first() else { return clash };
-        let note =
-            |fate: &str| format!("INSERT INTO {CLASHES} VALUES ({name}, {}, {fate})", key("old"));
+        let old = key(&|it| format!("old.{it}"));
+        let note = |fate: &str| format!("INSERT INTO {CLASHES} VALUES ({name}, {old}, {fate})");
         let [upserted, apart] = [Fate::Upserted, Fate::Apart].map(|it| (it as u8).to_string());
         let (is_open, is_replayed) = (self.is_open_clash(first), follows_replayed(FIRST_CLASH));
         let is_noted = format!("{} AND ({is_open} OR NOT {is_replayed})", follows_clash());
@@ -197,7 +204,7 @@ impl Table<'_> {
             let last = format!("(SELECT * FROM {LAST_SETS})");
             // It takes the place of its group's note so far, as each is a long statement in a push.
             let note = format!(
-                "DELETE FROM turso_cdc WHERE change_id = (SELECT change_id {LAST_RECORD}) \
+                "DELETE FROM turso_cdc WHERE change_id = (SELECT change_id {RECORDS} {LAST}) \
                  AND ({last} >> {COLUMNS_PER_NOTE}) = {group}; \
                  INSERT INTO {CLASHES}(k0, k1, k2, fate) \
                  VALUES (iif(changes(), {last}, {}) | {bit}, {count}, {digest}, {})",
@@ -205,18 +212,31 @@ impl Table<'_> {
                 Fate::Sets as u8
             );
             let (purpose, event) = (format!("sets {place}"), format!("BEFORE UPDATE OF {names}"));
-            self.trigger(&purpose, &event, &self.quoted, &self.has_just_clashed(key), &note)
+            let when = format!("{} AND {}", follows_clash(), self.is_open_clash(key));
+            self.trigger(&purpose, &event, &self.quoted, &when, &note)
         }))
     }
 
     /// Whether the last thing recorded is an open clash with the old row, whose key starts with `key`.
     fn has_just_clashed(&self, key: &str) -> String {
-        format!("({} AND {})", self.is_open_clash(key), follows_clash())
+        format!("({} AND {})", self.is_of_old_row(key, 0), follows_clash())
     }
 
+    /// An insert may clash with another row for each unique key, and then update any of them.
     fn is_open_clash(&self, key: &str) -> String {
+        let notes = self.layout.unique_keys.len().min(MOST_UNIQUE_KEYS);
+        let is_among = any((0..notes).map(|it| self.is_of_old_row(key, it)));
+        if notes == 1 {
+            return is_among;
+        }
+        format!("((SELECT * FROM {LAST_CLASH}) LIKE '{}%' AND {is_among})", Fate::Open as u8)
+    }
+
+    /// Whether the note of a clash that has `later` ones after it is open, and of the old row.
+    fn is_of_old_row(&self, key: &str, later: usize) -> String {
         let (key, name, open) = (quote(key), literal(self.name), Fate::Open as u8);
-        format!("(SELECT * FROM {LAST_CLASH}) IS (old.{key} || {name} || {open})")
+        let skip = if later == 0 { String::new() } else { format!(" LIMIT 1 OFFSET {later}") };
+        format!("(SELECT * FROM {LAST_CLASH}{skip}) IS ({open} || {name} || old.{key})")
     }
 
     /// For each unique key, whether the row with this prefix has the `other` row's values in it.
@@ -322,7 +342,7 @@ fn take_clashes() -> String {
     format!(
         "CREATE TABLE {CLASHING}(name, {});
          CREATE TRIGGER {UNSYNCED}clashing BEFORE INSERT ON {CLASHING} \
-           BEGIN {note}; SELECT RAISE(IGNORE); END",
+           BEGIN SELECT RAISE(IGNORE) WHERE new.name IS NULL; {note}; SELECT RAISE(IGNORE); END",
         key("")
     )
 }
@@ -365,11 +385,11 @@ fn blank_change(id: &str) -> String {
 }
 
 fn exists(rows: impl Iterator<Item = String>) -> String {
-    any(rows.map(|it| format!("EXISTS (SELECT 1 {it})")))
+    any(rows.map(|it| format!("({} IS 1)", looked_up(&format!("1 {it}"), ""))))
 }
 
 fn follows_clash() -> String {
-    format!("(SELECT table_name {LAST_RECORD}) IS '{CLASHES}'")
+    format!("{} IS '{CLASHES}'", looked_up(&format!("table_name {RECORDS}"), LAST))
 }
 
 fn follows_replayed(first_note: i64) -> String {

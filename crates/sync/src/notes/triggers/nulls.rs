@@ -18,7 +18,7 @@ pub fn add_to_copy() -> String {
     format!(
         "CREATE TABLE {NULLS}(deletes);
          CREATE TRIGGER {UNSYNCED}nulls BEFORE INSERT ON {NULLS} \
-           WHEN {} AND sqlite_source_id() < '{MONTH_OF_0_8}' BEGIN {REFUSAL}; END",
+           WHEN {} AND sqlite_source_id() < '{MONTH_OF_0_8}' BEGIN {REFUSAL}; END;",
         is_replaying()
     )
 }
