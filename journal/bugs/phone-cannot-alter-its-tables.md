@@ -23,3 +23,6 @@ A column that a trigger qualified by its table broke every update of a keyless t
   These are from reading the source. Without the trigger a pull loses changes in silence, which is worse. The error now says to sync first.
 - A keyless table's own columns can't be dropped, as its notes need them all.
 - By reading, a column that a view names is renamed twice in a replay. Push first.
+
+These two, and the slow pulls, were weighed again against the clients' source, and the notes stay: without them a change reaches another row in silence. A trigger whose row in `sqlite_schema` named the dropped
+table would go with it, but stock SQLite checks that name as it opens a file. An index on a keyless table's columns could speed the replay, but would change the order of unordered queries. Neither was tried.

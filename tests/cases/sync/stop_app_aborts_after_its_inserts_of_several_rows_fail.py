@@ -1,6 +1,6 @@
 """An app is killed by SIGABRT if it goes on with a transaction after inserts that fail at a later row.
 
-Y1 and Y2. Cause: Turso 0.7 can't undo a new page while a trigger's cursor is on it. So it is with updates.
+Y1 and Y2. Cause: Turso 0.7 can't undo a new page while a trigger's cursor is on it. So it is with upserts and updates.
 
 With --control, no statement fails.
 """
@@ -11,7 +11,8 @@ from phones_kit import Phone
 
 OR = "OR IGNORE" if CONTROL else ""
 SCHEMA = """CREATE TABLE parts(id TEXT PRIMARY KEY);
-CREATE TABLE bins(id INTEGER PRIMARY KEY, label UNIQUE, stock CHECK (stock >= 0))"""
+CREATE TABLE bins(id INTEGER PRIMARY KEY, label UNIQUE, stock CHECK (stock >= 0));
+CREATE TABLE counts(label, stock CHECK (stock >= 0))"""
 
 with cluster() as c:
     c.publish("field", 1, SCHEMA)
@@ -34,6 +35,9 @@ with cluster() as c:
             f"INSERT {OR} INTO bins VALUES {row}, ({number + 1}, 'last', -1)",
             f"INSERT {OR} INTO bins VALUES {row}",
             f"UPDATE {OR} bins SET label = label || '.', stock = {number - 1} - id",
+            f"INSERT {OR} INTO bins VALUES {row}, (-1, 'last', -1) ON CONFLICT DO UPDATE SET stock = 2",
+            f"INSERT INTO counts VALUES ('{number:0200}', 1)",
+            f"UPDATE {OR} counts SET stock = {number} - rowid",
         )
     refusal = phone.refusal("COMMIT", "push")
     got = c.rows("acme", "SELECT count(*), (SELECT count(*) FROM bins) FROM parts")

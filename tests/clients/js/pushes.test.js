@@ -354,6 +354,15 @@ for (const client of WRITING_OFFLINE) {
       await assert.rejects(push("ALTER TABLE t DROP COLUMN b"), /tw_sync_/, GONE);
     });
 
+    test("expected to fail: a delete of the first of many new rows with no key is refused", async (t) => {
+      const { db, phone, push } = await start(t, "(n, m)", "(0, 0)");
+      await db.sql("INSERT INTO t(rowid) VALUES (5000)");
+      await phone.sql("INSERT INTO t SELECT value, 1 FROM generate_series(1, 1025)");
+      await phone.sql("push");
+      await db.sql("UPDATE t SET m = 2 WHERE n = 1");
+      assert.ok((await push("DELETE FROM t WHERE n = 1")).includes("1 2"), GONE);
+    });
+
     test("a table with no key is dropped, across a pull", async (t) => {
       const tables = `${NULLABLE}; CREATE TABLE log (line)`;
       const { db, push } = await starting(client, 2, withOwnTables)(t, tables, "(1, 'k')");

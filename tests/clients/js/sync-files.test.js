@@ -368,3 +368,22 @@ test("a replay applies once, though the app wrote just before its pull ended", a
   await client.push();
   assert.deepEqual(await db.sql("SELECT n FROM readings"), [[1], [2]]);
 });
+
+test("expected to fail: a row with no key shows once after its push has landed late", async (t) => {
+  const db = await workspace("CREATE TABLE readings (n INTEGER)");
+  const { line, client } = await withPoorSignal(db);
+  t.after(() => client.close());
+  const count = async () =>
+    (await (await client.prepare("SELECT 1 FROM readings WHERE n = 1")).all()).length;
+  await client.exec("INSERT INTO readings VALUES (1)");
+  line.isDown = true;
+  await assert.rejects(client.push());
+  await db.sql("INSERT INTO readings VALUES (2)");
+  await client.pull();
+  await line.deliver();
+  await client.pull();
+  assert.equal(await count(), 2, "the bug is gone: expect 1, and rename this test");
+  await client.push();
+  await client.pull();
+  assert.equal(await count(), 1);
+});

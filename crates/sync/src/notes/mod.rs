@@ -102,10 +102,14 @@ pub fn is_note(form: &Form) -> bool {
     form.table.starts_with(PREFIX)
 }
 
+pub fn is_note_of_key(form: &Form) -> bool {
+    form.table.starts_with(KEYS)
+}
+
 /// Whether it is a note that stands for no change by itself.
 pub fn only_explains(form: &Form, args: &[Value]) -> bool {
     let is_of_row = form.table.starts_with(ROWS) && args.first() != Some(&Value::Null);
-    is_note(form) && !is_of_row && !form.table.starts_with(KEYS)
+    is_note(form) && !is_of_row && !is_note_of_key(form)
 }
 
 /// Each step keeps its place, and one that is not to run is left with no text. It gives further

@@ -8,7 +8,7 @@ mod unnoted;
 use super::layout::{Layout, rows};
 use super::upserts::{COLUMNS_PER_NOTE, digest_of_names};
 use super::{
-    CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, TWICE, UNSYNCED, any, looked_up, unsynced,
+    CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, TWICE, any, looked_up, unsynced,
     unsynced_view,
 };
 use crate::Shape;
@@ -35,6 +35,9 @@ const LAST_CLASH: &str = "__tw_sync_last_clash";
 const LAST_SETS: &str = "__tw_sync_last_sets";
 /// It stays empty. An insert into it takes the note of a clash.
 const CLASHING: &str = "__tw_sync_clashing";
+/// The same for the note of a row's update, just after a clash, and for that of a column which it sets.
+const UPDATING: &str = "__tw_sync_updating";
+const SETTING: &str = "__tw_sync_setting";
 /// For each table with no primary key, the least rowid that the client has given out since its pull.
 const OWN_ROWS: &str = "__tw_sync_own_rows";
 /// Such a trigger outlasts its table, and the client then names it as it refuses an `ALTER TABLE`.
@@ -46,6 +49,8 @@ const BLANK: &str = "0, 0, 1, 'sqlite_gap', 0, x'0200'";
 /// Those in that list that are not commits.
 const RECORDS: &str = "FROM turso_cdc WHERE change_type != 2";
 const LAST: &str = "ORDER BY change_id DESC LIMIT 1";
+/// `turso_version()` gives only the version that wrote the file.
+const IS_BEFORE_0_8: &str = "(sqlite_source_id() < '2026-09')";
 
 pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     if !shape.takes_notes {
@@ -53,9 +58,9 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     }
     let tables = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT GLOB ?";
     let tables: Vec<String> = rows(copy, tables, "sqlite_*", |row| row.get(0))?;
-    let key = commas((0..NOTED_KEY_COLUMNS).map(|it| format!("k{it}")));
+    let columns = clash_columns("");
     copy.execute_batch(&format!(
-        "BEGIN; CREATE TABLE {CLASHES}(name, {key}, fate);
+        "BEGIN; CREATE TABLE {CLASHES}({columns});
          CREATE VIEW {LAST_CLASH} AS SELECT fate || name || k0 FROM {CLASHES} \
            WHERE fate IS NOT {0} ORDER BY rowid DESC LIMIT {MOST_UNIQUE_KEYS};
          CREATE VIEW {LAST_SETS} AS SELECT CASE fate WHEN {0} THEN k0 END \
@@ -65,7 +70,7 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
          INSERT INTO {CLASHES}(rowid) VALUES ({FIRST_CLASH})",
         Fate::Sets as u8
     ))?;
-    copy.execute_batch(&take_clashes())?;
+    copy.execute_batch(&(take_clashes() + &take_upserts()))?;
     tables.iter().try_for_each(|table| add_to_table(copy, shape, table))?;
     super::pulls::add_to_copy(copy)?;
     copy.execute_batch(&(nulls::add_to_copy() + &unnoted::add_to_copy()))?;
@@ -119,6 +124,21 @@ impl Table<'_> {
         format!("CREATE TRIGGER {name} {event} ON {on} WHEN {when} BEGIN {body}; END;")
     }
 
+    /// A trigger that inserts into a [`relay`]. Outside a transaction that records a commit too, which a
+    /// second trigger removes if `has_noted`.
+    fn relaying(
+        &self,
+        purpose: &str,
+        event: &str,
+        [when, has_noted]: [&str; 2],
+        insert: &str,
+    ) -> String {
+        let last = looked_up("change_type FROM turso_cdc WHERE 1", LAST);
+        let is_parted = format!("{has_noted} AND {last} = 2");
+        self.trigger(&format!("join {purpose}"), event, &self.quoted, &is_parted, &join_notes())
+            + &self.trigger(purpose, event, &self.quoted, when, insert)
+    }
+
     /// The client records a column's renaming once for each trigger whose text that changes, and so not
     /// at all if there is none. This is the table's only one that isn't [`unsynced`]. It is spelt as the
     /// client would spell it, so that a renaming in another table leaves it as it is.
@@ -164,31 +184,27 @@ impl Table<'_> {
         });
         let body =
             format!("INSERT INTO {CLASHING} {}", Vec::from_iter(clashes).join(" UNION ALL "));
-        // Outside a transaction, that insert records a commit too.
-        let is_parted =
-            format!("{when} AND {} = 2", looked_up("change_type FROM turso_cdc WHERE 1", LAST));
-        let clash = self.trigger("join", "BEFORE INSERT", table, &is_parted, &join_notes())
-            + &self.trigger("clash", "BEFORE INSERT", table, &when, &body);
+        let clash = self.relaying("clash", "BEFORE INSERT", [&when, &when], &body);
         // With no key, the notes of rows say the rest.
         let Some(first) = self.layout.primary_key.first() else { return clash };
         let old = key(&|it| format!("old.{it}"));
-        let note = |fate: &str| format!("INSERT INTO {CLASHES} VALUES ({name}, {old}, {fate})");
+        let note =
+            |into: &str, fate: &str| format!("INSERT INTO {into} VALUES ({name}, {old}, {fate})");
         let [upserted, apart] = [Fate::Upserted, Fate::Apart].map(|it| (it as u8).to_string());
         let (is_open, is_replayed) = (self.is_open_clash(first), follows_replayed(FIRST_CLASH));
         let is_noted = format!("{} AND ({is_open} OR NOT {is_replayed})", follows_clash());
-        // It follows another note, and so a gap.
-        let update = note(&format!("CASE WHEN {is_open} THEN {upserted} ELSE {apart} END"));
-        let update = format!("{update}; {}", join_notes());
+        let update =
+            note(UPDATING, &format!("CASE WHEN {is_open} THEN {upserted} ELSE {apart} END"));
         let is_fresh = format!("NOT {is_replayed} AND {}", follows_clash());
         clash
-            + &self.trigger("upsert", "BEFORE UPDATE", table, &is_noted, &update)
+            + &self.relaying("upsert", "BEFORE UPDATE", [&is_noted, &follows_clash()], &update)
             + &self.note_set_columns(first)
             + &self.trigger(
                 "no clash",
                 "BEFORE DELETE",
                 table,
                 &is_fresh,
-                &take_notes(&note(&apart)),
+                &take_notes(&note(CLASHES, &apart)),
             )
     }
 
@@ -201,16 +217,8 @@ impl Table<'_> {
         // The last is for an upsert that sets only the key.
         String::from_iter(places.chain([(count, commas(self.key()))]).map(|(place, names)| {
             let (group, bit) = (place / COLUMNS_PER_NOTE, 1u64 << (place % COLUMNS_PER_NOTE));
-            let last = format!("(SELECT * FROM {LAST_SETS})");
-            // It takes the place of its group's note so far, as each is a long statement in a push.
-            let note = format!(
-                "DELETE FROM turso_cdc WHERE change_id = (SELECT change_id {RECORDS} {LAST}) \
-                 AND ({last} >> {COLUMNS_PER_NOTE}) = {group}; \
-                 INSERT INTO {CLASHES}(k0, k1, k2, fate) \
-                 VALUES (iif(changes(), {last}, {}) | {bit}, {count}, {digest}, {})",
-                (group as u64) << COLUMNS_PER_NOTE,
-                Fate::Sets as u8
-            );
+            let bits = ((group as u64) << COLUMNS_PER_NOTE) | bit;
+            let note = format!("INSERT INTO {SETTING} VALUES ({bits}, {count}, {digest})");
             let (purpose, event) = (format!("sets {place}"), format!("BEFORE UPDATE OF {names}"));
             let when = format!("{} AND {}", follows_clash(), self.is_open_clash(key));
             self.trigger(&purpose, &event, &self.quoted, &when, &note)
@@ -326,8 +334,40 @@ impl Table<'_> {
     }
 }
 
-/// Turso 0.7 keeps a trigger's cursors open unless it ends with `RAISE(IGNORE)`. If the insert then fails
-/// with one of them on a new page, the client aborts.
+/// A table that stays empty, and an insert into which runs `body`.
+///
+/// Turso 0.7 keeps a trigger's cursors open unless it ends with `RAISE(IGNORE)`. If the statement then
+/// fails with one of them on a new page, the client aborts. So a table's triggers write through these.
+fn relay(name: &str, columns: &str, body: &str) -> String {
+    let (trigger, table) = (unsynced("relay", name), quote(name));
+    format!(
+        "CREATE TABLE {table}({columns});
+         CREATE TRIGGER {trigger} BEFORE INSERT ON {table} BEGIN {body}; SELECT RAISE(IGNORE); END;"
+    )
+}
+
+/// These notes follow another, and so a gap.
+fn take_upserts() -> String {
+    let update =
+        format!("INSERT INTO {CLASHES} VALUES ({}); {}", clash_columns("new."), join_notes());
+    let last = format!("(SELECT * FROM {LAST_SETS})");
+    // It takes the place of its group's note so far, as each is a long statement in a push.
+    let set = format!(
+        "DELETE FROM turso_cdc WHERE change_id = (SELECT change_id {RECORDS} {LAST}) \
+         AND ({last} >> {COLUMNS_PER_NOTE}) = (new.bits >> {COLUMNS_PER_NOTE}); \
+         INSERT INTO {CLASHES}(k0, k1, k2, fate) \
+         VALUES (iif(changes(), {last}, 0) | new.bits, new.among, new.digest, {})",
+        Fate::Sets as u8
+    );
+    relay(UPDATING, &clash_columns(""), &update) + &relay(SETTING, "bits, among, digest", &set)
+}
+
+/// Those of [`CLASHES`], each after a prefix.
+fn clash_columns(row: &str) -> String {
+    let key = commas((0..NOTED_KEY_COLUMNS).map(|it| format!("{row}k{it}")));
+    format!("{row}name, {key}, {row}fate")
+}
+
 fn take_clashes() -> String {
     let key = |row: &str| commas((0..NOTED_KEY_COLUMNS).map(|it| format!("{row}k{it}")));
     // A trigger's insert inherits a policy of `REPLACE`, and only under it does the second one count.
@@ -339,12 +379,8 @@ fn take_clashes() -> String {
         Fate::Replaced as u8,
         Fate::Open as u8
     ));
-    format!(
-        "CREATE TABLE {CLASHING}(name, {});
-         CREATE TRIGGER {UNSYNCED}clashing BEFORE INSERT ON {CLASHING} \
-           BEGIN SELECT RAISE(IGNORE) WHERE new.name IS NULL; {note}; SELECT RAISE(IGNORE); END",
-        key("")
-    )
+    let body = format!("SELECT RAISE(IGNORE) WHERE new.name IS NULL; {note}");
+    relay(CLASHING, &format!("name, {}", key("")), &body)
 }
 
 fn take_notes(inserts: &str) -> String {
@@ -366,7 +402,7 @@ fn follows_gap() -> String {
     format!("change_id > last_insert_rowid() - {}", MOST_CHANGES_AT_ONCE / 2)
 }
 
-/// Has an update be neither pushed nor replayed.
+/// Has an update or a delete be neither pushed nor replayed.
 fn unrecorded(update: &str) -> String {
     let first = blank_change("NULL");
     format!("{first}; {update}; DELETE FROM turso_cdc WHERE change_id >= last_insert_rowid()")

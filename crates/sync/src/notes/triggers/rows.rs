@@ -4,10 +4,12 @@
 //! `main.new.rowid`. So these triggers read rowids through views.
 
 use super::{FIRST_CLASH, FIRST_ROW, OWN_ROWS, Table, blank_change, exists, follows_replayed};
-use super::{REPLAY, noted, take_notes, unrecorded};
+use super::{REPLAY, noted, relay, take_notes, unrecorded};
 use crate::Shape;
 use crate::notes::layout::Column;
-use crate::notes::{DELETES, IS_OWN, Likeness, NEW, OLD, REFERS, ROWS, UNSURE, any, unsynced_view};
+use crate::notes::{
+    DELETES, IS_OWN, Likeness, NEW, OLD, PREFIX, REFERS, ROWS, UNSURE, any, unsynced_view,
+};
 use tidewater_schema::sql::definition::is_constant;
 use tidewater_schema::sql::{commas, literal, quote};
 
@@ -43,6 +45,14 @@ impl Table<'_> {
         };
         let is_choosing =
             format!("(last_insert_rowid() BETWEEN {} AND {})", CHOSEN / 2 * 3, CHOSEN / 2);
+        let noting = format!("{PREFIX}noting_{name}");
+        let places =
+            |row: &str| commas((0..2 + 2 * layout.columns.len()).map(|it| format!("{row}v{it}")));
+        let take = take_notes(&format!(
+            "INSERT INTO {notes}(rowid, {likely}, kind, {listed}) \
+             VALUES ({FIRST_ROW} - last_insert_rowid(), {})",
+            places("new.")
+        ));
         let on = |event: &str, after: &str, deletes: i64| {
             let values =
                 commas(columns().map(|it| format!("old.{0}, {after}.{0}", quote(&it.name))));
@@ -54,11 +64,11 @@ impl Table<'_> {
                 "SELECT RAISE(IGNORE) WHERE {is_choosing}; SELECT RAISE(IGNORE) \
                  WHERE (SELECT * FROM {last_note}) & {DELETES} = {deletes} AND ({deletes} OR {differs})"
             );
-            let note = take_notes(&format!(
-                "INSERT INTO {notes}(rowid, {likely}, kind, {listed}) VALUES \
-                 ({FIRST_ROW} - last_insert_rowid(), main.old.{rowid}, {deletes} + {IS_OWN} * {}, {values})",
+            let note = format!(
+                "INSERT INTO {} VALUES (main.old.{rowid}, {deletes} + {IS_OWN} * {}, {values})",
+                quote(&noting),
                 is_own("old")
-            ));
+            );
             let is_blocked = exists(self.rows_in_the_way().filter(|_| deletes == 0));
             let is_fresh =
                 format!("NOT ({after_row} OR {after_clash} OR {is_choosing} OR {is_blocked})");
@@ -67,7 +77,7 @@ impl Table<'_> {
             );
             let before = format!("BEFORE {event}");
             self.trigger(&format!("replayed {event}"), &before, table, &may_pass_over, &pass_over)
-                + &self.trigger(event, &before, table, &is_fresh, &note)
+                + &self.relaying(event, &before, [&is_fresh, &is_fresh], &note)
         };
         let own = unrecorded(&format!(
             "UPDATE {OWN_ROWS} SET least = main.new.{rowid} WHERE name = {table_name}"
@@ -80,7 +90,8 @@ impl Table<'_> {
              CREATE VIEW {last_note} AS SELECT kind FROM {notes} WHERE rowid = last_insert_rowid();
              CREATE VIEW {}({rowid}, {names}) AS SELECT {rowid}, {names} FROM {table};",
             self.with_key()
-        ) + &on("UPDATE", "new", 0)
+        ) + &relay(&noting, &places(""), &take)
+            + &on("UPDATE", "new", 0)
             + &on("DELETE", "old", 1)
             + &self.trigger("own", "AFTER INSERT", table, &format!("NOT {}", is_own("new")), &own)
             + &self.replay_rows(&notes, &likeness)
