@@ -44,8 +44,6 @@ OPEN_BUGS = {
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",
     "sync/loss_first_pull_after_the_update_moves_an_unpushed_edit_to_another_column": "'555'",
-    "sync/loss_upsert_that_waits_through_the_update_deletes_its_rows_children": "(0, 'no error')",
-    "sync/stop_replica_killed_in_a_sync_never_syncs_again": "WalConflict",
 }
 
 
