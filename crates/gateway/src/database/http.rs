@@ -16,7 +16,7 @@ use hyper::StatusCode;
 use hyper::header::{HeaderName, HeaderValue, LOCATION};
 use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
-use tidewater_hrana::refuse_stray;
+use tidewater_hrana::{refuse_stray, refuse_unreadable};
 use tidewater_model::sql::{Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, NodeId, Position, Result};
 
@@ -113,7 +113,7 @@ impl Call<'_> {
         }
 
         let (mut position, mut leader) = (None, None);
-        let results = if exchange.needs_no_database() {
+        let mut results = if exchange.needs_no_database() {
             Vec::new()
         } else {
             match self.run(databases, &admitted, &mut exchange, request).await {
@@ -126,6 +126,7 @@ impl Call<'_> {
         };
         exchange.steer(|| self.sure_root(databases, headers));
         self.steer_stray(databases, headers, &mut exchange, &results);
+        refuse_unreadable(headers.client.unwrap_or_default(), &mut results);
         Ok(Reply { position, leader, ..self.reply(databases, exchange, results) })
     }
 

@@ -1,9 +1,11 @@
 //! The cases in `tests/cases/clients`.
 
 cases! {
+    loss_alembic_rebuild_of_a_table_with_a_long_name_deletes_its_children,
     loss_pragma_with_a_comment_is_accepted_and_rows_cascade,
     loss_python_rebuild_cascades_though_foreign_keys_were_turned_off,
     loss_python_savepoint_is_accepted_and_lost,
+    loss_python_script_rolls_back_earlier_writes_and_commit_succeeds,
     promise_alter_column_is_a_syntax_error_from_python,
     promise_http_stream_refuses_everything_after_a_failed_commit,
     promise_keyed_repeat_is_told_that_a_healthy_group_has_no_leader,
@@ -22,5 +24,7 @@ cases! {
     wrong_repeated_commit_says_to_rerun_a_committed_transaction,
     wrong_script_that_ends_with_keys_off_is_refused_but_applied,
     wrong_serverless_commits_the_rest_of_a_lost_transaction,
+    wrong_sqlalchemy_commit_that_was_refused_is_committed_by_the_next_session fails with "['boiler'], ['boiler']",
+    wrong_sqlalchemys_next_session_is_told_that_it_has_committed,
     wrong_stopping_edge_disowns_a_cursors_batch,
 }
