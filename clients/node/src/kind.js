@@ -47,6 +47,8 @@ function onlyBegins(requests) {
   const stored = new Map(requests.map(({ sql_id, sql }) => [sql_id, sql]));
   // A step has one statement. One that starts with a comment may be anything.
   const goesOn = /^\s*(?!commit|end|rollback)[a-z]/i;
-  const staysOpen = steps.every(({ stmt }) => goesOn.test(stmt?.sql ?? stored.get(stmt?.sql_id) ?? ""));
+  const staysOpen = steps.every(({ stmt }) =>
+    goesOn.test(stmt?.sql ?? stored.get(stmt?.sql_id) ?? ""),
+  );
   return begins && isChained && others.length === 0 && (steps.length <= 1 || staysOpen);
 }
