@@ -20,13 +20,13 @@ Outside a transaction the insert that fires it records a commit, which a second 
 
 The app still aborted if an earlier row of the failing statement had begun a page. Dropping the file's triggers one by one showed that any cursor does it, even that of a `WHEN`.
 
-**Fix.** Each look-up of such a trigger runs a second time and reads nothing, which replaces its cursor. Upserts and changes of keyless rows now take their notes through empty tables too.
+**Fix.** Each look-up of such a trigger runs a second time and reads nothing, which replaces its cursor. Upserts, and changes of keys and of keyless rows, now take their notes through empty tables too.
 
 **Cost.** A row's insert in bulk took 17 to 34 µs with a text key, in single runs on a busy machine, against 13 µs in [an earlier measurement](../push-notes.md). A table has up to two more triggers.
 
-**Test.** `stop_app_aborts_after_its_inserts_of_several_rows_fail`. Of twelve kinds of table and failing statement, nine aborted before and two do now.
+**Test.** `stop_app_aborts_after_its_inserts_of_several_rows_fail`. Of twelve kinds of table and failing statement, nine aborted before and none does now.
 
-**What failed.** Renewing only the cursors of the trigger's body changed nothing.
+**What failed.** Renewing only the cursors of the trigger's body changed nothing. A view's cursor is not renewed, so keyless rows' rowids are now read without one.
 
-**Still open.** Those two are an upsert and a `REPLACE` in a table with a unique column and no primary key. A change of several keys aborts too, and `stop_app_aborts_after_its_changes_of_several_keys_fail` is marked.
+**Still open.** A change of several keys in an own table aborts, as its triggers also keep the row's other values. `stop_app_aborts_after_its_changes_of_several_keys_fail` is marked.
 The notes stay, as an abort loses only an open transaction, while without them committed writes reach the wrong rows.

@@ -1,6 +1,6 @@
 """An app is killed by SIGABRT if it goes on with a transaction after changes of keys that fail at a later row.
 
-Y1 and Y2. Cause: Turso 0.7 can't undo a new page while a trigger's cursor is on it, and the triggers in
+Y1 and Y2. Cause: Turso 0.7 can't undo a new page while a trigger's cursor is on it, and an own table's triggers in
 crates/sync/src/notes/triggers/keys.rs write without a relay.
 
 With --control, no statement fails.
@@ -11,9 +11,9 @@ from live_kit import CONTROL, TURSO_JS
 from phones_kit import Phone
 
 with cluster() as c:
-    c.publish("field", 1, "CREATE TABLE parts(id TEXT PRIMARY KEY, stock CHECK (stock >= 0))")
-    c.create("acme", "field")
-    phone = Phone(c, TURSO_JS, "acme/schema/1")
+    c.create("acme")
+    c.rows("acme", "CREATE TABLE parts(id TEXT PRIMARY KEY, stock CHECK (stock >= 0))")
+    phone = Phone(c, TURSO_JS, "acme")
     phone.sql("BEGIN")
     for number in range(50):
         refusal = phone.refusal(

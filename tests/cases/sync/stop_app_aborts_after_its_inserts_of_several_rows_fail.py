@@ -12,6 +12,7 @@ from phones_kit import Phone
 OR = "OR IGNORE" if CONTROL else ""
 SCHEMA = """CREATE TABLE parts(id TEXT PRIMARY KEY);
 CREATE TABLE bins(id INTEGER PRIMARY KEY, label UNIQUE, stock CHECK (stock >= 0));
+CREATE TABLE racks(id TEXT PRIMARY KEY, stock CHECK (stock >= 0));
 CREATE TABLE counts(label, stock CHECK (stock >= 0))"""
 
 with cluster() as c:
@@ -38,6 +39,8 @@ with cluster() as c:
             f"INSERT {OR} INTO bins VALUES {row}, (-1, 'last', -1) ON CONFLICT DO UPDATE SET stock = 2",
             f"INSERT INTO counts VALUES ('{number:0200}', 1)",
             f"UPDATE {OR} counts SET stock = {number} - rowid",
+            f"INSERT INTO racks VALUES ('{number:0200}', 1)",
+            f"UPDATE {OR} racks SET id = id || '.', stock = {number} - rowid",
         )
     refusal = phone.refusal("COMMIT", "push")
     got = c.rows("acme", "SELECT count(*), (SELECT count(*) FROM bins) FROM parts")

@@ -55,7 +55,7 @@ const DELETES: i64 = 1;
 /// The client may have inserted the row, which then has any rowid at the home.
 const IS_OWN: i64 = 2;
 
-/// Its one column, `reads`, has 1 and then 0.
+/// Its column `reads` has 1 and then 0. The others have the names of a rowid.
 const TWICE: &str = "__tw_sync_twice";
 
 /// A note's columns are named by one of these and the table's column.

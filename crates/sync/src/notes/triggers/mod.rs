@@ -7,10 +7,7 @@ mod unnoted;
 
 use super::layout::{Layout, rows};
 use super::upserts::{COLUMNS_PER_NOTE, digest_of_names};
-use super::{
-    CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, TWICE, any, looked_up, unsynced,
-    unsynced_view,
-};
+use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, TWICE, any, looked_up, unsynced};
 use crate::Shape;
 use rusqlite::{Connection, Result};
 use std::collections::BTreeSet;
@@ -66,7 +63,8 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
          CREATE VIEW {LAST_SETS} AS SELECT CASE fate WHEN {0} THEN k0 END \
            FROM {CLASHES} ORDER BY rowid DESC LIMIT 1;
          CREATE TABLE {OWN_ROWS}(name, least);
-         CREATE TABLE {TWICE}(reads); INSERT INTO {TWICE} VALUES (1), (0);
+         CREATE TABLE {TWICE}(reads, rowid, _rowid_, oid);
+         INSERT INTO {TWICE}(reads) VALUES (1), (0);
          INSERT INTO {CLASHES}(rowid) VALUES ({FIRST_CLASH})",
         Fate::Sets as u8
     ))?;
@@ -151,15 +149,6 @@ impl Table<'_> {
         )
     }
 
-    /// Where a trigger can read [`Self::key`].
-    fn with_key(&self) -> String {
-        let Layout { primary_key, columns, .. } = &self.layout;
-        match primary_key.is_empty() && columns.len() <= MOST_COLUMNS {
-            true => unsynced_view("rowids", self.name),
-            false => self.quoted.clone(),
-        }
-    }
-
     fn key(&self) -> impl Iterator<Item = String> {
         let key = &self.layout.primary_key;
         key.iter().map(|it| quote(it)).chain(key.is_empty().then(|| self.rowid.into()))
@@ -177,10 +166,8 @@ impl Table<'_> {
         let tests = || self.clash_tests("r.", "new");
         let when = exists(tests().map(|it| format!("FROM {table} r WHERE {it}")));
         let clashes = tests().map(|test| {
-            let read =
-                |it: &str, of: &str| looked_up(&format!("{it} FROM {of} r WHERE {test}"), "");
-            let key = key(&|it| read(&format!("r.{it}"), &self.with_key()));
-            format!("SELECT {}, {key}", read(&name, table))
+            let read = |it: String| looked_up(&format!("{it} FROM {table} r WHERE {test}"), "");
+            format!("SELECT {}, {}", read(name.clone()), key(&read))
         });
         let body =
             format!("INSERT INTO {CLASHING} {}", Vec::from_iter(clashes).join(" UNION ALL "));

@@ -1,14 +1,16 @@
 //! The notes of a table with no primary key.
 //!
 //! Turso drops no table's column once any trigger names a rowid, other than as `main.old.rowid` or
-//! `main.new.rowid`. So these triggers read rowids through views.
+//! `main.new.rowid`. So these triggers read rowids through a view, or within a table that has a column of
+//! that name, as [`looked_up`] does.
 
 use super::{FIRST_CLASH, FIRST_ROW, OWN_ROWS, Table, blank_change, exists, follows_replayed};
 use super::{REPLAY, noted, relay, take_notes, unrecorded};
 use crate::Shape;
 use crate::notes::layout::Column;
 use crate::notes::{
-    DELETES, IS_OWN, Likeness, NEW, OLD, PREFIX, REFERS, ROWS, UNSURE, any, unsynced_view,
+    DELETES, IS_OWN, Likeness, NEW, OLD, PREFIX, REFERS, ROWS, UNSURE, any, looked_up,
+    unsynced_view,
 };
 use tidewater_schema::sql::definition::is_constant;
 use tidewater_schema::sql::{commas, literal, quote};
@@ -82,14 +84,11 @@ impl Table<'_> {
         let own = unrecorded(&format!(
             "UPDATE {OWN_ROWS} SET least = main.new.{rowid} WHERE name = {table_name}"
         ));
-        let names = commas(columns().map(|it| quote(&it.name)));
         format!(
             "CREATE TABLE {notes}({likely}, kind, {declared});
              INSERT INTO {notes}(rowid) VALUES ({FIRST_ROW});
              INSERT INTO {OWN_ROWS}(name) VALUES ({table_name});
-             CREATE VIEW {last_note} AS SELECT kind FROM {notes} WHERE rowid = last_insert_rowid();
-             CREATE VIEW {}({rowid}, {names}) AS SELECT {rowid}, {names} FROM {table};",
-            self.with_key()
+             CREATE VIEW {last_note} AS SELECT kind FROM {notes} WHERE rowid = last_insert_rowid();"
         ) + &relay(&noting, &places(""), &take)
             + &on("UPDATE", "new", 0)
             + &on("DELETE", "old", 1)
@@ -103,13 +102,12 @@ impl Table<'_> {
         let sets = commas(layout.columns.iter().map(set));
         let likely = format!("new.{}", noted(OLD, rowid));
         let is_replayed = format!("main.new.rowid > {FIRST_ROW} AND {likely} IS NOT NULL");
-        let chosen = format!(
-            "{CHOSEN} + coalesce((SELECT r.{rowid} FROM {} r WHERE {} \
-             ORDER BY {} DESC, r.{rowid} = {likely} DESC, 1 DESC LIMIT 1), 0)",
-            self.with_key(),
-            likeness.test("r.", false),
-            likeness.test("r.", true)
-        );
+        let [is_same, is_similar] = [true, false].map(|it| likeness.test("r.", it));
+        let rows = format!("{rowid} FROM {table} r WHERE");
+        let best = format!("ORDER BY {is_same} DESC, {rowid} = {likely} DESC, 1 DESC LIMIT 1");
+        let in_place = looked_up(&format!("{rows} {rowid} = {likely} AND {is_same}"), "");
+        let elsewhere = looked_up(&format!("{rows} {in_place} ISNULL AND {is_similar}"), &best);
+        let chosen = format!("{CHOSEN} + coalesce({in_place}, {elsewhere}, 0)");
         let (deletes, is_like) = (format!("(new.kind & {DELETES})"), likeness.test("", false));
         // The change is recorded before the note, so a blank one has the next replay pass it over.
         // The two that follow leave only a `last_insert_rowid()`, which lets it through unnoted.
