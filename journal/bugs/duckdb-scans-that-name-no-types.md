@@ -9,7 +9,8 @@
 - **Later:** A query that was prepared on one connection, and had run unprepared on another, was still misread there. It is now refused if any open connection
   of its token to that node has described it otherwise (`wrong_duckdbs_prepared_query_is_misread`). To go by all that the token has ever seen would refuse
   every prepared query of that column for good.
-- **Open:** That misses a connection that has closed or reached another node, and a query that runs both ways in one transaction. A text scan on a connection
+- **Open:** That misses a connection that has closed or reached another node, and a query that runs both ways in one transaction, which sends what a recursion does
+  (`wrong_duckdbs_prepared_query_is_misread_in_one_transaction`). A text scan on a connection
   that has not listed the tables still rounds (`wrong_duckdbs_text_scan_on_a_second_connection_rounds`). Such a connection sends the same whether its DuckDB attached
   before the change or after, and refusing both was tried and undone, as the table below says. After 32
   generations, earlier ones are used again, and a `LIMIT` is refused as before.

@@ -75,6 +75,7 @@ cases! {
     wrong_duckdb_loses_rows_with_nulls_first_and_a_limit,
     wrong_duckdb_misreads_a_view_after_asking_for_its_history,
     wrong_duckdb_reads_computed_columns_as_raw_bytes,
+    wrong_duckdbs_prepared_query_is_misread_in_one_transaction fails with "reads 1.5 as 46",
     wrong_duckdbs_prepared_query_is_misread_on_another_connection,
     wrong_duckdbs_prepared_query_reads_ten_as_a_huge_integer,
     wrong_duckdbs_text_protocol_rounds_a_new_fraction,
