@@ -387,3 +387,11 @@ test("expected to fail: a row with no key shows once after its push has landed l
   await client.pull();
   assert.equal(await count(), 1);
 });
+
+test("a file lists none but its app's tables and its client's", async (t) => {
+  const db = await workspace(`${PEOPLE}; CREATE TABLE visits (who)`);
+  const phone = await openFile(t, WRITING_OFFLINE[0], db);
+  const tables = await phone.sql("SELECT name FROM sqlite_schema WHERE type = 'table' ORDER BY 1");
+  const others = tables.flat().filter((it) => !/^(sqlite_|turso_|__turso)/.test(it));
+  assert.deepEqual(others, ["people", "visits"]);
+});

@@ -44,19 +44,19 @@ const PREFIX: &str = SYNC_NOTES[0];
 const UNSYNCED: &str = SYNC_NOTES[1];
 /// Before an insert, for each row that has one of its unique keys: the table, the start of that
 /// row's primary key, or else its rowid, and its [`Fate`].
-const CLASHES: &str = "__tw_sync_clashes";
+const CLASHES: &str = "turso_tw_sync_clashes";
 const NOTED_KEY_COLUMNS: usize = 4;
 /// With a table's name. After a change of primary key, each column's old and new values.
-const KEYS: &str = "__tw_sync_keys_";
+const KEYS: &str = "turso_tw_sync_keys_";
 /// With the name of a table that has no primary key. Before an update or a delete: the rowid, the two
 /// flags below, and each column's old and new values.
-const ROWS: &str = "__tw_sync_rows_";
+const ROWS: &str = "turso_tw_sync_rows_";
 const DELETES: i64 = 1;
 /// The client may have inserted the row, which then has any rowid at the home.
 const IS_OWN: i64 = 2;
 
 /// Its column `reads` has 1 and then 0. The others have the names of a rowid.
-const TWICE: &str = "__tw_sync_twice";
+const TWICE: &str = "turso_tw_sync_twice";
 
 /// A note's columns are named by one of these and the table's column.
 const OLD: &str = "old ";

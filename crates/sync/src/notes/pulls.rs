@@ -18,9 +18,9 @@ use tidewater_model::Value;
 use tidewater_model::schema::{CREATE_SYNC_CURSORS, SYNC_CURSORS};
 use tidewater_schema::sql::{literal, quote};
 
-const PULLS: &str = "__tw_sync_pulls";
+const PULLS: &str = "turso_tw_sync_pulls";
 /// The same table, in the record of a leading note whose replay is over.
-const PULLS_AFTERWARDS: &str = "__tw_sync_PULLS";
+const PULLS_AFTERWARDS: &str = "turso_tw_sync_PULLS";
 /// A file that can't push keeps this many notes, and the one that follows its last push.
 const KEPT_NOTES: u32 = 64;
 /// The tables in which the client records its changes.
@@ -28,7 +28,7 @@ pub const CLIENTS_TABLES: [&str; 2] = ["turso_cdc", "turso_cdc_version"];
 
 /// A copy's first table, which so has its second page. Each pull writes in the table's one value which
 /// columns it adds to that file, and in which tables it moves them.
-pub const NEW_COLUMNS: &str = "__tw_sync_new_columns";
+pub const NEW_COLUMNS: &str = "turso_tw_sync_new_columns";
 pub const NEW_COLUMNS_PAGE: u32 = 1;
 pub const NEW_COLUMNS_BYTES: usize = 4000;
 /// It stands there if the file took no notes before that pull.

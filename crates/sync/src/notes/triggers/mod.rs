@@ -27,16 +27,16 @@ const MOST_UNIQUE_KEYS: usize = 32;
 const MOST_COLUMNS: usize = 999;
 
 /// A view, so that no trigger need name a rowid. Earlier ones follow its first row.
-const LAST_CLASH: &str = "__tw_sync_last_clash";
+const LAST_CLASH: &str = "turso_tw_sync_last_clash";
 /// The same for the last note, if that is of [`Fate::Sets`].
-const LAST_SETS: &str = "__tw_sync_last_sets";
+const LAST_SETS: &str = "turso_tw_sync_last_sets";
 /// It stays empty. An insert into it takes the note of a clash.
-const CLASHING: &str = "__tw_sync_clashing";
+const CLASHING: &str = "turso_tw_sync_clashing";
 /// The same for the note of a row's update, just after a clash, and for that of a column which it sets.
-const UPDATING: &str = "__tw_sync_updating";
-const SETTING: &str = "__tw_sync_setting";
+const UPDATING: &str = "turso_tw_sync_updating";
+const SETTING: &str = "turso_tw_sync_setting";
 /// For each table with no primary key, the least rowid that the client has given out since its pull.
-const OWN_ROWS: &str = "__tw_sync_own_rows";
+const OWN_ROWS: &str = "turso_tw_sync_own_rows";
 /// Such a trigger outlasts its table, and the client then names it as it refuses an `ALTER TABLE`.
 const REPLAY: &str = "replay (sync between DROP TABLE and ALTER TABLE)";
 /// The client's list of changes, and the values after the id of one that it neither pushes nor replays.

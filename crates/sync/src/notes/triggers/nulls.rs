@@ -8,7 +8,7 @@ use crate::notes::{UNSYNCED, any};
 use tidewater_schema::sql::quote;
 
 /// Before each update or delete of such a row.
-const NULLS: &str = "__tw_sync_nulls";
+const NULLS: &str = "turso_tw_sync_nulls";
 const REFUSAL: &str = "SELECT RAISE(ABORT, 'this pull would lose a change to a row with a NULL in its \
     primary key: open the file again, and push first')";
 

@@ -8,7 +8,7 @@ use crate::notes::pulls::{UNNOTED, pull_says};
 use tidewater_schema::sql::literal;
 
 /// Its one value names the row that such a replay has deleted last.
-const DELETED: &str = "__tw_sync_deleted";
+const DELETED: &str = "turso_tw_sync_deleted";
 
 pub fn add_to_copy() -> String {
     format!("CREATE TABLE {DELETED}(name); INSERT INTO {DELETED} VALUES (NULL);")
