@@ -16,10 +16,10 @@ use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::Timeouts;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
-use tidewater_model::home::{GroupCall, GroupReply};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply};
 use tidewater_model::hosts::{count_hosts, region_that_the_catalog_needs};
 use tidewater_model::lineage::Rift;
-use tidewater_model::{GroupId, NodeId};
+use tidewater_model::{DbId, GroupId, NodeId};
 
 /// The promised bound on lag.
 const LAG_SECONDS: f64 = 30.0;
@@ -29,6 +29,15 @@ const LOW_DISK: ByteSize = ByteSize::gib(1);
 struct Problem {
     what: String,
     remedy: String,
+}
+
+/// The databases that a group has sealed for a target that doesn't answer it.
+struct Stalled {
+    source: GroupId,
+    target: GroupId,
+    sealed: Vec<DatabaseInfo>,
+    /// Those that the target has taken, so that both hold them.
+    adopted: BTreeSet<DbId>,
 }
 
 /// Everything that was found out for one report.
@@ -58,15 +67,23 @@ impl Control {
         self.survey(Vec::new(), groups).await.groups
     }
 
-    /// The names of the databases that each group has sealed for a target that doesn't answer.
-    async fn stalled(&self, survey: &Survey) -> Vec<(GroupId, GroupId, Vec<String>)> {
+    async fn stalled(&self, survey: &Survey) -> Vec<Stalled> {
         let ask = async |source, target| {
             let call = GroupCall::SealedFor(vec![target]);
             let sealed = match self.router().call_group(source, call, Timeouts::STATUS).await {
                 Ok((GroupReply::Databases(sealed), _)) => sealed,
                 _ => Vec::new(),
             };
-            (source, target, sealed.into_iter().map(|it| it.name).collect())
+            let mut adopted = BTreeSet::new();
+            let asked = sealed.iter().map(|it| (it.db, it.position.epoch.next()));
+            let call = GroupCall::Adopted(asked.collect());
+            if survey.groups.contains_key(&target)
+                && let Ok((GroupReply::Moved(moved), _)) =
+                    self.router().call_group(target, call, Timeouts::STATUS).await
+            {
+                adopted.extend(moved.into_iter().map(|it| it.0));
+            }
+            Stalled { source, target, sealed, adopted }
         };
         let mut asks = Vec::new();
         for (source, led) in &survey.groups {
@@ -176,6 +193,7 @@ impl Control {
         update.iter().for_each(|seen| findings.check_versions(seen));
         findings.check_outdated(|node| self.net().is_outdated(node));
         findings.problems.append(&mut problems);
+        findings.count_once(&stalled);
         let mut report = findings.report();
         versions::add_versions(&mut report, &config, &versions);
         report
@@ -496,19 +514,42 @@ impl Findings<'_> {
         }
     }
 
-    fn check_moves(&mut self, stalled: &[(GroupId, GroupId, Vec<String>)]) {
-        for (source, target, names) in stalled {
-            let which = match &names[..] {
+    /// Counts each database that has arrived only at its new home.
+    fn count_once(&mut self, stalled: &[Stalled]) {
+        for Stalled { source, sealed, adopted, .. } in stalled {
+            let Some(LeaderReport { status, .. }) = self.survey.groups.get_mut(source) else {
+                continue;
+            };
+            for database in sealed.iter().filter(|it| adopted.contains(&it.db)) {
+                status.databases = status.databases.saturating_sub(1);
+                status.size_bytes = status.size_bytes.saturating_sub(database.size_bytes);
+            }
+        }
+    }
+
+    fn check_moves(&mut self, stalled: &[Stalled]) {
+        for Stalled { source, target, sealed, .. } in stalled {
+            let members = self.layout.groups.get(target).map_or(&[][..], |it| &it.route.members);
+            let running = members.iter().filter(|it| self.up.contains(it)).count();
+            let remedy = match self.survey.groups.contains_key(target)
+                || 2 * running > members.len()
+            {
+                true => {
+                    "that group is running, so check the link between the two. The move then goes on by itself"
+                }
+                false => "bring that group or its links back. Write it off only if it is lost",
+            };
+            let which = match &sealed[..] {
                 [] => "some databases".into(),
-                [name] => name.clone(),
-                [name, others @ ..] => format!("{name} and {} more", others.len()),
+                [only] => only.name.clone(),
+                [first, others @ ..] => format!("{} and {} more", first.name, others.len()),
             };
             let (source, target) = (self.group_name(*source), self.group_name(*target));
             self.problem(
                 format!(
                     "{source} can't serve {which}, since the move to {target} has had no answer"
                 ),
-                "bring that group back, or write it off if it is lost",
+                remedy,
             );
         }
     }
