@@ -306,6 +306,7 @@ fn a_copy_stays_if_it_was_converted_or_merged_or_its_table_is_undone_alone() {
         "SELECT group_concat(title) FROM (SELECT title FROM jobs UNION ALL SELECT * FROM old)";
     for (name, copy, kept) in [
         ("logged", logged, "a,new,c,lost b"),
+        ("chance", &logged.replace("'lost ' || old.title", "'plan b'"), "a,new,c"),
         ("cell", "UPDATE old SET what = (SELECT upper(title) FROM jobs WHERE id = 2)", "a,new,c,B"),
         (
             "merged",

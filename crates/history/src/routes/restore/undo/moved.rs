@@ -84,10 +84,12 @@ pub fn copies_of(
                 let places = Vec::from_iter(places.filter(|at| !is_blank(new[*at].as_ref())));
                 // A bare number, such as a count, is too easily alike by chance.
                 let texts = places.iter().copied().filter(|at| matches!(new[*at], Value::Text(_)));
-                let is_telling = words(new, texts).iter().any(|word| rare.contains(word));
+                let had = change.old.as_ref().map_or(Vec::new(), |old| words(old, 1..old.len()));
+                let mut shared = words(new, texts);
+                shared.retain(|word| rare.contains(word) && !had.contains(word));
                 written.extend(places);
                 copies.push(cells(new));
-                ids.push((change.id, is_telling));
+                ids.push((change.id, shared));
             }
             Ok(())
         })?;
@@ -97,7 +99,11 @@ pub fn copies_of(
             pairs = traced_columns([source, heir], &copies, lineage)?;
         }
         let sought: HashSet<_> = missing.iter().map(|row| picked(row, &pairs, 0)).collect();
-        for ((id, is_telling), copy) in ids.into_iter().zip(&copies) {
+        // A word that other rows' copies have too, as of the time of day, tells nothing.
+        let counts = ids.iter().flat_map(|it| it.1.iter().unique().cloned()).counts();
+        let most = copies.len().div_ceil(originals.len()) * stranded.len();
+        for ((id, shared), copy) in ids.into_iter().zip(&copies) {
+            let is_telling = shared.iter().any(|word| counts[word] <= most);
             let is_sought =
                 (is_filled || !pairs.is_empty()) && sought.contains(&picked(copy, &pairs, 1));
             found.extend((is_sought || (is_converted && is_telling)).then_some(id));
