@@ -350,6 +350,7 @@ fn what_was_wiped_goes_back_and_what_came_from_a_dropped_column_stays() {
         ),
         ("table", format!("DROP TABLE jobs; {PRICES}"), 500, 0),
         ("beside", format!("{DAMAGE}; {drop}"), 500, 0),
+        ("itself", format!("UPDATE jobs SET note = note || '!'; {drop}"), 500, 0),
         ("rebuilt", rebuild("price INTEGER", " SELECT id, price") + DAMAGE, 500, 0),
         ("merged", format!("UPDATE jobs SET price = price + note; {drop}"), 507, 1),
     ] {

@@ -50,6 +50,7 @@ impl Outflow {
             let inputs = lineage.inputs(table, column);
             (flow.updates.contains(&(table, column))
                 || (is_rebuilt && !effects.sets(table, column)))
+                && !(table == flow.table && dropped.contains(&column))
                 && inputs.is_none_or(|inputs| dropped.iter().any(|it| inputs.contains(it)))
         };
         let cells = (1..=rows.columns.len()).filter(holds).map(Part::Cell);
