@@ -9,17 +9,31 @@ use tidewater_model::DbId;
 
 /// However narrow the link, a write goes through this often.
 const LONGEST_HOLD: Duration = Duration::from_secs(5);
+/// After this many rounds have left more than they began with, waiting only lengthens the seal.
+const SETBACKS: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Brake {
     /// What has been written in this round beyond half of what the target has taken, in bytes.
     excess: i64,
     written_at: Duration,
+    /// What this round began with, if it is one that catches up.
+    unsent: Option<usize>,
+    setbacks: u32,
 }
 
 impl Brake {
     pub fn start_round(&mut self) {
         self.excess = 0;
+    }
+
+    /// Notes what a round has left for the next.
+    pub fn note_unsent(&mut self, bytes: usize) {
+        self.setbacks += u32::from(self.unsent.replace(bytes).is_some_and(|before| bytes > before));
+    }
+
+    pub fn is_outrun(&self) -> bool {
+        self.setbacks >= SETBACKS
     }
 
     pub fn note_written(&mut self, bytes: u64, now: Duration) {

@@ -239,6 +239,7 @@ impl Home<'_> {
         (leaving.born, leaving.records_from, leaving.rounds) = (None, 0, 0);
         (leaving.unsent, leaving.blocked_since) = (0..u32::MAX, None);
         leaving.changed.clear();
+        leaving.brake = Brake::default();
         self.start_round(db);
     }
 
@@ -289,9 +290,16 @@ impl Home<'_> {
     /// Whether another round would shorten the pause.
     pub(super) fn is_far_behind(&self, db: DbId) -> bool {
         let leaving = &self.leader.moves.leaving[&db];
+        self.unsent_bytes(db) > self.env.config.parcel_bytes
+            && leaving.rounds < ROUNDS
+            && !leaving.brake.is_outrun()
+    }
+
+    /// What has been written that the present round doesn't send.
+    fn unsent_bytes(&self, db: DbId) -> usize {
+        let leaving = &self.leader.moves.leaving[&db];
         let records = self.replica.buffer.bytes_from(db, leaving.records_from) as usize;
-        let unsent = leaving.changed.len() * PAGE_BYTES + records;
-        unsent > self.env.config.parcel_bytes && leaving.rounds < ROUNDS
+        leaving.changed.len() * PAGE_BYTES + records
     }
 
     /// Decides what follows, now that a part has been answered.
@@ -303,6 +311,8 @@ impl Home<'_> {
             self.queue_for_sending(db);
         } else if leaving.parts_in_flight > 0 {
         } else if is_far_behind {
+            let unsent = self.unsent_bytes(db);
+            self.leaving(db).brake.note_unsent(unsent);
             self.start_round(db);
         } else {
             leaving.phase = Phase::Ready;
