@@ -15,5 +15,5 @@ releases of 0.4.0 are covered too.
 
 **Tests.** `wrong_older_writes_still_get_ahead_of_a_put_off_upgrade` and `older_writes_wait_for_formulas_that_may_fail_and_for_new_children`.
 
-**Still open.** In a database of over 64 MiB, reads wait behind an open transaction after a release that only adds an empty `REFERENCES` column:
-`promise_reads_wait_after_a_release_of_an_empty_foreign_key`.
+**Beside it,** an empty new `REFERENCES` column counted as a read of its parent, so in a database of over 64 MiB, reads waited behind an open transaction.
+It now counts only if the column may get a value: `promise_reads_wait_after_a_release_of_an_empty_foreign_key`.

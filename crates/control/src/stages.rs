@@ -16,9 +16,10 @@ use tidewater_catalog::Sql;
 use tidewater_engine::Engine;
 use tidewater_formats::stored::VERSION;
 use tidewater_model::home::{AppStatus, DatabaseInfo, GroupRoute};
-use tidewater_model::rollout::{Halt, Progress, Rollout, Stage};
+use tidewater_model::rollout::{Halt, PUT_OFF, Progress, Rollout, Stage};
+use tidewater_model::updates::Since;
 use tidewater_model::versions::{Revision, StoredVersion};
-use tidewater_model::{AppId, Code, Result, Timestamp, Version};
+use tidewater_model::{AppId, Code, DbId, Result, Timestamp, Version};
 use tidewater_schema::{
     App as Versions, PAUSED_WITHDRAWALS, WITHDRAWALS_IN_TURN, not_rolled_out, withdraw,
 };
@@ -115,6 +116,9 @@ impl Control {
         if rollout.halt.take().is_some() {
             let reports = self.reports(app.id).await?;
             rollout.accepted_failures = progress(statuses(&reports), last.revision()).failed;
+            let resumptions = rollout.resumptions.map_or(0, |it| *it) + 1;
+            rollout.resumptions = Since::new(self.cluster_version().await?, resumptions);
+            rollout.stopped_by = None;
         }
         self.change_rollout(app, rollout).await
     }
@@ -298,7 +302,8 @@ impl Control {
             let rollout = app.versions.rollout().filter(|it| it.changed_at == stop.changed_at);
             let Some(rollout) = rollout.map(|it| Rollout::clone(it)) else { continue };
             let halt = Some(Halt::Stopped { failed: stop.failed, tried: stop.tried });
-            if self.change_rollout(app, Rollout { halt, ..rollout }).await?.is_some() {
+            let stopped_by = Since::new(self.cluster_version().await?, stop.databases.clone());
+            if self.change_rollout(app, Rollout { halt, stopped_by, ..rollout }).await?.is_some() {
                 tracing::warn!(
                     app = name,
                     stop.failed,
@@ -313,12 +318,14 @@ impl Control {
 }
 
 /// A rollout in which too many upgrades have failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Stop {
     pub app: AppId,
     changed_at: Timestamp,
     failed: u64,
     tried: u64,
+    /// Those that have failed, up to [`MOST_NAMED`].
+    databases: BTreeSet<DbId>,
 }
 
 pub(crate) fn stops_due(survey: &Survey) -> impl Iterator<Item = Stop> {
@@ -331,7 +338,13 @@ pub(crate) fn stops_due(survey: &Survey) -> impl Iterator<Item = Stop> {
         let rollout = latest.rollout.as_ref()?;
         let halt = rollout.stop_for(progress(statuses.iter().copied(), latest.revision()))?;
         let Halt::Stopped { failed, tried } = halt else { return None };
-        Some(Stop { app, changed_at: rollout.changed_at, failed, tried })
+        let listed = statuses.iter().flat_map(|it| &it.failed_upgrades).filter(|it| {
+            it.failed_upgrade
+                .as_ref()
+                .is_some_and(|(to, cause)| *to == latest.newest && !cause.starts_with(PUT_OFF))
+        });
+        let databases = listed.map(|it| it.db).take(MOST_NAMED).collect();
+        Some(Stop { app, changed_at: rollout.changed_at, failed, tried, databases })
     })
 }
 

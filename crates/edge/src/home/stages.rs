@@ -33,7 +33,12 @@ impl Home<'_> {
         };
         let has_failed = failed_version(database) == Some(app.newest())
             && latest.is_none_or(|it| it.failed_upgrade && !it.is_put_off);
-        Some(Cow::Owned(app.held_at(app.open_to(&identity.name, version, has_failed))))
+        let stopped_by = app.rollout().and_then(|it| it.stopped_by.as_deref());
+        let has_forgotten = identity.failed_upgrade.is_none()
+            && latest.is_none_or(|it| !it.is_put_off)
+            && stopped_by.is_some_and(|it| it.contains(&db));
+        let open = app.open_to(&identity.name, version, has_failed || has_forgotten);
+        Some(Cow::Owned(app.held_at(open)))
     }
 
     /// The version at which a database starts.

@@ -11,10 +11,15 @@ use crate::sql::definition::is_constant;
 use crate::sql::{Tokens, commas};
 use crate::storage::{Storage, StoredColumn, StoredTable};
 use rusqlite::Connection;
+use tidewater_model::TableId;
 use tidewater_model::schema::Schema;
 
-/// As reads.
-pub fn at_stake([before, after]: [&Storage; 2], schema: &Schema) -> Access {
+/// As reads. `is_written` tells the tables that the migration writes to.
+pub fn at_stake(
+    [before, after]: [&Storage; 2],
+    schema: &Schema,
+    is_written: impl Fn(TableId) -> bool,
+) -> Access {
     let mut access = Access::default();
     for (old, new) in after.tables.iter().filter_map(|new| Some((before.table(new.id)?, new))) {
         if old.strict != new.strict {
@@ -50,8 +55,8 @@ pub fn at_stake([before, after]: [&Storage; 2], schema: &Schema) -> Access {
             if may_break {
                 read(&mut access, old, |_| false);
             }
-            // Even with no default, since the migration may fill the column.
-            if kind == ForeignKey {
+            let is_computed = tested.iter().any(|it| it.generated.is_some());
+            if kind == ForeignKey && (may_break || is_computed || is_written(new.id)) {
                 read_parents(&mut access, before, template);
             }
         }

@@ -68,7 +68,7 @@ impl Effects {
         storages @ [before, after]: [&Storage; 2],
         schema: &Schema,
     ) -> Self {
-        let mut further_rules = defaults::at_stake(storages, schema);
+        let mut further_rules = defaults::at_stake(storages, schema, |it| self.writes(it));
         further_rules.add(&formulas::at_stake(storages, &self.updates()));
         // With foreign keys off, no statement reads the parents of the rows that it inserts.
         let filled = self.statements.iter().filter(|it| !it.is_copy).flat_map(|it| &it.all.inserts);

@@ -106,6 +106,8 @@ fn older_writes_wait_for_formulas_that_may_fail_and_for_new_children() {
         ("ALTER TABLE t ADD c; CREATE UNIQUE INDEX i ON t(ifnull(c, ''))", [false, false, true]),
         ("ALTER TABLE t ADD c; CREATE UNIQUE INDEX i ON t(c ISNULL)", [false, false, true]),
         ("ALTER TABLE t ADD c; CREATE UNIQUE INDEX i ON t(c DESC) WHERE c NOTNULL", [false; 3]),
+        ("ALTER TABLE u ADD c REFERENCES t", [false; 3]),
+        ("ALTER TABLE u ADD c REFERENCES t; UPDATE u SET c = t", [false, false, true]),
         (child, [false; 3]),
         (&format!("{child} INSERT INTO c VALUES (1)"), [false, false, true]),
     ] {

@@ -146,6 +146,8 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
              ALTER TABLE c ALTER COLUMN a TO a REFERENCES u;"
         )
     };
+    let some =
+        |name| other("name") + &format!("INSERT INTO u SELECT * FROM t WHERE name = '{name}';");
     for (file, write, is_same) in [
         (anew.clone(), "INSERT INTO t VALUES (1, 'South')", false),
         (anew + "INSERT INTO t VALUES (1, 'North')", "INSERT INTO t VALUES (2, 'South')", true),
@@ -153,6 +155,10 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
         (other("name") + "INSERT INTO u VALUES (2, 'E')", "INSERT INTO u VALUES (1, 'S')", false),
         (other("title"), "INSERT INTO u VALUES (1, 'South')", false),
         (other("name") + "INSERT INTO u SELECT * FROM t", "UPDATE u SET name = 'N'", true),
+        (some("North"), "UPDATE u SET name = 'N'", true),
+        (some("North") + "DROP TABLE t", "UPDATE u SET name = 'N'", true),
+        (some("East"), "INSERT INTO u VALUES (1, 'South')", false),
+        (some("East") + "DROP TABLE t", "INSERT INTO u VALUES (1, 'South')", false),
     ] {
         let mut fleet = Fleet::new(&format!("{PARENT} CREATE TABLE c(a REFERENCES t)"));
         fleet.sql(1, "INSERT INTO t VALUES (1, 'North'), (2, 'East')");
