@@ -34,7 +34,6 @@ OPEN_BUGS = {
     "overload/stop_region_stays_slow_long_after_a_burst_that_filled_its_queues": "after the burst",
     "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
     "homes/stop_chained_transactions_shut_out_other_writers": "got UNAVAILABLE",
-    "homes/promise_reads_wait_after_a_release_of_an_empty_foreign_key": "gave UNAVAILABLE",
     "statements/wrong_view_of_0_4_0_over_a_nested_join_changes_its_columns": "FROM shifts",
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
     "replicas/wrong_write_off_uses_lsns_again_before_an_update_is_finalized": "and missed",
