@@ -26,6 +26,9 @@ const STREAMS: usize = 1024;
 /// A cursor's size is known only once it has run, so only this many run at once.
 const OPENING_CURSORS: usize = 8;
 const WAITING_REQUESTS: usize = 4096;
+/// While a transaction's next request is looked for, so many times the usual load may wait. Past the
+/// first, a request that would start outside a transaction is refused. At the second, reading stops.
+const OVERLOADS: (usize, usize) = (4, 8);
 
 pub enum Action {
     /// Check this token, then send [`Message::hello_ok`], or [`Message::hello_error`] and close.
@@ -48,6 +51,24 @@ struct ClientMessage {
     request: Option<read::Request>,
 }
 
+/// What can still be read of a request whose SQL or arguments can't.
+#[derive(Deserialize)]
+struct Outline {
+    #[serde(rename = "type")]
+    kind: MessageKind,
+    request_id: i32,
+    request: Ids,
+}
+
+#[derive(Deserialize)]
+struct Ids {
+    #[serde(rename = "type")]
+    kind: RequestKind,
+    sql_id: Option<i32>,
+    stream_id: Option<i32>,
+    cursor_id: Option<i32>,
+}
+
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum MessageKind {
@@ -61,6 +82,8 @@ pub struct Socket {
     stored: StoredSql,
     last_key: StreamKey,
     stream_ids: HashMap<i32, StreamKey>,
+    /// The last streams that were one too many. Clients use a stream before they hear of that.
+    refused_ids: VecDeque<i32>,
     cursor_ids: HashMap<i32, StreamKey>,
     streams: HashMap<StreamKey, Stream>,
     /// Streams whose next request waits for other cursors to open.
@@ -73,7 +96,10 @@ pub struct Socket {
 impl Socket {
     /// Takes one text message. An error is a breach of the protocol, and ends the connection.
     pub fn receive(&mut self, json: &[u8]) -> Result<()> {
-        let message: ClientMessage = read::parse(json)?;
+        let message: ClientMessage = match read::parse(json) {
+            Ok(message) => message,
+            Err(error) => return self.refuse_unreadable(json, error),
+        };
         match message.kind {
             MessageKind::Hello => {
                 self.greeted = true;
@@ -82,7 +108,8 @@ impl Socket {
             MessageKind::Request if self.greeted => {
                 let id = required(message.request_id, "request_id")?;
                 let request = required(message.request, "request")?;
-                self.refuse_id_in_use(&request)?;
+                let read::Request { kind, sql_id, stream_id, cursor_id, .. } = request;
+                self.refuse_id_in_use(&Ids { kind, sql_id, stream_id, cursor_id })?;
                 match self.accept(id, request, json.len()) {
                     Ok(Some(kind)) => self.respond(id, Response::Bare(kind)),
                     Ok(None) => {}
@@ -92,6 +119,18 @@ impl Socket {
             MessageKind::Request => return Err(malformed("the first message must be `hello`")),
         }
         Ok(())
+    }
+
+    /// A value such as half a surrogate pair comes from an app's user, and fails only its own request.
+    fn refuse_unreadable(&mut self, json: &[u8], error: Error) -> Result<()> {
+        match read::parse(json) {
+            Ok(Outline { kind: MessageKind::Request, request_id, request }) if self.greeted => {
+                self.refuse_id_in_use(&request)?;
+                self.respond(request_id, error.into());
+                Ok(())
+            }
+            _ => Err(error),
+        }
     }
 
     pub fn complete(&mut self, key: StreamKey, reply: Result<SqlReply>) {
@@ -106,7 +145,18 @@ impl Socket {
 
     /// When it is full, stop reading, so that TCP slows the client down.
     pub fn is_full(&self) -> bool {
-        self.waiting >= WAITING_REQUESTS || self.waiting_bytes >= REQUEST_BYTES
+        self.holds(1)
+    }
+
+    /// Whether to read on although it is full. What fills it may be waiting for a transaction whose
+    /// next request is further back.
+    pub fn awaits_transaction(&self) -> bool {
+        !self.holds(OVERLOADS.1)
+            && self.streams.values().any(|it| it.is_in_transaction() && it.is_idle())
+    }
+
+    fn holds(&self, loads: usize) -> bool {
+        self.waiting >= loads * WAITING_REQUESTS || self.waiting_bytes >= loads * REQUEST_BYTES
     }
 
     /// Its stored SQL, its requests and its cursors, less any cursor's rows that are `large`.
@@ -136,7 +186,7 @@ impl Socket {
 
     /// Clients send on without waiting. After a mere error, what follows would run the other text,
     /// join the other stream's transaction, or read the other cursor's rows.
-    fn refuse_id_in_use(&self, request: &read::Request) -> Result<()> {
+    fn refuse_id_in_use(&self, request: &Ids) -> Result<()> {
         let (field, id) = match request.kind {
             RequestKind::StoreSql => ("sql_id", request.sql_id.filter(|id| self.stored.has(*id))),
             RequestKind::OpenStream => {
@@ -203,13 +253,18 @@ impl Socket {
 
     fn stream_key(&self, id: Option<i32>) -> Result<StreamKey> {
         let id = required(id, "stream_id")?;
-        self.stream_ids.get(&id).copied().ok_or_else(|| not_open("stream", id))
+        self.stream_ids.get(&id).copied().ok_or_else(|| match self.refused_ids.contains(&id) {
+            true => too_many_streams(),
+            false => not_open("stream", id),
+        })
     }
 
     fn open_stream(&mut self, id: i32) -> Result<()> {
+        self.refused_ids.retain(|it| *it != id);
         if self.stream_ids.len() >= STREAMS {
-            let message = format!("a connection is limited to {STREAMS} streams: close some");
-            return Err(Code::TooLarge.error(message));
+            self.refused_ids.push_front(id);
+            self.refused_ids.truncate(STREAMS);
+            return Err(too_many_streams());
         }
         self.last_key.0 += 1;
         self.stream_ids.insert(id, self.last_key);
@@ -226,9 +281,19 @@ impl Socket {
     }
 
     fn enqueue(&mut self, key: StreamKey, job: Job) {
+        let is_crowded = self.holds(OVERLOADS.0);
         self.waiting += 1;
         self.waiting_bytes += job.bytes;
-        self.streams.get_mut(&key).expect("an id names a stream").queue.push_back(job);
+        let stream = self.streams.get_mut(&key).expect("an id names a stream");
+        let is_refused = is_crowded
+            && stream.is_idle()
+            && !stream.is_in_transaction()
+            && matches!(job.task, Task::Run(_) | Task::OpenCursor(_));
+        stream.queue.push_back(job);
+        if is_refused {
+            stream.start();
+            return self.finish(key, Err(crowded()));
+        }
         self.advance(key);
     }
 
@@ -283,6 +348,15 @@ impl Socket {
     fn respond(&mut self, request_id: i32, response: Response) {
         self.actions.push_back(Action::Send(Message(Content::Response(request_id, response))));
     }
+}
+
+fn too_many_streams() -> Error {
+    Code::TooLarge.error(format!("a connection is limited to {STREAMS} streams: close some"))
+}
+
+fn crowded() -> Error {
+    Code::Unavailable
+        .error("too much is waiting on this connection, so this did not run: try again shortly")
 }
 
 fn not_open(what: &str, id: i32) -> Error {

@@ -65,6 +65,10 @@ impl Stream {
         self.running.as_ref().is_some_and(|job| job.opens_cursor)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.running.is_none() && self.queue.is_empty()
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         self.standing.names_transaction()
     }

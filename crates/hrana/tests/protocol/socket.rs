@@ -221,3 +221,47 @@ fn a_client_that_outruns_its_replies_is_slowed_down() {
     peer.answer_all();
     assert!(!peer.socket.is_full());
 }
+
+#[test]
+fn an_argument_that_cant_be_read_fails_only_its_request() {
+    let mut peer = Peer::greeted();
+    peer.open(1);
+    let half_a_pair = br#"{"type":"request","request_id":77,"request":{"type":"execute",
+        "stream_id":1,"stmt":{"sql":"SELECT ?","args":[{"type":"text","value":"a\ud83d"}]}}}"#;
+    peer.socket.receive(half_a_pair).unwrap();
+    peer.execute(1, "next");
+    peer.answer_all();
+    assert_eq!(peer.replies[1]["request_id"], 77);
+    assert_eq!(peer.replies[1]["error"]["code"], "BAD_REQUEST");
+    assert_eq!(peer.replies[2]["type"], "response_ok");
+}
+
+#[test]
+fn a_request_on_one_stream_too_many_names_the_limit() {
+    let mut peer = Peer::greeted();
+    (0..=1024).for_each(|stream| peer.open(stream));
+    peer.execute(1024, "x");
+    assert_eq!(peer.replies.last().unwrap()["error"]["code"], "TOO_LARGE");
+}
+
+#[test]
+fn a_commit_is_reached_behind_any_number_of_large_writes() {
+    let mut peer = Peer::greeted();
+    peer.open(0);
+    peer.execute(0, "BEGIN");
+    peer.answer_all();
+    let args = json!([{"type": "text", "value": "x".repeat(1 << 20)}]).to_string();
+    for stream in 1..=140 {
+        peer.open(stream);
+        let write = format!(
+            r#"{{"type":"request","request_id":-{stream},"request":{{"type":"execute",
+            "stream_id":{stream},"stmt":{{"sql":"a","args":{args}}}}}}}"#
+        );
+        peer.socket.receive(write.as_bytes()).unwrap();
+        assert!(peer.socket.awaits_transaction());
+    }
+    peer.execute(0, "COMMIT");
+    let refused = peer.replies.iter().filter(|reply| reply["error"]["code"] == "UNAVAILABLE");
+    assert_eq!((peer.calls.len(), refused.count()), (128 + 1, 12));
+    assert!(peer.socket.is_full() && !peer.socket.awaits_transaction());
+}
