@@ -141,8 +141,17 @@ impl Control {
             peers.iter().map(async |id| Some((*id, self.checkup_of(*id, &peers).await?)));
         let checkups = join_all(checkups.collect::<Vec<_>>());
         let versions = self.versions_of(config.nodes.iter().map(|node| node.id).collect());
-        let (survey, mut up, troubles, checkups, versions) =
-            futures::join!(survey, self.nodes_up(&config), self.troubles(), checkups, versions);
+        let in_force = listed.as_ref().map(|it| it.in_force).unwrap_or_default();
+        let shortages =
+            join_all(Vec::from_iter(peers.iter().map(|id| self.shortages_of(*id, in_force))));
+        let (survey, mut up, troubles, checkups, versions, shortages) = futures::join!(
+            survey,
+            self.nodes_up(&config),
+            self.troubles(),
+            checkups,
+            versions,
+            shortages
+        );
         // A catalog that only waits to be vouched for is reported as that.
         let mut waiting = survey.nodes.values().flat_map(|node| &node.unvouched);
         if waiting.any(|(group, _)| *group == GroupId::CATALOG) {
@@ -181,6 +190,7 @@ impl Control {
         findings.check_lake();
         findings.check_rifts(&returned);
         config.nodes.iter().for_each(|node| findings.check_node(node));
+        peers.iter().zip(shortages).for_each(|(id, it)| findings.check_shortages(*id, it));
         findings.check_groups();
         findings.check_seats();
         findings.check_moves(&stalled);
@@ -559,6 +569,15 @@ impl Findings<'_> {
     }
 
     /// A member that the cluster has let go is not reported as down, though its groups miss it.
+    fn check_shortages(&mut self, node: NodeId, lacking: Vec<String>) {
+        for what in lacking {
+            self.problem(
+                format!("{} is refusing work for lack of {what}", self.names([&node]).concat()),
+                "send it less at once, or raise that limit. It recovers by itself",
+            );
+        }
+    }
+
     fn check_seats(&mut self) {
         for node in self.layout.nodes.values().map(|node| &node.config) {
             let is_missed = self.is_dead(node.id)

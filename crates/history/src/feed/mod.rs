@@ -11,3 +11,4 @@ pub mod recall;
 mod releases;
 mod sorter;
 mod transactions;
+pub mod unread;

@@ -17,12 +17,18 @@ use tidewater_model::{Code, DbId, Error, Lsn, Result, SnapshotId, TableId, Times
 const RECORD: u64 = 0;
 const OWN_SCHEMA: u64 = 1;
 const FIRST_CHANGE: u64 = 2;
+/// A larger window of one database waits on disk, since many of those are kept.
+const RESIDENT_BYTES: usize = 1 << 20;
 
 pub struct Transactions {
     entries: Peekable<Sorted>,
     /// The snapshot, database and LSN of the last record.
     last: [u64; 3],
+    /// A whole record that was taken too soon.
+    put_back: Option<Record>,
     pub bytes: usize,
+    /// About how much memory it holds between records.
+    pub memory_bytes: usize,
     pub keys: Keys,
     /// What checking those has found.
     pub old_keys: HashMap<(DbId, TableId), OldKeys>,
@@ -50,9 +56,15 @@ impl Transactions {
             keys.note(&found);
             sorter.add(&shared.folder, key(&found), |out| encode(found, out)).map_err(disk_failed)
         };
-        let (sorter, keys) = wait(shared.lake.gather(window, restating, add))?;
+        let (mut sorter, keys) = wait(shared.lake.gather(window, restating, add))?;
+        if window.db.is_some() && sorter.total_bytes > RESIDENT_BYTES {
+            // On a full disk it stays in memory.
+            _ = sorter.spill(&shared.folder);
+        }
         Ok(Self {
             bytes: sorter.total_bytes,
+            memory_bytes: sorter.bytes_once_finished(),
+            put_back: None,
             keys,
             old_keys: HashMap::new(),
             last: [0; 3],
@@ -67,7 +79,17 @@ impl Transactions {
     }
 
     pub fn has_more(&mut self) -> bool {
-        self.entries.peek().is_some()
+        self.put_back.is_some() || self.entries.peek().is_some()
+    }
+
+    /// Keeps the last record, with its changes, for [`Self::take_back`].
+    pub fn put_back(&mut self, record: Record) {
+        self.memory_bytes += record.changes.0.len();
+        self.put_back = Some(record);
+    }
+
+    pub fn take_back(&mut self) -> Option<Record> {
+        self.put_back.take().inspect(|record| self.memory_bytes -= record.changes.0.len())
     }
 
     /// Passes over the changes of the last that have not been taken.

@@ -21,8 +21,14 @@ use tidewater_auth::Grant;
 use tidewater_control::Segments;
 use tidewater_lake::Database;
 use tidewater_model::home::DatabaseInfo;
-use tidewater_model::{Code, GroupId, Position, Result};
+use tidewater_model::memory::MEMORY;
+use tidewater_model::{Code, Error, GroupId, Position, Result};
+use tidewater_net::client_files;
 use tokio_util::io::ReaderStream;
+
+const CHUNK_BYTES: usize = 256 << 10;
+/// While it is downloaded, an export holds a chunk as it is read, as it is passed on and as it is sent.
+const DOWNLOAD_BYTES: usize = 3 * CHUNK_BYTES;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,6 +44,8 @@ pub(super) async fn get(
     Extension(caller): Extension<Grant>,
     Query(options): Query<Options>,
 ) -> Result<impl IntoResponse> {
+    let mut held = (client_files::take(1).ok_or_else(no_file)?, MEMORY.claim(&name));
+    held.1.resize(DOWNLOAD_BYTES)?;
     let (db, (file, position)) = match options {
         Options { at, written_off: false } => {
             let database = history.named_in(&name, caller.only_app(), at.or(Some(At::Now))).await?;
@@ -65,11 +73,21 @@ pub(super) async fn get(
     ];
     let chunks = ReaderStream::with_capacity(tokio::fs::File::from_std(file), 256 << 10);
     let erased = history.0.control.router().net().erased().clone();
-    let chunks = chunks.map(move |chunk| match erased.contains(db) {
-        true => Err(tidewater_lake::was_erased(&name)),
-        false => chunk.map_err(failed),
+    let chunks = chunks.map(move |chunk| {
+        let _until_the_last_chunk = &held;
+        match erased.contains(db) {
+            true => Err(tidewater_lake::was_erased(&name)),
+            false => chunk.map_err(failed),
+        }
     });
     Ok((headers, Body::from_stream(chunks)))
+}
+
+fn no_file() -> Error {
+    Code::Unavailable.error(
+        "this lake node's clients hold all the open files that they may: try again, with fewer \
+         exports at once",
+    )
 }
 
 fn from_lake(shared: &Shared, database: &Database) -> Result<(File, Position)> {
