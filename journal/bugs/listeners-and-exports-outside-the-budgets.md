@@ -21,3 +21,5 @@ Waiting for memory at the home would block the threads that free it.
 
 **Not done.** The asking edge still counts a page only once it has come, since it can't know the size before. It asks for none while its budget is overdrawn and that database holds the most.
 The disk that windows take is bounded only beyond the first eight.
+
+**Ruled out.** A snapshot's replaced pages do count: `Lasting::shrink` adds them up whenever 128 KiB or a sixteenth more has been replaced, and the transaction claims that.

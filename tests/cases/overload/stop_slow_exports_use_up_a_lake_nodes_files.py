@@ -26,7 +26,7 @@ with cluster("--lakes", 1, "--edge-threads", 2) as c:
         return clients[-1].recv(1000)
 
     def is_reported() -> bool:
-        return "lack of open files for clients" in str(c.manage("GET", "/v1/status")["problems"])
+        return "lack of open files for clients" in str(c.manage("GET", "status")["problems"])
 
     def is_reported_meanwhile() -> bool:
         if b" 200 " not in export():
