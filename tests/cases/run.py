@@ -27,10 +27,6 @@ CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 OPEN_BUGS = {
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
     "erasure/leak_backup_brings_back_bytes_that_0_4_0_erased": "complete: True",
-    "overload/slow_listeners_past_eight_gather_their_backlog_again_for_each_page": "an event costs",
-    "overload/stop_burst_of_exports_ends_an_edge_for_lack_of_files": "the edge has exited",
-    "overload/stop_listeners_that_resume_at_once_fill_lake_memory": "expected at most",
-    "overload/stop_listeners_that_resume_in_an_outage_fill_edge_memory": "expected at most",
     "overload/stop_region_stays_slow_long_after_a_burst_that_filled_its_queues": "after the burst",
     "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
     "homes/stop_chained_transactions_shut_out_other_writers": "got UNAVAILABLE",
