@@ -26,7 +26,10 @@ CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 # The open bugs among the cases that CI leaves out, each with the text that it must fail with.
 OPEN_BUGS = {
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
-    "erasure/leak_backup_brings_back_bytes_that_0_4_0_erased": "complete: True",
+    "erasure/leak_erasure_reads_as_complete_just_after_a_put_back": "complete: True",
+    "erasure/leak_unfinalized_cluster_calls_an_erasure_complete_beside_a_put_back_region": (
+        "complete: True"
+    ),
     "overload/stop_region_stays_slow_long_after_a_burst_that_filled_its_queues": "after the burst",
     "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
     "homes/stop_chained_transactions_shut_out_other_writers": "got UNAVAILABLE",
@@ -36,7 +39,7 @@ OPEN_BUGS = {
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
     "recovery/wrong_snapshot_falls_if_its_only_witness_goes_with_the_store": "snapshot fell",
     "rollouts/wrong_withdrawal_of_a_stage_of_0_4_0_gives_used_ids_again": "invoice got 2",
-    "store/stop_bulk_load_beside_a_damaged_shared_file_stops_all_iceberg_loads": "got UNAVAILABLE",
+    "store/stop_damaged_fresh_file_stops_all_iceberg_loads": "the load was refused: 503",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",
     "sync/loss_first_pull_after_the_update_moves_an_unpushed_edit_to_another_column": "'555'",
