@@ -24,5 +24,7 @@ groups hold a database during its hand-over. Once a move has stalled, `status` a
 there, which costs one call. Until then, a database that is being handed over may still count twice. If the target is running, the remedy names the link.
 `wrong_status_counts_databases_twice_behind_a_cut_link` checks both in Chromium too. It rests on timing, so CI leaves it out.
 
-**Two more.** The heading said "Healthy" beside a stopped rollout, as it went by `status` alone. It now counts those (`console-wording.test.js`).
-A preview named a table that a release changed and dropped by its stored name (`wrong_preview_shows_a_dropped_tables_stored_name`).
+**The heading** said "Healthy" beside a stopped rollout, as it went by `status` alone. It now counts those (`console-wording.test.js`).
+
+**Still open.** A preview calls a table that a release changed and dropped by its stored name, which `TableReport::new` takes
+(`wrong_preview_shows_a_dropped_tables_stored_name`, marked to fail). `tables::as_last_named` has the right one. No fix was tried.
