@@ -8,5 +8,5 @@
 - **Cost:** Entries that were deleted directly from an index whose rowids are left to chance come back only if `--table` names it. A row gets the entry that inserting
   it would give, even if an update trigger had given it another.
 - **Wrong guess:** That named rowids need no steps. A row with a text key may come back under a new rowid.
-- **Test:** `wrong_table_restore_leaves_a_trigger_kept_search_table_behind`, `wrong_only_deleted_indexes_an_edited_row_twice` and
-  `wrong_narrow_restore_leaves_standalone_indexes_out_of_step`.
+- **Test:** `wrong_table_restore_leaves_a_trigger_kept_search_table_behind`, `wrong_only_deleted_indexes_an_edited_row_twice`,
+  `wrong_narrow_restore_leaves_standalone_indexes_out_of_step` and `wrong_table_restore_of_a_remade_table_leaves_a_shared_index_behind`.

@@ -8,7 +8,7 @@ use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::references::shown;
 use crate::rows::ComparedTable;
 use crate::search::{check_contentless, is_followed, is_over, rebuild_indexes};
-use crate::upkeep::{Upkeep, is_kept_only_by};
+use crate::upkeep::{Upkeep, fire_for_all, is_kept_only_by};
 use crate::{Keys, Since, Sink, Summary, TableSql, TableSummary, bare};
 use rusqlite::Connection;
 use tidewater_model::schema::SYNC_CURSORS;
@@ -89,13 +89,32 @@ impl Restore<'_> {
     fn mend_shared_indexes(
         &self,
         rows: &ComparedTable,
-        both @ [_, then]: [&[Object]; 2],
+        both @ [now, then]: [&[Object]; 2],
         missed: Option<&Keys>,
         sink: Sink<'_>,
     ) -> Result<()> {
+        let today = now.iter().find(|it| it.has_rows() && it.name.eq_ignore_ascii_case(&rows.name));
         for index in then.iter().filter(|it| it.kind == "virtual" && !self.scope.has(&it.name)) {
-            if stays(index, both) && !is_kept_only_by(index, &rows.name, both) {
-                self.replace_entries(rows, &Upkeep::of_standalone(then, index), missed, sink)?;
+            if !stays(index, both) || is_kept_only_by(index, &rows.name, both) {
+                continue;
+            }
+            let steps = Upkeep::of_standalone(then, index);
+            if today.is_some_and(|it| stays(it, both)) {
+                self.replace_entries(rows, &steps, missed, sink)?;
+                continue;
+            }
+            if let Some(today) = today {
+                let rows = ComparedTable::new(self.current, &today.name)?;
+                fire_for_all(
+                    (self.current, &rows),
+                    "DELETE",
+                    &Upkeep::of_standalone(now, index),
+                    sink,
+                )?;
+            }
+            // Dropping a table leaves its entries behind.
+            for event in ["DELETE", "INSERT"] {
+                fire_for_all((self.wanted, rows), event, &steps, sink)?;
             }
         }
         Ok(())

@@ -156,6 +156,20 @@ pub fn is_kept_only_by(index: &Object, table: &str, [now, then]: [&[Object]; 2])
     !steps.is_empty() && steps.iter().chain(&Upkeep::all(now, index)).all(|it| it.is_on(table))
 }
 
+/// Sends the steps that follow an event, for each row that a file has in the table.
+pub fn fire_for_all(
+    (file, rows): (&Connection, &ComparedTable),
+    event: &str,
+    steps: &[Upkeep<'_>],
+    sink: Sink<'_>,
+) -> Result<()> {
+    rows.each(file, None, |row| {
+        let key = rows.sql.key_of(&row);
+        let mut steps = steps.iter().filter(|it| it.follows(event, &rows.name));
+        steps.try_for_each(|it| sink(it.statement((rows, &key), [file; 2], false)?))
+    })
+}
+
 impl Restore<'_> {
     /// Follows the statements that put a table back, and replaces its entries in an index that it
     /// shares with others. With `missed` keys, a plan has run, which may have indexed them too.
