@@ -40,6 +40,7 @@ OPEN_BUGS = {
     "recovery/wrong_snapshot_falls_if_its_only_witness_goes_with_the_store": "snapshot fell",
     "rollouts/wrong_withdrawal_of_a_stage_of_0_4_0_gives_used_ids_again": "invoice got 2",
     "store/stop_damaged_fresh_file_stops_all_iceberg_loads": "the load was refused: 503",
+    "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",
     "sync/loss_first_pull_after_the_update_moves_an_unpushed_edit_to_another_column": "'555'",
