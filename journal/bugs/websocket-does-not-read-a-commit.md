@@ -10,6 +10,8 @@ a transaction gets `UNAVAILABLE` and has not run. Reading stops at 256 MiB, whic
 
 **Cost.** Such a socket may hold more, all of which counts against the node's budget.
 
-**Two smaller faults.** Half a surrogate pair in an argument closed the socket, with all its transactions. A request whose type and ids can be read
-now fails alone, as over HTTP. And a request on the 1,025th stream was told only that the stream was not open. It now names the limit.
+**Tried and undone.** Half a surrogate pair in an argument closes the socket with code 1007. Failing only that request let the rest of its transaction
+commit, where over HTTP it is lost, and `transactions.test.js` caught that. A fix would have to roll back that stream's transaction.
+
+**A smaller fault.** A request on the 1,025th stream was told only that the stream was not open. It now names the limit.
 The tests are in `hrana/tests/protocol/socket.rs`.

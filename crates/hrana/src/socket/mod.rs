@@ -51,24 +51,6 @@ struct ClientMessage {
     request: Option<read::Request>,
 }
 
-/// What can still be read of a request whose SQL or arguments can't.
-#[derive(Deserialize)]
-struct Outline {
-    #[serde(rename = "type")]
-    kind: MessageKind,
-    request_id: i32,
-    request: Ids,
-}
-
-#[derive(Deserialize)]
-struct Ids {
-    #[serde(rename = "type")]
-    kind: RequestKind,
-    sql_id: Option<i32>,
-    stream_id: Option<i32>,
-    cursor_id: Option<i32>,
-}
-
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum MessageKind {
@@ -96,10 +78,7 @@ pub struct Socket {
 impl Socket {
     /// Takes one text message. An error is a breach of the protocol, and ends the connection.
     pub fn receive(&mut self, json: &[u8]) -> Result<()> {
-        let message: ClientMessage = match read::parse(json) {
-            Ok(message) => message,
-            Err(error) => return self.refuse_unreadable(json, error),
-        };
+        let message: ClientMessage = read::parse(json)?;
         match message.kind {
             MessageKind::Hello => {
                 self.greeted = true;
@@ -108,8 +87,7 @@ impl Socket {
             MessageKind::Request if self.greeted => {
                 let id = required(message.request_id, "request_id")?;
                 let request = required(message.request, "request")?;
-                let read::Request { kind, sql_id, stream_id, cursor_id, .. } = request;
-                self.refuse_id_in_use(&Ids { kind, sql_id, stream_id, cursor_id })?;
+                self.refuse_id_in_use(&request)?;
                 match self.accept(id, request, json.len()) {
                     Ok(Some(kind)) => self.respond(id, Response::Bare(kind)),
                     Ok(None) => {}
@@ -119,18 +97,6 @@ impl Socket {
             MessageKind::Request => return Err(malformed("the first message must be `hello`")),
         }
         Ok(())
-    }
-
-    /// A value such as half a surrogate pair comes from an app's user, and fails only its own request.
-    fn refuse_unreadable(&mut self, json: &[u8], error: Error) -> Result<()> {
-        match read::parse(json) {
-            Ok(Outline { kind: MessageKind::Request, request_id, request }) if self.greeted => {
-                self.refuse_id_in_use(&request)?;
-                self.respond(request_id, error.into());
-                Ok(())
-            }
-            _ => Err(error),
-        }
     }
 
     pub fn complete(&mut self, key: StreamKey, reply: Result<SqlReply>) {
@@ -186,7 +152,7 @@ impl Socket {
 
     /// Clients send on without waiting. After a mere error, what follows would run the other text,
     /// join the other stream's transaction, or read the other cursor's rows.
-    fn refuse_id_in_use(&self, request: &Ids) -> Result<()> {
+    fn refuse_id_in_use(&self, request: &read::Request) -> Result<()> {
         let (field, id) = match request.kind {
             RequestKind::StoreSql => ("sql_id", request.sql_id.filter(|id| self.stored.has(*id))),
             RequestKind::OpenStream => {

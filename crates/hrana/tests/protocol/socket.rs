@@ -223,20 +223,6 @@ fn a_client_that_outruns_its_replies_is_slowed_down() {
 }
 
 #[test]
-fn an_argument_that_cant_be_read_fails_only_its_request() {
-    let mut peer = Peer::greeted();
-    peer.open(1);
-    let half_a_pair = br#"{"type":"request","request_id":77,"request":{"type":"execute",
-        "stream_id":1,"stmt":{"sql":"SELECT ?","args":[{"type":"text","value":"a\ud83d"}]}}}"#;
-    peer.socket.receive(half_a_pair).unwrap();
-    peer.execute(1, "next");
-    peer.answer_all();
-    assert_eq!(peer.replies[1]["request_id"], 77);
-    assert_eq!(peer.replies[1]["error"]["code"], "BAD_REQUEST");
-    assert_eq!(peer.replies[2]["type"], "response_ok");
-}
-
-#[test]
 fn a_request_on_one_stream_too_many_names_the_limit() {
     let mut peer = Peer::greeted();
     (0..=1024).for_each(|stream| peer.open(stream));
