@@ -26,5 +26,5 @@ there, which costs one call. Until then, a database that is being handed over ma
 
 **The heading** said "Healthy" beside a stopped rollout, as it went by `status` alone. It now counts those (`console-wording.test.js`).
 
-**Still open.** A preview calls a table that a release changed and dropped by its stored name, which `TableReport::new` takes
-(`wrong_preview_shows_a_dropped_tables_stored_name`, marked to fail). `tables::as_last_named` has the right one. No fix was tried.
+A preview also called a table that a release changed and dropped by its stored name, which `TableReport::new` takes
+(`wrong_preview_shows_a_dropped_tables_stored_name`). It now takes the name from `tables::as_last_named`, and that test passes.

@@ -281,9 +281,15 @@ impl Carried {
                 releases.push(release);
             }
             for release in &mut releases {
+                let named = tables::as_last_named(Some(&app), release.version)?;
                 let later = (release.version.0 + 1..=to.0).flat_map(|it| &namesakes[&Version(it)]);
                 release.tables.iter_mut().for_each(|it| {
-                    it.last_names = last_names([it.id].into(), later.clone(), &before)
+                    it.last_names = last_names([it.id].into(), later.clone(), &before);
+                    // A table that has been dropped is stored under a name that no user knows.
+                    if let Some(table) = named.iter().find(|table| table.id == it.id) {
+                        let stored = std::mem::replace(&mut it.table, owner_name(table).into());
+                        it.last_names.push(stored);
+                    }
                 });
                 release.differs = !release.doubts.unlike.is_empty();
                 release.unlike = last_names(release.doubts.unlike.clone(), later, &before);

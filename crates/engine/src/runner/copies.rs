@@ -16,7 +16,7 @@ impl Runner<'_, '_> {
         match self.missing_in_copy(sql.trim_start()) {
             Some(name) => Err(syntax::error(
                 codes::OTHER,
-                &format!("no such column: {name}. Add it first, and rebuild its table afterwards"),
+                format!("no such column: {name}. Add it first, and rebuild its table afterwards"),
             )),
             None => Ok(()),
         }

@@ -758,6 +758,10 @@ fn idle_databases_keep_a_default_whose_upgrade_the_store_has_lost() {
 
     cluster.put_back(&["store"]).unwrap();
     wait_for_problem(&cluster, "put back from an older copy");
+    // One of them may not have the app's versions in its cache.
+    for node in ["lake-1", "lake-2"] {
+        cluster.client_of(node).unwrap().post("/v1/lake/reseed", json!({"preview": true})).unwrap();
+    }
     assert_eq!(steps(&reseed(&cluster))["idle"][0], "reseed");
     assert_eq!(query_now(&client, "field", "SELECT count(*) FROM jobs WHERE cost = 5"), count);
     ["acme", "idle"].iter().for_each(|db| check_in_step(&client, db, &[]));
