@@ -119,7 +119,8 @@ pub fn can_be_solved(
     others: &[&Column],
 ) -> Result<bool> {
     /// Each takes the new number, the old one and the others, and must give the same for all rows.
-    const RULES: [fn(f64, f64, &[f64]) -> f64; 5] = [
+    type Rule = fn(f64, f64, &[f64]) -> f64;
+    const RULES: [Rule; 5] = [
         |new, old, others| new / old / others.iter().product::<f64>(),
         |new, old, others| new / old * others.iter().product::<f64>(),
         |new, old, others| new * old / others.iter().product::<f64>(),
