@@ -197,7 +197,8 @@ fn apply(
     };
     if let Some(placed) = placed.filter(|_| may_be_anywhere) {
         let [row, _] = noted_rows(table, &args);
-        may_be_it = format!("coalesce(r.{rowid} = {}, {may_be_it})", placed.rowid(&row, &mut args));
+        // It rules out no other row, since it may be that of an equal one, or from before a rebuild.
+        may_be_it = format!("r.{rowid} = {} OR {may_be_it}", placed.rowid(&row, &mut args));
     }
     let referring = (0..pairs.len()).filter(|it| pairs[*it][0].starts_with(REFERS));
     let referring = referring.take_while(|it| *it < old.values.len());

@@ -1,7 +1,7 @@
 //! Records the rowid that the home gives each pushed row of a table with no primary key.
 //!
 //! The client knows its new row by another rowid until it pulls. If the row is then not found by its
-//! values, only this record tells whether it was deleted, or changed by another writer.
+//! values, this record shows where another writer may have changed it.
 //!
 //! A record is a row in the table of cursors, which no copy gets. In a generation's place it has a rowid,
 //! and in a change's the digests of the rows from that one on.

@@ -1,10 +1,8 @@
 //! The notes of a table whose primary key is not its rowid.
 
 use super::{
-    CHANGES, IS_BEFORE_0_8, MOST_COLUMNS, REPLAY, Table, follows_gap, noted, relay, take_notes,
-    unrecorded,
+    CHANGES, MOST_COLUMNS, REPLAY, Table, follows_gap, noted, relay, take_notes, unrecorded,
 };
-use crate::notes::pulls::is_replaying;
 use crate::notes::{KEYS, NEW, OLD, PREFIX, UNSURE, any};
 use tidewater_schema::sql::{commas, literal, quote};
 
@@ -99,11 +97,6 @@ impl Table<'_> {
             "UPDATE OR IGNORE {table} SET {sets} WHERE {is_old}; SELECT RAISE(IGNORE) WHERE changes()"
         );
         let is_there = format!("EXISTS (SELECT 1 FROM {table} WHERE {is_old})");
-        // The pages may have the change already, if its push landed late. A true clash fails the push.
-        let is_replayed = format!("NOT {IS_BEFORE_0_8} AND {differs} AND {}", is_replaying());
-        let make_room = unrecorded(&format!("DELETE FROM {table} WHERE {}", is("new")));
-        script
-            + &self.trigger("room", &format!("BEFORE {event}"), table, &is_replayed, &make_room)
-            + &self.trigger(REPLAY, "BEFORE INSERT", &notes, &is_there, &replay)
+        script + &self.trigger(REPLAY, "BEFORE INSERT", &notes, &is_there, &replay)
     }
 }

@@ -104,7 +104,7 @@ fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> {
     let finite = if is_of_app { table.refuse_infinity() } else { String::new() };
     let remade = if shape.has_followers(name) { table.refuse_remaking() } else { String::new() };
     // The last to be made runs first.
-    let scripts = [table.note_clashes(), by_key, table.delete_displaced(), finite, remade];
+    let scripts = [table.note_clashes(), by_key, table.delete_displaced(is_of_app), finite, remade];
     copy.execute_batch(&(scripts.concat() + &table.record_renamings()))
 }
 
@@ -163,7 +163,7 @@ impl Table<'_> {
         if self.layout.unique_keys.is_empty() {
             return String::new();
         }
-        let tests = || self.clash_tests("r.", "new");
+        let tests = || self.clash_tests("r.", |it| of_row("new", it));
         let when = exists(tests().map(|it| format!("FROM {table} r WHERE {it}")));
         let clashes = tests().map(|test| {
             let read = |it: String| looked_up(&format!("{it} FROM {table} r WHERE {test}"), "");
@@ -234,11 +234,15 @@ impl Table<'_> {
         format!("(SELECT * FROM {LAST_CLASH}{skip}) IS ({open} || {name} || old.{key})")
     }
 
-    /// For each unique key, whether the row with this prefix has the `other` row's values in it.
-    fn clash_tests(&self, row: &str, other: &str) -> impl Iterator<Item = String> {
+    /// For each unique key, whether the row with this prefix has in it what `other` gives for each column.
+    fn clash_tests(
+        &self,
+        row: &str,
+        other: impl Fn(&str) -> String + Copy,
+    ) -> impl Iterator<Item = String> {
         let test = move |(name, collation): &(String, String)| match collation.as_str() {
-            "BINARY" => format!("{row}{0} = {other}.{0}", quote(name)),
-            _ => format!("{row}{0} = {other}.{0} COLLATE {collation}", quote(name)),
+            "BINARY" => format!("{row}{} = {}", quote(name), other(name)),
+            _ => format!("{row}{} = {} COLLATE {collation}", quote(name), other(name)),
         };
         self.layout
             .unique_keys
@@ -247,38 +251,45 @@ impl Table<'_> {
     }
 
     /// For each unique key, a `FROM` with the other row that has an update's new values in it.
-    fn rows_in_the_way(&self) -> impl Iterator<Item = String> {
-        self.clash_tests("", "new").zip(self.clash_tests("", "old")).map(|(test, is_old)| {
+    fn rows_in_the_way(&self, value: fn(&str, &str) -> String) -> impl Iterator<Item = String> {
+        let tests = |row: &'static str| self.clash_tests("", move |it| value(row, it));
+        tests("new").zip(tests("old")).map(|(test, is_old)| {
             format!("FROM {} WHERE {test} AND ({is_old}) IS NOT 1", self.quoted)
         })
     }
 
     /// The client records nothing of the rows that an `UPDATE OR REPLACE` displaces, so this deletes
     /// them first. A trigger's insert inherits that policy, and only under it does the second one count.
-    fn delete_displaced(&self) -> String {
-        let Self { quoted: table, layout, .. } = self;
-        let columns =
-            BTreeSet::from_iter(layout.unique_keys.iter().flatten().map(|it| quote(&it.0)));
+    fn delete_displaced(&self, is_of_app: bool) -> String {
+        let Self { name, quoted: table, layout, .. } = self;
+        let columns = BTreeSet::from_iter(layout.unique_keys.iter().flatten().map(|it| &*it.0));
         if columns.len() == usize::from(layout.key_is_rowid) {
             return String::new();
         }
-        let when = exists(self.rows_in_the_way());
-        let deletes =
-            self.rows_in_the_way().map(|it| format!("; DELETE {it} AND last_insert_rowid() > 0"));
-        let body = format!(
-            "{gap}; INSERT INTO {CLASHES}(name) VALUES (NULL); \
-             INSERT OR IGNORE INTO {CLASHES}(rowid) VALUES (last_insert_rowid()); \
-             INSERT INTO {CHANGES} SELECT NULL, {BLANK} WHERE changes(){}",
-            String::from_iter(deletes),
-            gap = gap(),
-        );
-        self.trigger(
-            "displace",
-            &format!("BEFORE UPDATE OF {}", commas(columns)),
-            table,
-            &when,
-            &body,
-        )
+        let event = format!("BEFORE UPDATE OF {}", commas(columns.iter().map(|it| quote(it))));
+        let when = exists(self.rows_in_the_way(of_row));
+        let body = |value| {
+            let rows = self.rows_in_the_way(value);
+            let deletes = rows.map(|it| format!("; DELETE {it} AND last_insert_rowid() > 0"));
+            format!(
+                "{gap}; INSERT INTO {CLASHES}(name) VALUES (NULL); \
+                 INSERT OR IGNORE INTO {CLASHES}(rowid) VALUES (last_insert_rowid()); \
+                 INSERT INTO {CHANGES} SELECT NULL, {BLANK} WHERE changes(){}",
+                String::from_iter(deletes),
+                gap = gap(),
+            )
+        };
+        // A relay would outlast a table that the client drops, and then fail its `ALTER TABLE`.
+        if !is_of_app {
+            return self.trigger("displace", &event, table, &when, &body(of_row));
+        }
+        let pairs = |value: fn(&str, &str) -> String| {
+            commas(columns.iter().flat_map(|it| [value("old", it), value("new", it)]))
+        };
+        let displacing = format!("{PREFIX}displacing_{name}");
+        let insert = format!("INSERT INTO {} VALUES ({})", quote(&displacing), pairs(of_row));
+        relay(&displacing, &pairs(noted), &body(|row, it| format!("new.{}", noted(row, it))))
+            + &self.trigger("displace", &event, table, &when, &insert)
     }
 
     /// The client can't read its own record of such an update, even if the value stays, and never syncs
@@ -417,6 +428,11 @@ fn follows_clash() -> String {
 
 fn follows_replayed(first_note: i64) -> String {
     format!("(last_insert_rowid() BETWEEN {first_note} AND {})", first_note + MOST_NOTES)
+}
+
+/// A column of a trigger's `old` or `new`.
+fn of_row(row: &str, column: &str) -> String {
+    format!("{row}.{}", quote(column))
 }
 
 fn noted(kind: &str, column: &str) -> String {

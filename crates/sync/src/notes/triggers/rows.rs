@@ -5,7 +5,7 @@
 //! that name, as [`looked_up`] does.
 
 use super::{FIRST_CLASH, FIRST_ROW, OWN_ROWS, Table, blank_change, exists, follows_replayed};
-use super::{REPLAY, noted, relay, take_notes, unrecorded};
+use super::{REPLAY, noted, of_row, relay, take_notes, unrecorded};
 use crate::Shape;
 use crate::notes::layout::Column;
 use crate::notes::{
@@ -71,7 +71,7 @@ impl Table<'_> {
                 quote(&noting),
                 is_own("old")
             );
-            let is_blocked = exists(self.rows_in_the_way().filter(|_| deletes == 0));
+            let is_blocked = exists(self.rows_in_the_way(of_row).filter(|_| deletes == 0));
             let is_fresh =
                 format!("NOT ({after_row} OR {after_clash} OR {is_choosing} OR {is_blocked})");
             let may_pass_over = format!(
