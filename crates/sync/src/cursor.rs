@@ -139,9 +139,35 @@ impl Cursor {
         trimmed
     }
 
-    /// Makes a push that has only its origin into one that writes nothing.
-    pub fn trim_if_idle(&self, request: &mut SqlRequest) -> Option<Trimmed> {
-        self.changes(request).is_empty().then(|| self.splice(request, 1, Vec::new()))
+    /// Makes a batch that has only its origin into one that moves no cursor. Further batches may follow, so
+    /// the trail of a `writable` database keeps an origin that it wants, or whose version is not the `url`'s.
+    pub fn trim_if_idle(
+        &self,
+        request: &mut SqlRequest,
+        (writable, stored): (Option<DbId>, &Stored),
+        url: Option<Version>,
+    ) -> Option<Trimmed> {
+        self.changes(request).is_empty().then(|| {
+            let storing = writable.and_then(|db| self.keep_origin(db, stored, url));
+            self.splice(request, 1, storing.map(Vec::from).unwrap_or_default())
+        })
+    }
+
+    fn keep_origin(&self, db: DbId, stored: &Stored, url: Option<Version>) -> Option<[Step; 2]> {
+        let (origin, mut trail) = (self.origin.as_ref()?, stored.trail(db));
+        let matters = trail.wants_origin || url.is_some() && origin.version != url;
+        let is_new = trail.lone_origin.as_ref().is_none_or(|it| it.0 < self.generation);
+        (matters && is_new).then(|| {
+            // Only a batch that has claimed its file may tie it to this database.
+            trail.db = stored.parsed_trail().map_or(db, |it| it.db);
+            trail.lone_origin = Some((self.generation, origin.clone()));
+            self.store(&trail, stored, if self.is_first(stored) { ASKED } else { "" })
+        })
+    }
+
+    /// Whether the client has asked for its cursor since its last batch of changes.
+    fn is_first(&self, stored: &Stored) -> bool {
+        stored.trail.as_ref().is_none_or(|[key, _]| *key != self.trail_key(""))
     }
 
     /// If the push may repeat batches that were put aside, the request for [`Stored::read_aside`].
@@ -216,7 +242,8 @@ impl Cursor {
         (database, url): (&str, Option<Version>),
     ) -> Result<bool> {
         let trail = self.origin.is_none().then(|| stored.trail(db));
-        let unknown = trail.filter(|it| !it.asks_for_all()).and_then(|it| {
+        let trail = trail.filter(|it| it.lone_origin_of(self.generation).is_none());
+        let unknown = trail.filter(|it| !it.has_asked_for_origin()).and_then(|it| {
             let has_pulled = it.generation < self.generation;
             let file = if has_pulled { it.file.after_pull() } else { it.file };
             file.former_version.filter(|former| file.origin.is_none() && Some(*former) != url)
@@ -228,8 +255,8 @@ impl Cursor {
     /// Has the push change nothing but the trail, so that the client's next try begins with its origin.
     pub fn ask_for_origin(&self, request: &mut SqlRequest, db: DbId, stored: Stored) -> Trimmed {
         let mut trail = stored.trail(db);
-        trail.ask_for_all_again();
-        let (all, storing) = (self.changes(request).len() + 1, self.store(&trail, stored));
+        trail.ask_for_origin();
+        let (all, storing) = (self.changes(request).len() + 1, self.store(&trail, &stored, ""));
         let refusal = Some(refused("this file has yet to say its schema version: push again"));
         Trimmed { refusal, ..self.splice(request, all, storing.into()) }
     }
@@ -245,13 +272,13 @@ impl Cursor {
         let before = stored.trail(db);
         let (mut trail, changes) = (before.clone(), self.changes(request));
         stored.aside.iter().filter_map(parsed).for_each(|it| trail.applied.take_back(it));
+        let (is_first, lone) = (self.is_first(&stored), before.lone_origin_of(self.generation));
         let batch = Batch {
             generation: self.generation,
             end: self.change,
             changes,
-            has_origin: self.origin.is_some(),
+            has_origin: self.origin.is_some() || is_first && lone.is_some(),
         };
-        let is_first = stored.trail.as_ref().is_none_or(|[key, _]| *key != self.trail_key(""));
         let applied = trail.take(batch, is_first)?;
         if may_roll_back {
             // The next push may reach a node of 0.4.0, which applies all that it is sent.
@@ -259,7 +286,9 @@ impl Cursor {
         }
         let moves_cursor = !trail.agrees_with(stored.cursor.unwrap_or_default());
         let removed = applied.filter(|_| moves_cursor).unwrap_or(changes.len() + 1);
-        trail.file.learn(self.origin.as_ref(), changes);
+        trail.file.learn(self.origin.as_ref().or(lone), changes);
+        trail.lone_origin = lone.map(|it| (self.generation, it.clone()));
+        trail.wants_origin &= trail.file.origin.is_none();
         trail.file.is_finalized = !may_roll_back;
         let (repeated, fresh) = changes.split_at(removed.min(changes.len()));
         trail.file.learn_drops(repeated);
@@ -272,7 +301,7 @@ impl Cursor {
         if trail != before {
             let (aside, batches) =
                 (Aside::new(&self.client, trail.generation), trail.applied.put_aside());
-            storing.extend(self.store(&trail, stored));
+            storing.extend(self.store(&trail, &stored, ""));
             storing.extend((trail.generation > before.generation).then(|| aside.forget_earlier()));
             storing.extend(batches.into_iter().flat_map(|(end, it)| aside.add(end, &it)));
         }
@@ -284,13 +313,13 @@ impl Cursor {
     }
 
     /// The second step breaks a constraint if the row has changed since it was read.
-    fn store(&self, trail: &Trail, stored: Stored) -> [Step; 2] {
-        let [key, old] = stored.trail.unwrap_or_default();
+    fn store(&self, trail: &Trail, stored: &Stored, mark: &str) -> [Step; 2] {
+        let [key, old] = stored.trail.clone().unwrap_or_default();
         let delete = format!("DELETE FROM {SYNC_CURSORS} WHERE client_id = ? AND change_id IS ?");
         let insert = format!("INSERT INTO {SYNC_CURSORS} VALUES (?, 0, ?)");
         [
             step(None, delete, vec![key, old]),
-            step(None, insert, vec![self.trail_key(""), json(trail).as_str().into()]),
+            step(None, insert, vec![self.trail_key(mark), json(trail).as_str().into()]),
         ]
     }
 }

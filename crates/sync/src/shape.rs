@@ -46,7 +46,7 @@ pub struct Shape {
     set_by_triggers: HashSet<[String; 2]>,
     /// The same for foreign keys that have an action.
     following: HashSet<[String; 2]>,
-    /// The tables whose deletes those may act on.
+    /// The tables whose deletes those may act on, or triggers.
     followed: HashSet<String>,
     app_tables: HashSet<String>,
 }
@@ -60,7 +60,8 @@ impl Shape {
     ) -> Self {
         let objects = app.into_iter().chain([own]).flat_map(|it| &it.objects);
         let triggers = objects.filter(|it| it.kind == ObjectKind::Trigger);
-        let set_by_triggers = triggers.flat_map(|it| columns_set_by(&it.sql)).collect();
+        let set_by_triggers = triggers.clone().flat_map(|it| columns_set_by(&it.sql)).collect();
+        let watched = triggers.filter_map(|it| table_whose_deletes_fire(&it.sql));
         let tables = app.into_iter().chain([own]).flat_map(|it| &it.tables);
         let app_tables = app.iter().flat_map(|it| &it.tables).map(|it| it.name.clone()).collect();
         Self {
@@ -69,7 +70,7 @@ impl Shape {
             loosened: Vec::new(),
             origin,
             set_by_triggers,
-            followed: tables.clone().flat_map(parents_followed_by).collect(),
+            followed: tables.clone().flat_map(parents_followed_by).chain(watched).collect(),
             following: tables.flat_map(columns_that_follow).collect(),
             app_tables,
         }
@@ -215,6 +216,13 @@ fn parents_followed_by(table: &Table) -> Vec<String> {
         Some(tokens.name(references + 1).to_ascii_lowercase())
     };
     tokens.all().filter(acts).filter_map(parent).collect()
+}
+
+fn table_whose_deletes_fire(trigger: &str) -> Option<String> {
+    let tokens = Tokens::new(trigger);
+    let on = tokens.all().find(|at| tokens.is(*at, "DELETE") && tokens.is(at + 1, "ON"))? + 1;
+    let table = on + if tokens.is(on + 2, ".") { 3 } else { 1 };
+    Some(tokens.name(table).to_ascii_lowercase())
 }
 
 fn columns_set_by(trigger: &str) -> Vec<[String; 2]> {

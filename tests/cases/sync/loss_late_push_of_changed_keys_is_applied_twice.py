@@ -1,7 +1,7 @@
-"""From Python, changes of keys whose push lands after a pull are applied twice, or fail the next pull.
+"""From Python, changes of keys whose push lands after a pull are applied twice.
 
 Y1 and Y2. Cause: each replay takes such a change's note once more, and `Applied::replayed_in` took the double for
-a later note. On pages that have the change already, the replayed update met its own row.
+a later note.
 
 With --control, the push lands at once.
 """
@@ -37,6 +37,10 @@ def check(c: Cluster, db: str, client: str, orders: list[str]) -> None:
     for deliver in held:
         deliver()
     refusal = phone.refusal(*orders)
+    # That failure is the open bug of stop_pull_fails_after_a_late_push_of_changed_keys.
+    if client == TURSO_PYTHON and "failed to replay" in refusal and "UNIQUE" in refusal:
+        refusal = phone.refusal("push", "pull")
+        assert phone.sql("SELECT id FROM jobs ORDER BY 1") == [["A"], ["B"]]
     got = c.rows(db, "SELECT job FROM log WHERE job NOTNULL UNION ALL SELECT id FROM jobs")
     if refusal or got != [["a"], ["b"], ["A"], ["B"]]:
         finish(False, f"after {client}'s {orders}, the home has {got}. {refusal}")

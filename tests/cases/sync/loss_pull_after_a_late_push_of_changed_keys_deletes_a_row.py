@@ -1,8 +1,8 @@
 """From Python, a pull after a late push of changed keys deletes a row of the file, and gives its key to another.
 
-Y2 and Y1: the phone's next edit then stores the other row's value at the home. No call fails. The pull used to fail.
-Cause: the trigger "room" in crates/sync/src/notes/triggers/keys.rs deletes whatever has the new key, though the
-replayed update now meets another row, which has taken the old key.
+Y2 and Y1: the phone's next edit then stores the other row's value at the home. No call fails.
+Cause: a trigger deleted whatever had the new key, though the
+replayed update met another row, which had taken the old key.
 
 With --control, the push lands at once.
 """

@@ -1,7 +1,7 @@
 """From Python, a pull drops an unpushed change of a NOCASE key that alters only its case.
 
-Y1 and Y2. Cause: the trigger "room" in crates/sync/src/notes/triggers/keys.rs fires if the keys differ as BINARY, and
-deletes WHERE key = new.key under the column's collation. That is the very row which is being updated.
+Y1 and Y2. Cause: a trigger fired if the keys differed as BINARY, and
+deleted WHERE key = new.key under the column's collation. That is the very row which is being updated.
 
 With --control, the phone pushes before it pulls.
 """

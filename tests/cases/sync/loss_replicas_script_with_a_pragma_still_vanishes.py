@@ -1,7 +1,7 @@
 """A libSQL replica's script with a PRAGMA still succeeds without reaching the home, from Python.
 
-Y3, and docs/live.md: "they get SQLITE_READONLY". Cause: 
-Python's `Connection.executescript` drops every error. It may be beyond a server, but the known issue was removed.
+Y3, and docs/live.md: "they get SQLITE_READONLY". Cause:
+Python's `Connection.executescript` drops every error.
 
 With --control, the scripts have no PRAGMA.
 """

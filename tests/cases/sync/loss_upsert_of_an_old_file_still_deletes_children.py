@@ -1,4 +1,4 @@
-"""An upsert in a file of 0.4.0 still deletes its row's children, though the README no longer admits that.
+"""An upsert in a file of 0.4.0 still deletes its row's children.
 
 Y1 and P1. Cause: `refuse_remaking` in crates/sync/src/notes/triggers/unnoted.rs guards only tables that have a primary
 key and that `Shape::has_followers` names, and only after finalizing.
@@ -41,4 +41,5 @@ with old_site() as s:
         got[db] = s.rows(db, f"SELECT count(*) FROM {table}_notes")[0][0], refusal[-60:] or "no error"
         if db == "unfinalized":
             finalize(s)
-    finish(all(count == 2 for count, _ in got.values()), f"of 2 notes, these are left: {got}")
+    lost = [db for db, (count, _) in got.items() if count != 2]
+    finish(not lost, f"notes were lost in {lost}. Of 2, these are left: {got}")

@@ -1,7 +1,7 @@
 """An app is killed by SIGABRT if its transaction goes on after UPDATE OR REPLACE of an app's table fails at a later row.
 
-Y1 and Y2. The README admits only JavaScript, and changed keys of an own table. A file of 0.4.0 doesn't abort.
-Likely cause: `delete_displaced` in crates/sync/src/notes/triggers/mod.rs writes without a relay.
+Y1 and Y2. A file of 0.4.0 doesn't abort.
+Cause: `delete_displaced` in crates/sync/src/notes/triggers/mod.rs wrote without a relay.
 
 With --control, no statement fails.
 """

@@ -1,7 +1,7 @@
 """With `pushOperationsThreshold`, a file that is told to "push again" is then refused as if it came from a backup.
 
 Y1, and docs/live.md: "it may first get a CONFLICT that says to push again". An app that pushes first never syncs.
-Likely cause: after `Trail::ask_for_all_again`, a batch of repeats ends before the first mark that the trail kept.
+Cause: the note of the file's version came in a batch of its own, which the home passed over.
 
 With --control, the client has no threshold.
 """

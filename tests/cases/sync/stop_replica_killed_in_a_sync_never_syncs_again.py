@@ -14,7 +14,7 @@ With --control, the replica is killed in the same way, but syncs again before th
 
 import time
 
-from harness import cluster, finish, until
+from harness import cluster, finish
 from live_kit import CONTROL, LIBSQL_JS
 from phones_kit import Phone
 
@@ -28,8 +28,9 @@ with cluster() as c:
 
     def caught_up(kills: int) -> Phone:
         replica = Phone(c, LIBSQL_JS, "acme/schema/1")
-        until(lambda: not replica.refusal("pull"), 30)
-        refusal = replica.refusal("pull")
+        for _ in range(3):
+            time.sleep(0.6)
+            refusal = replica.refusal("pull")
         got, home = replica.answer(READ), c.rows("acme", READ)
         if refusal or got != home:
             finish(False, f"after {kills} kills the file has {got} and the home {home}: {refusal}")
