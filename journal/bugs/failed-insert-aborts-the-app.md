@@ -30,3 +30,10 @@ The app still aborted if an earlier row of the failing statement had begun a pag
 
 **Still open.** A change of several keys in an own table aborts, as its triggers also keep the row's other values. `stop_app_aborts_after_its_changes_of_several_keys_fail` is marked.
 The notes stay, as an abort loses only an open transaction, while without them committed writes reach the wrong rows.
+
+## `UPDATE OR REPLACE`
+
+An independent tester, which was a model, found that this aborted both clients if it failed at a later row. The trigger that deletes displaced rows now works through an empty table too, in an app's tables.
+That costs one more table and trigger for each that has a unique key. The test is `stop_app_aborts_after_its_update_or_replace_fails`.
+
+**Still open,** by reading. An own table keeps the former trigger, as the second would outlast a `DROP TABLE` and fail the client's `ALTER TABLE`.

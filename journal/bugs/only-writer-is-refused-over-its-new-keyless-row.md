@@ -23,3 +23,11 @@ That left two bugs. A delete of a new row was dropped if another writer had chan
 
 **Still open.** A row with no record goes by the guess. That is one before the last 1,024 of its run or the file's last 256 records, or one that replaced another. A record for every row
 would double the writes of a file that never pulls. `pushes.test.js` has a marked test.
+
+## A record rules out no other row
+
+An independent tester, which was a model, found that the record made an edit vanish where it had got `CONFLICT`. It took the place of the older tests, but names the wrong row after
+one of two equal rows is deleted, or after a rebuild. It now only adds to them. The test is `loss_edit_of_a_pushed_row_with_no_key_now_vanishes`.
+
+**Still open.** That undoes one fix: an update is again refused if its row is gone and a similar one remains, as a refusal is better than a loss. `stop_edit_of_a_new_row_with_no_key` is marked,
+and so is that step of the test in `pushes.test.js`. A change still vanishes where the record is wrong or missing and the guess fails too. `loss_edit_of_a_row_with_no_key_vanishes_after_a_replace` is marked.

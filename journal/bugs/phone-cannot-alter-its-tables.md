@@ -29,3 +29,5 @@ In single runs of 200 updates among 10,000 rows, a pull fell from 1.3 to 0.7 s i
 
 These two, and the slow pulls, were weighed again against the clients' source, and the notes stay: without them a change reaches another row in silence. A trigger whose row in `sqlite_schema` named the dropped
 table would go with it, but stock SQLite checks that name as it opens a file. An index on a keyless table's columns could speed the replay, but would change the order of unordered queries. Neither was tried.
+
+`stop_pull_of_many_edits_of_rows_with_no_key_is_slow` is marked. With 1,000 edits among 20,000 rows, one run on a busy machine took 5.0 s, against 0.9 s with a key.

@@ -30,3 +30,7 @@ If not, the pull fails where it would delete and insert one row of a table that 
 A true `REPLACE` there is refused too, since it looks the same. The test is `loss_upsert_that_waits`, which needs 0.4.0.
 
 **Still open** are a temporary table's rows after a pull, and two more bugs of files of 0.4.0. [No request shows them](sync-client-never-sends-it.md#more-pairs).
+
+An independent tester, which was a model, found three more ways for such an upsert to delete children. The pull now fails for a table with a `DELETE` trigger too.
+Two are **still open**, and `loss_upsert_of_an_old_file_still_deletes_children` is marked with just those. Before finalizing a copy has no triggers. With no primary key,
+the upsert's push fails on `UNIQUE`, so failing its pull too would strand the file.

@@ -14,3 +14,7 @@ A copy of the file is read-only until `VACUUM INTO` has made another.
 **Test.** `loss_replicas_script_with_a_pragma_never_reaches_the_home`. Twenty ordinary statements gave the same results before and after, in both clients.
 
 **Passed over.** Triggers could give better words, but would not stop DDL or `ANALYZE`, and would show in the schema.
+
+A tester judged the raw push a weaker test, so `promise_offline_write_of_an_old_replica_is_refused_by_name` has the real client send it. It needs 0.4.0.
+
+**Still open.** Python's `Connection.executescript` drops every error, this one too, and the client sends nothing of such a script. `loss_replicas_script_with_a_pragma_still_vanishes` is marked.

@@ -40,7 +40,7 @@ not built, as every pull pays for each trigger. Comparing old and new values wou
 These were not mended either:
 
 - Turso's first download writes over any file that lacks its metadata, and sends the same request as for no file. libSQL asks for generation 1, and
-  is refused. Both are from reading the source.
+  is refused. Both are from reading the source, and `loss_first_sync_discards_the_rows_of_a_plain_file` shows the first.
 - A temporary table's rows are pushed under its bare name.
 
 [An independent reader](../beyond-any-server.md#sync) later compared both runs of each pair byte for byte.

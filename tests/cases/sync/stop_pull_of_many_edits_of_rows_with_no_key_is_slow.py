@@ -24,4 +24,4 @@ with cluster() as c:
         start = time.monotonic()
         phone.pull()
         seconds[db] = round(time.monotonic() - start, 2)
-    finish(seconds["keyless"] < 5 * seconds["keyed"], f"the pulls took {seconds}")
+    finish(seconds["keyless"] < 2 * seconds["keyed"], f"the pulls took {seconds}")
