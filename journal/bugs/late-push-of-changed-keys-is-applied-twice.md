@@ -22,4 +22,4 @@ it gave that row the new one, and the next edit stored the wrong row's value. A 
 **Test.** `loss_pull_drops_a_change_of_a_keys_case` and `loss_pull_after_a_late_push_of_changed_keys_deletes_a_row`.
 
 **Still open.** That pull fails again, until a push. `stop_pull_fails_after_a_late_push_of_changed_keys` is marked, and `loss_late_push_of_changed_keys_is_applied_twice` now pushes after just that failure.
-The tester also saw a swap of keys show as swapped back, and its next push get `UNIQUE`, with or without the trigger. That has no test.
+The tester also saw a swap of keys show as swapped back, and its next push get `UNIQUE`, with or without the trigger. `stop_push_fails_after_a_late_swap_of_keys` is marked.

@@ -10,7 +10,9 @@ from harness import cluster, finish
 from live_kit import CONTROL, TURSO_JS, Phone
 
 if not CONTROL:
-    live_kit.IN_NODE = live_kit.IN_NODE.replace("{ path, url }", "{ path, url, pushOperationsThreshold: 1 }")
+    live_kit.IN_NODE = live_kit.IN_NODE.replace(
+        "{ path, url }", "{ path, url, pushOperationsThreshold: 1 }"
+    )
 
 with cluster() as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, state)")

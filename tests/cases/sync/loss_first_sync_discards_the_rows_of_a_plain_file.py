@@ -15,7 +15,9 @@ with cluster() as c:
     c.create("acme", "field")
     phone = Phone(c, TURSO_JS, "acme/schema/1")
     with closing(sqlite3.connect(phone.folder / "local.db")) as plain:
-        plain.executescript("CREATE TABLE jobs(id INTEGER PRIMARY KEY); INSERT INTO jobs VALUES (1)")
+        plain.executescript(
+            "CREATE TABLE jobs(id INTEGER PRIMARY KEY); INSERT INTO jobs VALUES (1)"
+        )
     refusal = phone.refusal("push", "pull")
     got = phone.answer("SELECT * FROM jobs")
     finish(bool(refusal) or got == [[1]], f"the file has {got}, after {refusal or 'no error'}")

@@ -10,7 +10,9 @@ from harness import cluster, finish
 from live_kit import CONTROL, TURSO_JS, Phone
 
 if not CONTROL:
-    live_kit.IN_NODE = live_kit.IN_NODE.replace("{ path, url }", "{ path, url, pushOperationsThreshold: 1 }")
+    live_kit.IN_NODE = live_kit.IN_NODE.replace(
+        "{ path, url }", "{ path, url, pushOperationsThreshold: 1 }"
+    )
 PUSH = ["INSERT INTO log VALUES (NULL)", "push"]
 # The end of each file's URL, and what it does first.
 FILES: dict[str, tuple[str, list[str]]] = {
@@ -21,7 +23,11 @@ FILES: dict[str, tuple[str, list[str]]] = {
 
 with cluster() as c:
     for db, (path, first) in FILES.items():
-        c.publish(db, 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY, state); CREATE TABLE log(id INTEGER PRIMARY KEY)")
+        c.publish(
+            db,
+            1,
+            "CREATE TABLE jobs(id INTEGER PRIMARY KEY, state); CREATE TABLE log(id INTEGER PRIMARY KEY)",
+        )
         c.create(db, db)
         phone = Phone(c, TURSO_JS, db + path.format(1), db)
         assert not phone.refusal("pull", *first)

@@ -21,7 +21,13 @@ OWN = [
     "CREATE TABLE own(id INTEGER PRIMARY KEY, state)",
     "CREATE TABLE own_notes(id INTEGER PRIMARY KEY, job REFERENCES own ON DELETE CASCADE)",
 ]
-TABLES: dict[str, str] = {"unfinalized": "jobs", "cascade": "jobs", "trigger": "tidied", "keyless": "keyless", "own": "own"}
+TABLES: dict[str, str] = {
+    "unfinalized": "jobs",
+    "cascade": "jobs",
+    "trigger": "tidied",
+    "keyless": "keyless",
+    "own": "own",
+}
 
 with old_site() as s:
     s.publish(1, SCHEMA)
@@ -38,7 +44,10 @@ with old_site() as s:
         s.rows(db, f"INSERT INTO {table}_notes VALUES (1, 1), (2, 1)")
         upsert = f"INSERT INTO {table} VALUES (1, 'done') ON CONFLICT(id) DO UPDATE SET state = excluded.state"
         refusal = phones[db].refusal(upsert, *["pull", "push"][:: -1 if CONTROL else 1])
-        got[db] = s.rows(db, f"SELECT count(*) FROM {table}_notes")[0][0], refusal[-60:] or "no error"
+        got[db] = (
+            s.rows(db, f"SELECT count(*) FROM {table}_notes")[0][0],
+            refusal[-60:] or "no error",
+        )
         if db == "unfinalized":
             finalize(s)
     lost = [db for db, (count, _) in got.items() if count != 2]

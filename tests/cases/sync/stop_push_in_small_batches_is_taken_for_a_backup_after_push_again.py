@@ -11,7 +11,9 @@ from harness import cluster, finish
 from live_kit import CONTROL, TURSO_JS, Phone
 
 if not CONTROL:
-    live_kit.IN_NODE = live_kit.IN_NODE.replace("{ path, url }", "{ path, url, pushOperationsThreshold: 1 }")
+    live_kit.IN_NODE = live_kit.IN_NODE.replace(
+        "{ path, url }", "{ path, url, pushOperationsThreshold: 1 }"
+    )
 PHOTO: str = "INSERT INTO photos(jpeg) VALUES (randomblob(80000))"
 SCHEMA = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, state); CREATE TABLE photos(id INTEGER PRIMARY KEY, jpeg)"
 
@@ -20,7 +22,9 @@ with cluster() as c:
     c.create("acme", "field")
     c.rows("acme", "INSERT INTO jobs VALUES (1, 'open')")
     phone = Phone(c, TURSO_JS, "acme/schema/1")
-    assert not phone.refusal(PHOTO, "push", "pull", PHOTO, PHOTO, "push", "UPDATE jobs SET state = 'done'")
+    assert not phone.refusal(
+        PHOTO, "push", "pull", PHOTO, PHOTO, "push", "UPDATE jobs SET state = 'done'"
+    )
     phone.close()
     c.publish("field", 2, "ALTER TABLE jobs RENAME state TO progress; ALTER TABLE jobs ADD state")
     c.rows("acme", "UPDATE jobs SET state = 'Texas'")

@@ -34,7 +34,10 @@ def carry(c: Cluster, source: socket.socket, sink: socket.socket) -> None:
 
 def relay(c: Cluster, server: socket.socket) -> None:
     while True:
-        ends = server.accept()[0], socket.create_connection(("127.0.0.1", urlsplit(c.url).port or 0))
+        ends = (
+            server.accept()[0],
+            socket.create_connection(("127.0.0.1", urlsplit(c.url).port or 0)),
+        )
         for way in (ends, ends[::-1]):
             threading.Thread(target=carry, args=(c, *way), daemon=True).start()
 

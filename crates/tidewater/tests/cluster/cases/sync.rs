@@ -62,6 +62,7 @@ cases! {
     stop_pull_fails_after_a_late_push_of_changed_keys fails with "UNIQUE constraint failed",
     stop_pull_fails_after_a_phone_drops_a_column_and_changes_a_key fails with "no such column",
     stop_pull_fails_after_a_phone_drops_its_pushed_index_on_an_apps_table fails with "No such index",
+    stop_push_fails_after_a_late_swap_of_keys fails with "UNIQUE constraint failed",
     stop_push_in_small_batches_is_taken_for_a_backup_after_push_again,
     stop_push_of_a_valid_delete_of_a_tree_breaks_a_foreign_key,
     stop_pushes_fail_after_a_phone_drops_and_adds_a_column,
