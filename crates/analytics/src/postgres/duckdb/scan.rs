@@ -193,11 +193,6 @@ fn take_pages(select: &mut Select) -> Option<(u64, u64)> {
 /// It quotes every number, and takes text to be compared by its bytes.
 fn compare_as_listed(condition: &mut Expr, columns: &Schema) {
     let (column, values) = match condition {
-        // For `NULLS FIRST LIMIT`, this is what is left of `(c IS NULL OR …)`. That was only a hint.
-        Expr::Nested(inner) if matches!(**inner, Expr::IsNull(_)) => {
-            **inner = Expr::value(Value::Boolean(true));
-            return;
-        }
         Expr::Nested(inner) => return compare_as_listed(inner, columns),
         Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
             compare_as_listed(left, columns);
