@@ -152,6 +152,8 @@ impl Query {
 pub struct Described {
     last: VecDeque<(u64, Columns)>,
     trails: VecDeque<Trail>,
+    /// Whether it is known to be the first connection of its DuckDB.
+    pub has_attached: bool,
 }
 
 /// What has become of all the descriptions of one query.
@@ -239,12 +241,15 @@ impl AllDescribed {
         own: &Mutex<Described>,
         copy: &ast::Statement,
     ) -> Result<()> {
-        let Some(own) = own.lock().copy_of_prepared(copy) else { return Ok(()) };
+        let Some(trail) = own.lock().copy_of_prepared(copy) else { return Ok(()) };
         let differs = |it: &Trail| {
-            it.query == own.query && (it.has_changed || it.first_columns != own.first_columns)
+            it.query == trail.query && (it.has_changed || it.first_columns != trail.first_columns)
         };
         let (all, client) = (self.0.lock(), client_of(login));
-        let mut its = all.iter().filter(|it| it.0 == client).filter_map(|it| it.1.upgrade());
+        let of_token = all.iter().filter(|it| it.0 == client).filter_map(|it| it.1.upgrade());
+        // Those that are older than a DuckDB's first connection are another client's.
+        let is_first = own.lock().has_attached;
+        let mut its = of_token.skip_while(|it| is_first && !std::ptr::eq(&**it, own));
         if its.any(|it| it.lock().trails.iter().any(differs)) {
             return Err(Code::BadRequest.error(
                 "this query's columns may have changed their types since DuckDB prepared it: run it \
