@@ -51,7 +51,9 @@ mostly half a minute before any reader gets it. So a snapshot that was taken in 
 - **Cost:** A DuckDB that never pauses is 1.5 s further behind. A transaction fails if it spans a move of its series and a release that changed the table.
   A clock that is over 1.5 s fast can still split one, since the server never learns the client's time.
 - **Not chosen:** Iceberg's `metadata-log`, which a setting of DuckDB turns off.
-- **Test:** `wrong_duckdbs_iceberg_transaction_sees_two_snapshots_after_a_pause`.
+- **A bug that this made:** An independent tester, which was a model, gave one table's name to another, and DuckDB read the other's past rows under that name.
+  Snapshots were matched by the table's id alone. One is now listed only if the name meant that same table then, and DuckDB otherwise gets an error.
+- **Tests:** `wrong_duckdbs_iceberg_transaction_sees_two_snapshots_after_a_pause` and `wrong_duckdbs_iceberg_transaction_reads_another_table_after_a_rename`.
 
 ## Why no server can do so for the others
 

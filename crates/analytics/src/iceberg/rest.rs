@@ -132,6 +132,7 @@ pub async fn table(
     let table = table_named(&newest, &table)?;
     let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let is_duckdb = agent.to_ascii_lowercase().contains("duckdb");
+    let name = &table.name;
     let load;
     let (app, table, published, earlier) = if app.contains(AT) {
         let published = catalog.published(&newest, table).await;
@@ -153,7 +154,7 @@ pub async fn table(
     };
     let lake = &catalog.engine.reader().lake;
     let metadata = match is_duckdb {
-        true => super::shown::metadata(lake, (app, table), &published, earlier).await?,
+        true => super::shown::metadata(lake, (app, table), name, &published, earlier).await?,
         false => published.metadata.clone(),
     };
     Ok(Json(json!({

@@ -56,6 +56,7 @@ pub fn named_by(publication: &str, file: &str) -> Option<(SnapshotId, TableId)> 
 pub async fn metadata(
     lake: &Lake,
     (app, table): (&AppAt, &Table),
+    asked_name: &str,
     published: &Published,
     earlier: &[Shown],
 ) -> Result<Value> {
@@ -78,9 +79,10 @@ pub async fn metadata(
         (from.0 / 1000 < to.0 / 1000).then(|| snapshot(id, 0, from, folder.url(PAST_FILE)))
     };
     for Shown { snapshot: id, version, times } in earlier {
-        // DuckDB would read its files by the present columns.
+        // DuckDB would read its files by the present columns, and take them for the table that had the name.
         let then = lake.version(app.app.version.app, *version).await?;
-        if then.schema.table(table.id).is_some_and(|it| it.columns == table.columns) {
+        let namesake = then.schema.table_named(asked_name);
+        if namesake.is_some_and(|it| it.id == table.id && it.columns == table.columns) {
             let list = Folder(format!("{}/{id}", app.name())).url(&format!("{}.avro", table.id));
             all.extend(gap(std::mem::replace(&mut reached, times.end), times.start));
             all.push(snapshot(id.0, id.0, times.start, list));
