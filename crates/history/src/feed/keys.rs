@@ -16,8 +16,8 @@ use tidewater_schema::following::tells_row;
 /// The versions under whose keys some changes were made.
 #[derive(Default)]
 pub struct Keys {
-    /// Each with whether it added its row, which one that is only restated did not.
-    made: HashSet<(Version, TableId, Op, bool)>,
+    /// A restated row counts as an insert, since it leaves no key.
+    made: HashSet<(Version, TableId, Op)>,
     /// The databases that made those of them that are updates or deletes.
     writers: HashMap<(Version, TableId), BTreeSet<DbId>>,
     /// The upgrades that changed a table's older rows, which had the key of the record before.
@@ -28,8 +28,7 @@ impl Keys {
     pub fn note(&mut self, Found { db, row, what, .. }: &Found<'_>) {
         if let Finding::Change(change) = what {
             let op = if row.is_restated() { Op::Insert } else { change.op };
-            let is_new = op == Op::Insert && !row.is_restated();
-            self.made.insert((row.version, change.table, op, is_new));
+            self.made.insert((row.version, change.table, op));
             if op != Op::Insert {
                 self.writers.entry((row.version, change.table)).or_default().insert(*db);
             }
@@ -45,21 +44,22 @@ impl Keys {
         app: &AppVersion,
         window: Window,
     ) -> Result<HashMap<(DbId, TableId), OldKeys>> {
-        let tells = async |table: &Table, version: Version, op: Op, is_new: bool| -> Result<bool> {
+        let tells = async |table: &Table, version: Version, op: Op| -> Result<bool> {
             if [Version(0), app.version].contains(&version) {
                 return Ok(true);
             }
             let stored = lake.version(app.app, version).await?;
-            let is_told = |it| tells_row(table, it, op) || (is_new && has_key_of(table, it));
+            let is_told =
+                |it| tells_row(table, it, op) || (op == Op::Insert && has_key_of(table, it));
             Ok(stored.schema.table(table.id).is_none_or(is_told))
         };
         let mut untold = HashMap::<_, BTreeSet<_>>::new();
-        for (version, table, op, is_new) in self.made {
+        for (version, table, op) in self.made {
             let Some(table) = shown(app, table) else { continue };
-            if tells(table, version, op, is_new).await? {
+            if tells(table, version, op).await? {
                 continue;
             }
-            if op == Op::Insert || !tells(table, version, op, true).await? {
+            if !tells(table, version, Op::Insert).await? {
                 return Err(refusal(table, version));
             }
             for db in &self.writers[&(version, table.id)] {
@@ -80,7 +80,7 @@ impl Keys {
             // Few tables have ever had another key, and only for those is each database looked up.
             let mut others = BTreeSet::new();
             for version in (1..upgrades.last().map_or(0, |it| it.0.0)).map(Version) {
-                if !tells(table, version, Op::Delete, false).await? {
+                if !tells(table, version, Op::Delete).await? {
                     others.insert(version);
                 }
             }
@@ -99,7 +99,7 @@ impl Keys {
     }
 }
 
-/// Whether a new row has values for the followed key. Another row may share them, but loading the table
+/// Whether a whole row has values for the followed key. Another row may share them, but loading the table
 /// again would give just those same rows. A later delete of either is still refused.
 fn has_key_of(followed: &Table, stored: &Table) -> bool {
     let key = &followed.primary_key;
