@@ -1,10 +1,11 @@
 """A moving `median`, or `lead` past many NULLs, goes on using a core after it has been cancelled."""
 
 # L2, T4. Each query would take many minutes. It is cancelled once it has used 3 s of CPU.
+# With --control, the function is `stddev`.
 
 import os
 
-from connectors_kit import need, postgres_url, settle
+from connectors_kit import CONTROL, need, postgres_url, settle
 from harness import cluster, finish, until
 from nodes import find, stat
 
@@ -12,6 +13,8 @@ psycopg = need("psycopg")
 SQL = """SELECT max(x) FROM (SELECT {} OVER (ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) x
          FROM generate_series(1, 400000) n) q"""
 CALLS = ["median(n * 7 % 101)", "lead(nullif(n, n)) IGNORE NULLS"]
+if CONTROL:
+    CALLS = ["stddev(n * 7 % 101)"]
 
 with cluster("--lakes", 1) as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY);")
