@@ -3,9 +3,7 @@
 H21. With --control, the release also redefines a virtual column that no view reads.
 """
 
-import time
-
-from harness import cluster, finish
+from harness import cluster, finish, until
 from rollouts_kit import IS_CONTROL, Shop
 from schemas_kit import rebuild
 
@@ -18,7 +16,8 @@ with cluster("--lakes", 1) as c:
     new = BILLS.format("REAL", "COLLATE NOCASE UNIQUE", 2 if IS_CONTROL else 1)
     shop.publish(f"DROP VIEW totals; {rebuild('bills', new, 'id, net, who')} {VIEW}")
     assert not shop.upgrades("acme")
-    time.sleep(5)
     sql = "SELECT half, payers FROM totals"
+    shop.query("SELECT 1")
+    until(lambda: c.rows("acme", sql) == c.lake("shop", sql), 30)
     home, lake = c.rows("acme", sql), c.lake("shop", sql)
     finish(home == lake, f"analysts get {lake}, and the home gives {home}")

@@ -3,9 +3,7 @@
 H21, and docs/analysts.md: "each database that has yet to take it goes by its own". With --control, the upgrade succeeds.
 """
 
-import time
-
-from harness import cluster, finish
+from harness import cluster, finish, until
 from rollouts_kit import IS_CONTROL, Shop
 from schemas_kit import rebuild
 
@@ -18,7 +16,8 @@ with cluster("--lakes", 1) as c:
     new = rebuild("bills", BILLS.format("UNIQUE", "(net * 10) STORED"), "id, net")
     shop.publish(f"DROP VIEW totals; {new} {VIEW}")
     assert shop.upgrades("acme") == IS_CONTROL
-    time.sleep(5)
     sql = "SELECT total FROM totals"
+    shop.query("SELECT 1")
+    until(lambda: c.rows("acme", sql) == c.lake("shop", sql), 30)
     home, lake = c.rows("acme", sql), c.lake("shop", sql)
     finish(home == lake, f"analysts get {lake}, and the home gives {home}")

@@ -9,6 +9,7 @@ cases! {
     stop_deletes_after_a_failed_change_of_key_end_the_apps_stream,
     stop_erasure_ends_the_apps_stream_after_an_update_under_another_key,
     stop_feed_is_stuck_on_a_value_that_was_mended_before_a_formula,
+    stop_held_back_default_ends_the_apps_stream_after_a_failed_change_of_key,
     stop_listeners_of_a_stalled_edge_never_resume_behind_the_balancer,
     stop_live_board_that_opens_before_its_stage_stays_blank,
     stop_one_failed_upgrade_keeps_ending_the_apps_stream,
