@@ -10,3 +10,6 @@
 - **Cost:** SQLite would keep the transaction open. The client has closed it, so the app must run it again.
 - **Tests:** `loss_python_script_rolls_back_earlier_writes_and_commit_succeeds`, which failed before, and
   `test_a_rollback_succeeds_after_a_script_has_ended_the_transaction`, which guards against the fix's side effect.
+- **Still open,** as the fix's tester found: if the next write is a script too, it commits alone, and `commit()` then succeeds
+  (`loss_python_script_after_a_failed_one_hides_the_lost_transaction`, marked). Refusing it was weighed and not built: a connection's
+  `executescript` hides every error, so an app that sends only scripts would lose them all.

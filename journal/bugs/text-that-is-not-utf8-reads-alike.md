@@ -10,3 +10,5 @@
   through the same `fetch`, and read `base64`. It must be answered, and the client must be refused.
 - **Tests:** `test_text_that_is_not_utf8_is_refused_and_can_be_read_as_a_blob` and `test_a_write_that_returns_text_that_is_not_utf8_says_that_it_ran`. The
   first replaces a test that asserted U+FFFD and the marked one. `wrong_javascript_reads_texts_that_are_not_utf8_alike` is marked.
+- **The fix's tester** found that a write through a view counts no rows, and so got `BAD_REQUEST` though it had run. The code now goes by the
+  statement's text (`wrong_python_write_to_a_view_gets_bad_request_but_is_applied`).

@@ -27,5 +27,5 @@ pub use ending::Ending;
 pub use in_vain::{InVain, starts_with_any};
 pub use mark::Mark;
 pub use stray::refuse_stray;
-pub use unreadable::refuse_unreadable;
+pub use unreadable::TextGuard;
 pub use write::Encode;
