@@ -8,7 +8,9 @@ from rollouts_kit import IS_CONTROL, Shop
 from schemas_kit import rebuild
 
 BILLS = "(id INTEGER PRIMARY KEY, net {}, who TEXT {}, other AS (id + {}))"
-VIEW = "CREATE VIEW totals AS SELECT sum(net / 2) AS half, count(DISTINCT who) AS payers FROM bills;"
+VIEW = (
+    "CREATE VIEW totals AS SELECT sum(net / 2) AS half, count(DISTINCT who) AS payers FROM bills;"
+)
 
 with cluster("--lakes", 1) as c:
     shop = Shop(c, f"CREATE TABLE bills{BILLS.format('INT', '', 1)}; {VIEW}", "acme")

@@ -12,7 +12,9 @@ from schemas_kit import rebuild
 with cluster("--lakes", 1) as c:
     shop = Shop(c, "CREATE TABLE t(a INT, b INT); CREATE TABLE z(x);", "acme")
     shop.write("acme", "INSERT INTO t VALUES (1, 1), (2, 2)", "INSERT INTO z VALUES (1), (1)")
-    shop.publish(rebuild("t", "(a INT PRIMARY KEY, b INT)", "a, b") + "CREATE UNIQUE INDEX one ON z(x)")
+    shop.publish(
+        rebuild("t", "(a INT PRIMARY KEY, b INT)", "a, b") + "CREATE UNIQUE INDEX one ON z(x)"
+    )
     assert not shop.upgrades("acme")
     ended: list[str] = []
     for column in ["due", "crew"]:
