@@ -1,11 +1,14 @@
-# A cascade into a dropped table skips the trigger that keeps its index
+# A cascade into a dropped table skips the trigger that keeps its index (open)
 
 - **Found by:** an independent tester, which was a model
 - **How it showed:** Older clients' searches found a deleted note, and their next inserts failed on its id.
 - **Cause:** Every client's delete cascades into a dropped table, but only clients that know the table have its triggers.
-- **Fix:** Writers that lack the table get those of its triggers that write only virtual tables, use no view and have no `RAISE`. They are never stored.
-  Migrations fire them if they are published from cluster version 3 on, so that replays of earlier ones stay as they were.
-- **Wrong guess:** The stored templates were taken to serve any version. They only mark the names that differed when they were published, so the
-  first try had the release refused. The case let a refusal pass, and no longer does.
-- **Left:** An index that has such entries already keeps them until it is rebuilt.
-- **Tests:** `stop_old_clients_inserts_fail_after_a_cascade_skips_their_index` and `a_cascade_into_a_dropped_table_keeps_its_index_in_step`.
+- **Still open.** Rebuilding the index takes such entries out.
+- **Tried and undone:** Writers that lack the table got those of its triggers that write only virtual tables, use no view and have no `RAISE`.
+  A second tester, also a model, found two worse bugs in that. If a successor table keeps the index by now, the old trigger took live rows out of
+  searches. If the release emptied a contentless index, its `'delete'` failed the newest version's deletes of a parent as corrupt.
+- **Wrong guesses:** That an index still mirrors a dropped table unless another has its name, and that a trigger with no `RAISE` can't fail.
+  Any newer client may write the index itself, so the schemas don't tell whose an entry is. The try also missed a trigger that writes a plain table too.
+- **Tests:** `stop_old_clients_inserts_fail_after_a_cascade_skips_their_index` and `stop_old_clients_inserts_fail_if_the_index_trigger_also_counts` are
+  marked to fail. `wrong_dropped_tables_trigger_takes_live_rows_out_of_a_search` and `stop_parents_cannot_be_deleted_after_a_dropped_tables_index_is_emptied`
+  guard against the undone fix.

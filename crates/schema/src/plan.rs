@@ -23,8 +23,6 @@ const PLAIN: u8 = 5;
 pub const KEYED: u8 = 4;
 /// Before this, a migration kept whole the foreign keys that a withdrawn version had dropped.
 pub const STANDING_DROPS: ClusterVersion = ClusterVersion(3);
-/// Before this, a migration's cascade into a dropped table fired none of that table's triggers.
-pub const UPKEEP: ClusterVersion = ClusterVersion(3);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Plan {

@@ -54,8 +54,11 @@ impl App {
         let paused = if last.withdraws { newest.next() } else { newest };
         let first_closed = match rollout.halt {
             _ if self.holds_earlier_versions() && at > Version(0) => {
-                let withdrawn = last.withdrawn_release().filter(|it| at < *it);
-                let retiring = withdrawn.filter(|_| self.retires(self.last_release()));
+                // Each withdrawal has the last release's retirement, so a database that lacks that stays
+                // where it is, even on a release that has since been withdrawn too.
+                let release = self.last_release();
+                let withdrawn = last.withdrawn_release().map(|it| it.max(at.next()));
+                let retiring = withdrawn.filter(|_| at < release && self.retires(release));
                 self.first_paused(at).or(retiring).unwrap_or(paused)
             }
             Some(Halt::Paused) => paused,

@@ -116,10 +116,9 @@ pub fn others<'a>(rows: &'a [Row], entries: &'a [Entry]) -> impl Iterator<Item =
 pub fn exchange<'a>(
     had: Vec<Row>,
     old: impl IntoIterator<Item = &'a Entry>,
-    new: impl IntoIterator<Item = &'a Entry> + Clone,
+    new: &'a [Entry],
 ) -> Vec<Row> {
-    let redefined =
-        new.clone().into_iter().filter(|entry| entry.kind == "table" && entry.table.is_none());
+    let redefined = new.iter().filter(|entry| entry.kind == "table" && entry.table.is_none());
     let leaving: HashMap<_, _> = old
         .into_iter()
         .chain(redefined)

@@ -16,8 +16,8 @@ use crate::storage::{Clause, Storage, StoredTrigger, collation_in};
 use crate::text::Entry;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use tidewater_model::Result;
 use tidewater_model::schema::{AppVersion, ObjectKind, Schema};
-use tidewater_model::{Result, TableId};
 use tidewater_sqlite::clients::{FORMER_TRIGGER, collating_for_client};
 
 /// The storage as one client is to be told it, and the triggers that only it fires.
@@ -49,8 +49,7 @@ impl FormerRules {
                 if went_with_a_drop(trigger, [&last.schema, &next.schema])
                     && can_fire(trigger, [&last.schema, &newest.schema], &client.schema)
                 {
-                    let number = rules.triggers.len().to_string();
-                    rules.triggers.push(former_trigger(trigger, &number, &renderer));
+                    rules.give_trigger(trigger, &renderer);
                 }
             }
         }
@@ -110,17 +109,17 @@ impl FormerRules {
             child.constraints.push(key.clause());
         }
     }
-}
 
-/// It gets a hidden name with this ending, since a newer trigger may have its own.
-pub fn former_trigger(trigger: &StoredTrigger, ending: &str, renderer: &TriggerRenderer) -> Entry {
-    let name = format!("{FORMER_TRIGGER}{ending}");
-    let tokens = Tokens::new(&trigger.template);
-    let mut edits = Edits::new(&tokens);
-    edits.replace(2..3, format!(" {name} "));
-    let template = edits.apply(tokens.all());
-    let renamed = StoredTrigger { name, table: trigger.table, template };
-    trigger_entry(&renamed, renderer)
+    fn give_trigger(&mut self, trigger: &StoredTrigger, renderer: &TriggerRenderer) {
+        // A newer trigger may have its name.
+        let name = format!("{FORMER_TRIGGER}{}", self.triggers.len());
+        let tokens = Tokens::new(&trigger.template);
+        let mut edits = Edits::new(&tokens);
+        edits.replace(2..3, format!(" {name} "));
+        let template = edits.apply(tokens.all());
+        let renamed = StoredTrigger { name, table: trigger.table, template };
+        self.triggers.push(trigger_entry(&renamed, renderer));
+    }
 }
 
 /// Each version that is the last to have one of the client's columns, with the one after it.
@@ -156,7 +155,7 @@ fn went_with_a_drop(trigger: &StoredTrigger, [last, next]: [&Schema; 2]) -> bool
 }
 
 /// The tables that a trigger inserts into or deletes from, and the columns that it updates.
-pub fn written_by(trigger: &str) -> Vec<(String, Option<String>)> {
+fn written_by(trigger: &str) -> Vec<(String, Option<String>)> {
     let (tokens, mut written) = (Tokens::new(trigger), Vec::new());
     for start in tokens.all().filter(|at| tokens.follows(*at, &["BEGIN", ";"])) {
         let mut at = start;
@@ -180,21 +179,17 @@ pub fn written_by(trigger: &str) -> Vec<(String, Option<String>)> {
     written
 }
 
-/// Whether another table has this one's name by now. A virtual table is shared by all versions, so its rows
-/// are then that one's.
-pub fn is_replaced(table: TableId, [last, newest]: [&Schema; 2]) -> bool {
-    last.table(table).and_then(|it| newest.table_named(&it.name)).is_some_and(|it| it.id != table)
-}
-
-/// Whether the client has the trigger's table and views.
+/// Whether the client has the trigger's table and views. A virtual table is shared by all versions, so
+/// once another table has the name of the trigger's, its rows are that one's.
 fn can_fire(trigger: &StoredTrigger, [last, newest]: [&Schema; 2], client: &Schema) -> bool {
-    if client.table(trigger.table).and(last.table(trigger.table)).is_none() {
+    let Some(table) = client.table(trigger.table).and(last.table(trigger.table)) else {
         return false;
-    }
+    };
+    let is_replaced = newest.table_named(&table.name).is_some_and(|it| it.id != table.id);
     let mut used = last.objects.iter().filter(|it| mentions(&trigger.template, &it.name));
     used.all(|object| match object.kind {
         ObjectKind::View => client.objects.iter().any(|it| it.name == object.name),
-        ObjectKind::VirtualTable => !is_replaced(trigger.table, [last, newest]),
+        ObjectKind::VirtualTable => !is_replaced,
         _ => true,
     })
 }

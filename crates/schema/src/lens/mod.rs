@@ -14,7 +14,6 @@ mod own_ddl;
 mod search;
 mod strays;
 pub(crate) mod trigger_views;
-mod upkeep;
 mod withdrawn_checks;
 
 pub use captured::{Captured, CapturedColumn};
@@ -62,8 +61,6 @@ pub struct Lens {
     /// The full-text tables with columns that this version doesn't know, and that can't be read back.
     unreplaceable: Vec<String>,
     pub(crate) entries: Vec<Entry>,
-    /// Further triggers, which are never stored.
-    upkeep: Vec<Entry>,
     /// What `sqlite_schema` holds, if that is not `entries`.
     stored: Option<Vec<Entry>>,
     /// Set if `sqlite_schema` would tell this version's clients something else than it declared.
@@ -99,17 +96,11 @@ impl Lens {
         let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
         let schemas = [&newest.schema, &client.schema];
         let is_relaxed = app.returning_for([newest, client]).is_some();
-        let lens = Self {
+        Ok(Self {
             loose_keys: LooseKey::among(&dropped, storage, &client.schema),
             serves_clients: true,
             ..Self::with_entries(storage, schemas, client.version, entries, is_relaxed)
-        };
-        Ok(lens.with_upkeep(app.upkeep(newest, storage, &client.schema)?))
-    }
-
-    pub(crate) fn with_upkeep(self, upkeep: Vec<Entry>) -> Self {
-        let key = if upkeep.is_empty() { self.key } else { key_of((&self.entries, &upkeep)) };
-        Self { key, upkeep, ..self }
+        })
     }
 
     fn with_entries(
@@ -143,7 +134,9 @@ impl Lens {
             lens.stored = Some(entries(storage, newest, newest)).filter(|e| *e != lens.entries);
         }
         if lens.stored.is_some() {
-            lens.key = key_of(&lens.entries);
+            let mut hasher = DefaultHasher::new();
+            lens.entries.hash(&mut hasher);
+            lens.key = hasher.finish() | 1;
         }
         lens.listing = Listing::new(lens.stored.as_ref().unwrap_or(&lens.entries), newest, client);
         if lens.listing.is_some() {
@@ -250,14 +243,14 @@ impl Lens {
         let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences)
             | others.is_some_and(|others| others.hide_in_own(&mut renamed, stored))
             | mended;
-        if self.key == 0 && !rewrote && !text::is_outdated(&rows, stored) {
+        if self.stored.is_none() && !rewrote && !text::is_outdated(&rows, stored) {
             return Ok(());
         }
         // After DDL in the same transaction, a rollback would make SQLite reload the schema.
         let can_roll_back = connection.is_autocommit();
         connection.execute_batch("SAVEPOINT __tw_fit")?;
-        let wanted = text::exchange(renamed, stored, self.entries.iter().chain(&self.upkeep));
-        let fitted = text::write(connection, &wanted).and_then(|()| text::reload(connection));
+        let fitted = text::write(connection, &text::exchange(renamed, stored, &self.entries))
+            .and_then(|()| text::reload(connection));
         match fitted {
             Ok(()) if can_roll_back => connection.execute_batch("ROLLBACK"),
             Ok(()) => {
@@ -363,12 +356,6 @@ impl Lens {
             class.name()
         )))
     }
-}
-
-fn key_of(entries: impl Hash) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    entries.hash(&mut hasher);
-    hasher.finish() | 1
 }
 
 fn contains(sql: &str, word: &str) -> bool {

@@ -45,7 +45,7 @@ use storing::Storing;
 use tidewater_model::schema::AppVersion;
 use tidewater_model::updates::ClusterVersion;
 use tidewater_model::{AppId, Code, Error, Timestamp, Version};
-pub(crate) use triggers::{mark as mark_triggers, renames as marking_renames, spelled_out};
+pub(crate) use triggers::{renames as marking_renames, spelled_out};
 pub use withdrawal::withdraw;
 
 /// What a team sends to make an app's next version.

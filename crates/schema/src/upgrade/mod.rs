@@ -32,7 +32,7 @@ use crate::App;
 use crate::keys::{Dropped, Fates, LooseKey};
 use crate::lens::{Captured, Lens};
 use crate::names::Names;
-use crate::plan::{Plan, Stage, UPKEEP};
+use crate::plan::{Plan, Stage};
 use crate::seeing::Columns;
 use crate::sql::quote;
 use crate::storage::{Storage, StoredTable};
@@ -58,8 +58,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 pub(crate) use steps::{STOP_DEFERRING, without_triggers};
 use tidewater_model::changes::{Change, Changes, Op};
-use tidewater_model::schema::{AppVersion, Schema};
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::schema::Schema;
 use tidewater_model::{ColumnId, TableId, Version};
 use touched::Touched;
 
@@ -122,17 +121,11 @@ struct NamedStorage {
 
 impl NamedStorage {
     fn new(storage: Storage, schema: &Schema, version: Version) -> Self {
-        Self::with_keys(storage, schema, version, &[], Vec::new())
+        Self::with_keys(storage, schema, version, &[])
     }
 
-    fn with_keys(
-        storage: Storage,
-        schema: &Schema,
-        version: Version,
-        dropped: &[Dropped],
-        upkeep: Vec<Entry>,
-    ) -> Self {
-        let mut lens = Lens::new(&storage, schema, version).with_upkeep(upkeep);
+    fn with_keys(storage: Storage, schema: &Schema, version: Version, dropped: &[Dropped]) -> Self {
+        let mut lens = Lens::new(&storage, schema, version);
         lens.loose_keys = LooseKey::among(dropped, &storage, schema);
         let lens = Arc::new(lens);
         let mut searches = Vec::new();
@@ -390,7 +383,7 @@ impl<'a> Upgrader<'a> {
                     .dropped_for_migration(&*published(version)?, &running)
                     .map_err(|error| unavailable(error.message))?
                     .into();
-                let Plan { mut stages, secret, cluster_version, .. } = running;
+                let Plan { mut stages, secret, .. } = running;
                 self.unknowable.clear();
                 if (inputs.is_home || secret.is_some()) && from > Version(0) {
                     let before = plan(Version(version.0 - 1))?;
@@ -422,8 +415,7 @@ impl<'a> Upgrader<'a> {
                     ..way
                 };
                 for stage in stages {
-                    let upkeep = upkeep_in(app, &*published(version)?, cluster_version, &stage)?;
-                    shape = self.stage(shape, stage, &upkeep, way, change_counters)?;
+                    shape = self.stage(shape, stage, way, change_counters)?;
                 }
                 inputs.has_drawn.set(repeatable.has_drawn());
                 self.line = None;
@@ -477,7 +469,6 @@ impl<'a> Upgrader<'a> {
         &mut self,
         before: NamedStorage,
         stage: Stage,
-        upkeep: &[Entry],
         way: ReshapeOptions,
         change_counters: &ChangeCounters,
     ) -> rusqlite::Result<NamedStorage> {
@@ -485,7 +476,7 @@ impl<'a> Upgrader<'a> {
         let (version, dropped) = (self.version, self.dropped_keys.clone());
         let named = |storage| NamedStorage {
             awaited: awaited.clone(),
-            ..NamedStorage::with_keys(storage, &schema, version, &dropped, upkeep.into())
+            ..NamedStorage::with_keys(storage, &schema, version, &dropped)
         };
         let mut shape = named(storage.clone());
         self.line = steps.is_empty().then_some(line);
@@ -564,19 +555,6 @@ impl<'a> Upgrader<'a> {
         let cause = crate::sql::cause(error).replace(rebuild::NEW, "");
         Failure { version: self.version, line: self.line, cause, transient }
     }
-}
-
-/// The triggers of dropped tables that a stage's statements fire, in a plan of this cluster version.
-fn upkeep_in(
-    app: &App,
-    running: &AppVersion,
-    cluster_version: ClusterVersion,
-    stage: &Stage,
-) -> rusqlite::Result<Vec<Entry>> {
-    if cluster_version < UPKEEP || running.withdraws || stage.steps.is_empty() {
-        return Ok(Vec::new());
-    }
-    app.upkeep(running, &stage.storage, &stage.schema).map_err(|error| unavailable(error.message))
 }
 
 /// Is in the cause of each failure that retiring the versions before the failed one would end.

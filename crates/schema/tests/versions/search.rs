@@ -1,8 +1,6 @@
 //! Virtual tables, which all versions share, under each version's names.
 
 use crate::fleet::Fleet;
-use tidewater_model::updates::ClusterVersion;
-use tidewater_schema::{Migration, publish};
 
 /// An index of `table`, with the triggers that FTS5's manual gives or with their simpler kin.
 fn search(table: &str, key: &str, columns: &[&str], reads_content: bool) -> String {
@@ -132,25 +130,4 @@ fn an_older_replace_keeps_a_search_column_or_is_refused() {
             Err(refusal) => assert!(!options.is_empty() && refusal.contains("keeps no content")),
         }
     }
-}
-
-#[test]
-fn a_cascade_into_a_dropped_table_keeps_its_index_in_step() {
-    let mut fleet = Fleet::new(
-            "CREATE TABLE jobs(id INTEGER PRIMARY KEY);
-             CREATE TABLE notes(id INTEGER PRIMARY KEY, job REFERENCES jobs ON DELETE CASCADE, body);
-             CREATE VIRTUAL TABLE words USING fts5(body, content = '');
-             CREATE TRIGGER added AFTER INSERT ON notes BEGIN
-                INSERT INTO words(rowid, body) VALUES (new.id, new.body); END;
-             CREATE TRIGGER removed AFTER DELETE ON notes BEGIN
-                INSERT INTO words(words, rowid, body) VALUES ('delete', old.id, old.body); END;
-             CREATE TRIGGER kept BEFORE DELETE ON notes BEGIN SELECT RAISE(ABORT, 'no'); END;
-             INSERT INTO jobs VALUES (1), (2), (3);
-             INSERT INTO notes SELECT id, id, 'pump' FROM jobs");
-    fleet.publish("DROP TABLE notes");
-    fleet.sql(2, "DELETE FROM jobs WHERE id = 1");
-    let (sql, cluster_version) = ("DELETE FROM jobs WHERE id = 2".into(), ClusterVersion(3));
-    let migration = Migration { sql, cluster_version, ..Migration::default() };
-    fleet.app.push(publish(&fleet.app, &migration).unwrap().into());
-    assert_eq!(fleet.sql(1, "SELECT rowid FROM words('pump')"), "3");
 }

@@ -79,6 +79,18 @@ fn a_paused_withdrawal_holds_the_retirement_of_its_version() {
 }
 
 #[test]
+fn a_second_withdrawal_holds_a_retirement_for_a_database_between_the_two_releases() {
+    let mut fleet = Fleet::new("CREATE TABLE t(a)");
+    fleet.publish("ALTER TABLE t ADD b");
+    fleet.try_publish("ALTER TABLE t ADD c", Some(2)).unwrap();
+    fleet.withdraw();
+    fleet.withdraw();
+    fleet.pause();
+    let open = [0, 1, 2, 3, 4].map(|at| fleet.app.open_to("acme", Version(at), false).0);
+    assert_eq!(open, [5, 1, 2, 5, 5]);
+}
+
+#[test]
 fn a_withdrawal_that_would_orphan_a_row_fails_until_that_is_mended() {
     for (old, new, parent, child) in [
         ("(a TEXT PRIMARY KEY, b)", "(a TEXT COLLATE NOCASE PRIMARY KEY, b)", "'x', 1", "'X'"),

@@ -1,7 +1,7 @@
 //! What every database must do between two versions, if a shortcut can do it.
 
 use super::super::wording::same_tree;
-use super::super::{NamedStorage, misfit, no_version, partings, unavailable, upkeep_in};
+use super::super::{NamedStorage, misfit, no_version, partings, unavailable};
 use super::require;
 use crate::App;
 use crate::plan::{Action, Plan, PlanStep, StatementSettings};
@@ -71,15 +71,7 @@ impl Route {
             let dropped = app.dropped_for_migration(&running, &plan).map_err(unreadable)?;
             for stage in plan.stages {
                 require(stage.merge.is_none() && stage.awaited.is_empty(), "it rebuilds a table")?;
-                let upkeep = upkeep_in(app, &running, plan.cluster_version, &stage)?;
-                require(upkeep.is_empty(), "it may fire a dropped table's triggers")?;
-                let next = NamedStorage::with_keys(
-                    stage.storage,
-                    &stage.schema,
-                    version,
-                    &dropped,
-                    upkeep,
-                );
+                let next = NamedStorage::with_keys(stage.storage, &stage.schema, version, &dropped);
                 let statements = stage.steps.iter().map(|step| plain_write(step, &next));
                 let statements = statements.collect::<Result<Vec<_>, _>>()?;
                 let published_at = running.published_at;
