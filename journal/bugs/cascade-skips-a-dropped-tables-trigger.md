@@ -3,7 +3,7 @@
 - **Found by:** an independent tester, which was a model
 - **How it showed:** Older clients' searches found a deleted note, and their next inserts failed on its id.
 - **Cause:** Every client's delete cascades into a dropped table, but only clients that know the table have its triggers.
-- **Still open.** Rebuilding the index takes such entries out.
+- **Still open.** The entries stay until a client takes them out of the index.
 - **Tried and undone:** Writers that lack the table got those of its triggers that write only virtual tables, use no view and have no `RAISE`.
   A second tester, also a model, found two worse bugs in that. If a successor table keeps the index by now, the old trigger took live rows out of
   searches. If the release emptied a contentless index, its `'delete'` failed the newest version's deletes of a parent as corrupt.
