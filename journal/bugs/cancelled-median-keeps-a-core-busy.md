@@ -10,3 +10,7 @@
 - **Cost:** A moving `median` runs on one lake node.
 - **Tests:** `stop_cancelled_median_over_a_frame_keeps_a_core_busy`. It needs a free core to fail,
   so CI doesn't run it.
+- **Missed at first:** Another tester found that a running `avg(DISTINCT n)` went on to the end of its batch. It is planned as a `DISTINCT` sum of decimals, which
+  has DataFusion's own accumulator. Such sums now ask too, and run on one node. The first guess, that the cancel was read late, was wrong: it was answered within
+  a millisecond. The test is `stop_cancelled_running_average_of_distinct_values_keeps_a_core_busy`.
+  Without the fix, it fails in only about half of its runs, for a reason that wasn't found.

@@ -2,7 +2,7 @@
 //!
 //! Beside a list of another order, they are refused or reversed wrongly. As window functions they
 //! give each row a list of its own, and no operator counts that memory. Nor does any stop them once their
-//! query is cancelled, which also goes for a moving `median` and for `IGNORE NULLS`.
+//! query is cancelled, which also goes for a moving `median` or `DISTINCT` sum, and for `IGNORE NULLS`.
 
 use super::moving::Moving;
 use super::windows::is_whole;
@@ -77,8 +77,9 @@ pub fn settle_lists(plan: LogicalPlan, pool: &Arc<dyn MemoryPool>) -> Result<Log
 }
 
 fn keeps_its_frame(call: &expr::WindowFunction) -> bool {
-    is_list(call.fun.name())
-        || (call.fun.name() == "median" && !is_whole(&call.params.window_frame))
+    let name = call.fun.name();
+    let reads_all = name == "median" || (call.params.distinct && matches!(name, "sum" | "avg"));
+    is_list(name) || (reads_all && !is_whole(&call.params.window_frame))
 }
 
 fn order_of(expr: &Expr) -> Option<&[SortExpr]> {
