@@ -19,7 +19,7 @@ use tidewater_engine::App;
 use tidewater_lake::{Database, LoggedRecord};
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Code, Lsn, Moment, Result, TableId, Value, Version};
-use tidewater_schema::sql::{commas, mentions, quote, rowid_name};
+use tidewater_schema::sql::{Tokens, commas, mentions, quote, rowid_name};
 use tidewater_schema::{Effects, HIDDEN, from_sqlite, to_sqlite};
 use tidewater_transfer::Scope;
 
@@ -103,6 +103,8 @@ impl<'a> Upgrades<'a> {
         if self.differ(app, replayed, release, &mut taken)? {
             return Ok(Doubts { unlike: changed, ..doubts });
         }
+        let asks_for_id =
+            app.version(release.version).is_some_and(|it| mentions(&it.sql, "last_insert_rowid"));
         for (table, keys) in taken {
             doubts.misnumbered.insert(table.id);
             // A row that still has such an id keeps the replayed one out.
@@ -111,7 +113,7 @@ impl<'a> Upgrades<'a> {
             }
             // `last_insert_rowid()` passes an id on without reading its table.
             let others = replayed[1].tables.iter().filter(|it| it.id != table.id);
-            let children = others.filter(|it| mentions(&it.sql, &table.name));
+            let children = others.filter(|it| asks_for_id || refers_to(it, table));
             doubts.unlike.extend(children.map(|it| it.id).filter(|it| changed.contains(it)));
         }
         doubts.pass_through(&*app.effects(release.version)?, release);
@@ -219,6 +221,11 @@ impl<'a> Upgrades<'a> {
             tables: tables::stored(release.app.as_ref(), &Database { version, ..state.clone() })?,
         })
     }
+}
+
+fn refers_to(child: &Table, parent: &Table) -> bool {
+    let tokens = Tokens::new(&child.sql);
+    tokens.all().any(|at| tokens.is(at, "REFERENCES") && tokens.names(at + 1, &parent.name))
 }
 
 /// Whether a row of these tables, living or lost, would have got other values had none been lost.
