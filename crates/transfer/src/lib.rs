@@ -21,7 +21,6 @@ mod since;
 mod stale;
 mod summary;
 mod table;
-mod upkeep;
 
 pub use batches::Batches;
 pub use contents::{SYNC_NOTES, each_row, first_row, is_sync_note};

@@ -8,7 +8,6 @@ use crate::contents::{self, Object, SEQUENCES, STORED_PRAGMAS};
 use crate::references::shown;
 use crate::rows::ComparedTable;
 use crate::search::{check_contentless, is_followed, is_over, rebuild_indexes};
-use crate::upkeep::{Upkeep, fire_for_all, is_kept_only_by};
 use crate::{Keys, Since, Sink, Summary, TableSql, TableSummary, bare};
 use rusqlite::Connection;
 use tidewater_model::schema::SYNC_CURSORS;
@@ -71,53 +70,15 @@ impl Restore<'_> {
         self.mend_indexes([&now, &then], &summary, sink).map(|()| summary)
     }
 
-    /// Whether a table's rows go back. An index of one table alone goes back with it.
+    /// Whether a table's rows go back. A full-text index over a table goes back with it.
     fn has_rows_of(&self, object: &Object, [now, then]: [&[Object]; 2]) -> bool {
         let is_index = |table: &String| {
             let owner = then.iter().find(|it| object.kind == "shadow" && owns(it, object));
-            owner.is_some_and(|index| {
-                (is_over(index, table) || is_kept_only_by(index, table, [now, then]))
-                    && stays(index, [now, then])
-            })
+            owner.is_some_and(|index| is_over(index, table) && stays(index, [now, then]))
         };
         object.has_rows()
             && object.name != SEQUENCES
             && (self.scope.has(object.owner()) || self.scope.table.as_ref().is_some_and(is_index))
-    }
-
-    /// For the indexes that the table's triggers keep, and that don't go back whole.
-    fn mend_shared_indexes(
-        &self,
-        rows: &ComparedTable,
-        both @ [now, then]: [&[Object]; 2],
-        missed: Option<&Keys>,
-        sink: Sink<'_>,
-    ) -> Result<()> {
-        let today = now.iter().find(|it| it.has_rows() && it.name.eq_ignore_ascii_case(&rows.name));
-        for index in then.iter().filter(|it| it.kind == "virtual" && !self.scope.has(&it.name)) {
-            if !stays(index, both) || is_kept_only_by(index, &rows.name, both) {
-                continue;
-            }
-            let steps = Upkeep::of_standalone(then, index);
-            if today.is_some_and(|it| stays(it, both)) {
-                self.replace_entries(rows, &steps, missed, sink)?;
-                continue;
-            }
-            if let Some(today) = today {
-                let rows = ComparedTable::new(self.current, &today.name)?;
-                fire_for_all(
-                    (self.current, &rows),
-                    "DELETE",
-                    &Upkeep::of_standalone(now, index),
-                    sink,
-                )?;
-            }
-            // Dropping a table leaves its entries behind.
-            for event in ["DELETE", "INSERT"] {
-                fire_for_all((self.wanted, rows), event, &steps, sink)?;
-            }
-        }
-        Ok(())
     }
 
     fn mend_indexes(&self, both: [&[Object]; 2], summary: &Summary, sink: Sink<'_>) -> Result<()> {
@@ -143,7 +104,6 @@ impl Restore<'_> {
             if keys.has_any(&object.name) {
                 let rows = ComparedTable::new(self.wanted, &object.name)?;
                 self.put_back(&rows, keys, sink)?;
-                self.mend_shared_indexes(&rows, [&now, &then], Some(keys), sink)?;
                 corrected.tables.push(TableSummary { updated: 1, ..rows.summary() });
             }
         }
@@ -224,7 +184,6 @@ impl Restore<'_> {
                 }
                 self.refill((&rows, &paired), &parents, summary, sink)?;
             }
-            self.mend_shared_indexes(&rows, [now, then], None, sink)?;
             summary.tables.pop_if(|_| !object.lists_rows(then) || object.is_of_tree());
             if object.is_of_tree() {
                 self.count_tree(object.owner(), has_namesake(object, now), summary)?;
@@ -250,11 +209,6 @@ impl Restore<'_> {
     ) -> Result<()> {
         let mut tables = Vec::new();
         for object in then.iter().filter(|it| it.lists_rows(then)) {
-            // Entries that triggers derive come back with their rows.
-            let mut owners = now.iter().filter(|it| self.scope.table.is_none() && owns(it, object));
-            if owners.any(|it| !self.upkeep_for_deleted(it, now).is_empty()) {
-                continue;
-            }
             let is_there = now.iter().any(|it| it.has_rows() && it.name == object.name);
             let was = ComparedTable::new(self.wanted, &object.name)?;
             // The unique values that count are today's.
@@ -312,7 +266,6 @@ impl Restore<'_> {
                  nothing was changed: bring those back first, or the deleted rows of all tables"
             )));
         }
-        indexings.sort_by_key(|(_, it)| it.amends());
         indexings.iter().try_for_each(|(rows, it)| self.index_again(rows, (&deleted, it), sink))
     }
 

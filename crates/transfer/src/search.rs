@@ -5,7 +5,6 @@
 
 use crate::contents::{self, Object, first_row};
 use crate::rows::ComparedTable;
-use crate::upkeep::Upkeep;
 use crate::{Restore, Sink, Summary, bare};
 use rusqlite::Connection;
 use tidewater_model::sql::Statement;
@@ -20,7 +19,8 @@ pub fn is_over(index: &Object, table: &str) -> bool {
 
 /// A step of an insert trigger that adds to an index.
 struct Addition<'a> {
-    step: Upkeep<'a>,
+    tokens: Tokens<'a>,
+    when: Option<Span>,
     /// Up to its `VALUES` or `SELECT`, and from there on.
     parts: [Span; 2],
 }
@@ -28,15 +28,36 @@ struct Addition<'a> {
 impl<'a> Addition<'a> {
     /// Those of the triggers on one table, or on any.
     fn all(objects: &'a [Object], table: Option<&str>, index: &Object) -> Vec<Self> {
-        let steps = Upkeep::all(objects, index).into_iter();
-        let steps = steps.filter(|it| table.is_none_or(|table| it.is_on(table)));
-        steps.filter_map(|step| Some(Self { parts: step.addition()?, step })).collect()
+        let is_on_it =
+            |it: &&Object| table.is_none_or(|table| it.table.eq_ignore_ascii_case(table));
+        let triggers = objects.iter().filter(|it| it.kind == "trigger").filter(is_on_it);
+        triggers
+            .flat_map(|trigger| Self::all_in(&trigger.sql, &index.name).unwrap_or_default())
+            .collect()
+    }
+
+    fn all_in(trigger: &'a str, index: &str) -> Option<Vec<Self>> {
+        let tokens = Tokens::new(trigger);
+        let find = |span: Span, words: &[&str]| {
+            tokens.level(span).find(|at| tokens.is_any(*at, words) && !tokens.follows(*at, &["."]))
+        };
+        let (on, begin) = (find(tokens.all(), &["ON"])?, find(tokens.all(), &["BEGIN"])?);
+        tokens.follows(on, &["INSERT"]).then_some(())?;
+        let when = find(on..begin, &["WHEN"]).map(|at| at + 1..begin);
+        let starts = (begin..tokens.all().end).filter(|at| *at == begin || tokens.is(*at, ";"));
+        let addition = |step: Span| {
+            let into = find(step.clone(), &["INTO"]).filter(|at| tokens.names(at + 1, index))?;
+            let source = find(into..step.end, &["VALUES", "SELECT", "WITH"])?;
+            let parts = [step.start..source, source..step.end];
+            Some(Self { tokens: Tokens::new(trigger), when: when.clone(), parts })
+        };
+        Some(starts.filter_map(|at| addition(tokens.until(at + 1, |_| false))).collect())
     }
 
     /// The same as a statement. `select` gives the SQL that reads a value of the new row. The entry
     /// gets that row's `id` if the trigger left that to chance, and `columns` if it names none.
     fn sql(&self, select: &dyn Fn(&str) -> String, id: &str, columns: &str) -> String {
-        let (tokens, [head, source]) = (&self.step.tokens, &self.parts);
+        let (tokens, [head, source]) = (&self.tokens, &self.parts);
         let text = |span: &Span| {
             let mut edits = Edits::new(tokens);
             for at in span.clone() {
@@ -49,12 +70,14 @@ impl<'a> Addition<'a> {
             edits.apply(span.clone())
         };
         let open = head.clone().find(|at| tokens.is(*at, "("));
-        let names_id = !self.step.leaves_id_to_chance();
+        let names_id = head
+            .clone()
+            .any(|at| ["rowid", "docid", "oid", "_rowid_"].iter().any(|id| tokens.names(at, id)));
         let columns = open.map_or(columns, |open| tokens.text(tokens.inside(open)));
         let (rowid, id) =
             if names_id { Default::default() } else { ("rowid, ", format!("({}), ", select(id))) };
         let (into, when) =
-            (tokens.text(head.start..open.unwrap_or(head.end)), self.step.when.as_ref().map(text));
+            (tokens.text(head.start..open.unwrap_or(head.end)), self.when.as_ref().map(text));
         format!(
             "{into}({rowid}{columns}) SELECT {id}* FROM ({}) WHERE {}",
             text(source),
@@ -66,12 +89,7 @@ impl<'a> Addition<'a> {
 /// What adds one table's rows that come back to the indexes that had them.
 pub struct Indexing<'a> {
     wanted: &'a Connection,
-    rows: &'a ComparedTable,
     steps: Vec<Step>,
-    /// For the indexes that read no content from a table.
-    standalone: Vec<Upkeep<'a>>,
-    /// For those whose entries come back by themselves, which they can't if their rowid is taken.
-    if_moved: Vec<Upkeep<'a>>,
 }
 
 struct Step {
@@ -83,13 +101,7 @@ struct Step {
 
 impl Indexing<'_> {
     pub fn is_empty(&self) -> bool {
-        self.steps.is_empty() && self.standalone.is_empty() && self.if_moved.is_empty()
-    }
-
-    /// Whether it rewrites entries that may be another table's, and so must follow that one.
-    pub fn amends(&self) -> bool {
-        let mut steps = self.standalone.iter().filter(|it| it.follows("INSERT", &self.rows.name));
-        steps.any(|it| it.addition().is_none())
+        self.steps.is_empty()
     }
 
     pub fn add(&self, key: &[Value], has_moved: bool, sink: Sink<'_>) -> Result<()> {
@@ -103,9 +115,6 @@ impl Indexing<'_> {
             let tokens = Tokens::new(sql);
             let takes_key = tokens.all().any(|at| tokens.word(at).starts_with('?'));
             sink(Statement::new(sql, if takes_key { key.to_vec() } else { Vec::new() }))?;
-        }
-        for step in self.standalone.iter().chain(self.if_moved.iter().filter(|_| has_moved)) {
-            sink(step.statement((self.rows, key), [self.wanted; 2], has_moved)?)?;
         }
         Ok(())
     }
@@ -124,11 +133,11 @@ pub fn is_followed(index: &Object, table: &str, [now, then]: [&[Object]; 2]) -> 
 
 impl Restore<'_> {
     /// Of the rows that an index had then, it adds what the table's insert triggers would, if it has any.
-    pub(crate) fn indexing<'a>(
-        &'a self,
-        rows: &'a ComparedTable,
-        [now, then]: [&'a [Object]; 2],
-    ) -> Result<Indexing<'a>> {
+    pub(crate) fn indexing(
+        &self,
+        rows: &ComparedTable,
+        [now, then]: [&[Object]; 2],
+    ) -> Result<Indexing<'_>> {
         let by_key = |values: &str| rows.sql.select_of(values);
         let last = |values: &str| rows.sql.select_of_last(values);
         let selects: [&dyn Fn(&str) -> String; 2] = [&by_key, &last];
@@ -168,23 +177,7 @@ impl Restore<'_> {
             };
             steps.push(Step { only_if: listed(&by_key), sql: selects.map(insert) });
         }
-        let (mut standalone, mut if_moved) = (Vec::new(), Vec::new());
-        for index in now {
-            let (inserting, mut others): (Vec<_>, Vec<_>) = (self.upkeep_for_deleted(index, now))
-                .into_iter()
-                .partition(|it| it.follows("INSERT", &rows.name));
-            if inserting.is_empty() {
-                let all = Upkeep::of_standalone(now, index).into_iter();
-                if_moved
-                    .extend(all.filter(|it| it.follows("INSERT", &rows.name) && it.reads_rowid()));
-            }
-            // An entry that has been restored before its row would be in the way.
-            let may_clash =
-                inserting.iter().any(|it| it.addition().is_some() && !it.leaves_id_to_chance());
-            others.retain(|it| may_clash && it.follows("DELETE", &rows.name) && it.removes());
-            standalone.extend(others.into_iter().chain(inserting));
-        }
-        Ok(Indexing { wanted: self.wanted, rows, steps, standalone, if_moved })
+        Ok(Indexing { wanted: self.wanted, steps })
     }
 }
 
@@ -236,7 +229,7 @@ pub fn rebuild_indexes(
         let Some(table) = changed.find(|table| feeds(table) && !is_kept(index, table)) else {
             continue;
         };
-        if additions.iter().any(|it| it.step.when.is_some()) {
+        if additions.iter().any(|it| it.when.is_some()) {
             return Err(Code::Conflict.error(format!(
                 "triggers keep some rows out of the full-text index {}, so it can't be rebuilt for \
                  {table} alone, and nothing was changed: add --only-deleted, or restore the whole \
