@@ -25,6 +25,7 @@ KITS = HERE / "kits"
 CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 # The open bugs among the cases that CI leaves out, each with the text that it must fail with.
 OPEN_BUGS = {
+    "store/stop_reshard_or_restart_beside_a_damaged_shared_file_stops_the_lake": "got NOT_YET",
     "erasure/leak_damaged_file_of_several_other_databases_still_stops_all_erasures": "waited",
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
     "erasure/leak_erasure_reads_as_complete_just_after_a_put_back": "complete: True",
