@@ -23,3 +23,16 @@ Waiting for memory at the home would block the threads that free it.
 The disk that windows take is bounded only beyond the first eight.
 
 **Ruled out.** A snapshot's replaced pages do count: `Lasting::shrink` adds them up whenever 128 KiB or a sixteenth more has been replaced, and the transaction claims that.
+
+## Two bugs that the fix made
+
+An independent tester, which was a model, found both.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| 170 unread exports got another database's read of the past refused (`stop_slow_exports_hold`) | Their claims could not be revoked | A download's claim can be, and begins once the file is made. A task holds it, since nobody polls a body that isn't read |
+| A listener that had missed one row stopped another database's sort (`stop_small_listeners`) | Every window took a turn of 128 MiB | A window is first gathered in a turn of 16 MiB, which waits for no scan. Past 4 MiB it starts again in the large turn |
+
+**Cost.** An export of the database that holds the most can break off when memory is short, or be refused after its file was made.
+The one chunk that a revoked export's connection still has is uncounted until that closes, after 60 s without a read.
+A large window's first 4 MiB are gathered twice, and what is fetched ahead in the small turn may exceed its claim.

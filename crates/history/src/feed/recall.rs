@@ -3,7 +3,7 @@
 //! Gathering costs about as much for one page as for many, so the rest is kept for the next call.
 
 use super::transactions::Transactions;
-use crate::room::SCAN_BYTES;
+use crate::room::{SCAN_BYTES, SMALL_BYTES};
 use crate::{History, Shared, items, wait};
 use tidewater_lake::{Database, Window, was_erased};
 use tidewater_live::LAST_RECORD;
@@ -16,7 +16,7 @@ use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, SnapshotId};
 
 /// A window ends with the snapshot that brings it to this many records.
 const WINDOW_RECORDS: usize = 100_000;
-/// A window is scanned from several sources at once, and sorted.
+/// A large window is scanned from several sources at once, and sorted.
 const GATHER_BYTES: u64 = 2 * SCAN_BYTES;
 
 impl History {
@@ -115,10 +115,20 @@ fn gather(shared: &Shared, first: &Database, after: Lsn) -> Result<Transactions>
         }
     }
     let window = Window { after: SnapshotId(start.0 - 1), to, app: newest.app, db: Some(db) };
-    let _turn = shared.room.for_scans(&first.name, GATHER_BYTES);
-    let mut window = Transactions::gather(shared, window, None, usize::MAX)?;
+    let mut window = gather_in_turn(shared, &first.name, window)?;
     window.pass_over(start, db, after);
     Ok(window)
+}
+
+/// Only gathering tells a window's size, so each is taken for small until it proves large.
+fn gather_in_turn(shared: &Shared, name: &str, window: Window) -> Result<Transactions> {
+    let small_turn = wait(shared.room.for_groups(name, 1));
+    match Transactions::gather(shared, window, None, SMALL_BYTES as usize) {
+        Err(error) if error.code == Code::TooLarge => drop(small_turn),
+        gathered => return gathered,
+    }
+    let _turn = shared.room.for_scans(name, GATHER_BYTES);
+    Transactions::gather(shared, window, None, usize::MAX)
 }
 
 async fn state_at(shared: &Shared, db: DbId, lsn: Lsn, cursor: Lsn) -> Result<Database> {
