@@ -15,3 +15,17 @@ commit, where over HTTP it is lost, and `transactions.test.js` caught that. A fi
 
 **A smaller fault.** A request on the 1,025th stream was told only that the stream was not open. It now names the limit.
 The tests are in `hrana/tests/protocol/socket.rs`.
+
+## The fix read on for read-only transactions too
+
+An independent tester, which was a model, found that a bulk load beside a read-only transaction was no longer slowed, and so had its socket closed
+on an edge with a budget of 256 MiB. Case: `stop_pipelined_writes_beside_a_read_transaction`.
+
+**Fix.** A transaction that began with `BEGIN READONLY`, or under a token that may only read, is not awaited. The home's reply doesn't say which kind is open,
+so the stream tells from the text, and takes any doubtful one for a writer. A first try remembered the transaction's id, but that changes with each request.
+
+The same load closed the socket beside a transaction that writes (`stop_pipelined_writes_behind`). So reading now also stops at a quarter of the node's budget,
+which by default is the same 256 MiB.
+
+**Still open.** A transaction whose next request is further back than that is rolled back as idle, and is told so (`stop_transaction_behind`).
+With a budget of 512 MiB or less, writes on streams of their own can reach that point too, and with 128 MiB or less it is the 32 MiB of before.

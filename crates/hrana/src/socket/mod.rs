@@ -5,6 +5,7 @@
 //! requests and cursors' results are all bounded.
 
 mod message;
+mod read_only;
 mod stream;
 
 pub use message::Message;
@@ -16,6 +17,7 @@ use serde::Deserialize;
 use std::collections::{HashMap, VecDeque};
 use stream::{Job, Progress, Started, Stream, Task};
 use tidewater_model::limits::{REPLY_BYTES, REQUEST_BYTES};
+use tidewater_model::memory::MEMORY;
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, Error, Result};
 
@@ -29,6 +31,8 @@ const WAITING_REQUESTS: usize = 4096;
 /// While a transaction's next request is looked for, so many times the usual load may wait. Past the
 /// first, a request that would start outside a transaction is refused. At the second, reading stops.
 const OVERLOADS: (usize, usize) = (4, 8);
+/// Reading also stops at a quarter of the node's memory for requests, since filling that closes the socket.
+const BUDGET_DIVISOR: usize = 4;
 
 pub enum Action {
     /// Check this token, then send [`Message::hello_ok`], or [`Message::hello_error`] and close.
@@ -118,7 +122,8 @@ impl Socket {
     /// next request is further back.
     pub fn awaits_transaction(&self) -> bool {
         !self.holds(OVERLOADS.1)
-            && self.streams.values().any(|it| it.is_in_transaction() && it.is_idle())
+            && self.waiting_bytes < MEMORY.limit_bytes() / BUDGET_DIVISOR
+            && self.streams.values().any(|it| it.may_hold_lock() && it.is_idle())
     }
 
     fn holds(&self, loads: usize) -> bool {

@@ -3,7 +3,7 @@ use serde_json::{Value as Json, json};
 use std::collections::VecDeque;
 use tidewater_hrana::socket::{Action, Socket, StreamKey};
 use tidewater_model::Code;
-use tidewater_model::sql::SqlRequest;
+use tidewater_model::sql::{SqlRequest, TransactionId};
 
 /// A connection whose calls are answered only when the test says so.
 #[derive(Default)]
@@ -250,4 +250,23 @@ fn a_commit_is_reached_behind_any_number_of_large_writes() {
     let refused = peer.replies.iter().filter(|reply| reply["error"]["code"] == "UNAVAILABLE");
     assert_eq!((peer.calls.len(), refused.count()), (128 + 1, 12));
     assert!(peer.socket.is_full() && !peer.socket.awaits_transaction());
+}
+
+#[test]
+fn only_a_transaction_that_may_write_is_awaited() {
+    for (begin, is_awaited) in [("BEGIN TRANSACTION READONLY", false), ("BEGIN", true)] {
+        let mut peer = Peer::greeted();
+        peer.open(0);
+        for (id, sql) in (1..).zip([begin, "SELECT 1", "BEGIN READONLY"]) {
+            peer.execute(0, sql);
+            let (key, request) = peer.calls.pop_front().unwrap();
+            let mut reply = echo(&request);
+            reply.session.transaction = Some(TransactionId(id));
+            peer.socket.complete(key, Ok(reply));
+            assert_eq!(peer.socket.awaits_transaction(), is_awaited, "{begin}, then {sql}");
+        }
+        peer.send(json!({"type": "sequence", "stream_id": 0, "sql": "COMMIT; BEGIN"}));
+        peer.answer_all();
+        assert!(peer.socket.awaits_transaction());
+    }
 }

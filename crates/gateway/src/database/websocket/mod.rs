@@ -253,10 +253,15 @@ impl Conversation<'_> {
         Ok(())
     }
 
-    /// One that its client has abandoned is rolled back by now, and holds nobody up.
+    /// One that its client has abandoned is rolled back by now, and holds nobody up. Nor does one
+    /// whose token may only read.
     fn awaits_transaction(&self) -> bool {
         self.transaction_answered.is_some_and(|at| at.elapsed() < TRANSACTION_IDLE_TIME)
             && self.socket.awaits_transaction()
+            && self
+                .route
+                .rights(self.token.as_deref())
+                .is_ok_and(|it| it.access != Access::ReadOnly)
     }
 
     fn is_settled(&self) -> bool {
