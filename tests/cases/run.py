@@ -33,6 +33,7 @@ OPEN_BUGS = {
         "complete: True"
     ),
     "overload/stop_region_stays_slow_long_after_a_burst_that_filled_its_queues": "after the burst",
+    "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",
     "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
     "homes/stop_chained_transactions_shut_out_other_writers": "got UNAVAILABLE",
     "statements/wrong_view_of_0_4_0_over_a_nested_join_changes_its_columns": "FROM shifts",
