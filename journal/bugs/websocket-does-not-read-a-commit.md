@@ -29,3 +29,4 @@ which by default is the same 256 MiB.
 
 **Still open.** A transaction whose next request is further back than that is rolled back as idle, and is told so (`stop_transaction_behind`).
 With a budget of 512 MiB or less, writes on streams of their own can reach that point too, and with 128 MiB or less it is the 32 MiB of before.
+A read-only transaction can again idle out behind a load that is slow to run. The tester's case showed that with `--small`, on a loaded machine.
