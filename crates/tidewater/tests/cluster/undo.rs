@@ -362,6 +362,28 @@ fn what_was_wiped_goes_back_and_what_came_from_a_dropped_column_stays() {
 }
 
 #[test]
+fn a_remade_column_gets_the_old_values_only_if_it_is_defined_alike() {
+    let cluster = cluster(1);
+    let schema =
+        "CREATE TABLE sites(id INTEGER PRIMARY KEY); CREATE TABLE vans(id INTEGER PRIMARY KEY);
+        CREATE TABLE jobs(id INTEGER PRIMARY KEY, place INT REFERENCES sites, state TEXT)";
+    let rows = "INSERT INTO sites VALUES (1); INSERT INTO vans VALUES (1);
+        INSERT INTO jobs VALUES (1, 1, 'open')";
+    for (name, column, definition, value) in [
+        ("alike", "place", "INTEGER references \"sites\"", json!(1)),
+        ("elsewhere", "place", "INT REFERENCES vans", json!(null)),
+        ("retyped", "state", "INTEGER", json!(null)),
+    ] {
+        let it = Workspace::new(&cluster, name, schema, rows);
+        it.release(&format!(
+            "ALTER TABLE jobs DROP {column}; ALTER TABLE jobs ADD {column} {definition}"
+        ));
+        it.undo(2);
+        assert_eq!(it.read(&format!("SELECT {column} FROM jobs")), json!([[value]]), "{name}");
+    }
+}
+
+#[test]
 fn an_index_over_a_join_finds_its_parents_for_as_long_as_it_needs_them() {
     let cluster = cluster(1);
     let schema = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, site); CREATE TABLE sites(id INTEGER PRIMARY KEY, name);

@@ -195,7 +195,7 @@ impl Later {
         later.replaced = replaced(passages);
         if !later.fates.is_empty() && !rows.table.without_rowid {
             // After a release that refills the table, rows are compared whole.
-            later.reused = reused(shared, span, rows.table, &Refills::default())?;
+            later.reused = reused(shared, span, [rows.table; 2], &Refills::default())?;
         }
         Ok(later)
     }
@@ -238,10 +238,10 @@ impl Later {
 pub fn reused(
     shared: &Shared,
     span: [&Database; 2],
-    table: &Table,
+    [was, table]: [&Table; 2],
     refills: &Refills,
 ) -> Result<Keys> {
     let (mut since, changes) = (Since::default(), shared.lake.changes(span[0], span[1], table.id));
-    note_reused((shared, span), [table; 2], (changes, refills), &mut since)?;
+    note_reused((shared, span), [was, table], (changes, refills), &mut since)?;
     Ok(since.reused)
 }

@@ -173,7 +173,9 @@ impl<'a> Work<'a> {
                     && (end.may_change(&effects) || sides.wiped.contains(&end.table.id))
             });
             let reused = (child && key.is_by_id()).then(|| {
-                reused(source, [&upgrade.before, state], (app, &following), key.parent.table)
+                let parent = key.parent.table;
+                let was = wiped::forerunner(sides, parent.id).unwrap_or(parent);
+                reused(source, [&upgrade.before, state], (app, &following), [was, parent])
             });
             let reused = reused.transpose()?.unwrap_or_default();
             references.extend((child || parent).then_some((key, reused)));
@@ -390,7 +392,7 @@ fn reused(
     source: Source<'_>,
     span: [&Database; 2],
     (app, following): (&App, &[Version]),
-    table: &Table,
+    [was, table]: [&Table; 2],
 ) -> Result<Keys> {
     let (mut refilling, mut refills) = (Vec::new(), Refills::default());
     for &version in following {
@@ -401,7 +403,7 @@ fn reused(
         let upgrades = Upgrades::between(source.shared, span, scope)?;
         refills = Refills::find(Source { scope, ..source }, span[1], &upgrades, &refilling)?;
     }
-    later::reused(source.shared, span, table, &refills)
+    later::reused(source.shared, span, [was, table], &refills)
 }
 
 fn written<'a>(sides: &Sides, stored: &'a [Table]) -> impl Iterator<Item = &'a Table> {
