@@ -1,6 +1,10 @@
 //! The cases in `tests/cases/restores`.
 
 cases! {
+    stop_undo_keeps_damage_beside_a_redefined_column,
+    stop_undo_keeps_damage_once_a_column_in_its_where_is_dropped fails with "got [[2]]",
+    wrong_undo_of_remade_tables_gives_a_row_a_stranger,
+    wrong_undo_skips_a_wiped_column_that_a_where_read fails with "still has [[None]]",
     leak_without_release_fills_defaults_with_1970_and_one_secret,
     loss_any_table_with_only_version_num_is_never_put_back,
     loss_only_deleted_loses_text_that_the_app_put_in_an_index,
