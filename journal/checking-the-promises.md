@@ -62,11 +62,18 @@ page caches of 256 KiB to 1 MiB, read-only transactions among writes, changes of
 | The same | Clean stops in a row | 92005 | | X1 and X2, in 516 of 12,888 requests. Of those, 197 were a refusal after a read-only transaction, and the rest were mistakes of the load |
 | The same | Clean stops in a row | 92016, 92018, 92023 | With moves and a spanning region | None, in 165 stops and 197,035 short requests. A separate case shows that a stop hangs up on a request of over 32 s |
 | The same | Random changes of key | 1000 to 1041, 2000 to 2041 | No faults | None, once a mistake of the load was mended |
+| `1307b89f` | First | 202701, 91101 | All phases but `bulk-load` | None. The second had 556,652 requests and 150 faults |
+| The same | First | 91102 | `rolling`, three times | None. X1 had 166,758 checks in 36 clean stops |
+| The same | Together | 91201, 91202 | The second with a put-back, a reseed and a write-off | The check crashed as above. Another tester mended it anew, for the same three reasons, and both records then held |
+| The same | Together, mended | 91203 to 91206 | Each setting of its README, a small cache and short leases | None. Its self-test caught 66 of 67 falsifications of one record, and 66 of 66 of another |
+| The same | Replay | 1 to 8, 10, 11 | A new checker that replays on stock SQLite: small caches, read-only transactions, changes of key, full buffers, narrow links | None, once a mistake of its feed's consumer was mended. Leases that ran out had only six checks |
+| The same | Replay | 9 | Links of 8 Mbit/s, saturated | No wrong data, but 98 elections and 15 unknown outcomes with no other fault |
+| The same | The drills `spanning-region-lost` and `zone-lost` | 202702 | | None |
 
-About 110 of the 193 promises had no judge in these runs.
+[Each promise's judge](judges.md) is listed apart.
 
 `scripts/test-update` took a release build of 0.4.0 to a test build of `d365cd76`, back, and forward again, and finalized. Every promise held, with 46,825
-acknowledged writes.
+acknowledged writes. It held again with `1307b89f`.
 
 A whole run of CI at `3697e420`, beside builds and testers, failed 1 of 2,655 tests: [the simulation's list of paths](bugs/simulation-misses-a-path-by-chance.md).
 

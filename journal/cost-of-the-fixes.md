@@ -1,4 +1,6 @@
-# What the fixes cost against 0.3.0
+# What the fixes cost
+
+## Against 0.3.0
 
 `tidewater bench --databases 30000 --rate 8000 --seconds 30 --seed 1`, with release builds of `646f7a6` and `af91fb1` on a 32-core EPYC.
 The two ran alternately, three times each. No answer was wrong.
@@ -22,3 +24,18 @@ The same again, with `b210a01`. No answer was wrong, and the first run of 0.3.0 
 | Write p99, ms | 7.1, 6.3, 6.1 | 6.3, 5.8, 6.0 |
 | Read p99, ms | 4.5, 4.1, 4.0 | 4.2, 4.0, 4.1 |
 | The worst second's p99, ms | 21.4, 11.6, 20.2 | 12.4, 11.8, 7.5 |
+
+## Against 0.4.0
+
+`tidewater bench --seed 7 --rate 2000 --seconds 40` runs the real app, whose rows take over four times the caches. Release builds of `435b3cf9` and `1307b89f` ran it
+alternately on a 32-core EPYC. No answer was wrong, and neither build kept the limit of 10 ms in any run.
+
+| Runs in order | 0.4.0 | With the fixes |
+| --- | --- | --- |
+| Loading, s | 25.0, 24.5, 25.5 | 22.7, 28.3, 26.1 |
+| Writes for each core-second | 422, 325, 398 | 413, 364, 410 |
+| Write p99, ms | 11.7, 16.8, 13.8 | 12.7, 15.6, 15.9 |
+| Read p99, ms | 9.7, 13.2, 11.5 | 10.5, 13.2, 12.5 |
+| The worst second's p99, ms | 15.6, 34.0, 27.4 | 32.8, 37.1, 108.5 |
+
+The cost in CPU is within the spread of the runs. The worst second was worse in each pair, for a cause that wasn't sought.

@@ -14,7 +14,7 @@ very busy machine. They are from before quiet tables had layers, and too short f
 | Rounds on the committer's clock, which take news until their offer | 1.4 and 2.1 s | 1.9 and 3.4 s | 14.3 |
 
 The changes within a row were not measured apart. In the last two rows groups also sent their news as soon as a confirmation came.
-That was left out, as it shifted an edge's recovery from a full disk past the limit of its scenario, for a reason that wasn't found.
+That was left out, as it shifted an edge's recovery from a full disk past the limit of its scenario, for a reason that was [found only later](bugs/followers-shortage-outlasts-its-full-disk.md).
 Without it news can miss one more round, which is 0.6 s. Measured so, and with layers, the median and p99 are 1.8 and 2.9 s at 0.5%,
 and 2.1 and 3.3 s at 5%, with 14.2 puts a second.
 

@@ -8,7 +8,6 @@
   and its retypes count in comparisons.
 - **Cost:** While a stage changes such a table, a query of its computed columns first lists the staged databases. The format of query tasks
   changes, so during the update a query runs on one node.
-- **Left:** A database whose upgrade has failed gets its virtual columns by the released formula. The lake can't tell it from an idle one,
-  which would upgrade before it answered.
+- **Later:** [A database whose upgrade has failed](analysts-get-a-paused-databases-column-by-the-new-formula.md) goes by its own formulas too.
 - **Tests:** `wrong_analysts_go_by_one_formula_for_all_databases`, `wrong_view_across_databases_computes_a_stored_column_again`,
   `wrong_staged_retype_splits_analysts_groups` and `wrong_analysts_compute_a_staged_databases_column_by_the_old_formula`.

@@ -19,5 +19,12 @@
 **Test.** `console-wording.test.js` covers each row in Chromium. The tester's case `wrong_console_dates_an_undone_upgrade_as_invalid` ended
 in an `IndexError` in some runs, which could not be repeated. It read the page after a budget of virtual time, whether or not that had loaded. It now waits for the table.
 
-**Still open, and not tried.** With a link cut during an evacuation, `status` and the overview counted 179 databases of 171, and advised
-writing off groups that were running. The likely cause is that both groups count a database during its hand-over.
+**A cut link during an evacuation.** `status` and the overview counted 179 databases of 171, and advised writing off groups that were running. Both
+groups hold a database during its hand-over. Once a move has stalled, `status` asks the target which databases it has taken, and counts them only
+there, which costs one call. Until then, a database that is being handed over may still count twice. If the target is running, the remedy names the link.
+`wrong_status_counts_databases_twice_behind_a_cut_link` checks both in Chromium too. It rests on timing, so CI leaves it out.
+
+**The heading** said "Healthy" beside a stopped rollout, as it went by `status` alone. It now counts those (`console-wording.test.js`).
+
+A preview also called a table that a release changed and dropped by its stored name, which `TableReport::new` takes
+(`wrong_preview_shows_a_dropped_tables_stored_name`). It now takes the name from `tables::as_last_named`, and that test passes.

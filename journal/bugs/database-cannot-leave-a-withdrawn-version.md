@@ -11,5 +11,5 @@
 - **Left:** `--undo-upgrade` still goes by the withdrawn `CHECK`, and lists those rows as left. A mend frees the database.
 - **Tests:** `stop_database_can_never_leave_a_withdrawn_version`, `rows_can_be_mended_to_fit_a_check_that_returns` and
   `stop_retirement_strands_a_database_on_a_withdrawn_version`.
-- **Still open:** If the release also retired the version before it, no older client is left, so the withdrawn `CHECK` still refuses the mend. A
-  second tester found that. `stop_database_cannot_leave_a_withdrawn_version_that_retired_the_last` is marked to fail.
+- **What that missed:** If the release also retired the version before it, no older client was left. A second tester found that. The stored version's own
+  lens then passes either `CHECK`: `stop_database_cannot_leave_a_withdrawn_version_that_retired_the_last`.

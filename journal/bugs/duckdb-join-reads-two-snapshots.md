@@ -9,10 +9,10 @@
   A token doesn't name a session, though. A tester found about half of two DuckDBs' joins refused (`stop_concurrent_duckdb_joins_are_refused`), and a
   join at another session's snapshot (`wrong_duckdb_join_reads_another_sessions_old_snapshot`).
 - **Not chosen:** One page for every generation. A new connection's scans would then be refused after a second change.
-- **Cost:** After a second change, a DuckDB of the first must clear its cache to read that column. Another DuckDB that attaches at a moment before
-  the first change counts as a second (`stop_duckdb_is_refused_once_another_attaches_to_the_past`, marked to fail). That error is new, and stays since
-  a torn join is silent.
+- **Cost:** After a second change, a DuckDB of the first must clear its cache to read that column.
+- **A bug that this made:** A DuckDB that attached at a moment before the first change counted as a second, and got the others refused. All connections of
+  one `ATTACH` give the same moment as they start, so each moment now has generations of its own, in an object of its own
+  (`stop_duckdb_is_refused_once_another_attaches_to_the_past`).
 - **Open:** After a second change, or the first before cluster version 3, the join is still torn, as in 0.4.0
   (`wrong_duckdb_join_sees_half_a_transaction_once_two_types_have_changed`, marked to fail).
 - **Test:** `wrong_duckdb_join_sees_half_a_transaction_once_a_type_has_changed`.
-- **A lead:** For `ORDER BY c NULLS FIRST LIMIT 10`, DuckDB 1.5.5 itself sends `WHERE ("c" IS NULL)`. That query is answered rightly, so the fault is the extension's.

@@ -6,8 +6,16 @@
 - **Fix:** Generations are given out in order, and a connection remembers the latest that it has met. Text scans are checked on a connection that has listed all tables.
   A `postgres_query` with no description in its transaction is refused if its connection's descriptions have differed.
 - **Cost:** Such a query can't be prepared again on that connection. A connection that listed the tables only before a change may be refused a text scan.
-- **Open:** A query that was prepared on one connection, and has run unprepared on another, can still be misread on that other one,
-  and so can one that runs both ways in one transaction. A text scan on a connection that has not listed the tables still rounds. After 32
+- **Later:** A query that was prepared on one connection, and had run unprepared on another, was still misread there. It is now refused if any open connection
+  of its token to that node has described it otherwise (`wrong_duckdbs_prepared_query_is_misread`). To go by all that the token has ever seen would refuse
+  every prepared query of that column for good.
+- **A bug that this made:** Another tester found a newly attached DuckDB refused for as long as an older one of its token stayed open. A connection that has sent the query of
+  an `ATTACH` is its DuckDB's first, so older connections no longer count for it (`stop_new_duckdbs_prepared_query_is_refused_beside_an_older_duckdb`).
+  A later connection doesn't say whose it is, and is still refused, since a misread value is silent (`stop_new_duckdbs_second_connection_is_refused_a_prepared_query`, marked to fail).
+- **Open:** The check misses a connection that has closed or reached another node, and a query that runs both ways in one transaction, which sends what a recursion does
+  (`wrong_duckdbs_prepared_query_is_misread_in_one_transaction`). A text scan on a connection
+  that has not listed the tables still rounds (`wrong_duckdbs_text_scan_on_a_second_connection_rounds`). Such a connection sends the same whether its DuckDB attached
+  before the change or after, and refusing both was tried and undone, as the table below says. After 32
   generations, earlier ones are used again, and a `LIMIT` is refused as before.
 - **Tests:** `stop_duckdb_cannot_limit_a_table_once_a_type_has_changed`, `wrong_duckdbs_text_protocol_rounds_a_new_fraction` and
   `wrong_duckdbs_prepared_query_reads_ten_as_a_huge_integer`.

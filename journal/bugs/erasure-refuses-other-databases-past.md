@@ -11,7 +11,8 @@
   kind.
 - **Cost and limits:** Iceberg and streams still wait for the reseed.
 - **Still open:** The refusal through a view. Its fix [changed answers](erasure-changes-another-databases-past-answer.md),
-  and was undone.
+  and was undone. Even the case's `2 * cents` depends on the erased rows, as an overflow there makes the column real. Finding
+  types from only the named databases would change answers that past snapshots have given. No second fix has been tried.
 - **Tests:** `promise_erasure_refuses_another_databases_past_through_a_view`, which is marked to fail,
   `promise_one_erasure_makes_a_put_back_stores_past_unreadable`,
   `promise_put_back_store_hides_an_erased_database_and_answers_for_the_others`.

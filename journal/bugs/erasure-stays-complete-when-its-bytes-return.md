@@ -13,3 +13,7 @@
   reopens them until that is done.
 - **Tests:** `leak_erasure_stays_complete_when_a_written_off_region_returns_with_its_rows`,
   `leak_erasure_reads_as_complete_between_a_put_back_and_its_purge`.
+  `leak_erasure_reads_as_complete_just_after_a_put_back` and
+  `leak_unfinalized_cluster_calls_an_erasure_complete_beside_a_put_back_region` show the first two limits, and are
+  expected to fail. Closing the first would make every `db show` ask the store and all edges, and fail while one is away.
+  That has not been tried. For the second, an edge of 0.4.0 has no way to say what its disk was rid of.

@@ -5,5 +5,6 @@
 - **Cause:** Each group keeps its own count, and the evacuated ones had retired.
 - **Fix:** A group's counts go to the catalog before it retires.
 - **Cost:** A table of the catalog, from cluster version 3.
-- **Left:** The counts of a group that is written off are lost.
+- **Write-offs** lost them too, so the driver now notes them whenever they change. What a group changed in its last seconds can still be missing.
+  `wrong_write_off_wipes_the_count_of_rows_that_a_release_changed` rests on timing, so CI leaves it out.
 - **Tests:** `wrong_evacuation_wipes_the_count_of_rows_that_a_release_changed`.

@@ -13,6 +13,8 @@ fail rests for up to 40 s.
 
 **Wrong guess.** The first version deleted at once. But a job drops its other puts when one fails, and those could land after their delete.
 
-**Still open.** No spare room is kept for the commit that moves the horizon. That has not been tried.
+**Still open.** No spare room is kept for the commit that moves the horizon. That has not been tried. A spare object alone would not do: ingest
+would take its room first, and expiry must also write a new base for each table. `stop_shorter_retention_cannot_free_a_store_that_takes_no_put`
+is expected to fail.
 
 **Test.** `stop_failed_compactions_keep_the_store_full` and `a_job_that_the_store_has_no_room_for_leaves_no_file`.

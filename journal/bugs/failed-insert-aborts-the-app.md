@@ -16,5 +16,24 @@ Outside a transaction the insert that fires it records a commit, which a second 
 
 **What failed.** A last write to an old page doesn't move the earlier cursors.
 
-**Still open.** The table's own trigger still reads the clashing row. If an insert of several rows has itself begun a page that this reads, and then fails, the app aborts as before.
-That too worked in 0.4.0, and `stop_app_aborts_after_its_inserts_of_several_rows_fail` is marked. Without the notes, a replayed upsert deletes its row's children, which is worse.
+## Statements of several rows
+
+The app still aborted if an earlier row of the failing statement had begun a page. Dropping the file's triggers one by one showed that any cursor does it, even that of a `WHEN`.
+
+**Fix.** Each look-up of such a trigger runs a second time and reads nothing, which replaces its cursor. Upserts, and changes of keys and of keyless rows, now take their notes through empty tables too.
+
+**Cost.** A row's insert in bulk took 17 to 34 µs with a text key, in single runs on a busy machine, against 13 µs in [an earlier measurement](../push-notes.md). A table has up to two more triggers.
+
+**Test.** `stop_app_aborts_after_its_inserts_of_several_rows_fail`. Of twelve kinds of table and failing statement, nine aborted before and none does now.
+
+**What failed.** Renewing only the cursors of the trigger's body changed nothing. A view's cursor is not renewed, so keyless rows' rowids are now read without one.
+
+**Still open.** A change of several keys in an own table aborts, as its triggers also keep the row's other values. `stop_app_aborts_after_its_changes_of_several_keys_fail` is marked.
+The notes stay, as an abort loses only an open transaction, while without them committed writes reach the wrong rows.
+
+## `UPDATE OR REPLACE`
+
+An independent tester, which was a model, found that this aborted both clients if it failed at a later row. The trigger that deletes displaced rows now works through an empty table too, in an app's tables.
+That costs one more table and trigger for each that has a unique key. The test is `stop_app_aborts_after_its_update_or_replace_fails`.
+
+**Still open,** by reading. An own table keeps the former trigger, as the second would outlast a `DROP TABLE` and fail the client's `ALTER TABLE`.

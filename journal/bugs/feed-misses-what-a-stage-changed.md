@@ -16,4 +16,5 @@ column that it reads. While a formula is staged, a feed of its column lists the 
 
 **Not chosen.** NULL for the failed formula. SQLite computes all of a row's formulas at once, so sound columns would have been NULL too.
 
-**A lead.** A tester once saw `_lsn IN (SELECT * FROM generate_series(...))` pass the end of a stage with neither its updates nor a refusal. It has no test.
+**A list of LSNs.** `_lsn IN (SELECT * FROM generate_series(...))` passed the end of a stage with neither its updates nor a refusal, since any equality counted as
+a look-up. Now only one with a constant does. So a join with a list of records needs a constant bound too (`wrong_feed_by_a_list_of_lsns_misses_the_end_of_a_stage`).

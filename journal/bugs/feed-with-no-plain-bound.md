@@ -12,4 +12,6 @@
   `sum(cost) FILTER (WHERE _time > T)`. Take a consumer that read the first page, or the sum up to T, before the release, and an analyst who
   read it afterwards or never. They now send the same text, with the same token, to the same snapshot, and the analyst's answer is right. All that differs is what
   the client has kept, which no request says. So whatever refuses the one refuses the other, and for pages it would do so for good.
+- **Checked independently,** by another model. To refuse only pages that span the release fails, as the next page may begin just at it. To remember a token's
+  earlier pages fails, as a consumer may change its token or share it. The argument stands.
 - **Data that it reached:** A consumer that passed such a release should load its copy again.

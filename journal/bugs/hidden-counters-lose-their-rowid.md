@@ -1,4 +1,4 @@
-# Hiding other versions' counters loses a rowid (open)
+# Hiding other versions' counters loses a rowid
 
 **Found by** the tester of the fixes, a model, as a bug that hiding them beside a `*` had made.
 
@@ -7,6 +7,7 @@ an unnamed subquery's column is named by the rewritten SQL.
 
 **Cause.** Beside a `*`, the table is replaced by a join, which keeps its rowid only one level deep.
 
-**Fix.** Another table's `j.*` no longer counts, which mends the first. The other two stay, since other versions' rows in the answer were worse.
+**Fix.** Another table's `j.*` no longer counts, which mends the first. Inside an inner join in parentheses, the table stays, and the filter joins at the end.
+A result whose text is rewritten gets its own text as an alias, also for `sqlite_schema`. In an outer join in parentheses, the rowid is still unknown.
 
-**Test.** `wrong_counters_beside_a_star_lose_their_rowid`, which is expected to fail.
+**Test.** `wrong_counters_beside_a_star_lose_their_rowid`.

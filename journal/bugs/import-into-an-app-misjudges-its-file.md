@@ -23,5 +23,5 @@ content table can get such a file refused.
 That also refused a view that reads another table's rowid (`stop_import_is_refused_for_a_view_that_reads_another_tables_rowid`). A rowid that follows
 another table's name no longer counts.
 
-**Still open,** from the fix's author: a view is judged by its text, so a column that is only called `oid` or `rowid` counts as a rowid
-(`stop_import_is_refused_for_a_view_with_a_column_called_oid`, which is expected to fail). No fix was tried.
+A column that is only called `oid` or `rowid` counted as a rowid too (`stop_import_is_refused_for_a_view_with_a_column_called_oid`). In a view with one `FROM`,
+a bare name no longer counts if a joined table has such a column.

@@ -13,4 +13,4 @@
 
 **Passed over.** Ignoring the columns of foreign keys, or trusting the rowid, can delete another parent's child.
 
-**Still open,** by reading. The edit still vanishes if the other writer changed over half of the new row. An action through a unique column that is not the primary key gets `CONFLICT`.
+**Still open,** by reading. The edit still vanishes if the other writer changed over half of a new row whose rowid is no longer on record. An action through a unique column that is not the primary key gets `CONFLICT`.

@@ -18,3 +18,5 @@ of that sync. The client also reports a failed sync as the failure of the write 
 
 **Still open.** A sync that breaks off after exactly four transactions, and is followed within a second, still ends early.
 Its request is the same as the lost one.
+
+`wrong_sync_after_one_that_broke_at_its_fifth_request_brings_nothing` is marked.

@@ -9,3 +9,9 @@
   for a reused name needs the lake, and is always refused once the earlier database was written off, or has left the lake.
 - **Ruled out:** Pages and unread windows are cached by the database's id, so no namesake shares them.
 - **Tests:** `wrong_listener_resumes_in_a_new_database_of_the_same_name` and `a_reused_name_s_cursors_say_whose_they_are`.
+
+## With a database's own token
+
+The first fix spared such a token, as it fits only one database. But a listener that is refused gets the new database's token, and may keep its cursor.
+All tokens now go by the same rules, and pay the same cost (`wrong_listener_with_a_new_databases_token_resumes_from_its_namesakes_cursor`).
+Until an update is finalized ids stay plain, since [nodes of 0.4.0 refuse the others](listener-cannot-resume-at-an-old-node.md).

@@ -19,5 +19,5 @@ In 120 random runs of upserts, replaces, deletes and pulls on tables with a prim
 
 **What failed.** A trigger that named a view's columns broke every `DROP COLUMN`, so the bits and their group share one value.
 
-**Still open.** An upsert gets no note of its columns if its keys clash with two different rows, and it updates the first that was noted. It then resets the others, and after a pull deletes
-the row's children. No fix was tried, and `loss_upsert_that_clashes_with_two_rows` is marked.
+**An upsert whose keys clash with several rows** got no note of its columns, unless it updated the last that was noted. It reset the others, and after a pull deleted the row's children.
+The triggers now look at as many notes as the table has unique keys, which makes each of them longer. The tests are `loss_upsert_that_clashes_with_two_rows` and one in `pushes.test.js`.

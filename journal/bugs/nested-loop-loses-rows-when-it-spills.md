@@ -19,5 +19,6 @@ a `FULL JOIN` with no equality at any size.
 
 **Tests.** `wrong_join_with_no_equality_loses_rows`, and `a_join_with_no_equality_keeps_its_rows_when_memory_is_short`.
 
-**Still open.** That refusal of a `FULL JOIN` (`stop_full_join_with_no_equality_does_not_spill`). Running it as a left join and an anti
+**Later.** A `FULL JOIN` that outgrows memory now runs as a left join and then an anti join, which computes each side twice
+(`stop_full_join_with_no_equality_does_not_spill`). Run side by side, the two took each other's memory.
 join would compute each side twice. That has not been tried.

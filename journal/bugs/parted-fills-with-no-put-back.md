@@ -16,6 +16,7 @@ Take two runs in which the leader L logs a write, the power fails, and A and B s
 
 A commit is not synced before its reply, so all three have the same bytes and hear the same messages in both. In the second run, L has the only
 copy of an acknowledged write. Dropping its tail in the first, as 0.4.0 did, destroys that copy in the second. Taking `declare-dead` for
-consent to that was weighed and dropped, since a needless folder is the lesser harm. Nobody else has checked this argument.
+consent to that was weighed and dropped, since a needless folder is the lesser harm. Another model has since checked this argument against the code, and it stands. Syncing each commit before its reply would part
+the two runs, at a second sync for every write. `tidewater status` now names the folder.
 The tests are `a_leader_whose_last_entry_no_next_leader_passed_returns_without_a_copy`, which is 0.4.0's scenario unchanged, and the case
 `promise_leader_that_returns_after_being_declared_dead_fills_parted`. Both are expected to fail.

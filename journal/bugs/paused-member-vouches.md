@@ -42,4 +42,6 @@ every put-back of its members would stop it. The marks go if all those members r
 The tests are `a_recent_mark_outweighs_a_member_that_missed_its_write_while_the_lake_is_away` and the case
 `wrong_cut_off_member_vouches_for_two_that_were_put_back`.
 
+Another model has checked the argument against the code, and it stands. The marks lag by up to 2 s, so the two runs can always be made alike by a write within that time.
+
 The test of what is left is `a_paused_member_and_the_catalog_do_not_vouch_for_old_rows_while_the_lake_is_away`, whose pause lasts for one write and its shipment.

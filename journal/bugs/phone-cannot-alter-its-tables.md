@@ -23,3 +23,11 @@ A column that a trigger qualified by its table broke every update of a keyless t
   These are from reading the source. Without the trigger a pull loses changes in silence, which is worse. The error now says to sync first.
 - A keyless table's own columns can't be dropped, as its notes need them all.
 - By reading, a column that a view names is renamed twice in a replay. Push first.
+
+A trigger may name a rowid in a subquery, if the outer query's table has a column of that name. So a replay now looks first at the note's own rowid, and reads the table once where it did twice.
+In single runs of 200 updates among 10,000 rows, a pull fell from 1.3 to 0.7 s in JavaScript, and from 1.0 to 0.8 s in Python. An `UPDATE` has no outer query, so its scan remains.
+
+These two, and the slow pulls, were weighed again against the clients' source, and the notes stay: without them a change reaches another row in silence. A trigger whose row in `sqlite_schema` named the dropped
+table would go with it, but stock SQLite checks that name as it opens a file. An index on a keyless table's columns could speed the replay, but would change the order of unordered queries. Neither was tried.
+
+`stop_pull_of_many_edits_of_rows_with_no_key_is_slow` is marked. With 1,000 edits among 20,000 rows, one run on a busy machine took 5.0 s, against 0.9 s with a key.

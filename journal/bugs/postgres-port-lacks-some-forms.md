@@ -9,6 +9,6 @@ Found by the tester of clients. Nothing is stored.
 | `stop_catalog_query_with_any_of_a_subquery_is_refused` | The library took the rows of `= ANY (SELECT …)` for an array | It is written as `IN` |
 
 **Still open:** `stop_ordinary_calls_of_listed_drivers_are_refused`, which is expected to fail. asyncpg's `copy_from_query` with arguments needs `quote_literal` and types
-that are written as `"pg_catalog"."int8"`, and `Cursor.forward` needs `MOVE`. The manual lists none of them, and adding them has not been tried.
+that are written as `"pg_catalog"."int8"`, and `Cursor.forward` needs `MOVE`. The manual lists none of them, so to add them would be a feature.
 
 That tester also saw, with no case, refusals of a deferrable transaction, of JDBC's `setTime` beside a time, and of binary UUIDs and arrays of dates. The manual promises none of those.

@@ -9,5 +9,6 @@
   replicas has been purged. The failed look is logged, and `db show` gives it.
 - **Tried first:** A second round of both waves after any early one. The simulation's purges then missed their time.
 - **Cost and limits:** An edge that restarts while an erasure is unfinished on the edges rewrites its files again. The fix
-  holds once an update from 0.4.0 is finalized. The failed look has no test.
-- **Tests:** `an_edge_that_has_purged_goes_on_if_it_joins_a_group_that_had_not_settled`.
+  holds once an update from 0.4.0 is finalized.
+- **Tests:** `an_edge_that_has_purged_goes_on_if_it_joins_a_group_that_had_not_settled`,
+  `promise_purge_that_cannot_list_its_files_does_not_say_so`.

@@ -21,11 +21,16 @@ that had not yet read the catalog gave out notes (`stop_lake_node_that_starts_wi
 
 **Cost.** A `transform` sees a note in nearly every push, so one that takes all rows for one table's fails at once.
 
-**Still open.**
+**After a push of over 64 KiB** the client is told a cursor, so its next pull was followed by no note, and an edit could again land in a column that had reused a name.
+The trail now keeps the last version that the file named. If that or any later one gave another meaning to a name in the push, the home forgets the cursor that it tells, and says to push again.
+That costs one failed push, and sending again what the file has pushed since its pull. The tests are "keeps to its version's names" in `sync-files.test.js`.
 
-- By reading, the note is not sent in the first push after a pull if the file had pushed over 64 KiB before that.
-  A pull before the push replays a temporary table's rows into the real one.
-- A file that has not pulled since 0.4.0 has no layout in its revision and no notes (`loss_first_pull_after`, `loss_upsert_that_waits`). Its replayed upsert is a delete and an insert,
-  just as a true pair is. To fail its pull wherever any version has moved a column would stop the many files that stayed at one version.
-- Such a file's change to a keyless row goes by its rowid, in a push or a pull, and can meet another row (`loss_finalized_cluster`). Refusing the push only stranded
-  apps that push first, while the pull that freed them made the same mistake.
+**A file that had not pulled since 0.4.0** took no notes, so its replayed upsert was a delete and an insert, and deleted the row's children. A revision now says whether its file takes notes.
+If not, the pull fails where it would delete and insert one row of a table that a foreign key's `ON DELETE` action refers to. A push then sends the upsert as it was.
+A true `REPLACE` there is refused too, since it looks the same. The test is `loss_upsert_that_waits`, which needs 0.4.0.
+
+**Still open** are a temporary table's rows after a pull, and two more bugs of files of 0.4.0. [No request shows them](sync-client-never-sends-it.md#more-pairs).
+
+An independent tester, which was a model, found three more ways for such an upsert to delete children. The pull now fails for a table with a `DELETE` trigger too.
+Two are **still open**, and `loss_upsert_of_an_old_file_still_deletes_children` is marked with just those. Before finalizing a copy has no triggers. With no primary key,
+the upsert's push fails on `UNIQUE`, so failing its pull too would strand the file.

@@ -4,5 +4,7 @@
 - **How it showed:** The lake vouched for a group that lacked its mark, for as long as the group's time was before that mark.
 - **Cause:** A lost mark was looked for only in the gaps of the log, which end at its present time.
 - **Fix:** A group logs nothing while it asks for the lake's word, so any later mark in `head` refutes it then. Shipments still go by the gaps, since they may be overtaken.
-- **Cost and limits:** A mark in the future that only the catalog has is still overlooked. A reseed doesn't move a group's time past that one, so heeding it would stop the group for good.
-- **Tests:** `a_group_that_lacks_writes_which_fast_clocks_dated_is_not_vouched_for`.
+  A later mark in the catalog refutes it too, if it has never been reseeded.
+- **Cost and limits:** A group that has been reseeded still overlooks a mark in the future that only the catalog has. A reseed doesn't move a group's time past that one, so heeding it would stop the group for good.
+- **Tests:** `a_group_that_lacks_writes_which_fast_clocks_dated_is_not_vouched_for` and `a_group_that_lacks_writes_which_fast_clocks_dated_stops_on_the_catalogs_word_alone`.
+  `a_reseeded_group_that_lacks_writes_which_fast_clocks_dated_stops_too` is expected to fail.

@@ -7,6 +7,5 @@
   written-off groups.
 - **Fix:** The reseed stops, and can be run again. Only a page of which no member has a sound copy is given up, and that
   step is shown as discarding writes and needs `--yes`. Finished write-offs are merged with their losses.
-- **Cost and limits:** No test damages a catalog on all its members.
 - **Tests:** `loss_reseed_replaces_a_catalog_that_it_cannot_read_just_now`,
-  `loss_reseed_drops_a_write_offs_list_of_losses`.
+  `loss_reseed_drops_a_write_offs_list_of_losses`, `loss_reseed_replaces_a_catalog_that_is_damaged_everywhere_unasked`.

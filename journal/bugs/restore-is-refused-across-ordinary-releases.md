@@ -17,5 +17,6 @@ drizzle-kit 0.31.11. Prisma's rebuild is written by hand after its form, and Dja
 (`loss_any_table_with_only_version_num_is_never_put_back`), so the table's name must now contain `alembic`. Naming a withdrawn release kept its
 revision (`wrong_restore_keeps_a_withdrawn_revision_of_alembic`), so only a release that stands does that now.
 
-**Still open.** A fork with `--without-release` has the revision of its moment, and `--only-deleted` from within a withdrawn stage adds a second one.
-Both are in `wrong_alembics_revision_differs_from_the_schema`, which is marked to fail. No fix was tried.
+**Two more ways.** A fork with `--without-release` had the revision of its moment. It now gets the one that its rows would have got with all releases, at the cost
+of a second replay. `--only-deleted` from within a withdrawn stage added a second revision, and now adds none across any release
+(`wrong_alembics_revision_differs_from_the_schema`).

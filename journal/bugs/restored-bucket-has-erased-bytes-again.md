@@ -9,7 +9,8 @@
   deleted again.
 - **Not taken:** Clearing after every reseed or restart, which would call every erasure overdue for hours. Telling
   returned files by their age, which fails because clean files of that age are replaced all the time.
-- **Cost and limits:** One object, and one listing when a node becomes the committer. Files that a backup took from a
-  bucket of 0.4.0 came with no mark, and may still wait for the sweep. A later tester, also a model, showed that with
-  `leak_backup_brings_back_bytes_that_0_4_0_erased`, which is marked to fail. No fix of it has been tried.
-- **Tests:** `leak_lake_restored_from_a_later_backup_has_erased_bytes_again`.
+- **Cost and limits:** One object, and one listing when a node becomes the committer.
+- **Batches of 0.4.0:** A later tester, also a model, showed that their files came back with no mark. A bucket that has
+  ended a batch and has no mark now gets one of a second kind, for good. It is cleared again after each reseed, and its
+  erasures are incomplete meanwhile. A restore that needs no reseed still leaves those files to the sweep.
+- **Tests:** `leak_lake_restored_from_a_later_backup_has_erased_bytes_again`, `leak_backup_brings_back_bytes_that_0_4_0_erased`.

@@ -23,6 +23,4 @@ every id would break programs that take ids for LSNs.
 
 - A client still counts twice against HAProxy's `maxconn`. One `bind` has one order of protocols, so a single frontend would bring back
   either the browser's hang or Node's dropped replies. See `stop_balancer_takes_half_as_many_listeners`.
-- A delete under another key, or an update that changes the released one, still ends an app's stream. The event would need the old row's
-  key, and another row may share that.
 - A plain cursor still needs the catalog if the node had yet to learn of its database, and the lake if its name was reused.

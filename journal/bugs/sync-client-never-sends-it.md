@@ -40,6 +40,22 @@ not built, as every pull pays for each trigger. Comparing old and new values wou
 These were not mended either:
 
 - Turso's first download writes over any file that lacks its metadata, and sends the same request as for no file. libSQL asks for generation 1, and
-  is refused. Both are from reading the source.
+  is refused. Both are from reading the source, and `loss_first_sync_discards_the_rows_of_a_plain_file` shows the first.
 - A temporary table's rows are pushed under its bare name.
-- libSQL runs a script on its file alone if that has a `PRAGMA` or `ANALYZE`.
+
+[An independent reader](../beyond-any-server.md#sync) later compared both runs of each pair byte for byte.
+
+## More pairs
+
+The first two were run with both clients through a recording proxy. The pushes' paths and bodies were equal, apart from the names and ids of the database and the client.
+Nobody else has checked these yet.
+
+| Bug | One run | The other |
+| --- | --- | --- |
+| A temporary table, after a pull | A temporary `t`, an insert into it, a pull and a push | The same with no temporary table |
+| A keyless row of a file of 0.4.0 (`loss_finalized_cluster`), recorded against 0.4.0 | The phone pulls, and the office inserts a row. The phone inserts one, pushes, deletes its own and pushes | The office inserts first, and the phone deletes the office's |
+| A moved column in such a file (`loss_first_pull_after`), by reading | A file of version 1 pulls at version 2 | A file of version 2 does |
+
+- The replay skips the `CREATE TABLE` of a name that exists, so no trigger sees it. Only a note of every ordinary write could tell the rows apart, which would double each push.
+- 0.4.0 did not record which pull was whose. Refusing each change by rowid was tried, and stranded files that were right.
+- A revision of 0.4.0 is a copy's random id and a count, and the copy went with its node's restart. Failing the pull wherever any version has moved a column would stop every app that pulls before it pushes, though its files never changed version.

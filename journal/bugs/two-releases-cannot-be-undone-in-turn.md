@@ -13,6 +13,6 @@ a restore brought back as it was counts as the same row.
 
 **Test.** `stop_two_releases_cannot_be_undone_in_turn` and `releases_are_undone_in_turn_but_for_what_a_client_wrote`.
 
-**Still open.** The fix's tester found that a row which the later release deleted is left, and listed, if a client had written another of its cells.
-`replaced` compares the row that came back with what the earlier release left, and not with what the later one deleted. No fix was tried.
-`stop_releases_undone_in_turn_leave_a_row_whose_other_cell_was_written` is marked to fail.
+**What its tester found.** A row which the later release deleted was left if a client had written another of its cells. `replaced` compared the row
+that came back only with what the earlier release left. It now also compares it with the row as it was when it was deleted, less any added
+columns (`stop_releases_undone_in_turn_leave_a_row_whose_other_cell_was_written`).

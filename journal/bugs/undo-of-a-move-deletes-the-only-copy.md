@@ -12,15 +12,19 @@ the first idea, but one reused id would then keep every other table from being m
 
 **Cost.** Both tables are read again, only if a row can't go back. After a copy that converts every column, some rows may be in both tables.
 
-**Limits.** A copy is not recognized within the same table, or if an update converted all its values. `--table` judges
-only its own table.
-
 **Test.** `loss_undo_of_a_move_deletes_a_rows_only_copy` and `the_copy_of_a_moved_row_stays_if_the_row_cannot_go_back`.
 
 **What its tester found.** New ids were paired with old ones though the copy was sorted
 (`loss_undo_of_a_converting_move_keeps_the_wrong_copy`). Ids now pair only if the statement copies them.
 The fix also kept rows that were made after the deleted row was gone
-(`wrong_undo_keeps_bad_rows_as_copies_of_an_unrelated_row`), so the order of statements now counts. Rows made from the table before the delete still stay.
+(`wrong_undo_keeps_bad_rows_as_copies_of_an_unrelated_row`), so the order of statements now counts.
+Rows that were made before the delete are told apart by a column that the statement fills from one of the source's, such as its id.
 
-**Still open.** A copy that a trigger converted is deleted (`loss_undo_deletes_a_copy_that_a_trigger_converted`, marked to fail). Keeping all that
-triggers insert during a delete passed that case, but also kept an audit log's entries for rows that did go back, so it was taken out.
+**Converted copies, merges and `--table`.** A copy that a trigger converted was deleted (`loss_undo_deletes_a_copy_that_a_trigger_converted`). Keeping all that
+triggers insert during a delete also kept an audit log's entries for rows that did go back, so it was taken out. Now a copy stays if its text has
+a word or number that only the missing rows had. So a log keeps its entry for a missing row, and
+`rows_that_triggers_and_cascades_changed_go_back_unless_a_foreign_key_would_break` now expects that. A table may hold copies of its own rows, and
+`--table` reads the tables from which its rows came (`a_copy_stays_if_it_was_converted_or_merged_or_its_table_is_undone_alone`).
+
+**Still open.** A copy that a trigger or an update encoded or computed shares no word with its original
+(`loss_undo_deletes_a_copy_that_a_trigger_encoded`, marked to fail). The missing row is still listed with its values.

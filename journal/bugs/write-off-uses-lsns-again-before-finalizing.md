@@ -4,4 +4,9 @@
 - **Cause:** A member that runs 0.4.0 can't apply an entry which skips LSNs as it unseals a database.
 - **Weighed, and not tried:** Refusing the write-off would stop a recovery in the middle of an update. Rebuilding the database from the lake skips them,
   but first gives up the source's sound copy, so damage in the lake, or a write-off without `--recover-to`, would lose it.
+- **Why it takes a skip:** A cursor is a bare LSN. A listener that heard record N at the lost target, and one that heard it at the resumed source, send the same request,
+  and only the first must be refused. So the source must never give out N.
+- **Why version 2 can't have one:** The lake skips first, and any leader of the source must then do the same, including one that runs 0.4.0 or is rolled back to it. Of the calls that 0.4.0
+  takes, `Unseal` goes on from the seal, and an offer or a recovery first drops the sealed copy. That leaves `Fix::Reseeded`, which needs the whole group halted. A write-off would then stop every database of a
+  sound group in another region, and leave them stopped if it broke off. That is worse than the bug, which is 0.4.0's own behaviour and ends with `cluster finalize`.
 - **Test:** The case `wrong_write_off_uses_lsns_again_before_an_update_is_finalized`, which is expected to fail.

@@ -25,32 +25,31 @@ KITS = HERE / "kits"
 CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 # The open bugs among the cases that CI leaves out, each with the text that it must fail with.
 OPEN_BUGS = {
+    "store/stop_reshard_or_restart_beside_a_damaged_shared_file_stops_the_lake": "got NOT_YET",
+    "erasure/leak_damaged_file_of_several_other_databases_still_stops_all_erasures": "waited",
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
-    "connectors/stop_cancelled_median_over_a_frame_keeps_a_core_busy": "computing: True",
-    "erasure/leak_backup_brings_back_bytes_that_0_4_0_erased": "complete: True",
-    "overload/slow_listeners_past_eight_gather_their_backlog_again_for_each_page": "an event costs",
-    "overload/stop_burst_of_exports_ends_an_edge_for_lack_of_files": "the edge has exited",
-    "overload/stop_listeners_that_resume_at_once_fill_lake_memory": "expected at most",
-    "overload/stop_listeners_that_resume_in_an_outage_fill_edge_memory": "expected at most",
-    "overload/stop_returning_member_never_catches_up_as_its_copy_needs_room_twice": "still behind",
-    "homes/promise_clean_stop_hangs_up_on_a_long_batch": "the batch got no reply",
-    "homes/promise_reads_wait_after_a_release_of_an_empty_foreign_key": "gave UNAVAILABLE",
-    "homes/wrong_older_writes_still_get_ahead_of_a_put_off_upgrade": "child: previewed",
+    "erasure/leak_erasure_reads_as_complete_just_after_a_put_back": "complete: True",
+    "erasure/leak_unfinalized_cluster_calls_an_erasure_complete_beside_a_put_back_region": (
+        "complete: True"
+    ),
+    "overload/stop_region_stays_slow_long_after_a_burst_that_filled_its_queues": "after the burst",
+    "overload/stop_transaction_behind_a_websockets_bulk_load_is_rolled_back": "tx FAILED",
+    "homes/promise_clean_stop_rolls_back_a_chained_transaction": "got CONFLICT",
+    "homes/stop_chained_transactions_shut_out_other_writers": "got UNAVAILABLE",
     "statements/wrong_view_of_0_4_0_over_a_nested_join_changes_its_columns": "FROM shifts",
-    "replicas/stop_move_over_a_narrow_link_seals_a_busy_database_for_over_30_s": "UNAVAILABLE",
-    "replicas/stop_move_round_a_cut_link_blocks_other_databases_requests": "UNAVAILABLE",
     "replicas/promise_leader_that_returns_after_being_declared_dead_fills_parted": "parted/ has",
     "replicas/wrong_write_off_uses_lsns_again_before_an_update_is_finalized": "and missed",
     "recovery/stop_update_on_an_old_store_does_not_resume_with_the_newest": "is ahead of it",
     "recovery/wrong_snapshot_falls_if_its_only_witness_goes_with_the_store": "snapshot fell",
     "rollouts/wrong_withdrawal_of_a_stage_of_0_4_0_gives_used_ids_again": "invoice got 2",
-    "store/stop_bulk_load_beside_a_damaged_shared_file_stops_all_iceberg_loads": "got UNAVAILABLE",
+    "store/stop_damaged_fresh_file_stops_all_iceberg_loads": "the load was refused: 503",
+    "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",
     "sync/loss_first_pull_after_the_update_moves_an_unpushed_edit_to_another_column": "'555'",
-    "sync/loss_upsert_that_waits_through_the_update_deletes_its_rows_children": "(0, 'no error')",
-    "sync/stop_replica_killed_in_a_sync_never_syncs_again": "WalConflict",
-    "rollouts/wrong_analysts_compute_a_paused_databases_column_by_the_new_formula": "[[121]]",
+    "sync/loss_upsert_of_an_old_file_still_deletes_children": "['unfinalized', 'keyless']",
+    "sync/stop_pull_of_many_edits_of_rows_with_no_key_is_slow": "the pulls took",
+    "sync/wrong_sync_after_one_that_broke_at_its_fifth_request_brings_nothing": "reads [[4]]",
 }
 
 

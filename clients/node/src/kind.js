@@ -20,7 +20,7 @@ export function kindOf({ method, path, body }) {
     const closes = requests.length > 1 && requests.at(-1).type === "close";
     if (baton) return closes ? "last" : "within";
     if (closes) return isLoneSelect(requests) ? "harmless" : "whole";
-    return onlyBegins(requests, body) ? "harmless" : "first";
+    return onlyBegins(requests) ? "harmless" : "first";
   } catch {
     // The edge will say what is wrong with it.
     return "within";
@@ -35,9 +35,8 @@ function isLoneSelect(requests) {
 /**
  * If its reply is lost, nobody can commit the transaction that it began.
  * @param {any[]} requests
- * @param {string} body
  */
-function onlyBegins(requests, body) {
+function onlyBegins(requests) {
   const [first, ...others] = requests.filter((request) => request.type !== "store_sql");
   /** @type {any[]} */
   const [begin, ...steps] = first?.batch?.steps ?? [first];
@@ -45,7 +44,11 @@ function onlyBegins(requests, body) {
     ({ condition }, n) => condition?.type === "ok" && condition.step === n,
   );
   const begins = /^\s*begin\b/i.test(begin?.stmt?.sql ?? "");
-  // In JSON, a word may follow an escape such as `\n`.
-  const mayEnd = /(\b|\\[a-z]|\\u\w{4})(commit|end|rollback)\b/i.test(body);
-  return begins && isChained && others.length === 0 && (steps.length <= 1 || !mayEnd);
+  const stored = new Map(requests.map(({ sql_id, sql }) => [sql_id, sql]));
+  // A step has one statement. One that starts with a comment may be anything.
+  const goesOn = /^\s*(?!commit|end|rollback)[a-z]/i;
+  const staysOpen = steps.every(({ stmt }) =>
+    goesOn.test(stmt?.sql ?? stored.get(stmt?.sql_id) ?? ""),
+  );
+  return begins && isChained && others.length === 0 && (steps.length <= 1 || staysOpen);
 }

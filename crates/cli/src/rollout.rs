@@ -16,9 +16,13 @@ pub struct Rollout {
     /// Let no further database take the version, until --to resumes it
     #[arg(long, group = "change")]
     pause: bool,
-    /// Take the version back, by publishing another with the tables and columns of the one before it
+    /// Take the version back, by publishing another with the tables and columns of the one before it.
+    /// To go on with the release before, add --release
     #[arg(long, group = "change")]
     withdraw: bool,
+    /// The version to withdraw, once all later ones have been withdrawn
+    #[arg(long, value_name = "VERSION", conflicts_with_all = ["to", "pause"])]
+    release: Option<u32>,
 }
 
 /// Reads `5%` or `acme,bolt`, or both with a comma between them.
@@ -41,7 +45,11 @@ pub fn stage(text: &str) -> Result<Value, String> {
 
 impl Rollout {
     pub fn run(self, remote: &Remote) -> Result<()> {
-        let other = if self.pause { json!({"pause": true}) } else { json!({"withdraw": true}) };
+        let other = match self.release {
+            _ if self.pause => json!({"pause": true}),
+            Some(version) => json!({"withdraw": true, "version": version}),
+            None => json!({"withdraw": true}),
+        };
         let reply =
             remote.post(&format!("/v1/apps/{}/rollout", self.app), self.to.unwrap_or(other))?;
         remote.show(&reply, |reply| match list(&reply["groups_behind"]) {
@@ -70,7 +78,7 @@ pub fn course(app: &str, rollout: &Value) -> String {
         "withdrawn" => format!(
             "is withdrawn by version {}.\nDatabases that took it keep their rows: mend those with \
              `tidewater db restore --app {app} --undo-upgrade {version}`.",
-            version.as_u64().unwrap_or_default() + 1
+            rollout["withdrawn_by"].as_u64().unwrap_or(version.as_u64().unwrap_or_default() + 1)
         ),
         _ => "is released to all databases.".into(),
     };

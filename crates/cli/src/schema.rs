@@ -137,7 +137,7 @@ impl Publish {
         let (files, published) = (read_folder(&self.folder)?, self.published(remote)?);
         let (migrations, withdrawn) = renumber(files, &published)?;
         let new = migrations.len().saturating_sub(published.len());
-        let is_recent = published.last().is_some_and(|it| it.withdraws);
+        let is_recent = published.last().is_some_and(|it| it.withdraws.is_some());
         for file in withdrawn.iter().filter(|_| new == 0 || is_recent) {
             let file = file.display();
             remote.remark(&format!(
@@ -156,7 +156,7 @@ impl Publish {
     fn published(&self, remote: &Remote) -> Result<Vec<Published>> {
         let text = |version: &Value| Published {
             sql: version["sql"].as_str().unwrap_or_default().into(),
-            withdraws: !version["withdraws"].is_null(),
+            withdraws: version["withdraws"].as_u64().map(|it| it as usize),
             name: version["file"].as_str().map(Into::into),
         };
         match remote.get(&format!("/v1/apps/{}/versions", self.app)) {

@@ -12,7 +12,8 @@ use tidewater_schema::sql::Tokens;
 /// A version that the app has.
 pub struct Published {
     pub sql: String,
-    pub withdraws: bool,
+    /// The release that it takes back, with all versions since.
+    pub withdraws: Option<usize>,
     /// The [name](Migration::name) that it was published under, if the cluster knows that.
     pub name: Option<String>,
 }
@@ -28,7 +29,7 @@ pub fn renumber(
     for file in files {
         let next = published.get(all.len()).filter(|next| same_text(&next.sql, &file.sql));
         let stands_for = |place: &usize| match &published[*place] {
-            it if it.withdraws => {
+            it if it.withdraws.is_some() => {
                 file.version as usize == place + 1 && Tokens::new(&file.sql).all().is_empty()
             }
             it => same_text(&it.sql, &file.sql),
@@ -44,7 +45,9 @@ pub fn renumber(
             let place = spent.remove(at);
             let Published { withdraws, name, .. } = &published[place];
             // It may have been generated again, or only been renamed.
-            if let Some(name) = name.as_ref().filter(|it| !withdraws && **it != file.name()) {
+            if let Some(name) =
+                name.as_ref().filter(|it| withdraws.is_none() && **it != file.name())
+            {
                 bail!(
                     "{} has the SQL of {name}, which was withdrawn as version {}: edit it to try \
                      again, or delete it. A new comment will do",
@@ -52,7 +55,7 @@ pub fn renumber(
                     place + 1
                 );
             }
-            passed_over.extend((!withdraws).then_some(file.file));
+            passed_over.extend(withdraws.is_none().then_some(file.file));
             continue;
         }
         // It may be meant to run again, or a merge may only have put another file before it.
@@ -67,7 +70,10 @@ pub fn renumber(
         }
         displaced.extend(spent.extract_if(.., |place| !stands_for(place)));
         all.push(Migration { version: all.len() as u32 + 1, ..file });
-        while published.iter().skip(all.len()).take(2).any(|it| it.withdraws) {
+        let is_spent = |place| {
+            published.iter().skip(place).filter_map(|it| it.withdraws).any(|it| it <= place + 1)
+        };
+        while is_spent(all.len()) {
             let (version, sql) = (all.len() as u32 + 1, published[all.len()].sql.clone());
             spent.push(all.len());
             all.push(Migration { version, file: format!("version {version}").into(), sql });
@@ -81,9 +87,11 @@ fn a_withdrawn_file_may_be_kept_corrected_or_deleted() {
     let numbered = |files: &str, published: &str| {
         let file =
             |(version, sql): (u32, &str)| Migration { version, file: sql.into(), sql: sql.into() };
-        let version =
-            |sql: &str| Published { sql: sql.into(), withdraws: sql == "back", name: None };
-        let published = Vec::from_iter(published.split(' ').map(version));
+        let version = |(place, sql): (usize, &str)| {
+            let withdraws = sql.strip_prefix("back").map(|it| it.parse().unwrap_or(place));
+            Published { sql: sql.into(), withdraws, name: None }
+        };
+        let published = Vec::from_iter(published.split(' ').enumerate().map(version));
         let files = (1..).zip(files.split(' ')).map(file).collect();
         let Ok((all, _)) = renumber(files, &published) else { return "refused".into() };
         assert!((1..).zip(&all).all(|(version, it)| it.version == version));
@@ -92,6 +100,9 @@ fn a_withdrawn_file_may_be_kept_corrected_or_deleted() {
     for files in ["a bad good", "a good", "a bad --note good"] {
         assert_eq!(numbered(files, "a bad back"), "a bad back good");
         assert_eq!(numbered(files, "a bad back good"), "a bad back good");
+    }
+    for files in ["a bad more z", "a more z", "a bad z", "a z"] {
+        assert_eq!(numbered(files, "a bad more back back2"), "a bad more back back2 z");
     }
     assert_eq!(numbered("a", "a bad back"), "a bad back");
     assert_eq!(numbered("a bad", "a bad back"), "a bad back");

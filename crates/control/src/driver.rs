@@ -54,6 +54,7 @@ pub(crate) enum Job {
     Spread(String),
     Finalize,
     StopRollout(Stop),
+    NoteRows(GroupId),
 }
 
 impl std::fmt::Display for Job {
@@ -70,6 +71,7 @@ impl std::fmt::Display for Job {
                 write!(f, "moving from group {source} to group {target}")
             }
             Self::Spread(app) => write!(f, "publishing {app}"),
+            Self::NoteRows(group) => write!(f, "noting what releases changed in group {group}"),
             Self::Finalize => write!(f, "spreading the cluster's version"),
             Self::StopRollout(stop) => write!(f, "stopping the rollout of app {}", stop.app),
         }
@@ -100,6 +102,8 @@ struct Driver {
     wrongly_led: TrueSince<GroupId>,
     uneven: TrueSince<String>,
     distances: Distances,
+    /// How many rows releases had changed in each group, when that was last noted.
+    noted_rows: BTreeMap<GroupId, u64>,
 }
 
 impl Control {
@@ -130,6 +134,7 @@ impl Driver {
             wrongly_led: TrueSince(BTreeMap::new()),
             uneven: TrueSince(BTreeMap::new()),
             distances: Distances::default(),
+            noted_rows: BTreeMap::new(),
         }
     }
 
@@ -182,6 +187,9 @@ impl Driver {
         let versions = listed.map(|it| control.versions_seen(it, &layout, &survey, &profiles));
         late.extend(versions.is_ok_and(|it| !it.next_steps().is_empty()).then_some(Job::Finalize));
         late.extend(stops_due(&survey).map(Job::StopRollout));
+        if is_whole {
+            late.extend(self.rows_to_note(&survey));
+        }
         self.start(&late, &layout, &shifts);
 
         jobs.append(&mut late);
@@ -252,6 +260,16 @@ impl Driver {
             retired.map(move |&target| Job::FreeStranded { source, target })
         });
         wrongly_led.chain(waiting.map(|(node, _)| Job::TellOfDead(*node))).chain(stranded).collect()
+    }
+
+    fn rows_to_note(&mut self, survey: &Survey) -> Vec<Job> {
+        let due = survey.groups.iter().filter_map(|(group, led)| {
+            let job = Some(Job::NoteRows(*group)).filter(|it| !self.running.contains_key(it))?;
+            let rows = led.status.apps.iter().flat_map(|it| it.rows_changed.values()).sum();
+            let noted = self.noted_rows.insert(*group, rows).unwrap_or_default();
+            (noted != rows || self.failed.contains_key(&job)).then_some(job)
+        });
+        due.collect()
     }
 
     fn shifts(&mut self, layout: &Layout, survey: &Survey) -> BTreeMap<String, Vec<Shift>> {
@@ -344,6 +362,7 @@ async fn run_job(control: &Control, job: Job, layout: &Layout, shifts: &[Shift])
         Job::FinishMoves { source, target } => control.finish_moves(source, target).await,
         Job::FreeStranded { source, target } => control.free_stranded(source, target).await,
         Job::Spread(app) => control.spread_to_all(&app).await,
+        Job::NoteRows(group) => control.note_rows_changed(group).await,
         Job::Finalize => control.finish_finalizing().await,
         Job::StopRollout(stop) => control.stop_rollout(stop).await,
     }

@@ -224,7 +224,7 @@ fn published(version: &StoredVersion) -> Value {
         "sql": version.sql(),
         "locked": version.locked,
         "oldest_live": version.oldest_live,
-        "withdraws": version.withdraws.then(|| version.version.0 - 1),
+        "withdraws": version.withdrawn_release(),
         "published_at": version.published_at.to_string(),
     })
 }

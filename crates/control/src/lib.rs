@@ -43,6 +43,7 @@ mod residency;
 mod retired;
 mod rollout;
 mod settings;
+mod shortages;
 mod spreading;
 mod stages;
 mod status;
@@ -91,6 +92,7 @@ struct Shared {
     head_version: OnceLock<finalize::HeadVersion>,
     spread_erasure: OnceLock<erasure::Spreader>,
     readiness: ready::Readiness,
+    shortages: shortages::Shortages,
     crashes: OnceLock<&'static [String]>,
     catalog_mark: parking_lot::Mutex<tidewater_model::Timestamp>,
     recent_marks: parking_lot::Mutex<
@@ -112,6 +114,7 @@ impl Control {
             driver,
             read_lake,
             readiness,
+            shortages: Default::default(),
             crashes,
             catalog_mark,
             recent_marks: Default::default(),
@@ -130,6 +133,7 @@ impl Control {
         tokio::spawn(control.clone().keep_comparing_settings());
         tokio::spawn(control.clone().keep_removing_retired());
         tokio::spawn(control.clone().keep_own_gauges());
+        tokio::spawn(control.clone().keep_noting_shortages());
         tokio::spawn(control.clone().keep_counting_outages());
         control
     }

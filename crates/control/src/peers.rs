@@ -36,6 +36,8 @@ enum PeerCall {
     FinalizeHead(ClusterVersion),
     /// Raises these groups' recent marks, which the node keeps in memory, and asks for them.
     RecentMarks(Marks),
+    /// Asks what the node has lately refused work for lack of, as `troubles`.
+    Shortages(Since<3, ()>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -86,6 +88,7 @@ impl Control {
                 self.0.driver.wake.notify_one();
             }
             PeerCall::Troubles => reply.troubles = self.0.driver.troubles.lock().clone(),
+            PeerCall::Shortages(_) => reply.troubles = self.0.shortages.look(),
             PeerCall::CheckUp(peers) => reply.checkup = self.check_up(peers).await,
             PeerCall::Profile => reply.checkup.profile = Some(self.own_profile()),
             PeerCall::FinalizeHead(version) => {
@@ -228,6 +231,17 @@ impl Control {
         if let Some(driver) = self.router().leader(GroupId::CATALOG) {
             self.net().send(driver, Service::Control, &PeerCall::Replace(missed.clone()));
         }
+    }
+
+    /// Only this node's own are known until the cluster is seen to be at version 3.
+    pub(crate) async fn shortages_of(&self, node: NodeId, version: ClusterVersion) -> Vec<String> {
+        if node == self.net().me() {
+            return self.0.shortages.look();
+        }
+        let Some(call) = Since::new(version, ()).map(PeerCall::Shortages) else {
+            return Vec::new();
+        };
+        self.call_peer(node, call, ANSWER_TIME).await.unwrap_or_default().troubles
     }
 
     /// Why the driver's jobs last failed.

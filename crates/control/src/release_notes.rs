@@ -1,5 +1,5 @@
 //! What the catalog notes about a version besides its definition: its file's name, and how many rows it
-//! changed in groups that have since retired.
+//! changed in each group, which may retire or be lost.
 
 use crate::Control;
 use crate::counting::Reports;
@@ -32,7 +32,6 @@ impl Control {
         Ok(self.catalog().read(files, |row| (row.get(), row.get())).await?.into_iter().collect())
     }
 
-    /// For a group that is empty, and about to retire.
     pub(crate) async fn note_rows_changed(&self, group: GroupId) -> Result<()> {
         let apps = self.group_status(group, Timeouts::COMMIT).await?.status.apps;
         let counts = Vec::from_iter(apps.iter().flat_map(|it| {

@@ -40,16 +40,18 @@ pub(crate) struct Course {
     /// Why it has stopped by itself, or why its withdrawal doesn't reach every database.
     reason: Option<String>,
     stage: Option<serde_json::Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    withdrawn_by: Option<Version>,
 }
 
 impl Course {
     pub fn of(newest: &StoredVersion) -> Option<Self> {
-        if newest.withdraws {
-            let version = Version(newest.version.0 - 1);
+        if let Some(version) = newest.withdrawn_release() {
+            let withdrawn_by = Some(newest.version);
             let pause = newest.rollout.as_ref().and_then(|it| it.halt);
             let reason = pause
                 .map(|_| "the pause still holds an earlier change of rows, or a retirement".into());
-            return Some(Self { version, state: "withdrawn", reason, stage: None });
+            return Some(Self { version, state: "withdrawn", reason, stage: None, withdrawn_by });
         }
         let rollout = newest.rollout.as_ref()?;
         let (state, reason) = match rollout.halt {
@@ -63,7 +65,7 @@ impl Course {
         let stage = rollout.stage.as_ref().filter(|it| !it.is_whole());
         let stage =
             stage.map(|it| serde_json::json!({"databases": it.databases, "percent": it.percent()}));
-        Some(Self { version: newest.version, state, reason, stage })
+        Some(Self { version: newest.version, state, reason, stage, withdrawn_by: None })
     }
 }
 

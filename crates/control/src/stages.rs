@@ -16,10 +16,13 @@ use tidewater_catalog::Sql;
 use tidewater_engine::Engine;
 use tidewater_formats::stored::VERSION;
 use tidewater_model::home::{AppStatus, DatabaseInfo, GroupRoute};
-use tidewater_model::rollout::{Halt, Progress, Rollout, Stage};
+use tidewater_model::rollout::{Halt, PUT_OFF, Progress, Rollout, Stage};
+use tidewater_model::updates::Since;
 use tidewater_model::versions::{Revision, StoredVersion};
-use tidewater_model::{AppId, Code, Result, Timestamp, Version};
-use tidewater_schema::{App as Versions, PAUSED_WITHDRAWALS, not_rolled_out, withdraw};
+use tidewater_model::{AppId, Code, DbId, Result, Timestamp, Version};
+use tidewater_schema::{
+    App as Versions, PAUSED_WITHDRAWALS, WITHDRAWALS_IN_TURN, not_rolled_out, withdraw,
+};
 use tidewater_threads::workers::{self, Priority};
 
 /// Every group's status repeats the names.
@@ -71,13 +74,17 @@ pub(crate) struct Steering {
     pause: bool,
     #[serde(default)]
     withdraw: bool,
+    /// The release to withdraw. A request that is repeated must not take back a second one.
+    version: Option<Version>,
 }
 
 impl Control {
     pub(crate) async fn steer(&self, name: &str, steering: Steering) -> Result<Release> {
-        let Steering { databases, percent, pause, withdraw } = steering;
+        let Steering { databases, percent, pause, withdraw, version } = steering;
         let widens = databases.is_some() || percent.is_some();
-        if [widens, pause, withdraw].into_iter().filter(|it| *it).count() != 1 {
+        if [widens, pause, withdraw].into_iter().filter(|it| *it).count() != 1
+            || version.is_some() && !withdraw
+        {
             let message = r#"send one of {"percent": N}, {"pause": true} and {"withdraw": true}"#;
             return Err(Code::BadRequest.error(message));
         }
@@ -87,7 +94,7 @@ impl Control {
             let mut app = self.app(name).await?;
             let last = app.versions.last().cloned().ok_or_else(|| no_such_app(name))?;
             let release = if withdraw {
-                self.withdraw(&mut app, last).await?
+                self.withdraw(&mut app, last, version).await?
             } else if pause {
                 let paused = Rollout { halt: Some(Halt::Paused), ..rollout_of(&last)? };
                 self.change_rollout(app, paused).await?
@@ -109,6 +116,9 @@ impl Control {
         if rollout.halt.take().is_some() {
             let reports = self.reports(app.id).await?;
             rollout.accepted_failures = progress(statuses(&reports), last.revision()).failed;
+            let resumptions = rollout.resumptions.map_or(0, |it| *it) + 1;
+            rollout.resumptions = Since::new(self.cluster_version().await?, resumptions);
+            rollout.stopped_by = None;
         }
         self.change_rollout(app, rollout).await
     }
@@ -197,14 +207,22 @@ impl Control {
     }
 
     /// Returns nothing if another change came first.
-    async fn withdraw(&self, app: &mut App, last: Arc<StoredVersion>) -> Result<Option<Release>> {
-        if last.withdraws {
+    async fn withdraw(
+        &self,
+        app: &mut App,
+        last: Arc<StoredVersion>,
+        release: Option<Version>,
+    ) -> Result<Option<Release>> {
+        let release = release.unwrap_or_else(|| app.versions.last_release());
+        if app.versions.is_withdrawn(release) {
             let groups_behind = self.finish_publishing(&last.app_name).await?;
             return Ok(Some(Release { version: last, groups_behind }));
         }
-        let is_paused = rollout_of(&last)?.holds_earlier_versions();
-        let held = if is_paused { self.other_paused_version(app).await? } else { None };
-        let stays_paused = (held.is_some() || is_paused && app.versions.retires(last.version))
+        self.check_is_next_to_withdraw(&app.versions, release).await?;
+        let is_paused = last.rollout.as_ref().is_some_and(|it| it.holds_earlier_versions());
+        let held = if is_paused { self.other_paused_version(app, release).await? } else { None };
+        let stays_paused = (held.is_some()
+            || is_paused && app.versions.retires(app.versions.last_release()))
             && self.cluster_version().await? >= PAUSED_WITHDRAWALS;
         if let Some(other) = held.filter(|_| !stays_paused) {
             return Err(Code::Conflict.error(format!(
@@ -222,9 +240,30 @@ impl Control {
         self.release(app, made).await
     }
 
-    /// A version before the newest that a pause may be keeping from a database. One whose upgrade has failed
+    async fn check_is_next_to_withdraw(&self, versions: &Versions, release: Version) -> Result<()> {
+        let (name, next) = (&newest(versions).app_name, versions.last_standing_release());
+        let Some(stored) = versions.stored(release).filter(|it| !it.withdraws) else {
+            return Err(
+                Code::NotFound.error(format!("{name} has no release with the version {release}"))
+            );
+        };
+        if release != next {
+            return Err(Code::Conflict.error(format!(
+                "version {next} of {name} builds on version {release}: first run `tidewater schema \
+                 rollout {name} --withdraw --release {next}`"
+            )));
+        }
+        if release < versions.newest() && self.cluster_version().await? < WITHDRAWALS_IN_TURN {
+            return Err(Code::Conflict.error(
+                "only an app's newest version can be withdrawn until the update of Tidewater is finalized",
+            ));
+        }
+        rollout_of(stored).map(drop)
+    }
+
+    /// A version before `release` that a pause may be keeping from a database. One whose upgrade has failed
     /// may have been mended since, and a group that is silent may have one at any version.
-    async fn other_paused_version(&self, app: &App) -> Result<Option<Version>> {
+    async fn other_paused_version(&self, app: &App, release: Version) -> Result<Option<Version>> {
         let mut in_use = BTreeSet::new();
         for (_, status) in self.reports(app.id).await? {
             let Some(status) = status else {
@@ -235,7 +274,7 @@ impl Control {
             in_use.extend(status.moves.iter().map(|it| it.version));
         }
         let held = in_use.into_iter().filter_map(|at| app.versions.first_paused(at));
-        Ok(held.min().filter(|it| *it < app.versions.newest()))
+        Ok(held.min().filter(|it| *it < release))
     }
 
     /// A database that can't leave a withdrawn version is mended in the one before, which has the
@@ -263,7 +302,8 @@ impl Control {
             let rollout = app.versions.rollout().filter(|it| it.changed_at == stop.changed_at);
             let Some(rollout) = rollout.map(|it| Rollout::clone(it)) else { continue };
             let halt = Some(Halt::Stopped { failed: stop.failed, tried: stop.tried });
-            if self.change_rollout(app, Rollout { halt, ..rollout }).await?.is_some() {
+            let stopped_by = Since::new(self.cluster_version().await?, stop.databases.clone());
+            if self.change_rollout(app, Rollout { halt, stopped_by, ..rollout }).await?.is_some() {
                 tracing::warn!(
                     app = name,
                     stop.failed,
@@ -278,12 +318,14 @@ impl Control {
 }
 
 /// A rollout in which too many upgrades have failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Stop {
     pub app: AppId,
     changed_at: Timestamp,
     failed: u64,
     tried: u64,
+    /// Those that have failed, up to [`MOST_NAMED`].
+    databases: BTreeSet<DbId>,
 }
 
 pub(crate) fn stops_due(survey: &Survey) -> impl Iterator<Item = Stop> {
@@ -296,7 +338,13 @@ pub(crate) fn stops_due(survey: &Survey) -> impl Iterator<Item = Stop> {
         let rollout = latest.rollout.as_ref()?;
         let halt = rollout.stop_for(progress(statuses.iter().copied(), latest.revision()))?;
         let Halt::Stopped { failed, tried } = halt else { return None };
-        Some(Stop { app, changed_at: rollout.changed_at, failed, tried })
+        let listed = statuses.iter().flat_map(|it| &it.failed_upgrades).filter(|it| {
+            it.failed_upgrade
+                .as_ref()
+                .is_some_and(|(to, cause)| *to == latest.newest && !cause.starts_with(PUT_OFF))
+        });
+        let databases = listed.map(|it| it.db).take(MOST_NAMED).collect();
+        Some(Stop { app, changed_at: rollout.changed_at, failed, tried, databases })
     })
 }
 
@@ -372,7 +420,7 @@ fn rollout_of(version: &StoredVersion) -> Result<Rollout> {
         return Ok(version.rollout.as_deref().cloned().unwrap_or_default());
     };
     Err(Code::Conflict.error(format!(
-        "{} has no rollout to change, as its newest version, {}, {why}",
+        "{} has no rollout to change, as version {} {why}",
         version.app_name, version.version
     )))
 }

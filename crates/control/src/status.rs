@@ -16,10 +16,10 @@ use serde_json::{Value as Json, json};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_catalog::Timeouts;
 use tidewater_model::config::{ClusterConfig, NodeConfig, Role};
-use tidewater_model::home::{GroupCall, GroupReply};
+use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply};
 use tidewater_model::hosts::{count_hosts, region_that_the_catalog_needs};
 use tidewater_model::lineage::Rift;
-use tidewater_model::{GroupId, NodeId};
+use tidewater_model::{DbId, GroupId, NodeId};
 
 /// The promised bound on lag.
 const LAG_SECONDS: f64 = 30.0;
@@ -29,6 +29,15 @@ const LOW_DISK: ByteSize = ByteSize::gib(1);
 struct Problem {
     what: String,
     remedy: String,
+}
+
+/// The databases that a group has sealed for a target that doesn't answer it.
+struct Stalled {
+    source: GroupId,
+    target: GroupId,
+    sealed: Vec<DatabaseInfo>,
+    /// Those that the target has taken, so that both hold them.
+    adopted: BTreeSet<DbId>,
 }
 
 /// Everything that was found out for one report.
@@ -58,15 +67,23 @@ impl Control {
         self.survey(Vec::new(), groups).await.groups
     }
 
-    /// The names of the databases that each group has sealed for a target that doesn't answer.
-    async fn stalled(&self, survey: &Survey) -> Vec<(GroupId, GroupId, Vec<String>)> {
+    async fn stalled(&self, survey: &Survey) -> Vec<Stalled> {
         let ask = async |source, target| {
             let call = GroupCall::SealedFor(vec![target]);
             let sealed = match self.router().call_group(source, call, Timeouts::STATUS).await {
                 Ok((GroupReply::Databases(sealed), _)) => sealed,
                 _ => Vec::new(),
             };
-            (source, target, sealed.into_iter().map(|it| it.name).collect())
+            let mut adopted = BTreeSet::new();
+            let asked = sealed.iter().map(|it| (it.db, it.position.epoch.next()));
+            let call = GroupCall::Adopted(asked.collect());
+            if survey.groups.contains_key(&target)
+                && let Ok((GroupReply::Moved(moved), _)) =
+                    self.router().call_group(target, call, Timeouts::STATUS).await
+            {
+                adopted.extend(moved.into_iter().map(|it| it.0));
+            }
+            Stalled { source, target, sealed, adopted }
         };
         let mut asks = Vec::new();
         for (source, led) in &survey.groups {
@@ -124,8 +141,17 @@ impl Control {
             peers.iter().map(async |id| Some((*id, self.checkup_of(*id, &peers).await?)));
         let checkups = join_all(checkups.collect::<Vec<_>>());
         let versions = self.versions_of(config.nodes.iter().map(|node| node.id).collect());
-        let (survey, mut up, troubles, checkups, versions) =
-            futures::join!(survey, self.nodes_up(&config), self.troubles(), checkups, versions);
+        let in_force = listed.as_ref().map(|it| it.in_force).unwrap_or_default();
+        let shortages =
+            join_all(Vec::from_iter(peers.iter().map(|id| self.shortages_of(*id, in_force))));
+        let (survey, mut up, troubles, checkups, versions, shortages) = futures::join!(
+            survey,
+            self.nodes_up(&config),
+            self.troubles(),
+            checkups,
+            versions,
+            shortages
+        );
         // A catalog that only waits to be vouched for is reported as that.
         let mut waiting = survey.nodes.values().flat_map(|node| &node.unvouched);
         if waiting.any(|(group, _)| *group == GroupId::CATALOG) {
@@ -158,11 +184,13 @@ impl Control {
         };
         findings.check_links(self.net().me(), &peers);
         findings.check_disputes();
+        findings.check_parted();
         findings.check_vouching();
         findings.check_leases();
         findings.check_lake();
         findings.check_rifts(&returned);
         config.nodes.iter().for_each(|node| findings.check_node(node));
+        peers.iter().zip(shortages).for_each(|(id, it)| findings.check_shortages(*id, it));
         findings.check_groups();
         findings.check_seats();
         findings.check_moves(&stalled);
@@ -175,6 +203,7 @@ impl Control {
         update.iter().for_each(|seen| findings.check_versions(seen));
         findings.check_outdated(|node| self.net().is_outdated(node));
         findings.problems.append(&mut problems);
+        findings.count_once(&stalled);
         let mut report = findings.report();
         versions::add_versions(&mut report, &config, &versions);
         report
@@ -495,19 +524,42 @@ impl Findings<'_> {
         }
     }
 
-    fn check_moves(&mut self, stalled: &[(GroupId, GroupId, Vec<String>)]) {
-        for (source, target, names) in stalled {
-            let which = match &names[..] {
+    /// Counts each database that has arrived only at its new home.
+    fn count_once(&mut self, stalled: &[Stalled]) {
+        for Stalled { source, sealed, adopted, .. } in stalled {
+            let Some(LeaderReport { status, .. }) = self.survey.groups.get_mut(source) else {
+                continue;
+            };
+            for database in sealed.iter().filter(|it| adopted.contains(&it.db)) {
+                status.databases = status.databases.saturating_sub(1);
+                status.size_bytes = status.size_bytes.saturating_sub(database.size_bytes);
+            }
+        }
+    }
+
+    fn check_moves(&mut self, stalled: &[Stalled]) {
+        for Stalled { source, target, sealed, .. } in stalled {
+            let members = self.layout.groups.get(target).map_or(&[][..], |it| &it.route.members);
+            let running = members.iter().filter(|it| self.up.contains(it)).count();
+            let remedy = match self.survey.groups.contains_key(target)
+                || 2 * running > members.len()
+            {
+                true => {
+                    "that group is running, so check the link between the two. The move then goes on by itself"
+                }
+                false => "bring that group or its links back. Write it off only if it is lost",
+            };
+            let which = match &sealed[..] {
                 [] => "some databases".into(),
-                [name] => name.clone(),
-                [name, others @ ..] => format!("{name} and {} more", others.len()),
+                [only] => only.name.clone(),
+                [first, others @ ..] => format!("{} and {} more", first.name, others.len()),
             };
             let (source, target) = (self.group_name(*source), self.group_name(*target));
             self.problem(
                 format!(
                     "{source} can't serve {which}, since the move to {target} has had no answer"
                 ),
-                "bring that group back, or write it off if it is lost",
+                remedy,
             );
         }
     }
@@ -517,6 +569,15 @@ impl Findings<'_> {
     }
 
     /// A member that the cluster has let go is not reported as down, though its groups miss it.
+    fn check_shortages(&mut self, node: NodeId, lacking: Vec<String>) {
+        for what in lacking {
+            self.problem(
+                format!("{} is refusing work for lack of {what}", self.names([&node]).concat()),
+                "send it less at once, or raise that limit. It recovers by itself",
+            );
+        }
+    }
+
     fn check_seats(&mut self) {
         for node in self.layout.nodes.values().map(|node| &node.config) {
             let is_missed = self.is_dead(node.id)

@@ -29,20 +29,42 @@ pub struct Question {
     audit: u64,
     /// What the member must have applied: an empty replica has no damage either.
     applied: LogId,
-    /// On the leader's clock.
+    /// On the asker's clock.
     asked: Duration,
 }
 
-/// A leader's audit, from when it sees a voter that is not wanted until none is left.
+/// A leader's lasts from when it sees a voter that is not wanted until none is left.
 pub struct Audit {
     question: Question,
     /// When the last question that each member answered was asked.
     answered: BTreeMap<NodeId, Duration>,
 }
 
+impl Audit {
+    pub fn new(env: &mut Env, applied: LogId) -> Self {
+        let question = Question { audit: env.random.random(), applied, asked: env.now.steady };
+        Self { question, answered: BTreeMap::new() }
+    }
+
+    /// Whether a member that passes it has applied more than a log that ends here.
+    pub fn is_beyond(&self, last: LogId) -> bool {
+        self.question.applied.index > last.index
+    }
+
+    pub fn question(&self, env: &Env) -> Message {
+        Message::IsWhole(Question { asked: env.now.steady, ..self.question })
+    }
+
+    /// The members that have just said that they are.
+    pub fn whole(&mut self, env: &Env) -> Vec<NodeId> {
+        self.answered.retain(|_, asked| env.since(*asked) < ANSWER_LASTS);
+        self.answered.keys().copied().collect()
+    }
+}
+
 impl Group {
     pub fn audit_successors(&mut self, env: &mut Env) {
-        let (id, asked) = (self.replica.id, env.now.steady);
+        let id = self.replica.id;
         let Some(successors) = env.raft.successors(id).filter(|_| self.is_leading()) else {
             if self.audit.take().is_some() {
                 env.raft.set_whole(id, Vec::new());
@@ -50,21 +72,13 @@ impl Group {
             return;
         };
         let successors = successors.to_vec();
-        let audit = self.audit.get_or_insert_with(|| Audit {
-            question: Question {
-                audit: env.random.random(),
-                applied: self.replica.last_applied(),
-                asked,
-            },
-            answered: BTreeMap::new(),
-        });
-        audit.answered.retain(|_, asked| env.since(*asked) < ANSWER_LASTS);
-        env.raft.set_whole(id, audit.answered.keys().copied().collect());
-        let message = Message::IsWhole(Question { asked, ..audit.question });
+        let audit = self.audit.get_or_insert_with(|| Audit::new(env, self.replica.last_applied()));
+        let (whole, message) = (audit.whole(env), audit.question(env));
+        env.raft.set_whole(id, whole);
         successors.into_iter().for_each(|member| self.send_audit(env, member, message));
     }
 
-    fn send_audit(&mut self, env: &mut Env, to: NodeId, message: Message) {
+    pub fn send_audit(&mut self, env: &mut Env, to: NodeId, message: Message) {
         match to == env.me() {
             true => self.receive_audit(env, to, message),
             false => env.send(to, PeerMessage::new(self.replica.id, Body::Audit(message))),
@@ -81,7 +95,9 @@ impl Group {
                 }
             }
             Message::Whole(Question { audit: id, asked, .. }) => {
-                if let Some(audit) = self.audit.as_mut().filter(|it| it.question.audit == id) {
+                let for_room = self.copies.cramped.as_mut().map(|it| &mut it.audit);
+                let mut audits = self.audit.iter_mut().chain(for_room);
+                if let Some(audit) = audits.find(|it| it.question.audit == id) {
                     let latest = audit.answered.entry(from).or_default();
                     *latest = asked.max(*latest);
                 }

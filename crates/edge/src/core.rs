@@ -56,6 +56,8 @@ pub struct Core {
     next_sweep: Duration,
     /// `None` while the disk's free space is being measured.
     next_measure: Option<Duration>,
+    /// The folders in `parted/`, as of the last measurement.
+    parted: Vec<String>,
 }
 
 impl Core {
@@ -118,6 +120,7 @@ impl Core {
             next_upkeep: now.steady,
             next_sweep: now.steady + SWEEP_EVERY,
             next_measure: Some(now.steady),
+            parted: Vec::new(),
             env,
         };
         core.handle_events();
@@ -160,7 +163,7 @@ impl Core {
                     if core.env.raft.is_log_short() && !was_short {
                         core.env.room.disk_free = 0;
                         core.groups
-                            .values()
+                            .values_mut()
                             .for_each(|it| it.report_shortage(&mut core.env, false));
                     }
                 }
@@ -435,6 +438,8 @@ impl Core {
             let engine = self.env.engine.clone();
             self.env.spawn(JobKind::Any, move |_| engine.close_unused(), |_, ()| {});
         }
+        // It comes last, since Raft then lacks a group that is not closed yet.
+        self.groups.values_mut().for_each(|group| group.make_room_for_a_copy(&mut self.env));
     }
 
     fn measure(&mut self) {
@@ -458,8 +463,11 @@ impl Core {
     }
 
     pub(crate) fn measure_disk(&mut self) {
-        let free = |disk: &dyn Disk| disk.free_bytes();
-        self.env.spawn(JobKind::Any, free, |core, free| {
+        let look = |disk: &dyn Disk| (disk.free_bytes(), disk.list("parted"));
+        self.env.spawn(JobKind::Any, look, |core, (free, parted)| {
+            if let Ok(parted) = parted {
+                core.parted = parted;
+            }
             let free = free.unwrap_or(core.env.room.disk_free);
             core.env.room.disk_free = if core.env.raft.is_log_short() { 0 } else { free };
             let (read_errors, now) = (core.env.disk.read_errors(), core.env.now.steady);
@@ -520,6 +528,7 @@ impl Core {
             disk_free_bytes: self.env.room.disk_free,
             has_hung_disk: self.env.raft.unfit() == Some(Unfit::HungDisk),
             residue: self.residue(),
+            parted: Since::new(self.cluster_version(), self.parted.clone()),
             heard: heard.max().unwrap_or_default(),
             lease: self.lease_left().zip(self.env.config.lease),
             ..NodeStatus::default()

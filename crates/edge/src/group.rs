@@ -18,6 +18,8 @@ use tidewater_replication::LogId;
 
 /// How long after a start a group with no leader is expected to get one.
 const AWAIT_LEADER: Duration = Duration::from_secs(15);
+/// More bytes than any write needs.
+const AMPLE_ROOM: u64 = 1 << 60;
 
 pub struct Group {
     pub replica: Replica,
@@ -35,6 +37,8 @@ pub struct Group {
     shown: Option<LocalView>,
     /// Whether the leader was last told that this node's checkpoints are behind.
     was_behind: bool,
+    /// The same for a shortage of room.
+    was_short: bool,
 }
 
 impl Group {
@@ -53,6 +57,7 @@ impl Group {
             hints: Hints::default(),
             shown: None,
             was_behind: false,
+            was_short: false,
         }
     }
 
@@ -254,9 +259,11 @@ impl Group {
     }
 
     /// What the leader takes before it hears this may pass the buffer's cap, so each upkeep says it.
-    fn report_room_left(&self, env: &mut Env) {
-        let id = self.replica.id;
-        if let Some(left) = env.room.shortage()
+    /// Its end is said once, or the last report would refuse writes for as long as it counts.
+    fn report_room_left(&mut self, env: &mut Env) {
+        let (id, shortage) = (self.replica.id, env.room.shortage());
+        let was_short = std::mem::replace(&mut self.was_short, shortage.is_some());
+        if let Some(left) = shortage.or(was_short.then_some(AMPLE_ROOM))
             && let Some(leader) = env.raft.leader(id).filter(|leader| *leader != env.me())
         {
             env.send(leader, PeerMessage::new(id, Body::Shortage(left)));
@@ -264,7 +271,7 @@ impl Group {
     }
 
     /// A follower can't refuse what its leader sends, so it says when it is short of room.
-    pub fn report_shortage(&self, env: &mut Env, is_short_of_memory: bool) {
+    pub fn report_shortage(&mut self, env: &mut Env, is_short_of_memory: bool) {
         self.report_room_left(env);
         let id = self.replica.id;
         let leader = env.raft.leader(id).filter(|leader| *leader != env.me());

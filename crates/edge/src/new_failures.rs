@@ -3,20 +3,18 @@
 
 use crate::census::failed_version;
 use crate::replica::Replica;
-use std::sync::Arc;
 use tidewater_model::updates::Since;
-use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, DbId, Version};
 
 impl Replica {
     /// The newest version of the database's app, if that has a stage and the database has failed to reach it.
-    /// With it comes the number of failures that its rollout has accepted.
+    /// With it comes how often its rollout has been resumed.
     fn stage_failed_by(&self, db: DbId) -> Option<(Version, u64)> {
         let database = self.state.databases.get(&db)?;
         let last = self.state.versions.apps.get(&database.identity.app?)?.last()?;
         let rollout = last.rollout.as_ref().filter(|it| it.stage.is_some())?;
         let failed = failed_version(database).filter(|it| *it == last.version)?;
-        Some((failed, rollout.accepted_failures))
+        Some((failed, rollout.resumptions.map_or(0, |it| *it)))
     }
 
     pub(crate) fn set_upgrade_failure(&mut self, db: DbId, failure: Option<(Version, String)>) {
@@ -27,19 +25,6 @@ impl Replica {
             let failed = failed.and_then(|it| Since::new(self.state.cluster_version, it));
             self.amend(db, |identity| identity.newly_failed = failed);
         }
-    }
-
-    /// A change to a rollout that was halted starts the count afresh.
-    pub(crate) fn add_version(&mut self, version: &Arc<StoredVersion>) {
-        let last = self.state.versions.apps.get(&version.app).and_then(|it| it.last());
-        if let Some(last) = last.filter(|it| it.revision() < version.revision())
-            && last.rollout.as_ref().is_some_and(|it| it.halt.is_some())
-        {
-            for db in Vec::from_iter(self.newly_failed(version.app)) {
-                self.amend(db, |identity| identity.newly_failed = None);
-            }
-        }
-        self.state.versions.add(version, self.state.time);
     }
 
     pub(crate) fn newly_failed(&self, app: AppId) -> impl Iterator<Item = DbId> {
@@ -56,6 +41,7 @@ mod tests {
     use super::*;
     use tidewater_model::rollout::{Rollout, Stage};
     use tidewater_model::updates::ClusterVersion;
+    use tidewater_model::versions::StoredVersion;
     use tidewater_model::{GroupId, Timestamp};
     use tidewater_schema::{App, Migration};
 
@@ -64,14 +50,15 @@ mod tests {
         let (app, db) = (AppId(1), DbId(1));
         let migration = Migration { app, sql: "CREATE TABLE t(a)".into(), ..Migration::default() };
         let made = tidewater_engine::Engine::new().publish(&App::default(), &migration).unwrap();
-        let home = |accepted_failures, database| {
+        let home = |resumptions, database| {
+            let resumptions = Since::new(ClusterVersion(3), resumptions);
             let (changed_at, stage) = (Timestamp(1), Stage::of_percent(50.0));
             let mut version = StoredVersion::clone(made.last().unwrap());
             version.rollout =
-                Some(Rollout { changed_at, stage, halt: None, accepted_failures }.into());
+                Some(Rollout { changed_at, stage, resumptions, ..Rollout::default() }.into());
             let mut replica = Replica::empty(GroupId(2), 1);
             replica.state.cluster_version = ClusterVersion(3);
-            replica.add_version(&version.into());
+            replica.state.versions.add(&version.into(), changed_at);
             replica.insert(db, database);
             replica
         };
@@ -79,7 +66,7 @@ mod tests {
         database.identity.app = Some(app);
         let mut first = home(0, database);
         first.set_upgrade_failure(db, Some((Version(1), "UNIQUE constraint failed".into())));
-        let moved = |accepted| home(accepted, first.state.databases[&db].clone());
+        let moved = |resumptions| home(resumptions, first.state.databases[&db].clone());
         assert_eq!([0, 1].map(|it| moved(it).newly_failed(app).count()), [1, 0]);
     }
 }

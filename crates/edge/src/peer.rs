@@ -68,6 +68,7 @@ impl PeerMessage {
         match &self.body {
             Body::Offer(offer) => Some(offer.number()),
             Body::Copy(chunk) => Some(chunk.copy),
+            Body::Repair { message, .. } => message.load(self.group),
             _ => None,
         }
     }

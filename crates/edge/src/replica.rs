@@ -224,7 +224,7 @@ impl Replica {
             }),
             Item::UpgradeFailure { db, failure } => self.set_upgrade_failure(db, failure),
             Item::Publish(version) => self.state.versions.add_whole(&version, self.state.time),
-            Item::AddVersion(version) => self.add_version(&version),
+            Item::AddVersion(version) => self.state.versions.add(&version, self.state.time),
             Item::Region(region) => self.state.region = Some(region),
             Item::Registered { shards } => {
                 if !std::mem::replace(&mut self.state.registered, true) {

@@ -81,8 +81,8 @@ pub struct Identity {
     /// The newest version that a client has read from a preview. Nothing may keep that from it now.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub previewed: Option<Since<3, Version>>,
-    /// The staged version that it can't reach, unless that rollout has been resumed in spite of it.
-    /// The number of failures that were accepted by then shows up a resumption that it missed in a move.
+    /// The staged version that it can't reach.
+    /// It lapses once the rollout has been resumed more often than this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newly_failed: Option<Since<3, (Version, u64)>>,
 }

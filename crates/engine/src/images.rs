@@ -44,10 +44,11 @@ impl Engine {
         Ok(app)
     }
 
-    /// The app with a further version, which withdraws its newest.
+    /// The app with a further version, which withdraws its newest release that stands.
     pub fn withdraw(&self, earlier: &App, published_at: Timestamp) -> Result<App> {
+        let release = earlier.last_standing_release();
         let mut app = withdraw(earlier, published_at).map_err(|why| {
-            Code::Conflict.error(format!("version {} can't be withdrawn: {why}", earlier.newest()))
+            Code::Conflict.error(format!("version {release} can't be withdrawn: {why}"))
         })?;
         if let Some(before) = app.image(app.last_standing(earlier.newest())) {
             let image = self.next_image(&app, Some(&before), Allowance::default().least_time)?;

@@ -61,7 +61,7 @@ pub use scratch::{Scratch, ScratchFile, SpilledChanges};
 pub use side::epoch_of;
 
 pub use sqlite::{bound_statement_memory, is_containing_panics};
-pub use tidewater_schema::{App, not_rolled_out, was_withdrawn};
+pub use tidewater_schema::{App, not_rolled_out};
 pub use tidewater_sqlite::stack::with_full_depth;
 pub use tidewater_sqlite::start_loading;
 pub use trail::Trail;

@@ -215,7 +215,7 @@ impl Side {
             ),
             Some(_) => Code::OutcomeUnknown.error(
                 "an earlier request of this transaction has committed, and its reply was lost: don't \
-                 run the transaction again",
+                 run the transaction again. Any new statement since that COMMIT was not run",
             ),
             None => Code::Conflict.error(
                 "the transaction is no longer open, as it idled too long, a reply was lost or its \

@@ -2,24 +2,32 @@
 //!
 //! A node that is dead, paused or cut off costs a few seconds, and then the next is tried. The
 //! caller's token goes along, and the lake node checks it again.
+//!
+//! A request's connection to the lake node counts among the clients' files. The requests that are
+//! under way at one node share their checks of it.
 
 use axum::body::Body;
 use axum::response::Response;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{self, HOST};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Request, StatusCode};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tidewater_model::Result;
 use tidewater_model::config::{NodeConfig, Role};
 use tidewater_model::limits::STATEMENT_TIME;
-use tidewater_net::{Net, addresses, tls};
+use tidewater_model::{Code, Error, NodeId, Result};
+use tidewater_net::{Net, addresses, client_files, tls};
+use tokio::sync::SemaphorePermit;
 use tokio::time::{sleep, timeout};
 use tokio_util::either::Either;
 
@@ -32,18 +40,20 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
 const STOPPING_TIME: Duration = STATEMENT_TIME.saturating_add(Duration::from_secs(10));
 
 type Sender = SendRequest<Full<Bytes>>;
+type Check = BoxFuture<'static, Result<(), io::ErrorKind>>;
 
 #[derive(Clone)]
 pub struct Proxy {
     net: Net,
     /// The lake node to try first. It sticks, for warm caches, until that node fails.
     preferred: Arc<AtomicUsize>,
+    checks: Arc<Mutex<HashMap<NodeId, WeakShared<Check>>>>,
 }
 
 impl Proxy {
     pub fn new(net: Net) -> Self {
         let preferred = Arc::new(AtomicUsize::new(net.me().0 as usize));
-        Self { net, preferred }
+        Self { net, preferred, checks: Arc::default() }
     }
 
     pub async fn forward(&self, mut head: Parts, body: Bytes) -> Result<Response> {
@@ -57,7 +67,8 @@ impl Proxy {
             let mut refusal = None;
             for index in (first..first + nodes.len()).map(|index| index % nodes.len()) {
                 let node = nodes[index];
-                let Ok(sender) = self.open(node, limit, true).await else { continue };
+                let file = client_files::take(1).ok_or_else(no_file)?;
+                let Ok(sender) = self.open(node, limit, Some(file)).await else { continue };
                 self.preferred.store(index, Relaxed);
                 let request = Request::from_parts(head.clone(), Full::new(body.clone()));
                 match self.exchange(node, sender, request).await {
@@ -105,7 +116,13 @@ impl Proxy {
     }
 
     /// A connection on which the node has just answered. A paused process still accepts them.
-    async fn open(&self, node: &NodeConfig, limit: Duration, watched: bool) -> io::Result<Sender> {
+    /// One that is for a request keeps its `file`, and ends if the node is lost.
+    async fn open(
+        &self,
+        node: &NodeConfig,
+        limit: Duration,
+        file: Option<SemaphorePermit<'static>>,
+    ) -> io::Result<Sender> {
         self.check_link(node)?;
         let attempt = async {
             let socket = addresses::connect(&node.host, node.port).await?;
@@ -117,12 +134,13 @@ impl Proxy {
             };
             let (mut sender, connection) =
                 http1::handshake(TokioIo::new(socket)).await.map_err(io::Error::other)?;
-            let lost = watched.then(|| self.until_lost(node));
+            let lost = file.is_some().then(|| self.until_lost(node));
             tokio::spawn(async move {
                 tokio::select! {
                     _ = connection => {}
                     Some(()) = futures::future::OptionFuture::from(lost) => {}
                 }
+                drop(file);
             });
             ask_health(&mut sender).await.map_err(io::Error::other)?;
             Ok(sender)
@@ -130,22 +148,41 @@ impl Proxy {
         timeout(limit, attempt).await?
     }
 
-    fn until_lost(&self, node: &NodeConfig) -> futures::future::BoxFuture<'static, ()> {
+    /// Joins the check that is under way, if there is one.
+    fn check(&self, node: &NodeConfig) -> Shared<Check> {
+        let mut checks = self.checks.lock();
+        checks.get(&node.id).and_then(WeakShared::upgrade).unwrap_or_else(|| {
+            let (proxy, id, node) = (self.clone(), node.id, node.clone());
+            let open = async move { proxy.open(&node, CHECK_TIMEOUT, None).await };
+            let check = open.map(|it| it.map(drop).map_err(|error| error.kind())).boxed().shared();
+            checks.extend(check.downgrade().map(|check| (id, check)));
+            check
+        })
+    }
+
+    fn until_lost(&self, node: &NodeConfig) -> BoxFuture<'static, ()> {
         let (proxy, node) = (self.clone(), node.clone());
         Box::pin(async move {
             use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
             let error = loop {
                 sleep(CHECK_PERIOD).await;
-                if let Err(error) = proxy.open(&node, CHECK_TIMEOUT, false).await {
+                if let Err(error) = proxy.check(&node).await {
                     break error;
                 }
             };
             // Its machine still answers. So it is stopping, or has died and closed the connection.
-            if !matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) {
+            if !matches!(error, TimedOut | HostUnreachable | NetworkUnreachable) {
                 sleep(STOPPING_TIME).await;
             }
         })
     }
+}
+
+fn no_file() -> Error {
+    Code::Unavailable.error(
+        "this node's clients hold all the open files that they may, so it passed nothing on to the \
+         lake: try again, with fewer exports and queries at once",
+    )
 }
 
 async fn ask_health(sender: &mut Sender) -> hyper::Result<()> {

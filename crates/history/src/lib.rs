@@ -81,7 +81,7 @@ struct Shared {
     copies: cache::Copies,
     deletions: find::Deletions,
     names: names::Names,
-    unread: feed::recall::Unread,
+    unread: feed::unread::Unread,
     imports: routes::Imports,
     restores: routes::Restores,
     /// The lake's last reseed, when the caches were last used.

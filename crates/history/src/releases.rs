@@ -4,10 +4,11 @@
 
 use crate::counterparts::{Counterparts, rowid_of, shared_key};
 use crate::file::OpenFile;
+use crate::moves::swaps::Swap;
 use crate::moves::{Move, Shortfall};
 use crate::namesakes::{Namesake, indexes_to_fill, name_in};
 use crate::rehearsals::Rehearsal;
-use crate::replays::Upgrades;
+use crate::replays::{Doubts, Upgrades};
 use crate::routes::json::is_keyed_by_rowid;
 use crate::stamps::is_stamp;
 use crate::{Shared, dropped, failed, tables};
@@ -43,6 +44,11 @@ pub struct ReleaseReport {
     pub loses: bool,
     /// It gives the rows other values than it gave them at the home. Only a restore looks for that.
     pub differs: bool,
+    /// The last names of the tables that those other values may reach, in it or in a later release.
+    #[serde(skip)]
+    pub unlike: Vec<String>,
+    #[serde(skip)]
+    doubts: Doubts,
     pub tables: Vec<TableReport>,
     /// The tables and columns that had values at the moment, and that it drops.
     pub dropped: Vec<String>,
@@ -106,6 +112,16 @@ impl Carried {
     ) -> Result<Self> {
         let mut carried = Self::toward(shared, past, to, without, upgrades)?;
         let release = shared.release(past.app, to)?;
+        if let Some(app) =
+            release.app.as_ref().filter(|_| !upgrades.is_some_and(Upgrades::only_adds))
+        {
+            for version in without.iter().copied().filter(|it| !app.is_withdrawn(*it)) {
+                let swaps = Swap::all_in(app, version, to);
+                if let Some(swap) = swaps.iter().find(|it| goes_home(&it.name)) {
+                    return Err(swap.cannot_be_left_out(version));
+                }
+            }
+        }
         while let Some(app) = &release.app
             && let Some(Failure { version, cause, .. }) = carried
                 .partings
@@ -131,7 +147,8 @@ impl Carried {
         let cached = shared.copy(past.clone(), None);
         let mut file = cached.change(|copy| copy.open_as_file(shared));
         let partings = Partings::default();
-        let (mut version, mut releases, mut misfit) = (past.version, Vec::new(), None);
+        let (mut version, mut releases, mut misfit) =
+            (past.version, Vec::<ReleaseReport>::new(), None);
         if let Some(app) = shared.release(past.app, to)?.app.as_ref().filter(|_| to > version) {
             let copy = cached.change(|copy| copy.roll_forward(shared, &copy.database))?;
             let mut copy = copy.expect("a copy has its own schema");
@@ -149,11 +166,12 @@ impl Carried {
                 dropped::between(app, [version, to], &file_then.connection, &made_again)
                     .map_err(failed)?;
             stops.extend(dropped.keys());
+            stops.extend(app.path(version, to).filter(|it| !Swap::all_in(app, *it, to).is_empty()));
             let moves = Move::all_between(app, [version, to], &made_again)?;
             stops.extend(moves.iter().map(|it| it.dropped_in));
             let start = |it: &Move| *stops.range(..it.copied_in).last().unwrap_or(&version);
             let moves = Vec::from_iter(moves.into_iter().map(|it| (start(&it), it)));
-            let app = app.without_changes_to_rows(without)?;
+            let app = app.without_changes_to_rows(without, past.position().lsn)?;
             let stored =
                 |version| tables::stored(Some(&app), &Database { version, ..past.clone() });
             let mut before = Stop { file: file_then, tables: stored(version)?, version };
@@ -239,8 +257,12 @@ impl Carried {
                     release.note_reuse(&earlier[&from], &refilled, given.as_ref())?;
                 }
                 if let Some(upgrades) = upgrades.filter(|_| misfit.is_none() && !release.left_out) {
-                    release.differs = upgrades.differ(&app, [&earlier[&from], &after], &release)?;
+                    release.doubts = upgrades.doubts(&app, [&earlier[&from], &after], &release)?;
+                    for earlier in &mut releases {
+                        earlier.doubts.pass_through(&effects, &release);
+                    }
                 }
+                release.note_swaps(&Swap::all_in(&app, stop, to), &after)?;
                 release.dropped = dropped.remove(&stop).unwrap_or_default();
                 for (start, moved) in moves.iter().filter(|(_, it)| it.dropped_in == stop) {
                     if misfit.is_none() {
@@ -259,8 +281,18 @@ impl Carried {
                 releases.push(release);
             }
             for release in &mut releases {
+                let named = tables::as_last_named(Some(&app), release.version)?;
                 let later = (release.version.0 + 1..=to.0).flat_map(|it| &namesakes[&Version(it)]);
-                release.tables.iter_mut().for_each(|it| it.note_last_names(later.clone(), &before));
+                release.tables.iter_mut().for_each(|it| {
+                    it.last_names = last_names([it.id].into(), later.clone(), &before);
+                    // A table that has been dropped is stored under a name that no user knows.
+                    if let Some(table) = named.iter().find(|table| table.id == it.id) {
+                        let stored = std::mem::replace(&mut it.table, owner_name(table).into());
+                        it.last_names.push(stored);
+                    }
+                });
+                release.differs = !release.doubts.unlike.is_empty();
+                release.unlike = last_names(release.doubts.unlike.clone(), later, &before);
             }
             let ends = [&earlier[&past.version], &before].map(|it| &it.file.connection);
             releases.retain_mut(|release| {
@@ -309,6 +341,8 @@ impl ReleaseReport {
             left_out,
             loses: false,
             differs: false,
+            unlike: Vec::new(),
+            doubts: Doubts::default(),
             tables: Vec::new(),
             dropped: Vec::new(),
         }
@@ -322,16 +356,32 @@ impl ReleaseReport {
         }
     }
 
+    fn table(&mut self, table: &Table) -> &mut TableReport {
+        let at = self.tables.iter().position(|it| it.id == table.id).unwrap_or_else(|| {
+            self.tables.push(TableReport::new(table));
+            self.tables.len() - 1
+        });
+        &mut self.tables[at]
+    }
+
+    fn note_swaps(&mut self, swaps: &[Swap], after: &Stop) -> Result<()> {
+        for table in after.tables.iter().filter(|it| swaps.iter().any(|swap| swap.table == it.id)) {
+            let rows = after.count(table.id)?;
+            if rows > 0 {
+                let effect = self.table(table);
+                (effect.updated, effect.overwrites) = (rows - effect.inserted, true);
+            }
+        }
+        Ok(())
+    }
+
     fn note_shortfalls(&mut self, shortfalls: Vec<Shortfall<'_>>) {
         for Shortfall { column, heir, lacks_rows } in shortfalls {
-            let at = self.tables.iter().position(|it| it.id == heir.id).unwrap_or_else(|| {
-                self.tables.push(TableReport::new(heir));
-                self.tables.len() - 1
-            });
-            let effect = &mut self.tables[at];
+            let effect = self.table(heir);
             effect.lacks.insert(column);
             effect.drops_rows |= lacks_rows;
-            (effect.loses, self.loses) = (true, true);
+            effect.loses = true;
+            self.loses = true;
         }
     }
 
@@ -473,16 +523,6 @@ impl TableReport {
         self.last_names.iter().chain([&self.table]).map(String::as_str)
     }
 
-    /// `later` are in order.
-    fn note_last_names<'a>(&mut self, later: impl Iterator<Item = &'a Namesake>, last: &Stop) {
-        let mut ids = BTreeSet::from([self.id]);
-        for Namesake { tables: [old, new], .. } in later {
-            ids.extend(ids.contains(old).then_some(*new));
-        }
-        let tables = last.tables.iter().filter(|it| ids.contains(&it.id));
-        self.last_names = tables.map(|it| owner_name(it).into()).collect();
-    }
-
     /// Looks for each old row among the new ones, and returns how many are there.
     fn follow(
         &mut self,
@@ -582,6 +622,19 @@ impl TableReport {
         self.drops_rows = deleted.values().any(|count| *count > 0);
         Ok(kept)
     }
+}
+
+/// What tables, and any that have taken their places, are stored as in the end. `later` are in order.
+fn last_names<'a>(
+    mut ids: BTreeSet<TableId>,
+    later: impl Iterator<Item = &'a Namesake>,
+    last: &Stop,
+) -> Vec<String> {
+    for Namesake { tables: [old, new], .. } in later {
+        ids.extend(ids.contains(old).then_some(*new));
+    }
+    let tables = last.tables.iter().filter(|it| ids.contains(&it.id));
+    tables.map(|it| owner_name(it).into()).collect()
 }
 
 fn blank_keys((file, table): (&Connection, &Table)) -> Result<u64> {

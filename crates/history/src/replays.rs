@@ -11,22 +11,45 @@ use crate::counterparts::rowid_of;
 use crate::namesakes::name_in;
 use crate::rehearsals::{Rehearsal, Rows, add_lacking};
 use crate::releases::{Carried, ReleaseReport, Stop};
+use crate::routes::json::is_keyed_by_rowid;
 use crate::{Shared, failed, items, tables, wait};
 use rusqlite::{OptionalExtension, Statement, params_from_iter};
+use std::collections::BTreeSet;
 use tidewater_engine::App;
 use tidewater_lake::{Database, LoggedRecord};
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{Code, Lsn, Moment, Result, TableId, Value, Version};
-use tidewater_schema::sql::{commas, quote, rowid_name};
-use tidewater_schema::{HIDDEN, from_sqlite, to_sqlite};
+use tidewater_schema::sql::{Tokens, commas, mentions, quote, rowid_name};
+use tidewater_schema::{Effects, HIDDEN, from_sqlite, to_sqlite};
 use tidewater_transfer::Scope;
 
 /// The upgrades that a database has made since a moment.
 pub struct Upgrades<'a> {
     shared: &'a Shared,
     past: &'a Database,
+    current: &'a Database,
     records: Vec<LoggedRecord>,
     scope: &'a Scope,
+}
+
+/// The tables in which a replayed release may leave other values than it left at the home.
+#[derive(Clone, Debug, Default)]
+pub struct Doubts {
+    /// Those that a restore can't write unasked.
+    pub unlike: BTreeSet<TableId>,
+    /// Those to which it adds a row under an id that was another row's at the home.
+    misnumbered: BTreeSet<TableId>,
+}
+
+impl Doubts {
+    /// Adds the tables that a release changes by what it reads from others that are in doubt.
+    pub fn pass_through(&mut self, effects: &Effects, release: &ReleaseReport) {
+        for source in &self.unlike | &self.misnumbered {
+            let derived = effects.derived_from(source);
+            let changed = release.tables.iter().filter(|it| it.id != source || it.updated > 0);
+            self.unlike.extend(changed.map(|it| it.id).filter(|it| derived.contains(it)));
+        }
+    }
 }
 
 /// What a release did to one table, on the moment's rows and at the home.
@@ -55,7 +78,12 @@ impl<'a> Upgrades<'a> {
                 records.push(record);
             }
         }
-        Ok(Self { shared, past, records, scope })
+        Ok(Self { shared, past, current, records, scope })
+    }
+
+    /// Whether the restore leaves the rows that are there now as they are.
+    pub fn only_adds(&self) -> bool {
+        self.scope.only_deleted
     }
 
     /// The record that took the database to a version, or past it.
@@ -64,7 +92,55 @@ impl<'a> Upgrades<'a> {
     }
 
     /// `replayed` are the moment's rows before the release, and after it.
-    pub fn differ(&self, app: &App, replayed: [&Stop; 2], release: &ReleaseReport) -> Result<bool> {
+    pub fn doubts(
+        &self,
+        app: &App,
+        replayed: [&Stop; 2],
+        release: &ReleaseReport,
+    ) -> Result<Doubts> {
+        let (mut doubts, mut taken) = (Doubts::default(), Vec::new());
+        let changed = BTreeSet::from_iter(release.tables.iter().map(|it| it.id));
+        if self.differ(app, replayed, release, &mut taken)? {
+            return Ok(Doubts { unlike: changed, ..doubts });
+        }
+        let asks_for_id =
+            app.version(release.version).is_some_and(|it| mentions(&it.sql, "last_insert_rowid"));
+        for (table, keys) in taken {
+            doubts.misnumbered.insert(table.id);
+            // A row that still has such an id keeps the replayed one out.
+            if !self.only_adds() || !self.has_now(table, &keys)? {
+                doubts.unlike.insert(table.id);
+            }
+            // `last_insert_rowid()` passes an id on without reading its table.
+            let others = replayed[1].tables.iter().filter(|it| it.id != table.id);
+            let children = others.filter(|it| asks_for_id || refers_to(it, table));
+            doubts.unlike.extend(children.map(|it| it.id).filter(|it| changed.contains(it)));
+        }
+        doubts.pass_through(&*app.effects(release.version)?, release);
+        Ok(doubts)
+    }
+
+    /// Whether the table has a row under each of these keys today.
+    fn has_now(&self, table: &Table, keys: &[Vec<Value>]) -> Result<bool> {
+        let now = self.stop(self.current, self.current.version)?;
+        let now = with_table(&now, table).filter(|it| it.1.primary_key == table.primary_key);
+        let mut now = lookups([now, None]).map_err(failed)?;
+        for key in keys {
+            if let [None, _] = find(&mut now, key).map_err(failed)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// `taken` gets the keys of [`Both::differ`], for each table that has any.
+    fn differ<'t>(
+        &self,
+        app: &App,
+        replayed: [&'t Stop; 2],
+        release: &ReleaseReport,
+        taken: &mut Vec<(&'t Table, Vec<Vec<Value>>)>,
+    ) -> Result<bool> {
         let (from, record) = (replayed[0].version, self.reaching(release.version));
         let Some(record) = record.filter(|_| !release.tables.is_empty()) else { return Ok(false) };
         let (lsn, began) = (record.position.lsn, Lsn(record.position.lsn.0 - 1));
@@ -105,9 +181,11 @@ impl<'a> Upgrades<'a> {
                 is_random,
                 is_narrow: !self.scope.is_everything(),
             };
-            if both.differ().map_err(failed)? {
+            let mut keys = Vec::new();
+            if both.differ(&mut keys).map_err(failed)? {
                 return Ok(true);
             }
+            taken.extend((!keys.is_empty()).then_some((table, keys)));
             related.extend(effects.relates_rows(table.id).then_some(table));
         }
         if !self.scope.only_deleted || related.is_empty() {
@@ -143,6 +221,11 @@ impl<'a> Upgrades<'a> {
             tables: tables::stored(release.app.as_ref(), &Database { version, ..state.clone() })?,
         })
     }
+}
+
+fn refers_to(child: &Table, parent: &Table) -> bool {
+    let tokens = Tokens::new(&child.sql);
+    tokens.all().any(|at| tokens.is(at, "REFERENCES") && tokens.names(at + 1, &parent.name))
 }
 
 /// Whether a row of these tables, living or lost, would have got other values had none been lost.
@@ -210,8 +293,11 @@ fn with_table<'a>(stop: &'a Stop, table: &Table) -> Option<(&'a Stop, &'a Table)
 }
 
 impl Both<'_> {
-    fn differ(&self) -> rusqlite::Result<bool> {
+    /// For a narrow restore, `taken` gets the ids that the replay gives out, and that the home had
+    /// given to other rows before the release.
+    fn differ(&self, taken: &mut Vec<Vec<Value>>) -> rusqlite::Result<bool> {
         let (ours, table) = self.after[0];
+        let numbers_rows = table.primary_key.is_empty() || is_keyed_by_rowid(table);
         let mut all = ours.file.connection.prepare(&format!(
             "SELECT {} FROM {}",
             commas(key_of(table)),
@@ -230,6 +316,10 @@ impl Both<'_> {
                 _ if !self.keeps_keys => false,
                 // The release inserted it. An id that the home didn't give out may have been taken since.
                 [None, None] => theirs.is_some() || self.is_narrow,
+                [None, Some(_)] if self.is_narrow && numbers_rows => {
+                    taken.push(key);
+                    false
+                }
                 [ours, theirs] => ours == theirs,
             };
             if differs {

@@ -21,11 +21,11 @@ impl History {
         let name = &published.app_name;
         let versions = match lake.standing(app, version).await? {
             Standing::Released => return Ok(()),
-            Standing::Withdrawn => return Err(was_withdrawn(name, version)),
+            Standing::Withdrawn { between } => return Err(was_withdrawn(name, version, between)),
             Standing::Staged => self.0.control.versions(name).await?,
         };
         match versions.rollout().filter(|_| version == versions.newest()) {
-            _ if versions.is_withdrawn(version) => Err(was_withdrawn(name, version)),
+            _ if versions.is_withdrawn(version) => Err(versions.was_withdrawn(version)),
             Some(rollout) if !rollout.covers(name, &past.name) => {
                 Err(not_rolled_out(rollout, name, version, &past.name))
             }

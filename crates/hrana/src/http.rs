@@ -4,6 +4,7 @@
 //! An HTTP error ends a stream, and some clients then send the rest of its transaction on a new one,
 //! where each statement commits. So a request that names a transaction fails inside its reply.
 
+use crate::Ending;
 use crate::baton::{Batons, Stream};
 use crate::commands::Expansion;
 use crate::cursor::Cursor;
@@ -53,8 +54,10 @@ pub struct Exchange {
     resumed: bool,
     close: bool,
     in_vain: Option<InVain>,
-    /// Whether the first command is a `ROLLBACK` that the client didn't send.
-    undoes_begin: bool,
+    /// Whether the first command is one that the client didn't send.
+    has_prelude: bool,
+    /// Whether it goes on with a transaction that an earlier request began.
+    extends_transaction: bool,
     /// Whether it is a cursor that starts outside any transaction.
     is_free_cursor: bool,
     /// That of the URL that the request came to.
@@ -104,6 +107,7 @@ pub fn parse(
     }
     exchange.in_vain = exchange.close.then(|| InVain::of(&request)).flatten();
     exchange.is_free_cursor = endpoint == Endpoint::Cursor && request.session.transaction.is_none();
+    exchange.extends_transaction = request.session.transaction.is_some() && !sent.is_ending;
     exchange.sent = sent;
     Ok((request, exchange))
 }
@@ -151,7 +155,8 @@ impl Exchange {
             sent: Sent::default(),
             close: matches!(endpoint, Endpoint::Execute | Endpoint::Batch),
             in_vain: None,
-            undoes_begin: false,
+            has_prelude: false,
+            extends_transaction: false,
             is_free_cursor: false,
             mark: None,
             forgets: false,
@@ -165,7 +170,14 @@ impl Exchange {
         // The driver asks this alone if it could not read a cursor to its end, and has then thrown.
         if mark.is_new && self.resumed && commands[..] == [Command::GetAutocommit] {
             commands.insert(0, Command::Sequence("ROLLBACK".into()));
-            self.undoes_begin = true;
+            self.has_prelude = true;
+        } else if mark.is_astray
+            && !self.stream.standing.names_transaction()
+            && commands.first().and_then(Ending::of) == Some(Ending::Rollback)
+        {
+            // What the client asks for has happened already, so it must not fail.
+            commands.insert(0, Command::Sequence("BEGIN".into()));
+            self.has_prelude = true;
         }
         if !self.resumed {
             if let Some(transaction) = mark.transaction {
@@ -239,8 +251,10 @@ impl Exchange {
         root: impl FnOnce() -> Option<String>,
     ) {
         let Some(Ok(Output::Autocommit(is_autocommit))) = results.last() else { return };
-        let is_astray =
-            self.close && !is_autocommit && !has_failed_step(results) && stray::is_python(client);
+        let is_astray = self.close
+            && !is_autocommit
+            && !self.ends_with_stream(results)
+            && stray::is_python(client);
         let mark = Mark { is_astray, ..Mark::default() };
         match (self.is_astray(), is_astray) {
             (false, true) => {
@@ -363,26 +377,24 @@ impl Exchange {
         if let (Endpoint::Execute | Endpoint::Batch, [Err(error)]) = (self.endpoint, &*results) {
             return Err(error.clone());
         }
-        results.drain(..usize::from(self.undoes_begin));
-        if self.close {
-            end_with_stream(&mut results);
+        results.drain(..usize::from(self.has_prelude));
+        if self.ends_with_stream(&results)
+            && let Some(Ok(Output::Autocommit(is_autocommit))) = results.last_mut()
+        {
+            *is_autocommit = true;
         }
         self.stream.serial = self.stream.serial.wrapping_add(1);
         let baton = (!self.close).then(|| batons.seal(&self.stream, &binding()));
         let Self { endpoint, answered, base_url, .. } = self;
         Ok(Reply { endpoint, answered, results, baton, base_url })
     }
-}
 
-/// Closing a stream rolls back a transaction that a failed `COMMIT` or a script has left open.
-/// Python's client asks between its batch and the close, and would send no `BEGIN` for its next one.
-/// But it hides every error of a script. So if none of one's steps failed, only the failure of the
-/// `COMMIT` that follows can tell the app that its savepoint is gone.
-fn end_with_stream(results: &mut Results) {
-    if has_failed_step(results)
-        && let Some(Ok(Output::Autocommit(is_autocommit))) = results.last_mut()
-    {
-        *is_autocommit = true;
+    /// Whether to tell the client that closing its stream has ended the transaction that a failed
+    /// `COMMIT` or a script left open. Python's client asks between its batch and the close, and would
+    /// send no `BEGIN` for its next one. But it hides every error of a script. So if the close undoes
+    /// a script that succeeded, or earlier requests' writes, only its next write's failure can say so.
+    fn ends_with_stream(&self, results: &[Result<Output, SqlError>]) -> bool {
+        self.close && !self.extends_transaction && has_failed_step(results)
     }
 }
 

@@ -19,6 +19,7 @@ mod salvage;
 pub mod socket;
 mod standing;
 mod stray;
+mod unreadable;
 mod write;
 
 pub use baton::Batons;
@@ -26,4 +27,5 @@ pub use ending::Ending;
 pub use in_vain::{InVain, starts_with_any};
 pub use mark::Mark;
 pub use stray::refuse_stray;
+pub use unreadable::TextGuard;
 pub use write::Encode;

@@ -1,7 +1,7 @@
 //! Refuses a statement that its client takes for part of a transaction, when none is open.
 //!
-//! Python's client closes its stream with a script that has opened a savepoint, which rolls that
-//! back, and then believes that it is in a transaction. So it sends no `BEGIN`, and a write would
+//! Python's client closes its stream with a script that has opened a savepoint or ends in `COMMIT`. That
+//! rolls back what is still open, and it then believes that it is in a transaction. So it sends no `BEGIN`, and a write would
 //! commit alone. That belief shows: outside a transaction it closes its stream with every
 //! statement but `BEGIN`. A write with `RETURNING` goes by a cursor, and looks the same either way. So
 //! after such a script the client gets a URL that says so, until it has learnt better.
@@ -46,6 +46,7 @@ pub(crate) fn needs_begin(request: &SqlRequest) -> bool {
 pub(crate) fn rolled_back() -> Error {
     Code::Conflict.error(
         "this was not run, as the connection's transaction has been rolled back. That happens \
-         if a script leaves a savepoint open: start the script with BEGIN, and run it again",
+         if a script leaves a savepoint open or fails before its COMMIT: run the transaction again \
+         from BEGIN",
     )
 }

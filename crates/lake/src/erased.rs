@@ -26,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::planted::planted;
-use tidewater_model::{Code, DbId, Error, Result, ShardId, SnapshotId, Timestamp};
+use tidewater_model::{AppId, Code, DbId, Error, Result, ShardId, SnapshotId, Timestamp};
 use tokio::time::Instant;
 
 const RETRY_TIME: Duration = Duration::from_millis(200);
@@ -143,7 +143,7 @@ impl Hidden {
 
 impl Want {
     /// Readies it to be planned from `head`. Planned again, it hides the same databases or fails.
-    pub async fn hide_erased(&mut self, objects: &Objects, head: &Head) -> Outcome<()> {
+    pub async fn hide_erased(&mut self, objects: &Arc<Objects>, head: &Head) -> Outcome<()> {
         if !self.target.lane.is_data() || planted("show-the-erased") {
             return Ok(());
         }
@@ -157,10 +157,18 @@ impl Want {
             self.hidden = Some(Hidden(objects.register_to(to).await?, to));
         }
         let heeded = self.hidden.as_ref().map_or(to, |it| it.0.committed_to(to));
-        match purged.hidden_between(heeded, head.erasures.batch.to).next() {
-            Some(_) => Err(erased_meanwhile().into()),
-            None => Ok(()),
-        }
+        let Target { shard, lane, cut, ref databases, .. } = self.target;
+        let is_wanted = |db: &DbId| self.focus.has_any(&(*db..=*db));
+        let purged =
+            Focus::on(purged.hidden_between(heeded, head.erasures.batch.to).filter(is_wanted));
+        let purged = purged.within(shard, databases);
+        let may_lack_rows = match lane {
+            Lane::Table(app, _) => {
+                !marks(objects, Lane::Created, (app, cut), shard, &purged).await?.is_empty()
+            }
+            _ => purged.extent().is_some(),
+        };
+        if may_lack_rows { Err(erased_meanwhile().into()) } else { Ok(()) }
     }
 }
 
@@ -268,8 +276,8 @@ impl Lake {
     ) -> Outcome<Option<String>> {
         let among = among.within(shard, &ALL_DATABASES);
         let (created, deleted) = futures::try_join!(
-            self.marks(Lane::Created, scan, shard, &among),
-            self.marks(Lane::Deleted, scan, shard, &among)
+            marks(&self.objects, Lane::Created, (scan.app, scan.cut), shard, &among),
+            marks(&self.objects, Lane::Deleted, (scan.app, scan.cut), shard, &among)
         )?;
         let until = scan.focus.changes_until.filter(|_| scan.rows != Rows::Live);
         let (after_snapshot, after_time) = scan.rows.bounds();
@@ -281,32 +289,29 @@ impl Lake {
         };
         Ok(created.into_iter().find(has_rows).map(|(_, (_, name))| name))
     }
+}
 
-    /// When each of the app's databases got its row in one of the lake's own lanes, and its name.
-    async fn marks(
-        &self,
-        lane: Lane,
-        scan: &Scan,
-        shard: ShardId,
-        among: &Focus,
-    ) -> Outcome<BTreeMap<DbId, (Span, String)>> {
-        let mut found = BTreeMap::new();
-        let Some(databases) = among.extent() else { return Ok(found) };
-        let target = Target { shard, lane, cut: scan.cut, rows: Rows::Live, databases };
-        let want = Want::new(
-            target,
-            &[Envelope::DbName, Envelope::Snapshot, Envelope::Time],
-            Values::NONE,
-        );
-        let want = Want { app: Some(scan.app), focus: among.clone(), ..want };
-        let mut batches = read(self.objects.clone(), want);
-        while let Some(batch) = batches.try_next().await? {
-            for (row, db) in batch.databases().iter().enumerate() {
-                let snapshot = SnapshotId(batch.longs(Envelope::Snapshot)[row] as u64);
-                let span = Span::at(snapshot, Timestamp(batch.times()[row]));
-                found.insert(DbId(*db), (span, batch.names().value(row).into()));
-            }
+/// When each of the app's databases got its row in one of the lake's own lanes, and its name.
+async fn marks(
+    objects: &Arc<Objects>,
+    lane: Lane,
+    (app, cut): (AppId, Cut),
+    shard: ShardId,
+    among: &Focus,
+) -> Outcome<BTreeMap<DbId, (Span, String)>> {
+    let mut found = BTreeMap::new();
+    let Some(databases) = among.extent() else { return Ok(found) };
+    let target = Target { shard, lane, cut, rows: Rows::Live, databases };
+    let want =
+        Want::new(target, &[Envelope::DbName, Envelope::Snapshot, Envelope::Time], Values::NONE);
+    let want = Want { app: Some(app), focus: among.clone(), ..want };
+    let mut batches = read(objects.clone(), want);
+    while let Some(batch) = batches.try_next().await? {
+        for (row, db) in batch.databases().iter().enumerate() {
+            let snapshot = SnapshotId(batch.longs(Envelope::Snapshot)[row] as u64);
+            let span = Span::at(snapshot, Timestamp(batch.times()[row]));
+            found.insert(DbId(*db), (span, batch.names().value(row).into()));
         }
-        Ok(found)
     }
+    Ok(found)
 }

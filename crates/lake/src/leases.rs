@@ -6,6 +6,7 @@
 
 use crate::Lake;
 use crate::manifest::HEAD_PATH;
+use crate::objects::Outcome;
 use futures::try_join;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -26,12 +27,26 @@ fn lengths_folder(edge: NodeId) -> String {
     format!("leases/{}", edge.0)
 }
 
-/// What a note's name begins with.
+/// A note's name is this number, and perhaps a random one after it.
 fn number_in(path: &Path) -> Option<u64> {
-    path.filename()?.split('-').next()?.parse().ok()
+    let name = path.filename()?;
+    let number: u64 = name.split('-').next()?.parse().ok()?;
+    let spelled = match name.split_once('-') {
+        Some((_, random)) => format!("{number}-{:016x}", u64::from_str_radix(random, 16).ok()?),
+        None => number.to_string(),
+    };
+    (name == spelled).then_some(number)
 }
 
 impl Lake {
+    /// It leaves out what others keep in the bucket.
+    async fn notes_in(&self, folder: &str) -> Outcome<Vec<Path>> {
+        let mut notes = self.objects.list(folder).await?;
+        let depth = folder.split('/').count() + 1;
+        notes.retain(|path| path.parts().count() == depth && number_in(path).is_some());
+        Ok(notes)
+    }
+
     /// It counts from when this was called. The request may be from before the edge's last restart, so notes
     /// of other lengths go only if the edge says, after this one was noted, that it `is_current`.
     ///
@@ -46,7 +61,7 @@ impl Lake {
         let (silence, folder) = (silence_path(edge), lengths_folder(edge));
         let noted = Path::from(format!("{folder}/{}", length.as_millis()));
         let (missing, notes) =
-            try_join!(self.objects.missing(vec![silence.clone()]), self.objects.list(&folder))?;
+            try_join!(self.objects.missing(vec![silence.clone()]), self.notes_in(&folder))?;
         let (alike, others): (Vec<_>, Vec<_>) =
             notes.into_iter().partition(|path| number_in(path) == number_in(&noted));
         let mut new = Vec::from_iter((!alike.contains(&noted)).then(|| noted.clone()));
@@ -74,7 +89,7 @@ impl Lake {
 
     /// The longest lease from the lake that this edge may hold, or zero if none is noted.
     pub async fn lease_length(&self, edge: NodeId) -> Result<Duration> {
-        let noted = self.objects.list(&lengths_folder(edge)).await?;
+        let noted = self.notes_in(&lengths_folder(edge)).await?;
         Ok(Duration::from_millis(noted.iter().filter_map(number_in).max().unwrap_or(0)))
     }
 
@@ -83,7 +98,7 @@ impl Lake {
         for group in groups {
             self.objects.put(&format!("{LOST_EARLIER}/{group}").into(), Default::default()).await?;
         }
-        let noted = self.objects.list(LOST_EARLIER).await?;
+        let noted = self.notes_in(LOST_EARLIER).await?;
         Ok(noted.iter().filter_map(|it| number_in(it)?.try_into().ok().map(GroupId)).collect())
     }
 

@@ -32,9 +32,7 @@ pub(crate) async fn known_in_shard(
     head: &Head,
     shard: ShardId,
 ) -> Outcome<Needed> {
-    // One that is merely gone may have been replaced, until a second look has listed it as lost.
-    let is_lost = |fault: &Fault| matches!(fault, Fault::Gone(path) if objects.damage.has(path));
-    list(objects, head, shard, |fault| fault.is_damage() || is_lost(fault)).await
+    list(objects, head, shard, |fault| objects.is_damaged_or_lost(fault)).await
 }
 
 fn or_empty<T: Default>(read: Outcome<T>, passes_over: impl Fn(&Fault) -> bool) -> Outcome<T> {

@@ -186,6 +186,11 @@ impl Objects {
         gone
     }
 
+    /// An object that is merely gone may have been replaced, until a second look has listed it as lost.
+    pub fn is_damaged_or_lost(&self, fault: &Fault) -> bool {
+        fault.is_damage() || matches!(fault, Fault::Gone(path) if self.damage.has(path))
+    }
+
     async fn find(&self, path: &Path) -> Outcome<()> {
         let look = self.store.get_opts(path, get_options(path).with_head(true));
         request("find", path, look).await.map(drop)

@@ -47,6 +47,8 @@ pub struct Follower {
     /// The database's version as of the cursor, once it is known.
     pub(crate) version: Option<Version>,
     pub(crate) is_named_in_ids: bool,
+    /// The last withdrawn version that is known not to have taken the wanted one with it.
+    outlasted: Option<Version>,
 }
 
 impl Live {
@@ -64,6 +66,7 @@ impl Live {
             own_schema: (cursor == Lsn(0)).then(Arc::default),
             version: (cursor == last).then_some(standing.version),
             is_named_in_ids: false,
+            outlasted: None,
             page: None,
             wanted,
             home,
@@ -163,12 +166,11 @@ impl Follower {
         loop {
             let inbox = self.subscription.inbox.clone();
             let heard = inbox.heard();
-            if self
-                .wanted
-                .version
-                .is_some_and(|it| it < heard.oldest_live || Some(it) == heard.withdrawn)
+            let withdrawn = heard.withdrawn.filter(|it| Some(*it) > self.outlasted);
+            if self.wanted.version.is_some_and(|it| it < heard.oldest_live || Some(it) <= withdrawn)
             {
                 Box::pin(self.refresh()).await?;
+                self.outlasted = heard.withdrawn;
             }
             if let Some(page) = self.page.take().filter(|page| page.memory.check().is_ok()) {
                 return Ok(self.page.insert(page).clone());

@@ -60,16 +60,14 @@ impl Namesake {
 }
 
 impl Follower {
-    /// Refuses a cursor that may be another database's, and settles the form of the events' ids. A
-    /// database's own token says whose its cursors are.
-    pub async fn identify(&mut self, after: Option<Cursor>, has_own_token: bool) -> Result<()> {
+    /// Refuses a cursor that may be another database's, and settles the form of the events' ids.
+    pub async fn identify(&mut self, after: Option<Cursor>) -> Result<()> {
         let (live, name, db) = (&self.live, &*self.wanted.name, self.db());
         self.is_named_in_ids = match after {
             Some(Cursor { db: Some(other), .. }) if other != db => {
                 return Err(reload(format_args!("{name} is not database {other}")));
             }
             Some(Cursor { db: Some(_), .. }) => true,
-            _ if has_own_token => false,
             Some(Cursor { lsn, .. }) if lsn > Lsn(0) => {
                 let namesakes = live.namesakes(name, db).await?;
                 for namesake in &namesakes {

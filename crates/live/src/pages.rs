@@ -82,6 +82,7 @@ impl Live {
         if let Some(page) = shared.upgrade().filter(|page| page.memory.check().is_ok()) {
             return Ok(page);
         }
+        MEMORY.admit(name)?;
         let mut reply = self.read_at_home(home, after).await?;
         if let Followed::InLake { .. } = reply {
             reply = self.recall(name, Recall::Read { db: home.db, after }).await?;

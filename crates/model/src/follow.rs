@@ -10,10 +10,18 @@ use crate::{AppId, Code, DbId, Error, Lsn, Position, Term, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// A page ends with the record that brings it to this size.
+/// A page ends with the record that brings it to this size. See [`joins_page`].
 pub const PAGE_BYTES: u64 = 512 << 10;
 /// A follower holds a record whole. Past this size, it does better to read the database afresh.
 pub const RECORD_BYTES: usize = 64 << 20;
+/// In whose name memory is claimed to read pages. No database has it.
+pub const FOLLOWERS: &str = "(followers)";
+
+/// Whether a record belongs in a page that has `page_bytes` so far. A large one begins a page, so
+/// that followers who reach it from different cursors ask for the same page, and share one copy.
+pub fn joins_page(page_bytes: u64, record: &Record) -> bool {
+    page_bytes == 0 || page_bytes.max(record.changes.0.len() as u64) < PAGE_BYTES
+}
 
 /// A call to a group's leader. Each is safe to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]

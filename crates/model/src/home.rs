@@ -421,6 +421,9 @@ pub struct NodeStatus {
     /// Whether the receipts of one of its leaders show that the lake has committed in that leader's present term.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_shipped: Option<Since<3, bool>>,
+    /// The names of the replicas that it has set aside in `parted/`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parted: Option<Since<3, Vec<String>>>,
 }
 
 /// A group of which other members hold another history, while nothing shows which is the later.

@@ -53,6 +53,7 @@ struct Ledger {
     /// The most that was held in that time.
     peak: usize,
     last_claim: u64,
+    refusals: u64,
     users: BTreeMap<Arc<str>, User>,
 }
 
@@ -91,6 +92,7 @@ impl Memory {
             freed: 0,
             peak: 0,
             last_claim: 0,
+            refusals: 0,
             users: BTreeMap::new(),
         };
         Self {
@@ -117,6 +119,11 @@ impl Memory {
 
     pub fn held_bytes(&self) -> usize {
         self.lock().held
+    }
+
+    /// How often a claim or a request has been refused, or a claim revoked, for lack of room.
+    pub fn refusals(&self) -> u64 {
+        self.lock().refusals
     }
 
     /// Blocks until a quarter of the budget has been given back since it last returned. That
@@ -159,6 +166,7 @@ impl Memory {
     /// Refuses new work of the heaviest user while the budget is overdrawn.
     pub fn admit(&self, user: &str) -> Result<()> {
         if self.is_full.load(Relaxed) && self.lock().heaviest().is_some_and(|it| &*it == user) {
+            self.lock().refusals += 1;
             return Err(shortage());
         }
         Ok(())
@@ -229,7 +237,7 @@ impl Ledger {
                 break;
             }
             overdrawn = overdrawn.saturating_sub(claim.bytes);
-            claim.revoked.store(true, Relaxed);
+            self.refusals += u64::from(!claim.revoked.swap(true, Relaxed));
             claim.waker.take().into_iter().for_each(Waker::wake);
         }
     }
@@ -290,6 +298,7 @@ impl Claim {
         other.as_ref().inspect(|other| ledger.revoke(other));
         if other.is_none() || ledger.is_past_leeway() {
             ledger.record(self, before);
+            ledger.refusals += 1;
             return Err(shortage());
         }
         Ok(())

@@ -4,12 +4,16 @@
 //! wherever its version goes, and whoever has that version keeps the later of two rollouts. So the
 //! catalog, the groups, moves and the lake need no messages of their own for it. See `journal/stages.md`.
 
-use crate::Timestamp;
+use crate::updates::Since;
+use crate::{DbId, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// Is in each refusal of a version that a rollout keeps from a database. Waiting doesn't help with those.
 pub const NOT_ROLLED_OUT: &str = "has not been rolled out to";
+
+/// Begins the cause that is listed for an upgrade which only has to wait.
+pub const PUT_OFF: &str = "the upgrade is large, and starts again by itself";
 
 const MILLION: u32 = 1_000_000;
 /// A rollout stops once more than one upgrade in so many has failed.
@@ -26,6 +30,12 @@ pub struct Rollout {
     pub halt: Option<Halt>,
     /// The failures that it was resumed in spite of.
     pub accepted_failures: u64,
+    /// How often it has been resumed, which tells a further failure from an accepted one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resumptions: Option<Since<3, u64>>,
+    /// The databases whose failures have stopped it. A home that is recovered has no other record of its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stopped_by: Option<Since<3, BTreeSet<DbId>>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -116,7 +126,11 @@ impl Rollout {
         let Progress { databases, upgraded, failed, newly_failed } = progress;
         let (stage, tried) = (self.stage.as_ref()?, upgraded + failed);
         let counted = tried.max(stage.size_among(databases).min(FIRST_TRIES));
-        let further = failed.saturating_sub(self.accepted_failures).max(newly_failed);
+        let further = match self.resumptions {
+            // The totals count a database that is moving twice, and a silent group's not at all.
+            Some(_) => newly_failed,
+            None => failed.saturating_sub(self.accepted_failures).max(newly_failed),
+        };
         let is_due = further * TRIES_FOR_A_FAILURE > counted;
         let spares_any = self.is_staged() || tried < databases;
         (self.halt.is_none() && is_due && spares_any).then_some(Halt::Stopped { failed, tried })
@@ -126,6 +140,7 @@ impl Rollout {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::updates::ClusterVersion;
 
     #[test]
     fn a_share_keeps_its_databases_as_it_grows() {
@@ -155,5 +170,14 @@ mod tests {
         assert!(stops(100.0, 0, [100, 40, 40]) && !stops(100.0, 0, [100, 50, 50]));
         let progress = Progress { databases: 100, upgraded: 0, failed: 50, newly_failed: 50 };
         assert_eq!(Rollout::default().stop_for(progress), None);
+    }
+
+    #[test]
+    fn an_accepted_failure_that_two_groups_report_during_its_move_stops_nothing() {
+        let (stage, resumptions) = (Stage::of_percent(5.0), Since::new(ClusterVersion(3), 1));
+        let rollout = Rollout { stage, accepted_failures: 1, resumptions, ..Rollout::default() };
+        let progress = Progress { databases: 100, upgraded: 4, failed: 2, newly_failed: 0 };
+        assert_eq!(rollout.stop_for(progress), None);
+        assert!(rollout.stop_for(Progress { newly_failed: 1, ..progress }).is_some());
     }
 }

@@ -5,6 +5,7 @@
 
 use crate::lineage::{Heard, IncarnationId, Rift, Sender, Standing};
 use crate::record::{Event, PartKey, Record};
+use crate::updates::Since;
 use crate::versions::StoredVersion;
 use crate::{AppId, DbId, GroupId, Lsn, NodeId, SnapshotId, Timestamp, Version};
 use bytes::Bytes;
@@ -79,6 +80,8 @@ pub enum GroupNews {
     Reseeded(Timestamp),
     /// From the lake itself: this database is a copy that was given up, and its delete is to come.
     GivenUp(DbId),
+    /// A failed upgrade or a pause keeps some of the group's databases from this released version.
+    HeldBack(Since<3, (AppId, Version)>),
 }
 
 /// Sent once the shipment's versions, news and accepted records are in a snapshot.

@@ -72,6 +72,8 @@ struct State {
     waiters: FxHashMap<u64, Waiter>,
     /// The peer's calls that have no reply yet, and that it still waits for.
     awaited: FxHashSet<u64>,
+    /// The peer is stopping, and wants these to end at once.
+    called_off: FxHashSet<u64>,
     /// The peer's calls on its overflow connection, for which renewals on this one count too.
     stood_for: FxHashSet<u64>,
     /// Ticks since the first frame that the peer has sent nothing after.
@@ -85,6 +87,15 @@ struct State {
     renews_lease: bool,
     meter: Option<Meter>,
 }
+
+impl State {
+    fn may_go_on(&self, call: u64) -> bool {
+        self.awaited.contains(&call) && !self.called_off.contains(&call)
+    }
+}
+
+/// As the service of an abandoned call, this says that its reply is still wanted. 0.4.0 overlooks it.
+const STILL_LISTENING: Service = Service::Group;
 
 /// Why a frame was not queued.
 #[derive(Debug, PartialEq)]
@@ -169,7 +180,7 @@ impl Connection {
 
     /// The node at the other end of the socket.
     pub fn next_hop(&self) -> NodeId {
-        if let Traffic::Through(node) = self.traffic { node } else { self.peer }
+        self.traffic.go_between().unwrap_or(self.peer)
     }
 
     /// Asks for a sign of life, unless one is due.
@@ -199,6 +210,14 @@ impl Connection {
             }
             self.signal(&mut state, (Kind::Goodbye, Service::Node, 0));
             state.has_said_goodbye = true;
+        }
+    }
+
+    /// Has the peer cut this node's calls short. Their callers still hear how each has ended.
+    pub fn call_off(&self) {
+        let mut state = self.state.lock();
+        for call in Vec::from_iter(state.waiters.keys().copied()) {
+            self.signal(&mut state, (Kind::Abandoned, STILL_LISTENING, call));
         }
     }
 
@@ -257,12 +276,12 @@ impl Connection {
     }
 
     pub fn is_awaited(&self, call: u64) -> bool {
-        self.state.lock().awaited.contains(&call)
+        self.state.lock().may_go_on(call)
     }
 
     /// `None` for a call that is no longer awaited, as later renewals are not for it.
     pub fn lease_ends(&self, call: u64) -> Option<Instant> {
-        let own = self.lease_if(|state| state.awaited.contains(&call))?;
+        let own = self.lease_if(|state| state.may_go_on(call))?;
         if self.traffic != Traffic::Overflow {
             return Some(own);
         }
@@ -533,6 +552,10 @@ impl Connection {
             Kind::Reply => Ok(body),
             Kind::Refused => Err(CallError::NotSent),
             Kind::Dropped => Err(CallError::Unknown),
+            Kind::Abandoned if service == STILL_LISTENING => {
+                self.state.lock().called_off.insert(call);
+                return;
+            }
             Kind::Abandoned => {
                 let mut state = self.state.lock();
                 state.awaited.remove(&call);

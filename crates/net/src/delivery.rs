@@ -30,7 +30,7 @@ impl Net {
             self.send(to, service, message);
             return ended();
         }
-        let connection = self.connection(to, self.open_detour(to).unwrap_or(service.traffic()));
+        let connection = self.connection(to, self.way_of_messages(to, service));
         connection.send(service, message);
         let (net, patience) = (self.clone(), PATIENCE + 4 * self.round_trip(to));
         self.0.runtime.spawn(async move {

@@ -62,7 +62,16 @@ impl Net {
         detour.flatten().unwrap_or_else(|| service.traffic())
     }
 
-    pub(crate) fn open_detour(&self, to: NodeId) -> Option<Traffic> {
+    /// The same for messages that are followed. Copies get a tunnel of their own, so that no call waits
+    /// behind them. It opens after the calls' tunnel, so the other end sends its own calls on that one.
+    pub(crate) fn way_of_messages(&self, to: NodeId, service: Service) -> Traffic {
+        match (self.open_detour(to), service.traffic()) {
+            (Some(Traffic::Through(node)), Traffic::Copy) => Traffic::CopyThrough(node),
+            (detour, direct) => detour.unwrap_or(direct),
+        }
+    }
+
+    fn open_detour(&self, to: NodeId) -> Option<Traffic> {
         let way = Traffic::Through(self.0.detours.ways.read().get(&to)?.through);
         self.existing(to, way)?.is_open().then_some(way)
     }

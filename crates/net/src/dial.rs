@@ -94,9 +94,11 @@ async fn run(net: &Net, connection: &Arc<Connection>, greeted: Greeted, delay: D
         connection.run(&net, greeted.reader, greeted.writer, delay).await;
     };
     match traffic {
-        Traffic::Copy | Traffic::Overflow | Traffic::Through(_) | Traffic::Probe => {
-            drop(AbortOnDropHandle::new(COPIES.spawn(running)).await)
-        }
+        Traffic::Copy
+        | Traffic::Overflow
+        | Traffic::Through(_)
+        | Traffic::CopyThrough(_)
+        | Traffic::Probe => drop(AbortOnDropHandle::new(COPIES.spawn(running)).await),
         Traffic::Thread(thread) => tidewater_threads::run_on(thread.into(), running).await,
         Traffic::Fast | Traffic::Bulk | Traffic::LossNotes => running.await,
     }
@@ -170,7 +172,7 @@ async fn greet(
         from: net.me(),
         region: net.my_config().region.clone(),
         to,
-        traffic,
+        traffic: traffic.go_between().map_or(traffic, Traffic::Through),
         onward,
     };
     say(&mut writer, &greeting).await?;

@@ -71,6 +71,19 @@ pub(crate) enum Traffic {
     Probe,
     /// Only small packets, which get through where large ones don't.
     LossNotes,
+    /// As `Through`, for what would go by `Copy`. Only the end that dials tells the two apart.
+    #[serde(skip)]
+    CopyThrough(NodeId),
+}
+
+impl Traffic {
+    /// The node that passes its bytes on, if it takes a detour.
+    pub fn go_between(self) -> Option<NodeId> {
+        match self {
+            Self::Through(node) | Self::CopyThrough(node) => Some(node),
+            _ => None,
+        }
+    }
 }
 
 impl Service {

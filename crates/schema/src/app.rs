@@ -2,13 +2,14 @@
 
 use crate::effects::Effects;
 use crate::flaws::Flaws;
+use crate::following::has_other_formulas;
 use crate::keys::ForeignKey;
 use crate::lens::Lens;
 use crate::plan::{KEYED, Plan};
-use crate::rollout::was_withdrawn;
 use crate::series::Series;
 use crate::storage::Storage;
 use crate::upgrade::wording::may_fail;
+use crate::withdrawals::Withdrawn;
 use parking_lot::{Mutex, MutexGuard};
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -39,6 +40,8 @@ struct Versions {
     replaced: BTreeMap<Version, Arc<AppVersion>>,
     /// The newest version whose migration changes rows, and that no database passes over.
     last_change_of_data: Version,
+    /// In the order of their withdrawals.
+    withdrawn: Vec<Withdrawn>,
     lenses: Mutex<Lenses>,
     /// The answers of [`App::reads_rows`].
     tested: Mutex<BTreeMap<Version, bool>>,
@@ -74,6 +77,7 @@ impl Clone for Versions {
             series: self.series.clone(),
             replaced: self.replaced.clone(),
             last_change_of_data: self.last_change_of_data,
+            withdrawn: self.withdrawn.clone(),
             lenses: Mutex::new(self.lenses.lock().clone()),
             flaws: self.flaws.clone(),
             last_keys: Mutex::new(self.last_keys.lock().clone()),
@@ -94,9 +98,10 @@ impl Versions {
     fn add(&mut self, next: Arc<StoredVersion>, decoded: Option<Arc<AppVersion>>) {
         let is_first = self.series.last().is_none();
         assert!(is_first || self.is_followed_by(&next), "versions come in order");
-        if next.withdraws {
-            self.lenses.get_mut().retain(|(stored, _), _| stored.next() != next.version);
-            self.last_change_of_data = self.change_of_data_before(Version(next.version.0 - 1));
+        if let Some(release) = next.withdrawn_release() {
+            self.withdrawn.push(release..next.version);
+            self.lenses.get_mut().retain(|(stored, _), _| *stored < release);
+            self.last_change_of_data = self.change_of_data_before(release);
         } else if next.changes_rows {
             self.last_change_of_data = next.version;
         }
@@ -116,8 +121,8 @@ impl Versions {
                 Some(replaced) => replaced.changes_rows(),
                 None => stored(*version).is_some_and(|it| it.changes_rows),
             };
-            let mut pair = [*version, version.next()].into_iter().filter_map(stored);
-            changes_rows && !pair.any(|it| it.withdraws)
+            changes_rows
+                && !self.withdrawn.iter().any(|run| (run.start..=run.end).contains(version))
         };
         (1..version.0).map(Version).rfind(counts).unwrap_or_default()
     }
@@ -209,7 +214,7 @@ impl App {
             return self.clone();
         }
         let terms = |version| self.stored(version).map(|it| Terms::of(it));
-        let released = Version(self.newest().0 - 1 - u32::from(self.withdraws(self.newest())));
+        let released = Version(self.last_release().0 - 1);
         self.shortened(
             version,
             terms(released.max(version)).filter(|it| Some(*it) != terms(version)),
@@ -295,7 +300,7 @@ impl App {
         first: Version,
         last: Version,
     ) -> impl DoubleEndedIterator<Item = Arc<AppVersion>> + Clone {
-        let stands = move |it: &Version| *it == last || !self.is_withdrawn(*it);
+        let stands = move |it: &Version| !self.is_withdrawn_by(*it, last);
         (first.0..=last.0).map(Version).filter(stands).filter_map(|it| self.version(it))
     }
 
@@ -347,18 +352,20 @@ impl App {
     /// Whether upgrading from `from` changes rows, so that even an idle database should.
     pub fn changes_data(&self, from: Version) -> bool {
         from < self.0.last_change_of_data
-            || self.is_withdrawn(from) && self.changes_rows(from.next())
+            || self.path(from, self.first_standing(from)).any(|it| self.changes_rows(it))
     }
 
-    /// Whether upgrading from `from` changes rows, restates them, or tests them against a new rule.
-    /// Even an idle database should then try, so that the feed has its rows as they now read, and a
+    /// Whether upgrading from `from` changes rows, restates or recomputes them, or tests them against a new
+    /// rule. Even an idle database should then try, so that the lake has its rows as they now read, and a
     /// failure is known before its version is retired. So should one whose version was withdrawn.
     pub fn reads_rows(&self, from: Version) -> bool {
         self.is_known_to_read_rows(from).unwrap_or_else(|| {
             let storage = |version| Plan::storage_of(&*self.version(version)?).ok();
             let storages = || storage(from).zip(storage(self.newest()));
+            let versions = || self.version(from).zip(self.version(self.newest()));
             let mut later = self.path(from, self.newest()).filter_map(|it| self.stored(it));
             let reads = later.any(|it| !it.restated.is_empty())
+                || versions().is_some_and(|(old, new)| has_other_formulas(&old, &new))
                 || storages().is_some_and(|(old, new)| may_fail(&old, &new));
             self.0.tested.lock().insert(from, reads);
             reads
@@ -371,6 +378,10 @@ impl App {
             return Some(from < self.newest());
         }
         self.0.tested.lock().get(&from).copied()
+    }
+
+    pub(crate) fn withdrawn(&self) -> impl DoubleEndedIterator<Item = &Withdrawn> + Clone {
+        self.0.withdrawn.iter()
     }
 
     pub(crate) fn known_effects(&self) -> MutexGuard<'_, BTreeMap<Version, Arc<Effects>>> {
@@ -434,7 +445,7 @@ impl App {
             )));
         }
         if self.is_withdrawn(version) {
-            return Err(was_withdrawn(name, version));
+            return Err(self.was_withdrawn(version));
         }
         Ok(())
     }
@@ -485,16 +496,16 @@ impl App {
                 newest.oldest_live
             )));
         }
-        if client < stored && self.is_withdrawn(client) {
-            return Err(was_withdrawn(&newest.app_name, client));
+        if self.is_withdrawn_by(client, stored) {
+            return Err(self.was_withdrawn(client));
         }
         let spoken = match client == stored {
             true => newest.clone(),
             false => self.version(client).expect("it is published"),
         };
         let mut lens = Lens::of_client(self, &Plan::storage_of(&newest)?, [&newest, &spoken])?;
-        self.between(newest.oldest_live, stored).for_each(|live| lens.claim_names(&live.schema));
-        lens.identify(&newest, &spoken, client < stored && self.is_withdrawn(stored));
+        self.between(newest.oldest_live, stored).for_each(|live| lens.note_live(&live.schema));
+        lens.identify(&newest, &spoken, self.returning_for([&newest, &spoken]));
         Ok(lens)
     }
 }

@@ -5,13 +5,13 @@
 //! compute a virtual column otherwise. No change says so. It can also give a table another primary key,
 //! and a change names its row only by the key under which it was made.
 
-use crate::sql::Tokens;
 use crate::sql::affinity::Affinity;
 use crate::sql::definition::{ClauseKind, TableDefinition};
+use crate::sql::{Tokens, mentions};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::ColumnId;
 use tidewater_model::changes::Op;
-use tidewater_model::schema::{AppVersion, Column, Generated, Table};
+use tidewater_model::schema::{AppVersion, Column, Generated, ObjectKind, Table};
 
 /// How a table has come to differ from the one that a consumer knew.
 #[derive(Clone, Copy)]
@@ -102,17 +102,39 @@ impl<'a> NewNames<'a> {
     }
 }
 
-/// One of these virtual columns that a database computes otherwise once it has taken a staged version.
+/// One of these virtual columns that a database computes otherwise if it is at another version.
 pub fn recomputed<'a>(
-    staged: &AppVersion,
+    home: &AppVersion,
     table: &Table,
     columns: &[&'a Column],
 ) -> Option<&'a Column> {
-    let other = staged.schema.table(table.id)?;
+    let other = home.schema.table(table.id)?;
     columns.iter().copied().find(|ours| {
         let theirs = other.columns.iter().find(|it| it.id == ours.id);
         theirs.is_some_and(|it| it.generated.is_some() && is_replaced((other, it), (table, ours)))
     })
+}
+
+/// Whether a virtual column of `reader` is [`recomputed`], or one of its views may be.
+pub fn has_other_formulas(home: &AppVersion, reader: &AppVersion) -> bool {
+    reader.schema.tables.iter().any(|table| {
+        let Some(other) = home.schema.table(table.id).filter(|it| *it != table) else {
+            return false;
+        };
+        let differs = |ours: &Column| match other.columns.iter().find(|it| it.id == ours.id) {
+            Some(theirs) => recipe(other, theirs) != recipe(table, ours),
+            None => replaced_by_stored(other, ours).is_some(),
+        };
+        let mut views = reader.schema.objects.iter().filter(|it| it.kind == ObjectKind::View);
+        recomputed(home, table, &Vec::from_iter(&table.columns)).is_some()
+            || views.any(|it| mentions(&it.sql, &table.name)) && table.columns.iter().any(differs)
+    })
+}
+
+/// The column of `old` whose name a later version has given to a new stored column.
+pub fn replaced_by_stored<'a>(old: &'a Table, new: &Column) -> Option<&'a Column> {
+    let is_new = old.columns.iter().all(|it| it.id != new.id);
+    former(old, new).filter(|_| is_new && new.generated == Some(Generated::Stored))
 }
 
 pub fn is_same_key(one: &[ColumnId], other: &[ColumnId]) -> bool {

@@ -33,6 +33,7 @@ mod storage;
 mod text;
 mod upgrade;
 mod virtual_table;
+mod withdrawals;
 mod without;
 
 pub use app::App;
@@ -47,10 +48,11 @@ pub use own::own_views_for;
 pub use publish::{Compiled, Migration, Mistake, Sample, compile, publish, same_text, withdraw};
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, hidden_columns, retyped_columns};
-pub use rollout::{PAUSED_WITHDRAWALS, not_rolled_out, was_withdrawn};
+pub use rollout::{PAUSED_WITHDRAWALS, not_rolled_out};
 pub use tidewater_sqlite::giving_stored;
 pub use upgrade::{
     FOR_OLDER_VERSIONS, Failure, Inputs, Large, Part, Partings, Recorder, Repeatable, Route,
     Shortcut, has_heirs, index_doubts, is_sound_by_itself, may_have_lost_words, net_changes,
     segments_of, upgrade, upgrade_large, with_suspect_indexes,
 };
+pub use withdrawals::{WITHDRAWALS_IN_TURN, was_withdrawn};

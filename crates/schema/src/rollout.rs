@@ -1,7 +1,7 @@
-//! The versions that one database may take: those that no rollout keeps from it, and that have not
-//! been withdrawn.
+//! The versions that one database may take: those that no rollout keeps from it.
 
 use crate::App;
+use crate::withdrawals::Withdrawn;
 use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::rollout::{Halt, NOT_ROLLED_OUT, Rollout, Stage};
@@ -54,8 +54,11 @@ impl App {
         let paused = if last.withdraws { newest.next() } else { newest };
         let first_closed = match rollout.halt {
             _ if self.holds_earlier_versions() && at > Version(0) => {
-                let withdrawn = Some(Version(newest.0 - 1)).filter(|it| last.withdraws && at < *it);
-                let retiring = withdrawn.filter(|it| self.retires(*it));
+                // Each withdrawal has the last release's retirement, so a database that lacks that stays
+                // where it is, even on a release that has since been withdrawn too.
+                let release = self.last_release();
+                let withdrawn = last.withdrawn_release().map(|it| it.max(at.next()));
+                let retiring = withdrawn.filter(|_| at < release && self.retires(release));
                 self.first_paused(at).or(retiring).unwrap_or(paused)
             }
             Some(Halt::Paused) => paused,
@@ -76,9 +79,12 @@ impl App {
     /// The versions from `first` on, for a group that lacks them. It serves as soon as it has logged any,
     /// so each is sent as paused if a later one withdraws or holds it. The next to arrive ends that pause.
     pub fn for_group(&self, first: Version) -> Vec<Arc<StoredVersion>> {
-        let holds_all = self.holds_earlier_versions();
+        let is_paused = self.holds_earlier_versions();
         let mut versions = Vec::from_iter(self.stored_from(first).cloned());
         for version in versions.iter_mut().rev().skip(1) {
+            let follows_withdrawn =
+                |run: &Withdrawn| run.start < version.version && version.version < run.end;
+            let holds_all = is_paused || self.withdrawn().any(follows_withdrawn);
             if holds_all && version.withdraws {
                 Arc::make_mut(version).rollout = Some(held_withdrawal().into());
             } else if holds_all && version.rollout.as_ref().is_some_and(|it| it.is_staged()) {
@@ -96,38 +102,6 @@ impl App {
         let oldest_live = |number| self.stored(Version(number)).map(|it| it.oldest_live);
         oldest_live(version.0 - 1) < oldest_live(version.0)
     }
-
-    /// Whether this version takes back the one before it.
-    pub fn withdraws(&self, version: Version) -> bool {
-        version >= self.first() && self.stored(version).is_some_and(|it| it.withdraws)
-    }
-
-    pub fn is_withdrawn(&self, version: Version) -> bool {
-        self.withdraws(version.next())
-    }
-
-    /// It leaves out those that are retired.
-    pub fn last_withdrawn(&self) -> Option<Version> {
-        (self.oldest_live().0..self.newest().0).map(Version).rfind(|it| self.is_withdrawn(*it))
-    }
-
-    /// This version, or the one before if it was withdrawn.
-    pub fn last_standing(&self, version: Version) -> Version {
-        Version(version.0 - u32::from(self.is_withdrawn(version)))
-    }
-
-    /// This version, or the one after if it was withdrawn.
-    pub fn first_standing(&self, version: Version) -> Version {
-        Version(version.0 + u32::from(version < self.newest() && self.is_withdrawn(version)))
-    }
-
-    /// The versions whose migrations take a database from one version to another. One that is
-    /// withdrawn on the way is left out, and so is the one that withdraws it.
-    pub fn path(&self, from: Version, to: Version) -> impl Iterator<Item = Version> + Clone {
-        (from.0 + 1..=to.0).map(Version).filter(move |&it| {
-            !(it < to && self.is_withdrawn(it) || it > from.next() && self.withdraws(it))
-        })
-    }
 }
 
 /// The refusal of a version that a rollout keeps from a database.
@@ -141,15 +115,5 @@ pub fn not_rolled_out(rollout: &Rollout, app: &str, version: Version, database: 
     Code::NotYet.error(format!(
         "schema version {version} of {app} {NOT_ROLLED_OUT} {database}, as {reason}: use an \
          earlier version, or go on with `tidewater schema rollout {app} --to PERCENT`"
-    ))
-}
-
-/// The refusal of a version that was withdrawn.
-pub fn was_withdrawn(app: &str, version: Version) -> Error {
-    Code::VersionRetired.error(format!(
-        "schema version {version} of {app} was withdrawn: use version {}, which has the tables and \
-         columns of version {}",
-        version.next(),
-        version.0 - 1
     ))
 }

@@ -2,12 +2,13 @@
 
 use crate::App;
 use crate::plan::{Action, Plan, PlanStep, Stage};
+use crate::sql::definition::is_constant;
 use crate::sql::{Tokens, mentions};
-use crate::storage::TreeKey;
+use crate::storage::{Storage, TreeKey};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, ObjectKind, Schema, Table};
-use tidewater_model::{Result, TableId, Version};
+use tidewater_model::{ColumnId, Lsn, Result, TableId, Version};
 
 impl App {
     /// The versions after this one whose migrations may change rows.
@@ -38,19 +39,63 @@ impl App {
     }
 
     /// Tables and columns keep their ids through a rebuild, so their rows and values carry over.
-    pub fn without_changes_to_rows(&self, left_out: &[Version]) -> Result<Self> {
+    /// `rows_of` is the record whose rows are to go through the releases.
+    pub fn without_changes_to_rows(&self, left_out: &[Version], rows_of: Lsn) -> Result<Self> {
         if left_out.is_empty() {
             return Ok(self.clone());
         }
         let mut replaced = BTreeMap::new();
         for version in left_out.iter().filter_map(|it| self.version(*it)) {
             let (mut plan, before) = (Plan::of(&version)?, Version(version.version.0 - 1));
-            plan.stages = for_virtual_tables(&mut plan, &version, self.version(before).as_ref());
+            let before = self.version(before);
+            let old = before.as_deref().map(Plan::storage_of).transpose()?.unwrap_or_default();
+            let first_defaults = computed_defaults(&old, &plan);
+            plan.stages = for_virtual_tables(&mut plan, &version, before.as_ref());
+            // Only within a stage are the clock and the random numbers the release's.
+            if !first_defaults.is_empty() {
+                plan.stages.push(Stage { checks_keys: true, ..last_stage(&plan, &version) });
+            }
+            for table in plan.stages.iter_mut().flat_map(|it| &mut it.storage.tables) {
+                for column in &mut table.columns {
+                    if let Some(default) = first_defaults.get(&(table.id, column.id)) {
+                        (column.default, column.first_default) = (Some(default.clone()), true);
+                    }
+                }
+            }
+            // The same numbers would give a row what the home, or another restore, gave another row.
+            let secret = plan.secret.unwrap_or_default();
+            plan.secret = Some(blake3::keyed_hash(&secret, &rows_of.0.to_be_bytes()).into());
             let plan = plan.encode(&version.schema);
             let other = AppVersion { plan, ..AppVersion::clone(&version) };
             replaced.insert(version.version, Arc::new(other));
         }
         Ok(self.with_replaced(replaced))
+    }
+}
+
+/// What a release computes its new columns from. It may give them other defaults afterwards.
+fn computed_defaults(before: &Storage, plan: &Plan) -> BTreeMap<(TableId, ColumnId), String> {
+    let mut found = BTreeMap::new();
+    for table in plan.stages.iter().flat_map(|it| &it.storage.tables) {
+        let Some(old) = before.table(table.id) else { continue };
+        for new in table.columns.iter().filter(|it| it.first_default && old.column(it.id).is_none())
+        {
+            let default = new.default.clone().filter(|it| !is_constant(it));
+            found.extend(default.map(|it| ((table.id, new.id), it)));
+        }
+    }
+    found
+}
+
+fn last_stage(plan: &Plan, version: &AppVersion) -> Stage {
+    Stage {
+        line: 1,
+        schema: version.schema.clone(),
+        storage: plan.storage.clone(),
+        checks_keys: false,
+        merge: None,
+        awaited: Vec::new(),
+        steps: Vec::new(),
     }
 }
 
@@ -103,15 +148,8 @@ fn for_virtual_tables(
             });
         }
     }
-    let last = steps.first().map(|step| step.line).map(|line| Stage {
-        line,
-        schema: version.schema.clone(),
-        storage: plan.storage.clone(),
-        checks_keys: false,
-        merge: None,
-        awaited: Vec::new(),
-        steps,
-    });
+    let line = steps.first().map(|step| step.line);
+    let last = line.map(|line| Stage { line, steps, ..last_stage(plan, version) });
     stages.into_iter().chain(last).collect()
 }
 

@@ -13,3 +13,8 @@ _Bool twFires(Parse*, const Trigger*, u8);
 _Bool twIsHiddenKey(const FKey*);
 _Bool twIsUnlisted(const Index*);
 int twListedColumns(sqlite3*, const Table*);
+
+/* What unnoticed.patch calls, in src/unnoticed.rs. */
+
+_Bool twIsUnnoticed(sqlite3*, const Trigger*);
+_Bool twHasDeclaredTrigger(sqlite3*, const Trigger*);

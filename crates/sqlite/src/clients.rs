@@ -13,6 +13,12 @@ pub const HIDDEN: &str = "__hidden__";
 /// constrains nothing.
 pub const FORMER_KEY: &str = "__hidden__former_";
 
+/// Begins the name of a trigger that a release has taken away, and that an older client keeps.
+pub const FORMER_TRIGGER: &str = "__hidden__former_trigger";
+
+/// Begins the name of a trigger on one of the newest version's views, which the client's version lacks.
+pub const VIEWS_TRIGGER: &str = "__hidden__trigger";
+
 /// Begins the name of an index by which a parent finds the children in a dropped column.
 pub const CHILDREN: &str = "__hidden__children_";
 

@@ -25,6 +25,7 @@ pub mod stack;
 mod stars;
 mod sys;
 pub mod text;
+mod unnoticed;
 mod upgrading;
 
 pub use adoption::guard_parents;

@@ -6,7 +6,8 @@
 
 use crate::Pusher;
 use crate::aside::Aside;
-use crate::notes::Origin;
+use crate::notes::{Origin, Placed, refused};
+use crate::retired::Names;
 use crate::trail::{Batch, Trail, overtaken};
 use serde::de::DeserializeOwned;
 use std::iter::repeat_n;
@@ -15,7 +16,7 @@ use tidewater_model::schema::SYNC_CURSORS;
 use tidewater_model::sql::{
     Command, Condition, Output, Rows, SqlError, SqlRequest, Statement, Step,
 };
-use tidewater_model::{Code, DbId, Result, Value, ValueRef};
+use tidewater_model::{Code, DbId, Error, Result, Value, ValueRef, Version};
 
 const READ_CURSOR: &str =
     "SELECT pull_gen, change_id FROM turso_sync_last_change_id WHERE client_id = ?";
@@ -99,7 +100,8 @@ pub struct Stored {
 pub struct Trimmed {
     removed: usize,
     added: usize,
-    is_in_doubt: bool,
+    /// Why nothing but the trail was stored, if the client must push again.
+    refusal: Option<Error>,
     pub file: Pusher,
 }
 
@@ -137,9 +139,35 @@ impl Cursor {
         trimmed
     }
 
-    /// Makes a push that has only its origin into one that writes nothing.
-    pub fn trim_if_idle(&self, request: &mut SqlRequest) -> Option<Trimmed> {
-        self.changes(request).is_empty().then(|| self.splice(request, 1, Vec::new()))
+    /// Makes a batch that has only its origin into one that moves no cursor. Further batches may follow, so
+    /// the trail of a `writable` database keeps an origin that it wants, or whose version is not the `url`'s.
+    pub fn trim_if_idle(
+        &self,
+        request: &mut SqlRequest,
+        (writable, stored): (Option<DbId>, &Stored),
+        url: Option<Version>,
+    ) -> Option<Trimmed> {
+        self.changes(request).is_empty().then(|| {
+            let storing = writable.and_then(|db| self.keep_origin(db, stored, url));
+            self.splice(request, 1, storing.map(Vec::from).unwrap_or_default())
+        })
+    }
+
+    fn keep_origin(&self, db: DbId, stored: &Stored, url: Option<Version>) -> Option<[Step; 2]> {
+        let (origin, mut trail) = (self.origin.as_ref()?, stored.trail(db));
+        let matters = trail.wants_origin || url.is_some() && origin.version != url;
+        let is_new = trail.lone_origin.as_ref().is_none_or(|it| it.0 < self.generation);
+        (matters && is_new).then(|| {
+            // Only a batch that has claimed its file may tie it to this database.
+            trail.db = stored.parsed_trail().map_or(db, |it| it.db);
+            trail.lone_origin = Some((self.generation, origin.clone()));
+            self.store(&trail, stored, if self.is_first(stored) { ASKED } else { "" })
+        })
+    }
+
+    /// Whether the client has asked for its cursor since its last batch of changes.
+    fn is_first(&self, stored: &Stored) -> bool {
+        stored.trail.as_ref().is_none_or(|[key, _]| *key != self.trail_key(""))
     }
 
     /// If the push may repeat batches that were put aside, the request for [`Stored::read_aside`].
@@ -204,6 +232,35 @@ impl Cursor {
         }
     }
 
+    /// A client sends its origin only if it is told no cursor. So the version of its pages may be unknown,
+    /// which matters if the push has a name that means another table or column under the `url`'s.
+    pub async fn needs_origin(
+        &self,
+        router: &Router,
+        request: &SqlRequest,
+        (db, stored): (DbId, &Stored),
+        (database, url): (&str, Option<Version>),
+    ) -> Result<bool> {
+        let trail = self.origin.is_none().then(|| stored.trail(db));
+        let trail = trail.filter(|it| it.lone_origin_of(self.generation).is_none());
+        let unknown = trail.filter(|it| !it.has_asked_for_origin()).and_then(|it| {
+            let has_pulled = it.generation < self.generation;
+            let file = if has_pulled { it.file.after_pull() } else { it.file };
+            file.former_version.filter(|former| file.origin.is_none() && Some(*former) != url)
+        });
+        let Some(former) = unknown else { return Ok(false) };
+        Names::of(self.changes(request)).are_reused_since(router, database, former, url).await
+    }
+
+    /// Has the push change nothing but the trail, so that the client's next try begins with its origin.
+    pub fn ask_for_origin(&self, request: &mut SqlRequest, db: DbId, stored: Stored) -> Trimmed {
+        let mut trail = stored.trail(db);
+        trail.ask_for_origin();
+        let (all, storing) = (self.changes(request).len() + 1, self.store(&trail, &stored, ""));
+        let refusal = Some(refused("this file has yet to say its schema version: push again"));
+        Trimmed { refusal, ..self.splice(request, all, storing.into()) }
+    }
+
     /// Takes out of the push what has been applied, and has it store its trail.
     pub fn trim(
         &self,
@@ -215,13 +272,13 @@ impl Cursor {
         let before = stored.trail(db);
         let (mut trail, changes) = (before.clone(), self.changes(request));
         stored.aside.iter().filter_map(parsed).for_each(|it| trail.applied.take_back(it));
+        let (is_first, lone) = (self.is_first(&stored), before.lone_origin_of(self.generation));
         let batch = Batch {
             generation: self.generation,
             end: self.change,
             changes,
-            has_origin: self.origin.is_some(),
+            has_origin: self.origin.is_some() || is_first && lone.is_some(),
         };
-        let is_first = stored.trail.as_ref().is_none_or(|[key, _]| *key != self.trail_key(""));
         let applied = trail.take(batch, is_first)?;
         if may_roll_back {
             // The next push may reach a node of 0.4.0, which applies all that it is sent.
@@ -229,36 +286,40 @@ impl Cursor {
         }
         let moves_cursor = !trail.agrees_with(stored.cursor.unwrap_or_default());
         let removed = applied.filter(|_| moves_cursor).unwrap_or(changes.len() + 1);
-        trail.file.learn(self.origin.as_ref(), changes);
+        trail.file.learn(self.origin.as_ref().or(lone), changes);
+        trail.lone_origin = lone.map(|it| (self.generation, it.clone()));
+        trail.wants_origin &= trail.file.origin.is_none();
         trail.file.is_finalized = !may_roll_back;
         let (repeated, fresh) = changes.split_at(removed.min(changes.len()));
         trail.file.learn_drops(repeated);
-        let file = trail.file.clone();
+        let mut file = trail.file.clone();
+        file.placed =
+            (!may_roll_back).then(|| Placed::new(&self.client, self.generation, self.change));
         trail.file.learn_drops(fresh);
         trail.file.departures.add(fresh);
         let mut storing = Vec::new();
         if trail != before {
             let (aside, batches) =
                 (Aside::new(&self.client, trail.generation), trail.applied.put_aside());
-            storing.extend(self.store(&trail, stored));
+            storing.extend(self.store(&trail, &stored, ""));
             storing.extend((trail.generation > before.generation).then(|| aside.forget_earlier()));
             storing.extend(batches.into_iter().flat_map(|(end, it)| aside.add(end, &it)));
         }
         Ok(Trimmed {
-            is_in_doubt: applied.is_none(),
+            refusal: applied.is_none().then(overtaken),
             file,
             ..self.splice(request, removed, storing)
         })
     }
 
     /// The second step breaks a constraint if the row has changed since it was read.
-    fn store(&self, trail: &Trail, stored: Stored) -> [Step; 2] {
-        let [key, old] = stored.trail.unwrap_or_default();
+    fn store(&self, trail: &Trail, stored: &Stored, mark: &str) -> [Step; 2] {
+        let [key, old] = stored.trail.clone().unwrap_or_default();
         let delete = format!("DELETE FROM {SYNC_CURSORS} WHERE client_id = ? AND change_id IS ?");
         let insert = format!("INSERT INTO {SYNC_CURSORS} VALUES (?, 0, ?)");
         [
             step(None, delete, vec![key, old]),
-            step(None, insert, vec![self.trail_key(""), json(trail).as_str().into()]),
+            step(None, insert, vec![self.trail_key(mark), json(trail).as_str().into()]),
         ]
     }
 }
@@ -307,8 +368,8 @@ impl Stored {
 
 impl Trimmed {
     pub fn restore(self, results: &mut Results) -> Result<()> {
-        if self.is_in_doubt {
-            return Err(overtaken());
+        if let Some(refusal) = self.refusal {
+            return Err(refusal);
         }
         let [Ok(Output::Batch(ran))] = results else { return Ok(()) };
         let added = OPENING..OPENING + self.added;

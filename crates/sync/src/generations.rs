@@ -19,9 +19,13 @@ const MOST_SKIPPED: u32 = 100_000;
 /// How long a client that could stay in its generation waits for the catalog to give another.
 pub const CLAIM_TIME: Duration = Duration::from_secs(3);
 const FOLLOW_UP_TIME: Duration = Duration::from_secs(1);
+/// A download has this long for each frame as well, before it counts as given up.
+const FRAME_TIME: Duration = Duration::from_millis(20);
 /// A client asks on until it gets nothing, which a busy database would never allow. So one sync gets this
 /// many transactions. If it breaks off after just that many, the next is taken for its end.
 const MOST_IN_A_ROW: u32 = 4;
+/// This many downloads from one frame may be given up before its clients must start anew.
+const MOST_GIVEN_UP: usize = 1;
 
 #[derive(Default)]
 pub struct Generations {
@@ -37,6 +41,8 @@ struct Stop {
     sent_at: Option<Instant>,
     /// How many transactions its sync had had by then.
     in_a_row: u32,
+    /// From which frame and when the first few were sent there, since one last asked.
+    unanswered: Vec<(u32, Instant)>,
 }
 
 pub enum Next {
@@ -81,6 +87,7 @@ impl Generations {
         let mut in_a_row = 1;
         let mut delta = match stops.get_mut(&frame) {
             Some(stop) => {
+                stop.unanswered.clear();
                 if stop.sent_at.take().is_some_and(|at| now < at + FOLLOW_UP_TIME) {
                     in_a_row += stop.in_a_row;
                 }
@@ -93,13 +100,30 @@ impl Generations {
             None => return onward,
         };
         let Some(&last_page) = delta.pages.last() else { return Next::GoTo(generation) };
-        if frame > self.prolonged_to.max(2 * delta.page_count + SPARE_FRAMES) {
+        // A client that is killed as it takes frames may keep them uncounted, and then refuses others in
+        // their place. That leaves a second transaction with no follow-up. A new generation empties its log.
+        let given_up = stops.iter().flat_map(|(end, stop)| {
+            let is_overdue =
+                move |at: Instant| now > at + FOLLOW_UP_TIME + FRAME_TIME * (end - frame);
+            stop.unanswered.iter().filter(move |it| it.0 == frame && is_overdue(it.1))
+        });
+        let has_ended =
+            frame > 2 * delta.page_count + SPARE_FRAMES || given_up.count() > MOST_GIVEN_UP;
+        if has_ended && frame > self.prolonged_to {
             return onward;
         }
         loop {
-            let stop = Stop { revision: delta.revision, sent_at: Some(now), in_a_row };
             let end = frame + delta.pages.len() as u32;
-            if stops.entry(end).or_insert(stop).revision == delta.revision {
+            let stop = stops.entry(end).or_insert(Stop {
+                revision: delta.revision,
+                sent_at: Some(now),
+                in_a_row,
+                unanswered: Vec::new(),
+            });
+            if stop.revision == delta.revision {
+                if stop.unanswered.iter().filter(|it| it.0 == frame).count() <= MOST_GIVEN_UP {
+                    stop.unanswered.push((frame, now));
+                }
                 return Next::Send(delta);
             }
             // That count stands for another revision, so a page goes twice.

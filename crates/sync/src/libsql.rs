@@ -7,6 +7,10 @@ use crate::calls::{Call, Reply};
 use crate::{Download, PAGE_BYTES, Synced};
 use tidewater_model::{Code, Error, Result};
 
+/// SQLite only reads a file whose header has a write version above 2, at this place. The client runs some
+/// scripts on its file alone, and what they wrote would be lost, and end its syncs.
+const READ_ONLY: (usize, u8) = (18, 3);
+
 pub enum Frames {
     /// One transaction. The client takes more frames than it asked for.
     Transaction(Download),
@@ -34,7 +38,11 @@ pub async fn frames(synced: Synced, generation: u32, frame: u32) -> Result<Frame
         out.extend(size_at_commit.to_be_bytes());
         // The client makes its own salts and checksums.
         out.extend([0; 16]);
+        let start = out.len();
         out.extend_from_slice(&page);
+        if delta.pages[place] == 0 {
+            out[start + READ_ONLY.0] = READ_ONLY.1;
+        }
     })?))
 }
 

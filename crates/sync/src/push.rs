@@ -74,7 +74,7 @@ impl Push {
         let changes = 2..steps.len() - 1;
         hazards::check_columns(&steps[changes.clone()])?;
         push.names = Names::of(&steps[changes.clone()]);
-        notes::mend(&mut steps[changes.clone()], &file.departures);
+        let mut added = notes::mend(&mut steps[changes.clone()], file).into_iter().peekable();
         let mut guards = hazards::guards(&steps[changes.clone()], file);
         for (place, Step { statement, .. }) in steps.drain(..).enumerate() {
             let guards = place.checked_sub(changes.start).and_then(|it| guards.remove(&it));
@@ -93,6 +93,9 @@ impl Push {
                 push.verdicts.push(chain.need(look));
             } else {
                 push.verdicts.push(chain.need(statement));
+            }
+            while let Some((_, statement)) = added.next_if(|it| changes.start + it.0 == place) {
+                chain.need(statement);
             }
         }
         *steps = chain.finish();

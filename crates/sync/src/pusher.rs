@@ -1,6 +1,6 @@
 //! What is known of the file that a push is from.
 
-use crate::notes::{Departures, Origin};
+use crate::notes::{Departures, Origin, Placed};
 use crate::pushed::{self, Ddl};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -14,7 +14,13 @@ pub struct Pusher {
     takes_notes: bool,
     /// That of its present pages, if it has said so.
     pub(crate) origin: Option<Origin>,
+    /// The version that it had when it last said so, before a pull.
+    #[serde(default)]
+    pub(crate) former_version: Option<Version>,
     pub(crate) departures: Departures,
+    /// It is there while a batch runs, from cluster version 3.
+    #[serde(skip)]
+    pub(crate) placed: Option<Placed>,
     /// Those that it has made on an app's tables. The home would refuse them, and no row depends on them.
     local_indexes: BTreeSet<String>,
     /// Whether it last pushed at cluster version 3 or later. Before that, no file takes notes or is tied.
@@ -33,8 +39,9 @@ impl Pusher {
     }
 
     pub(crate) fn after_pull(self) -> Self {
+        let former_version = self.version().or(self.former_version);
         let Self { takes_notes, departures, is_finalized, .. } = self;
-        Self { takes_notes, departures, is_finalized, ..Self::default() }
+        Self { takes_notes, former_version, departures, is_finalized, ..Self::default() }
     }
 
     pub(crate) fn learn(&mut self, origin: Option<&Origin>, changes: &[Step]) {

@@ -5,7 +5,7 @@
 //! their order, but drops changes that find no row, and words others differently. So a change is known
 //! only by its kind and its row.
 
-use crate::notes::{Pulled, extra_updates, is_note, only_explains};
+use crate::notes::{Pulled, extra_updates, is_note, is_note_of_key, only_explains};
 use crate::pushed::{Form, Verb, forms};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -121,6 +121,12 @@ fn changes(steps: &[Step], forms: &[Option<Rc<Form>>]) -> Vec<Change> {
         let is_insert = form.verb == Verb::Insert && !is_note(form);
         // An upsert is replayed as a delete and an insert.
         changes.pop_if(|last| is_insert && last.digest == digest(Verb::Delete));
+        // From Turso 0.8, each replay of a change of key takes its note once more.
+        changes.pop_if(|last| {
+            let earlier = &steps[last.place].statement;
+            is_note_of_key(form)
+                && (&earlier.sql, &earlier.args) == (&statement.sql, &statement.args)
+        });
         changes.push(Change { place, digest: digest(form.verb), is_insert });
     }
     changes

@@ -51,6 +51,20 @@ impl Names {
         )))
     }
 
+    /// The same question, for a file that may be at any version from `former` on.
+    pub(crate) async fn are_reused_since(
+        &self,
+        router: &Router,
+        database: &str,
+        former: Version,
+        url: Option<Version>,
+    ) -> Result<bool> {
+        let (app, served) = app_of(router, database).await?;
+        let Some(new) = app.version(url.unwrap_or(served)) else { return Ok(false) };
+        let mut olds = (former.0..=app.newest().0).filter_map(|it| app.version(Version(it)));
+        Ok(olds.any(|old| self.reused(&old.schema, &new.schema).is_some()))
+    }
+
     /// One that was dropped and made again counts as the same.
     fn reused(&self, old: &Schema, new: &Schema) -> Option<String> {
         self.0.iter().find_map(|(table, columns)| {

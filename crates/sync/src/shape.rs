@@ -46,6 +46,8 @@ pub struct Shape {
     set_by_triggers: HashSet<[String; 2]>,
     /// The same for foreign keys that have an action.
     following: HashSet<[String; 2]>,
+    /// The tables whose deletes those may act on, or triggers.
+    followed: HashSet<String>,
     app_tables: HashSet<String>,
 }
 
@@ -58,7 +60,8 @@ impl Shape {
     ) -> Self {
         let objects = app.into_iter().chain([own]).flat_map(|it| &it.objects);
         let triggers = objects.filter(|it| it.kind == ObjectKind::Trigger);
-        let set_by_triggers = triggers.flat_map(|it| columns_set_by(&it.sql)).collect();
+        let set_by_triggers = triggers.clone().flat_map(|it| columns_set_by(&it.sql)).collect();
+        let watched = triggers.filter_map(|it| table_whose_deletes_fire(&it.sql));
         let tables = app.into_iter().chain([own]).flat_map(|it| &it.tables);
         let app_tables = app.iter().flat_map(|it| &it.tables).map(|it| it.name.clone()).collect();
         Self {
@@ -67,6 +70,7 @@ impl Shape {
             loosened: Vec::new(),
             origin,
             set_by_triggers,
+            followed: tables.clone().flat_map(parents_followed_by).chain(watched).collect(),
             following: tables.flat_map(columns_that_follow).collect(),
             app_tables,
         }
@@ -90,6 +94,10 @@ impl Shape {
 
     pub(crate) fn follows_parent(&self, table: &str, column: &str) -> bool {
         self.following.contains(&[table, column].map(str::to_ascii_lowercase))
+    }
+
+    pub(crate) fn has_followers(&self, table: &str) -> bool {
+        self.followed.contains(&table.to_ascii_lowercase())
     }
 
     /// A later version may have dropped a constraint, and stored rows that break it. This takes such
@@ -197,6 +205,24 @@ fn columns_that_follow(table: &Table) -> Vec<[String; 2]> {
         .map(|it| tokens.name(it.span.start))
         .chain(lists.flat_map(|at| tokens.names_in(at)));
     names.map(|name| [&table.name, &name].map(|it| it.to_ascii_lowercase())).collect()
+}
+
+/// Those of its foreign keys that have an action `ON DELETE`.
+fn parents_followed_by(table: &Table) -> Vec<String> {
+    let tokens = Tokens::new(&table.sql);
+    let acts = |at: &usize| tokens.is(*at, "DELETE") && tokens.is_any(at + 1, &["CASCADE", "SET"]);
+    let parent = |action: usize| {
+        let references = (0..action).rfind(|at| tokens.is(*at, "REFERENCES"))?;
+        Some(tokens.name(references + 1).to_ascii_lowercase())
+    };
+    tokens.all().filter(acts).filter_map(parent).collect()
+}
+
+fn table_whose_deletes_fire(trigger: &str) -> Option<String> {
+    let tokens = Tokens::new(trigger);
+    let on = tokens.all().find(|at| tokens.is(*at, "DELETE") && tokens.is(at + 1, "ON"))? + 1;
+    let table = on + if tokens.is(on + 2, ".") { 3 } else { 1 };
+    Some(tokens.name(table).to_ascii_lowercase())
 }
 
 fn columns_set_by(trigger: &str) -> Vec<[String; 2]> {

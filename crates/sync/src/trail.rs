@@ -6,6 +6,7 @@
 //! digest of what was applied. A pull starts a new generation, which may [replay](Applied) some of it.
 
 use crate::Pusher;
+use crate::notes::Origin;
 use crate::pushed::Ddl;
 use crate::replayed::Applied;
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,12 @@ pub struct Trail {
     /// their batches may end at different changes.
     #[serde(default)]
     is_recut: bool,
+    /// A push was refused for want of its origin, and none has had that since.
+    #[serde(default)]
+    pub wants_origin: bool,
+    /// An origin that came in a batch of its own, with that batch's generation.
+    #[serde(default)]
+    pub lone_origin: Option<(i64, Origin)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +104,8 @@ impl Trail {
             applied,
             file,
             is_recut: false,
+            wants_origin: false,
+            lone_origin: None,
         }
     }
 
@@ -186,6 +195,25 @@ impl Trail {
             return Ok((!may_all_be_new).then_some(start));
         }
         from(expected).map(|_| Some(expected)).ok_or_else(put_back)
+    }
+
+    /// Whether the client has been refused once, and told to send everything.
+    pub fn has_asked_for_origin(&self) -> bool {
+        self.wants_origin && self.marks[0].change == 0
+    }
+
+    pub fn lone_origin_of(&self, generation: i64) -> Option<&Origin> {
+        self.lone_origin.as_ref().filter(|it| it.0 == generation).map(|it| &it.1)
+    }
+
+    /// For a trail that began with its generation.
+    pub fn ask_for_origin(&mut self) {
+        self.wants_origin = true;
+        if self.marks[0].change == 0 {
+            return;
+        }
+        self.marks.insert(0, Mark { change: 0, count: 0, digest: 0, outline: 0 });
+        (self.reached, self.sent_bytes) = (self.reached + 1, 0);
     }
 
     pub fn ask_for_none_again(&mut self) {

@@ -5,7 +5,7 @@
 
 use crate::calls::{Call, Delta, Reply, Revision};
 use crate::layout::Layout;
-use crate::notes::{NEW_COLUMNS_BYTES, NEW_COLUMNS_PAGE, with_new_columns};
+use crate::notes::{NEW_COLUMNS_BYTES, NEW_COLUMNS_PAGE, UNNOTED, with_new_columns};
 use crate::{Download, Subject, Synced};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
@@ -63,6 +63,7 @@ struct Held {
     own_layout: Layout,
     /// Whether its last pull wrote any in the file, which the next must blank.
     has_new_columns: bool,
+    takes_notes: bool,
 }
 
 impl Held {
@@ -83,6 +84,8 @@ pub struct Updates {
     before: Option<Held>,
     /// The revision of a first download that has had its pages.
     begun: Option<Held>,
+    /// It has pages, whose changes have no notes. A revision of 0.4.0 says no more than that.
+    is_unnoted: bool,
 }
 
 impl Pull {
@@ -112,7 +115,9 @@ impl Pull {
         if begun.is_some() {
             delta.pages.clear();
         }
-        Ok(Updates { delta, before, begun })
+        let is_unnoted =
+            !self.client_revision.is_empty() && before.as_ref().is_none_or(|it| !it.takes_notes);
+        Ok(Updates { delta, before, begun, is_unnoted })
     }
 }
 
@@ -123,8 +128,10 @@ impl Updates {
     }
 
     pub async fn download(self, synced: Synced, live: &Live) -> Result<Download> {
-        let Self { mut delta, before, begun } = self;
-        let (mut new_columns, Subject { db, version, .. }) = (String::new(), &synced.subject);
+        let Self { mut delta, before, begun, is_unnoted } = self;
+        let Subject { db, version, .. } = &synced.subject;
+        let is_of_same_copy =
+            before.as_ref().is_some_and(|it| it.revision.copy == delta.revision.copy);
         let mut after = match begun {
             Some(begun) => begun,
             None => Held {
@@ -137,25 +144,31 @@ impl Updates {
                     None => own_layout(live, &synced.subject, delta.lsn).await?,
                 },
                 has_new_columns: false,
+                takes_notes: !(crate::may_roll_back(&synced.router)
+                    || is_unnoted && is_of_same_copy),
             },
         };
+        let mut words = Vec::from_iter(is_unnoted.then(|| UNNOTED.to_string()));
         if let Some(before) = &before {
             let [old, new] = layouts(live, &synced.subject, [before, &after]).await?;
-            new_columns = [new.shifted_since(&old), new.added_since(&old)].concat().join(" ");
-            if new_columns.len() > NEW_COLUMNS_BYTES {
-                return Err(Code::Conflict.error(
-                    "too many columns have changed since this file's last pull: push, and then \
-                     sync to a new file",
-                ));
-            }
-            after.has_new_columns = !new_columns.is_empty();
-            if delta.pages.is_empty() {
-                after.has_new_columns = before.has_new_columns;
-            } else if (before.has_new_columns || after.has_new_columns)
-                && let Err(place) = delta.pages.binary_search(&NEW_COLUMNS_PAGE)
-            {
-                delta.pages.insert(place, NEW_COLUMNS_PAGE);
-            }
+            words.extend([new.shifted_since(&old), new.added_since(&old)].concat());
+        }
+        let new_columns = words.join(" ");
+        if new_columns.len() > NEW_COLUMNS_BYTES {
+            return Err(Code::Conflict.error(
+                "too many columns have changed since this file's last pull: push, and then \
+                 sync to a new file",
+            ));
+        }
+        let had_new_columns = before.is_some_and(|it| it.has_new_columns);
+        after.has_new_columns = !new_columns.is_empty();
+        if delta.pages.is_empty() {
+            after.has_new_columns = had_new_columns;
+        } else if (had_new_columns || after.has_new_columns)
+            && let Err(place) = delta.pages.binary_search(&NEW_COLUMNS_PAGE)
+            && NEW_COLUMNS_PAGE < delta.page_count
+        {
+            delta.pages.insert(place, NEW_COLUMNS_PAGE);
         }
         let header = Header {
             server_revision: after.to_text(),

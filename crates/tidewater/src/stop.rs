@@ -52,6 +52,7 @@ impl Running {
         let all = async { tokio::join!(duties, clients, groups) };
         if timeout(notice + STATEMENT_TIME, all).await.is_err() {
             tracing::warn!("stopping, as the last requests or the spares take too long");
+            return self.net.cut_short_and_close(self.seats.empty()).await;
         }
         self.net.close().await;
     }

@@ -13,7 +13,7 @@ pub const SEQUENCES: &str = tidewater_schema::COUNTERS;
 pub const STORED_PRAGMAS: [&str; 2] = ["user_version", "application_id"];
 
 /// The names of all that sync adds to a client's file start with one of these.
-pub const SYNC_NOTES: [&str; 2] = ["__tw_sync_", "__turso_internal_tw_sync_"];
+pub const SYNC_NOTES: [&str; 2] = ["turso_tw_sync_", "__turso_internal_tw_sync_"];
 
 pub fn is_sync_note(name: &str) -> bool {
     SYNC_NOTES.iter().any(|it| name.starts_with(it))

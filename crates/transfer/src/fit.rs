@@ -122,7 +122,8 @@ pub fn check_rowids(
                 content.as_ref().is_none_or(|it| it.is_empty() || it.eq_ignore_ascii_case(name))
                     && it.option("content_rowid").is_none_or(|it| is_rowid(&it));
             it.kind == "virtual"
-                && (is_direct || content.is_some_and(|view| reads_rowid(objects, &view, name)))
+                && (is_direct
+                    || content.is_some_and(|view| reads_rowid((file, objects), &view, name)))
         };
         let Some(index) = objects.iter().find(may_go_by_rowid) else { continue };
         let alias = "SELECT name FROM temp.pragma_table_info(?1) WHERE pk
@@ -148,7 +149,7 @@ fn is_rowid(name: &str) -> bool {
 }
 
 /// Whether `view` is one, and may read a table's rowid, itself or through other views.
-fn reads_rowid(objects: &[Object], view: &str, table: &str) -> bool {
+fn reads_rowid((file, objects): (&Connection, &[Object]), view: &str, table: &str) -> bool {
     let mut others = Vec::from_iter(objects.iter().filter(|it| it.kind == "view"));
     let mut found = Vec::from_iter(others.extract_if(.., |it| it.name.eq_ignore_ascii_case(view)));
     while let Some(Object { sql, .. }) = found.pop() {
@@ -161,9 +162,20 @@ fn reads_rowid(objects: &[Object], view: &str, table: &str) -> bool {
                 .filter(|it| it.kind == "table" && !it.name.eq_ignore_ascii_case(table));
             tokens.follows(at, &["."]) && tables.any(|it| tokens.names(at - 2, &it.name))
         };
+        // Within one `SELECT`, a bare name is a column of a joined table before it is a rowid.
+        let is_column = |at: usize| {
+            let joined = tokens.all().filter(|at| tokens.follows(*at, &["FROM", "JOIN"]));
+            let columns = joined.flat_map(|at| contents::declared_columns(file, &tokens.name(at)));
+            !tokens.follows(at, &["."])
+                && tokens.all().filter(|at| tokens.is(*at, "FROM")).count() == 1
+                && columns.flatten().any(|it| tokens.names(at, &it))
+        };
         if mentions(sql, table)
             && query.any(|at| {
-                is_rowid(&tokens.name(at)) && !tokens.follows(at, &["AS"]) && !is_anothers(at)
+                is_rowid(&tokens.name(at))
+                    && !tokens.follows(at, &["AS"])
+                    && !is_anothers(at)
+                    && !is_column(at)
             })
         {
             return true;

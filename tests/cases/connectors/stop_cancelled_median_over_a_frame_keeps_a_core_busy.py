@@ -1,20 +1,20 @@
-"""`median` over a long frame that moves goes on using a core after it has been cancelled."""
+"""A moving `median`, or `lead` past many NULLs, goes on using a core after it has been cancelled."""
 
-# L2, T4. The query would take many minutes. It is cancelled once it has used 3 s of CPU.
+# L2, T4. Each query would take many minutes. It is cancelled once it has used 3 s of CPU.
 # With --control, the function is `stddev`.
 
 import os
-import sys
 
-from connectors_kit import need, postgres_url, settle
+from connectors_kit import CONTROL, need, postgres_url, settle
 from harness import cluster, finish, until
 from nodes import find, stat
 
 psycopg = need("psycopg")
-SQL = b"""SELECT max(spread) FROM (SELECT stddev(n * 7 % 101) OVER (ORDER BY n
-          ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) spread FROM generate_series(1, 200000) n) q"""
-if "--control" not in sys.argv:
-    SQL = SQL.replace(b"stddev", b"median")
+SQL = """SELECT max(x) FROM (SELECT {} OVER (ORDER BY n ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) x
+         FROM generate_series(1, 400000) n) q"""
+CALLS = ["median(n * 7 % 101)", "lead(nullif(n, n)) IGNORE NULLS"]
+if CONTROL:
+    CALLS = ["stddev(n * 7 % 101)"]
 
 with cluster("--lakes", 1) as c:
     c.publish("field", 1, "CREATE TABLE jobs(id INTEGER PRIMARY KEY);")
@@ -28,10 +28,12 @@ with cluster("--lakes", 1) as c:
         goal = used() + seconds
         return bool(until(lambda: used() > goal, 30))
 
-    db = psycopg.connect(postgres_url(c, "field"), autocommit=True)
-    db.pgconn.send_query(SQL)
-    assert uses(3), "the query never ran"
-    db.cancel()
-    db.close()
-    went_on = uses(10)
-    finish(not went_on, f"the lake node went on computing: {went_on}")
+    for call in CALLS:
+        db = psycopg.connect(postgres_url(c, "field"), autocommit=True)
+        db.pgconn.send_query(SQL.format(call).encode())
+        assert uses(3), "the query never ran"
+        db.cancel()
+        db.close()
+        if uses(10):
+            finish(False, f"the lake node went on computing {call}")
+    finish(True, "each query stopped")

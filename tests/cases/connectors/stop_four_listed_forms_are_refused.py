@@ -11,6 +11,11 @@ QUERIES = [
     ("SELECT sum(id) OVER (ORDER BY id ROWS %s PRECEDING) FROM jobs ORDER BY id", [1], [1, 3]),
     ("SELECT id FROM jobs WHERE id = ANY((SELECT 1) UNION (SELECT 3))", [], [1]),
     ("SELECT 1 FROM jobs HAVING 1 > 0", [], [1]),
+    ("SELECT 1 FROM jobs WHERE id > 2 HAVING true OR false", [], [1]),
+    ("SELECT 1 FROM jobs HAVING 1 < 0", [], []),
+    ("SELECT id FROM jobs j WHERE EXISTS (SELECT 1 FROM jobs HAVING j.id > 1)", [], [2]),
+    ("SELECT id FROM jobs WHERE id > ALL((SELECT 1) UNION (SELECT 0)) AND id < 9", [], [2]),
+    ("SELECT sum(id) OVER w FROM jobs WINDOW w AS (ORDER BY id RANGE %s PRECEDING)", [0], [1, 2]),
 ]
 
 with cluster("--lakes", 1) as c:

@@ -30,11 +30,11 @@ with cluster() as c:
     if rows != [{"a": 3, "b": 1}]:
         finish(False, f"the update was sent as {rows}")
 
-    # An event can't say that a row has left its key, whether the old row is in its window or before it.
+    # A row leaves its key by a delete, whether the old row is in its window or before it.
     c.rows("untidy/schema/1", "UPDATE t SET a = 4 WHERE a = 3")
-    for cursor in [] if CONTROL else [loaded, sent[-1][1]]:
-        try:
-            finish(False, f"a change of key was sent: {app_events(c, 'field', cursor)}")
-        except Failure as failure:
-            assert failure.code == "PAST_RETENTION", failure
-    finish(True, "only the update that changed the released key ended the stream")
+    for cursor in [loaded, sent[-1][1]]:
+        last = [it for _, _, it in app_events(c, "field", cursor) if "changes" in it][-1]
+        told = [(it["op"], it["key"]) for it in last["changes"]]
+        if told != [("delete", {"a": 3}), ("insert", {"a": 4})]:
+            finish(False, f"a change of key was sent as {told}")
+    finish(True, "each update was sent by the released key")

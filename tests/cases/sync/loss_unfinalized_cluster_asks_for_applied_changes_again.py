@@ -9,7 +9,7 @@ import os
 from harness import cluster, finish, until
 from live_kit import CONTROL, TURSO_JS, Phone
 
-NOTES = "SELECT name FROM sqlite_schema WHERE name GLOB '__tw_sync_*'"
+NOTES = "SELECT name FROM sqlite_schema WHERE name GLOB 'turso_tw_sync_*'"
 CURSORS = """SELECT DISTINCT coalesce(change_id->>'$.marks[0].change', change_id)
 FROM turso_sync_last_change_id"""
 

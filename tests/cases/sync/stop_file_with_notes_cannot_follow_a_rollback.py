@@ -9,7 +9,7 @@ import os
 from harness import cluster, finish, until
 from live_kit import CONTROL, TURSO_JS, Phone
 
-NOTES = "SELECT count(*) > 0 FROM sqlite_schema WHERE name GLOB '__tw_sync_*'"
+NOTES = "SELECT count(*) > 0 FROM sqlite_schema WHERE name GLOB 'turso_tw_sync_*'"
 
 if not CONTROL:
     os.environ["TIDEWATER_SPEAKS"] = "1-2"

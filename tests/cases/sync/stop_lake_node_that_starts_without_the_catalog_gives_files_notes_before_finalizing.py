@@ -15,7 +15,7 @@ from operator_kit import release
 from update_kit import front
 from updating_kit import old_site
 
-NOTES = "SELECT count(*) FROM sqlite_schema WHERE name GLOB '__tw_sync_*'"
+NOTES = "SELECT count(*) FROM sqlite_schema WHERE name GLOB 'turso_tw_sync_*'"
 
 with old_site({"us-east": 3, "eu-west": 3, "ap-south": 3}) as s:
     s.publish(1, "CREATE TABLE jobs(id TEXT PRIMARY KEY)")

@@ -122,3 +122,13 @@ test("the overview puts a held rollout first among many, and says that it must b
   await first.getByText("only once the rollout is resumed").waitFor();
   assert.match(await first.innerText(), /Rollout of zz-last[^]*schema rollout zz-last --to/);
 });
+
+test("the overview's heading names a stopped rollout", async (t) => {
+  const { app, name, client } = await workspaceOf(JOBS);
+  await client.execute("INSERT INTO jobs VALUES (1, 'Twin'), (2, 'Twin')");
+  const sql = "CREATE UNIQUE INDEX titles ON jobs (title)";
+  await manage("PUT", `/v1/apps/${app}/versions/2`, { sql, stage: { databases: [name] } });
+  const heading = (await open(t, "/console/overview")).locator(".heading");
+  await heading.getByText("stopped rollout").waitFor();
+  assert.doesNotMatch(await heading.innerText(), /Healthy/);
+});

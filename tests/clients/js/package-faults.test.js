@@ -2,39 +2,18 @@
 
 import { createClient } from "@libsql/client";
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { readFile } from "node:fs/promises";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { promisify } from "node:util";
 import { createDatabase, manage, regions } from "./cluster.js";
 import { INSERT } from "./failures.js";
+import { nodes, restart, until } from "./nodes.js";
 import { createFetch } from "./packed.js";
 
 /** @import { Client } from "@libsql/client" */
-/** @typedef {{name: string, region: string, url: string, pid: number}} Node */
+/** @import { Node } from "./nodes.js" */
 
-const { TIDEWATER: program = "", TIDEWATER_DIR: folder = "" } = process.env;
 const [near] = await regions();
 await manage("PUT", "/v1/apps/marks/versions/1", { sql: "CREATE TABLE entries (what)" });
 const { token: authToken } = await manage("POST", "/v1/tokens", { app: "marks" });
-
-/** @returns {Promise<Node[]>} */
-async function nodes() {
-  return JSON.parse(await readFile(`${folder}/cluster.json`, "utf8")).nodes;
-}
-
-/** @param {() => unknown} isSo */
-async function until(isSo) {
-  while (!(await isSo())) await sleep(50);
-}
-
-/** @param {Node} node */
-async function restart({ name, url }) {
-  await until(async () => !(await nodes()).find((node) => node.name === name)?.pid);
-  await promisify(execFile)(program, ["dev", "start", name, "--dir", folder]);
-  await until(async () => (await fetch(`${url}/ready?cluster`).catch(() => null))?.ok);
-}
 
 let transactionsLost = 0;
 

@@ -83,6 +83,37 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
       assert.deepEqual(await push(), ["new 3", "old 2", "other 1"]);
     });
 
+    test("with no primary key, a pushed row that another changed is told from one that is gone", async (t) => {
+      for (const change of ["DELETE FROM t", "UPDATE t SET m = 7"]) {
+        const { db, phone, push } = await start(t, "(who, n, m)", "('old', 0, 0), ('old', 0, 0)");
+        await db.sql("DELETE FROM t");
+        await phone.sql("INSERT INTO t VALUES ('a', 1, 1), ('b', 1, 1), ('c', 1, 2)");
+        await phone.sql("UPDATE t SET m = 1 WHERE who = 'c'");
+        await phone.sql("push");
+        await db.sql("UPDATE t SET who = 'x', n = 9, m = 9 WHERE who = 'c'");
+        await assert.rejects(push(`${change} WHERE who = 'c'`), /another writer has changed/);
+        await db.sql("DELETE FROM t WHERE who = 'x'");
+        // Expected to fail: an update takes a similar row for the one that is gone.
+        if (change.startsWith("UPDATE")) await assert.rejects(push(), /another writer/, GONE);
+        else assert.deepEqual(await push(), ["a 1 1", "b 1 1"]);
+      }
+    });
+
+    test("an upsert whose keys clash with several rows sets only its own columns", async (t) => {
+      const table = "(id INTEGER PRIMARY KEY, a UNIQUE, b UNIQUE, n, m)";
+      const { db, push } = await start(
+        t,
+        table,
+        "(1, 1, 1, 0, 0), (2, 2, 2, 0, 0), (3, 3, 3, 0, 0)",
+      );
+      await db.sql("UPDATE t SET m = 9");
+      const upserts = ["b", "id", "a"].map(
+        (key) =>
+          `INSERT INTO t (id, a, b) VALUES (1, 2, 3) ON CONFLICT (${key}) DO UPDATE SET n = 5`,
+      );
+      assert.deepEqual(await push(...upserts), ["1 1 1 5 9", "2 2 2 5 9", "3 3 3 5 9"]);
+    });
+
     test("with no primary key, a row is found after a trigger and a retype", async (t) => {
       const table = `(who TEXT, cost TEXT, edits INTEGER); CREATE TRIGGER counts AFTER UPDATE OF who ON t
         BEGIN UPDATE t SET edits = edits + 1 WHERE rowid = new.rowid; END`;
@@ -325,6 +356,15 @@ for (const client of WRITING_OFFLINE) {
       await assert.rejects(push("ALTER TABLE t DROP COLUMN b"), /tw_sync_/, GONE);
     });
 
+    test("expected to fail: a delete of the first of many new rows with no key is refused", async (t) => {
+      const { db, phone, push } = await start(t, "(n, m)", "(0, 0)");
+      await db.sql("INSERT INTO t(rowid) VALUES (5000)");
+      await phone.sql("INSERT INTO t SELECT value, 1 FROM generate_series(1, 1025)");
+      await phone.sql("push");
+      await db.sql("UPDATE t SET m = 2 WHERE n = 1");
+      assert.ok((await push("DELETE FROM t WHERE n = 1")).includes("1 2"), GONE);
+    });
+
     test("a table with no key is dropped, across a pull", async (t) => {
       const tables = `${NULLABLE}; CREATE TABLE log (line)`;
       const { db, push } = await starting(client, 2, withOwnTables)(t, tables, "(1, 'k')");
@@ -359,6 +399,12 @@ for (const client of WRITING_OFFLINE) {
       const pushed = push(`CREATE TEMP TABLE t ${NULLABLE}`, "INSERT INTO temp.t VALUES (3, 'k')");
       await assert.rejects(pushed, /temporary table named t/);
       assert.deepEqual(await home(), ["2 k"]);
+    });
+
+    test("expected to fail: a temporary namesake of a table is refused after a pull", async (t) => {
+      const { push } = await starting(client, 1)(t, NULLABLE, "(1, 'k')");
+      const made = [`CREATE TEMP TABLE t ${NULLABLE}`, "INSERT INTO temp.t VALUES (3, 'k')"];
+      assert.deepEqual(await push(...made), ["3 k"], GONE);
     });
 
     test("a phone's index on an app's table stops no push", async (t) => {

@@ -19,6 +19,8 @@ const LOGGED = `
   CREATE TABLE jobs (id INTEGER PRIMARY KEY, state TEXT); INSERT INTO jobs VALUES (1, '');
   CREATE TABLE log (id INTEGER PRIMARY KEY, state TEXT);
   CREATE TRIGGER logged AFTER UPDATE ON jobs BEGIN INSERT INTO log (state) VALUES (new.state); END`;
+/** More than a client is asked for again. */
+const LARGE = "c".repeat(70_000);
 const set = (/** @type {string} */ state) => `UPDATE jobs SET state = '${state}'`;
 /** @type {(db: {sql: (sql: string) => Promise<any[][]>}) => Promise<string>} */
 const logOf = async (db) => (await db.sql("SELECT state FROM log ORDER BY id")).join("");
@@ -60,12 +62,12 @@ async function forkOf(/** @type {{name: string, url: string}} */ db) {
 describe("a file", { concurrency: 4 }, () => {
   for (const client of WRITING_OFFLINE) {
     /** The file has `a` unpushed when it is backed up, and pushes `b` and `c` before it is put back. */
-    const putBack = async (/** @type {import("node:test").TestContext} */ t) => {
+    const putBack = async (/** @type {import("node:test").TestContext} */ t, c = "c") => {
       const [db, path, backup] = [await workspace(LOGGED), newPath(), newPath()];
       const phone = await openFile(t, client, db, path);
       await phone.sql(set("a"));
       cpSync(dirname(path), dirname(backup), { recursive: true });
-      for (const state of "bc") await phone.sql(set(state)).then(phone.push);
+      for (const state of ["b", c]) await phone.sql(set(state)).then(phone.push);
       const restored = await openFile(t, client, db, backup);
       await restored.sql(set("d"));
       return { db, restored };
@@ -86,6 +88,30 @@ describe("a file", { concurrency: 4 }, () => {
       await restored.pull().then(restored.push);
       assert.equal(await logOf(db), "abc", "the bug is gone: expect abcd, and rename this test");
     });
+
+    test(`${client}: expected to fail: keeps its write if it is put back after a large push`, async (t) => {
+      const { db, restored } = await putBack(t, LARGE);
+      await restored.sync();
+      assert.equal((await logOf(db)).at(-1), "c", "the bug is gone: rename this test");
+    });
+
+    for (const isLargeAfterPull of [false, true]) {
+      const when = isLargeAfterPull ? "around" : "before";
+      test(`${client}: keeps to its version's names, with large pushes ${when} a pull`, async (t) => {
+        const [db, path] = [await workspace(LOGGED), newPath()];
+        const phone = await openFile(t, client, db.at(1), path);
+        await phone.sql(set(LARGE)).then(phone.sync);
+        if (isLargeAfterPull) await phone.sql(set(LARGE)).then(phone.push);
+        await phone.sql(set("done")).then(phone.close);
+        await db.publish("ALTER TABLE jobs RENAME state TO progress; ALTER TABLE jobs ADD state");
+        await db.sql(set("Texas"));
+        const [before, updated] = [await logOf(db), await openFile(t, client, db.at(2), path)];
+        await assert.rejects(updated.push(), /its schema version: push again/);
+        await updated.sync();
+        assert.deepEqual(await db.sql("SELECT progress, state FROM jobs"), [["done", "Texas"]]);
+        assert.equal((await logOf(db)).slice(before.length), "done");
+      });
+    }
 
     test(`${client}: brings no erased row to a new database of the same name`, async (t) => {
       const [db, path] = [await workspace(PEOPLE), newPath()];
@@ -284,7 +310,7 @@ describe("a file", { concurrency: 4 }, () => {
   });
 });
 
-test("600 batches that are pushed during one pull apply once, and leave no rows behind", async (t) => {
+test("600 batches that are pushed during one pull apply once, and leave none of them behind", async (t) => {
   const db = await workspace("CREATE TABLE readings (n INTEGER)");
   let duringPull = async () => {};
   /** @type {typeof fetch} */
@@ -309,7 +335,10 @@ test("600 batches that are pushed during one pull apply once, and leave no rows 
   await client.exec(insert);
   await client.push();
   assert.deepEqual(await db.sql("SELECT count(*) FROM readings"), [[702]]);
-  assert.deepEqual(await db.sql("SELECT count(*) FROM turso_sync_last_change_id"), [[2]]);
+  // Beside its cursor and its trail, a file keeps the places of its latest rows with no key.
+  const kinds = `SELECT count(*) FROM turso_sync_last_change_id
+    GROUP BY client_id LIKE 'tidewater/rows/%' ORDER BY 1`;
+  assert.deepEqual(await db.sql(kinds), [[2], [256]]);
 });
 
 test("a file with no changes counts none, and its push writes nothing", async (t) => {
@@ -338,4 +367,31 @@ test("a replay applies once, though the app wrote just before its pull ended", a
     INSERT INTO readings VALUES (1), (2); ${setCursor}`);
   await client.push();
   assert.deepEqual(await db.sql("SELECT n FROM readings"), [[1], [2]]);
+});
+
+test("expected to fail: a row with no key shows once after its push has landed late", async (t) => {
+  const db = await workspace("CREATE TABLE readings (n INTEGER)");
+  const { line, client } = await withPoorSignal(db);
+  t.after(() => client.close());
+  const count = async () =>
+    (await (await client.prepare("SELECT 1 FROM readings WHERE n = 1")).all()).length;
+  await client.exec("INSERT INTO readings VALUES (1)");
+  line.isDown = true;
+  await assert.rejects(client.push());
+  await db.sql("INSERT INTO readings VALUES (2)");
+  await client.pull();
+  await line.deliver();
+  await client.pull();
+  assert.equal(await count(), 2, "the bug is gone: expect 1, and rename this test");
+  await client.push();
+  await client.pull();
+  assert.equal(await count(), 1);
+});
+
+test("a file lists none but its app's tables and its client's", async (t) => {
+  const db = await workspace(`${PEOPLE}; CREATE TABLE visits (who)`);
+  const phone = await openFile(t, WRITING_OFFLINE[0], db);
+  const tables = await phone.sql("SELECT name FROM sqlite_schema WHERE type = 'table' ORDER BY 1");
+  const others = tables.flat().filter((it) => !/^(sqlite_|turso_|__turso)/.test(it));
+  assert.deepEqual(others, ["people", "visits"]);
 });

@@ -321,8 +321,12 @@ describe("on a healthy cluster", { concurrency: true }, () => {
       offline: true,
     });
     await phone.sync();
-    await phone.execute("INSERT INTO jobs VALUES (1, 'pump', '5')");
-    await assert.rejects(phone.sync(), /offline: true/);
+    await assert.rejects(phone.execute("INSERT INTO jobs VALUES (1, 'pump', '5')"), /readonly/);
+    // As a file of 0.4.0, which takes the write, would push it.
+    const headers = { authorization: `Bearer ${authToken}` };
+    const pushed = await fetch(`${url}sync/1/1/2`, { method: "POST", headers });
+    assert.match(await pushed.text(), /offline: true/);
+    assert.ok(!pushed.ok);
     assert.deepEqual(await sql("SELECT * FROM jobs"), []);
   });
 

@@ -216,8 +216,7 @@ def test_a_write_with_returning_after_such_a_script_waits_for_the_commit(db: Dat
     connection = with_open_savepoint(db)
     with pytest.raises(ValueError, match="leaves a savepoint open"):
         connection.execute("INSERT INTO t VALUES (2) RETURNING a").fetchall()
-    with pytest.raises(ValueError, match="no transaction is active"):
-        connection.rollback()
+    connection.rollback()
     assert connection.execute("INSERT INTO t VALUES (3) RETURNING a").fetchall() == [(3,)]
     assert db.connect().execute("SELECT a FROM t").fetchall() == []
     connection.commit()
@@ -306,14 +305,33 @@ def test_an_infinite_value_is_read(db: Database) -> None:
     assert db.connect().execute("SELECT 9e999").fetchall() == [(float("inf"),)]
 
 
-def test_text_that_is_not_utf8_can_be_read(db: Database) -> None:
-    sql = "SELECT x, CAST(x AS BLOB) FROM (SELECT CAST(x'61ff' AS TEXT) AS x)"
-    assert db.connect().execute(sql).fetchall() == [("a\ufffd", b"a\xff")]
-    with db.engine().connect() as connection:
-        assert connection.exec_driver_sql(sql).scalar() == "a\ufffd"
+def test_text_that_is_not_utf8_is_refused_and_can_be_read_as_a_blob(db: Database) -> None:
+    sql = "SELECT 1, {} FROM (SELECT CAST(x'61ff' AS TEXT) AS x)"
+    connection = db.connect()
+    with pytest.raises(ValueError, match=r"column 2 .* CAST\(x AS BLOB\)"):
+        connection.execute(sql.format("x")).fetchall()
+    assert connection.execute(sql.format("CAST(x AS BLOB)")).fetchall() == [(1, b"a\xff")]
+    assert connection.execute("SELECT char(65533)").fetchall() == [("\ufffd",)]
+    with db.engine().connect() as pooled, pytest.raises(ValueError, match="UTF-8"):
+        pooled.exec_driver_sql(sql.format("x")).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the client reads only a JSON string")
-def test_texts_that_differ_in_invalid_bytes_read_differently(db: Database) -> None:
-    one, other = db.connect().execute("SELECT CAST(x'fe' AS TEXT), CAST(x'ff' AS TEXT)").fetchone()
-    assert one != other
+def test_a_write_that_returns_text_that_is_not_utf8_says_that_it_ran(db: Database) -> None:
+    connection = db.connect()
+    connection.execute("CREATE TABLE notes(body TEXT)")
+    with pytest.raises(ValueError, match="has made its changes"):
+        connection.execute("INSERT INTO notes VALUES (CAST(x'ff' AS TEXT)) RETURNING *").fetchall()
+    connection.commit()
+    assert db.connect().execute("SELECT hex(body) FROM notes").fetchall() == [("FF",)]
+
+
+def test_a_rollback_succeeds_after_a_script_has_ended_the_transaction(db: Database) -> None:
+    connection = db.connect()
+    connection.execute("CREATE TABLE notes(body TEXT)")
+    connection.execute("INSERT INTO notes VALUES ('undone')")
+    with pytest.raises(ValueError, match="no such table"):
+        connection.cursor().executescript("DELETE FROM missing; COMMIT;")
+    connection.rollback()
+    connection.execute("INSERT INTO notes VALUES ('kept')")
+    connection.commit()
+    assert db.connect().execute("SELECT * FROM notes").fetchall() == [("kept",)]

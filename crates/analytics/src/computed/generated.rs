@@ -1,11 +1,11 @@
 //! Adds virtual generated columns to a scan's batches.
 
 use super::scratch::{self, Copied, Failure};
-use super::staged::Staged;
+use super::variants::Variants;
 use super::{Batches, name_of};
 use crate::errors::from_lake;
 use crate::mixed::MixedBuilder;
-use crate::tables::stored;
+use crate::tables::{OtherVersion, stored};
 use datafusion::arrow::array::{AsArray, BooleanArray, RecordBatch};
 use datafusion::arrow::compute::filter_record_batch;
 use datafusion::arrow::datatypes::{Int32Type, UInt64Type};
@@ -31,12 +31,17 @@ pub struct Generator {
     table: Copied,
     outputs: Vec<(ColumnId, String)>,
     #[serde(default)]
-    pub staged: Option<Staged<Copied>>,
+    variants: Variants<Copied>,
 }
 
 impl Generator {
     /// For those of `columns` that are virtual, if any is.
-    pub fn new(app: &App, table: &Table, columns: &[ColumnId]) -> Result<Option<Self>, Error> {
+    pub async fn new(
+        app: &App,
+        table: &Table,
+        columns: &[ColumnId],
+        others: impl Future<Output = Result<Vec<OtherVersion>, Error>>,
+    ) -> Result<Option<Self>, Error> {
         let wanted = virtual_columns(table).filter(|column| columns.contains(&column.id));
         let outputs: Vec<_> = wanted.map(|column| (column.id, column.name.clone())).collect();
         let is_wanted = |name: &str| outputs.iter().any(|output| output.1 == name);
@@ -45,8 +50,8 @@ impl Generator {
         }
         let copy_at = |version: &AppVersion| Copied::new((app, version), table, false, is_wanted);
         let table = copy_at(&app.version)?;
-        let staged = Staged::of(app, &table, copy_at)?;
-        Ok(Some(Self { table, outputs, staged }))
+        let variants = Variants::of(&others.await?, &table, copy_at)?;
+        Ok(Some(Self { table, outputs, variants }))
     }
 
     /// Has the scan read the columns' inputs in their place.
@@ -55,9 +60,9 @@ impl Generator {
         scan.envelope.retain(|column| *column != Envelope::Op);
         scan.envelope.push(Envelope::Op);
         self.table.widen(scan);
-        if let Some(staged) = &self.staged {
+        for copy in self.variants.copies() {
             scratch::add_missing(&mut scan.envelope, std::iter::once(Envelope::DbId));
-            staged.copy.widen(scan);
+            copy.widen(scan);
         }
     }
 
@@ -85,7 +90,7 @@ impl Generator {
         connections: &mut Vec<Connection>,
         batch: RecordBatch,
     ) -> Result<RecordBatch, Failure> {
-        let tables = std::iter::once(&self.table).chain(self.staged.as_ref().map(|it| &it.copy));
+        let tables = std::iter::once(&self.table).chain(self.variants.copies());
         for table in tables.clone().skip(connections.len()) {
             let new = scratch::open(None)?;
             new.execute(&table.create, [])?;
@@ -95,10 +100,10 @@ impl Generator {
         let ops = stored(&batch, Envelope::Op.name())?.as_primitive::<Int32Type>().values();
         let mut places =
             Vec::from_iter(ops.iter().map(|op| (*op != op_number(Op::Delete)).then_some(0)));
-        if let Some(staged) = &self.staged {
+        if self.variants.copies().next().is_some() {
             let ids = stored(&batch, Envelope::DbId.name())?.as_primitive::<UInt64Type>();
             for (place, id) in places.iter_mut().zip(ids.values()) {
-                *place = place.map(|_| usize::from(staged.databases.contains(&DbId(*id))));
+                *place = place.map(|_| self.variants.place_of(DbId(*id)));
             }
         }
         let names = commas(self.outputs.iter().map(|output| quote(&output.1)));

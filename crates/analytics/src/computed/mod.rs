@@ -8,7 +8,7 @@ mod classes;
 mod generated;
 mod run_view;
 mod scratch;
-mod staged;
+mod variants;
 mod views;
 
 pub use classes::{ClassesHeld, held_by};

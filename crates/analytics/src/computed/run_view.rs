@@ -52,7 +52,7 @@ impl ViewQuery {
     ) -> Result<(), Failure> {
         let databases = Handle::current().block_on(reader.lake.databases_in(scan));
         let databases = databases.map_err(from_lake)?;
-        let copies = std::iter::once(&self.tables).chain(self.staged.as_ref().map(|it| &it.copy));
+        let copies = std::iter::once(&self.tables).chain(self.variants.copies());
         let mut scratches = Vec::new();
         for tables in copies {
             let file = reader.disk.create_tmp_file("a view")?;
@@ -71,8 +71,7 @@ impl ViewQuery {
         let mut output = ViewBatch::new(self);
         for (db, name) in databases {
             *subject = format!("the view {} of {name}", self.name);
-            let is_staged = self.staged.as_ref().is_some_and(|it| it.databases.contains(&db));
-            let (connection, feeds, _) = &mut scratches[usize::from(is_staged)];
+            let (connection, feeds, _) = &mut scratches[self.variants.place_of(db)];
             let mut select = connection.prepare_cached(&select)?;
             feeds.iter_mut().try_for_each(|feed| feed.load(connection, db))?;
             let name = namesakes.shown(db, &name);

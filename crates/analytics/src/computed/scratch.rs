@@ -15,6 +15,7 @@ use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_lake::{AddedDefault, App, Scan};
 use tidewater_model::schema::{AppVersion, Generated, Table};
 use tidewater_model::{Code, ColumnId, TableId, ValueRef, Version, limits};
+use tidewater_schema::following::replaced_by_stored;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::{Tokens, cause, commas, mentions, quote, rowid_name};
 use tidewater_schema::{
@@ -174,10 +175,16 @@ impl Copied {
         keys: bool,
         wanted: impl Fn(&str) -> bool,
     ) -> tidewater_model::Result<Self> {
-        let generating = generating_clauses([version, &app.version], table)?;
+        let mut generating = generating_clauses([version, &app.version], table)?;
         let home = version.schema.table(table.id).unwrap_or(table);
         let (was_strict, is_strict) = (is_strict(table), is_strict(home));
         let mut hidden = hidden_columns([version, &app.version], table, was_strict && is_strict)?;
+        let is_behind = version.version < app.version.version;
+        for column in table.columns.iter().filter(|_| is_behind) {
+            let old = replaced_by_stored(home, column);
+            let old = old.and_then(|old| hidden.iter().find(|it| it.0.id == old.id));
+            generating.extend(old.map(|it| (column.id, format!("AS ({}) STORED", quote(&it.1)))));
+        }
         hidden.retain(|_| !generating.is_empty());
         let tokens = Tokens::new(&table.sql);
         let definitions = TableDefinition::new(&tokens).columns;
@@ -209,9 +216,12 @@ impl Copied {
         }
         stored.sort_by_key(|it| it.0);
         let mut types = retyped_columns(version, table)?;
+        // A database that is behind knows nothing of later retypes.
         for column in &table.columns {
-            let newer = home.columns.iter().find(|it| it.id == column.id && it.generated.is_some());
-            let (source, strict) = newer.map_or((column, was_strict), |it| (it, is_strict));
+            let own = home.columns.iter().find(|it| it.id == column.id);
+            let own = own.filter(|it| is_behind || it.generated.is_some());
+            let own = own.or_else(|| replaced_by_stored(home, column).filter(|_| is_behind));
+            let (source, strict) = own.map_or((column, was_strict), |it| (it, is_strict));
             // Outside a STRICT table, ANY would convert text to numbers.
             let is_untyped = strict && source.declared_type.eq_ignore_ascii_case("ANY");
             if is_untyped && was_strict != is_strict {

@@ -1,7 +1,8 @@
 //! An app's views as tables: their columns, and the tables that each reads.
 
 use super::scratch::{self, Copied, Failure, definition, refusal};
-use super::staged::Staged;
+use super::variants::Variants;
+use crate::tables::OtherVersion;
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use tidewater_lake::App;
@@ -33,7 +34,7 @@ pub struct ViewQuery {
     /// What the clock reads.
     pub(super) now: Timestamp,
     #[serde(default)]
-    pub staged: Option<Staged<Vec<Copied>>>,
+    pub(super) variants: Variants<Vec<Copied>>,
 }
 
 /// Views get the ids that follow the app's tables'.
@@ -152,7 +153,7 @@ impl ViewQuery {
         self.tables.iter().map(|table| table.id)
     }
 
-    pub fn new(app: &App, view: &Table, now: Timestamp) -> Result<Self> {
+    pub fn new(app: &App, view: &Table, now: Timestamp, others: &[OtherVersion]) -> Result<Self> {
         let schema = &app.version.schema;
         let views = views_under(schema, &view.name);
         let tables = tables_under(schema, &views);
@@ -173,7 +174,7 @@ impl ViewQuery {
         Ok(Self {
             name: view.name.clone(),
             columns: view.columns.iter().map(|column| column.id).collect(),
-            staged: Staged::of(app, &released, copy_at)?,
+            variants: Variants::of(others, &released, copy_at)?,
             tables: released,
             objects: indexes.chain(views.iter().map(|it| it.sql.clone())).collect(),
             now,

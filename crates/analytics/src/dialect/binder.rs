@@ -27,6 +27,8 @@ pub const COLUMN_OR_ALIAS: &str = "COLUMN OR ALIAS";
 pub const OWN_COLUMN_OR_ALIAS: &str = "OWN COLUMN OR ALIAS";
 /// The operation that takes columns and then an item's label, and gives the first that exists.
 pub const COLUMN_OR_ITEM: &str = "COLUMN OR ITEM";
+/// The operation that gives a subquery as it is, so that it can get one of the [`tags`].
+pub const SUBQUERY: &str = "SUBQUERY";
 
 pub fn arguments_function() -> ScalarUDF {
     #[derive(Debug, PartialEq, Eq, Hash)]
@@ -90,6 +92,7 @@ impl ExprPlanner for Binder {
                     };
                     all.args.swap_remove(usize::from(!is_column))
                 }
+                SUBQUERY => all.args.swap_remove(0),
                 COLUMN_OR_ITEM => {
                     let exists = |column: &Expr| {
                         column.try_as_col().is_some_and(|it| match it.relation {

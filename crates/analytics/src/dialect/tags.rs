@@ -27,21 +27,28 @@ pub fn with_tags(call: Expr) -> Result<Expr> {
         };
         whole.map_children(|part| match &part {
             Expr::BinaryExpr(it) if Some(it.op) == chain => Ok(Transformed::no(part)),
-            Expr::BinaryExpr(_)
-            | Expr::Not(_)
-            | Expr::Between(_)
-            | Expr::Exists(_)
-            | Expr::InSubquery(_)
-            | Expr::ScalarSubquery(_)
-            | Expr::SetComparison(_) => {
-                let mut hasher = DefaultHasher::new();
-                part.hash(&mut hasher);
-                Ok(Transformed::yes(part.alias(format!("{TAG}{:x}", hasher.finish()))))
+            Expr::BinaryExpr(_) | Expr::Not(_) | Expr::Between(_) => {
+                Ok(Transformed::yes(tagged(part)))
             }
+            _ if is_subquery(&part) => Ok(Transformed::yes(tagged(part))),
             _ => Ok(Transformed::no(part)),
         })
     };
-    call.transform_up(tag_parts).data()
+    let call = call.transform_up(tag_parts).data()?;
+    Ok(if is_subquery(&call) { tagged(call) } else { call })
+}
+
+fn is_subquery(part: &Expr) -> bool {
+    matches!(
+        part,
+        Expr::Exists(_) | Expr::InSubquery(_) | Expr::ScalarSubquery(_) | Expr::SetComparison(_)
+    )
+}
+
+fn tagged(part: Expr) -> Expr {
+    let mut hasher = DefaultHasher::new();
+    part.hash(&mut hasher);
+    part.alias(format!("{TAG}{:x}", hasher.finish()))
 }
 
 /// The columns keep the names that the tags gave them.

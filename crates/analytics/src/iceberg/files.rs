@@ -5,7 +5,7 @@
 
 use super::Catalog;
 use super::appendices::gone;
-use super::publish::{Folder, INDEX_FILE, Index, Wrapped, is_public};
+use super::publish::{Folder, INDEX_FILE, Index, MANIFEST_LIST, Wrapped, is_public};
 use axum::body::Body;
 use axum::extract::{Extension, Path, State};
 use axum::http::header::*;
@@ -29,7 +29,12 @@ pub async fn read(
     if file.contains('/') || !is_public(&file) {
         return Err(Code::NotFound.error("the table has no such file"));
     }
-    let folder = Folder(format!("{app}/{publication}"));
+    let (folder, file) = match super::shown::named_by(&publication, &file) {
+        Some(table) => {
+            (catalog.published_at(&grant, &app, table).await?.folder.clone(), MANIFEST_LIST.into())
+        }
+        None => (Folder(format!("{app}/{publication}")), file),
+    };
     let lake = &catalog.engine.reader().lake;
     // Later publications must not go on naming a file that is damaged.
     let start_afresh = |_: &Error| catalog.editions.invalidate_all();

@@ -14,6 +14,7 @@ mod publish;
 mod rest;
 mod schema;
 mod series;
+mod shown;
 mod sweep;
 mod writes;
 
@@ -32,8 +33,8 @@ use tokio::time::Instant;
 /// How long a publication is handed out. The lake keeps replaced files for well over this, so a
 /// reader has time to finish.
 const OFFERED_TIME: Duration = Duration::from_secs(120);
-/// DuckDB asks for a table as it was when its statement began, and a publication has no earlier
-/// snapshot to offer. An idle lake's newest is always shredded, and may be younger than that.
+/// DuckDB asks for a table as it was when its statement began, and a new client has no earlier
+/// snapshot to go by. An idle lake's newest is always shredded, and may be younger than that.
 const LEAST_AGE: Duration = Duration::from_secs(1);
 /// More than the lake commits in that time.
 const MOST_STEPS_BACK: usize = 16;

@@ -24,37 +24,12 @@ use tidewater_schema::sql::commas;
 
 pub(super) const ROOT: &str = "iceberg";
 pub(super) const INDEX_FILE: &str = "files";
-/// Stands for all earlier snapshots. Without it, DuckDB takes the table to have been empty then.
-const PAST_SNAPSHOT: i64 = i64::MAX;
-/// Its manifest list, which is never written. Readers show the name in their error.
-const PAST_FILE: &str = "earlier-moments-are-only-in-tidewater-sql.avro";
+pub(super) const MANIFEST_LIST: &str = "snapshot.avro";
 
 pub struct Published {
+    pub folder: Folder,
     pub metadata_url: String,
     pub metadata: Value,
-}
-
-impl Published {
-    /// The metadata with an earlier snapshot that can't be read. Other readers refuse an earlier
-    /// time by themselves, and some of them open every snapshot.
-    pub fn metadata_for_duckdb(&self) -> Value {
-        let mut metadata = self.metadata.clone();
-        let (current, logged) =
-            (metadata["snapshots"][0].take(), metadata["snapshot-log"][0].take());
-        let folder = self.metadata_url.rsplit_once('/').unwrap_or_default().0;
-        let past = json!({
-            "snapshot-id": PAST_SNAPSHOT,
-            "sequence-number": 0,
-            "timestamp-ms": 1,
-            "schema-id": current["schema-id"],
-            "manifest-list": format!("{folder}/{PAST_FILE}"),
-            "summary": {"operation": "overwrite"},
-        });
-        metadata["snapshots"] = json!([past, current]);
-        metadata["snapshot-log"] =
-            json!([{"snapshot-id": PAST_SNAPSHOT, "timestamp-ms": 1}, logged]);
-        metadata
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +59,7 @@ impl Stored for Wrapped {
 }
 
 /// `APP/PUBLICATION`, both in the store and in clients' URLs.
+#[derive(Clone)]
 pub struct Folder(pub String);
 
 impl Folder {
@@ -137,16 +113,17 @@ impl Catalog {
                 listed.push(Listed { url, bytes, content, files, rows });
             }
         }
-        writes.put("snapshot.avro", manifests::manifest_list(snapshot, &listed)).await?;
+        writes.put(MANIFEST_LIST, manifests::manifest_list(snapshot, &listed)).await?;
         let last_column = schema::last_field_id(&app.app, table, &fields);
         let metadata =
             table_metadata(app, table, &writes.folder, schema, last_column, [&data, &deletes]);
         let metadata_url = writes.put("table.metadata.json", metadata.to_string().into()).await?;
+        let folder = writes.folder.clone();
         writes.finish().await?;
         if last.is_none_or(|last| last.scan.cut.snapshot <= app.view.cut.snapshot) {
             self.editions.insert(key, edition.into());
         }
-        Ok(Published { metadata_url, metadata })
+        Ok(Published { folder, metadata_url, metadata })
     }
 }
 

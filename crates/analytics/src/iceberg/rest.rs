@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use std::sync::Arc;
 use tidewater_auth::Grant;
 use tidewater_model::schema::Table;
-use tidewater_model::{Code, Error, Moment, SnapshotId, Timestamp};
+use tidewater_model::{Code, Error, Moment, SnapshotId, TableId, Timestamp};
 
 /// An error, and the exception that Iceberg's clients know it by if its code doesn't tell.
 pub struct RestError(Option<&'static str>, Error);
@@ -132,29 +132,29 @@ pub async fn table(
     let table = table_named(&newest, &table)?;
     let agent = headers.get(USER_AGENT).and_then(|it| it.to_str().ok()).unwrap_or_default();
     let is_duckdb = agent.to_ascii_lowercase().contains("duckdb");
-    let published = match app.contains(AT) {
-        true => catalog.published(&newest, table).await.map_err(|error| {
-            match error == being_rewritten() {
-            true => Code::BadRequest.error(format!(
-                "the files of {app} are no longer fit for Iceberg: name a newer snapshot, or read \
-                 this one with Tidewater's SQL"
-            )),
-            false => error,
-        }
-        })?,
-        false => {
-            // DuckDB takes no snapshot that is younger than its statement, and its threads'
-            // statements would age behind a load that waits.
-            let may_wait = !is_duckdb;
-            let client = client.as_deref();
-            let load = catalog.join_series(&grant, client, &newest, table, may_wait, asked).await?;
-            let table = super::series::table_in(&load.app, &newest, table)
-                .expect("a series is joined where the table is");
-            catalog.during_load(&load, catalog.published(&load.app, table)).await??
-        }
+    let name = &table.name;
+    let load;
+    let (app, table, published, earlier) = if app.contains(AT) {
+        let published = catalog.published(&newest, table).await;
+        let unfit = Code::BadRequest.error(format!(
+            "the files of {app} are no longer fit for Iceberg: name a newer snapshot, or read this \
+             one with Tidewater's SQL"
+        ));
+        let published = published.map_err(|it| if it == being_rewritten() { unfit } else { it })?;
+        (&newest, table, published, &[][..])
+    } else {
+        // DuckDB takes no snapshot that is younger than its statement, and its threads'
+        // statements would age behind a load that waits.
+        let (client, may_wait) = (client.as_deref(), !is_duckdb);
+        load = catalog.join_series(&grant, client, &newest, table, may_wait, asked).await?;
+        let table = super::series::table_in(&load.app, &newest, table)
+            .expect("a series is joined where the table is");
+        let published = catalog.during_load(&load, catalog.published(&load.app, table)).await??;
+        (&load.app, table, published, &load.earlier[..])
     };
+    let lake = &catalog.engine.reader().lake;
     let metadata = match is_duckdb {
-        true => published.metadata_for_duckdb(),
+        true => super::shown::metadata(lake, (app, table), name, &published, earlier).await?,
         false => published.metadata.clone(),
     };
     Ok(Json(json!({
@@ -217,6 +217,17 @@ impl Catalog {
         let key = (app.app.version.app, table.id, [app.view.cut.snapshot, app.erased.to]);
         let publishing = async { self.publish(app, table).await.map(Arc::new) };
         self.published.try_get_with(key, publishing).await.map_err(Arc::unwrap_or_clone)
+    }
+
+    pub async fn published_at(
+        &self,
+        grant: &Grant,
+        name: &str,
+        (snapshot, table): (SnapshotId, TableId),
+    ) -> Result<Arc<Published>, Error> {
+        let app = self.app(grant, &format!("{name}{AT}{snapshot}")).await.map_err(|it| it.1)?;
+        let table = app.tables().find(|it| it.id == table).ok_or_else(super::appendices::gone)?;
+        self.published(&app, table).await
     }
 
     /// To the protocol, a table in a missing namespace is a missing table.

@@ -6,6 +6,7 @@
 
 use super::Catalog;
 use super::publish::Folder;
+use super::shown::{self, Shown};
 use crate::notes::{self, TRIES};
 use crate::sql::AppAt;
 use object_store::path::Path;
@@ -15,6 +16,7 @@ use tidewater_auth::Grant;
 use tidewater_formats::{Format, stored};
 use tidewater_lake::manifest::Stored;
 use tidewater_model::schema::Table;
+use tidewater_model::updates::Since;
 use tidewater_model::{Code, Moment, Result, SnapshotId, TableId, Timestamp};
 
 pub(super) const FOLDER: &str = "series";
@@ -25,10 +27,12 @@ const PAUSE: Duration = Duration::from_secs(3);
 const OLD: Duration = Duration::from_secs(60);
 /// Well within the time for which the lake keeps replaced files.
 const LONGEST: Duration = Duration::from_secs(120);
+/// By how much a client's clock may differ from ours, either way.
+const CLOCK_MARGIN: Duration = Duration::from_millis(1500);
 /// For how many pauses a load waits, while others of its table go on.
 const MOST_WAITS: u32 = 3;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Series {
     snapshot: SnapshotId,
     began: Timestamp,
@@ -37,6 +41,9 @@ struct Series {
     tables: Vec<TableId>,
     /// The table of the last load, and when another was last loaded.
     last_table: Option<(TableId, Timestamp)>,
+    /// What the client's earlier series had, in order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    earlier: Option<Since<3, Vec<Shown>>>,
 }
 
 impl Stored for Series {
@@ -46,7 +53,14 @@ impl Stored for Series {
 impl Series {
     fn new(snapshot: SnapshotId, now: Timestamp) -> Self {
         let last_load = Timestamp::default();
-        Self { snapshot, began: now, last_load, tables: Vec::new(), last_table: None }
+        Self {
+            snapshot,
+            began: now,
+            last_load,
+            tables: Vec::new(),
+            last_table: None,
+            earlier: None,
+        }
     }
 
     /// No statement loads a table twice. So this load begins one, if no other table's is recent.
@@ -85,6 +99,7 @@ pub fn table_in<'a>(app: &'a AppAt, newest: &AppAt, table: &Table) -> Option<&'a
 /// A table's place in a series.
 pub struct Load {
     pub app: AppAt,
+    pub earlier: Vec<Shown>,
     table: TableId,
     path: Path,
     noted: Timestamp,
@@ -111,6 +126,7 @@ impl Catalog {
         for _ in 0..TRIES {
             let ((series, mode), now) =
                 (notes::read::<Series>(&**self.store(), &path).await?, Timestamp::now());
+            let last = series.clone();
             let mut series = series.filter(|it| !it.has_paused(asked));
             match &mut series {
                 // Its age counts from when it fell behind.
@@ -131,8 +147,10 @@ impl Catalog {
                 Some(series) => self.app_at(series.snapshot, newest).await?,
                 None => None,
             };
-            let (series, app) =
-                series.zip(earlier).unwrap_or_else(|| (Series::new(snapshot, now), newest.clone()));
+            let (series, app) = match series.zip(earlier) {
+                Some(joined) => joined,
+                None => (self.series_after(last, newest, now).await?, newest.clone()),
+            };
             // A refused load doesn't prolong the series, so that a client which tries again moves on.
             self.check_erased(&app, named).await?;
             if table_in(&app, newest, named).is_none() {
@@ -144,11 +162,33 @@ impl Catalog {
                     PAUSE.as_secs()
                 )));
             }
+            let earlier = series.earlier.clone().map(Since::into_inner).unwrap_or_default();
             if notes::write(&**self.store(), &path, &series.with_load(table, now), mode).await? {
-                return Ok(Load { app, table, path, noted: now });
+                return Ok(Load { app, earlier, table, path, noted: now });
             }
         }
         Err(Code::Unavailable.error("this client is loading too many tables at once: try again"))
+    }
+
+    async fn series_after(
+        &self,
+        last: Option<Series>,
+        newest: &AppAt,
+        now: Timestamp,
+    ) -> Result<Series> {
+        let new = Series::new(newest.view.cut.snapshot, now);
+        let Some(last) = last else { return Ok(new) };
+        if last.snapshot == new.snapshot {
+            return Ok(Series { earlier: last.earlier, ..new });
+        }
+        let Some(app) = self.app_at(last.snapshot, newest).await? else { return Ok(new) };
+        // A release may have changed a table, which the client's next statement couldn't then read.
+        let can_lag = last.has_paused(now) || app.app.version.version == newest.app.version.version;
+        let margin = if can_lag { CLOCK_MARGIN } else { Duration::from_millis(1) };
+        let mut earlier = last.earlier.map(Since::into_inner).unwrap_or_default();
+        shown::add(&mut earlier, &app, last.last_load.plus(margin));
+        let in_force = self.engine.reader().lake.head_version().unwrap_or_default();
+        Ok(Series { earlier: Since::new(in_force, earlier), ..new })
     }
 
     /// The time that a slow load takes is no pause.

@@ -3,7 +3,7 @@
 //! A team may keep a warehouse of its own under the same folder, so an object is deleted only if its
 //! whole path is one that [`super::publish`] or [`series`] makes.
 
-use super::publish::{INDEX_FILE, ROOT};
+use super::publish::{INDEX_FILE, MANIFEST_LIST, ROOT};
 use super::series;
 use futures::{StreamExt, TryStreamExt, future::ready};
 use object_store::ObjectStore;
@@ -47,7 +47,7 @@ fn is_ours(path: &Path) -> bool {
     let number = ["deletes-", "rows-"]
         .into_iter()
         .find_map(|it| file.strip_prefix(it)?.strip_suffix(".parquet"));
-    let named = [INDEX_FILE, "data.avro", "deletes.avro", "snapshot.avro", "table.metadata.json"];
+    let named = [INDEX_FILE, "data.avro", "deletes.avro", MANIFEST_LIST, "table.metadata.json"];
     let is_published =
         publication.split_once('-').is_some_and(|(at, nonce)| is_number(at) && is_nonce(nonce))
             && (named.contains(&file) || number.is_some_and(is_number));

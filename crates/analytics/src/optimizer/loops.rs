@@ -4,16 +4,20 @@
 //! repeats the rows without a partner, unless those are the left side's and it has one partition.
 //! So that second reading fails, and the query runs again in a shape that can spill.
 
+use super::in_turn::InTurn;
 use crate::errors::{from_lake, too_large};
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result, Statistics};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::joins::NestedLoopJoinExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::union::UnionExec;
 use datafusion::physical_plan::*;
 use std::fmt;
 use std::sync::Arc;
@@ -57,9 +61,36 @@ fn keeping_left_rows(plan: Plan) -> Result<Plan> {
         Some(it) if matches!(it.join_type(), Right | RightSemi | RightAnti | RightMark) => {
             it.swap_inputs().map(Transformed::yes)
         }
+        Some(it) if *it.join_type() == JoinType::Full => in_two_parts(it).map(Transformed::yes),
         _ => Ok(Transformed::no(node)),
     })
     .data()
+}
+
+/// A full join as a left join, and the right side's rows that have no partner. Each side runs twice.
+fn in_two_parts(full: &NestedLoopJoinExec) -> Result<Plan> {
+    let join = |kind| {
+        let [left, right] = [full.left(), full.right()].map(|it| reset_plan_states(it.clone()));
+        NestedLoopJoinExec::try_new(left?, right?, full.filter().cloned(), &kind, None)
+    };
+    let whole = join(JoinType::Full)?.schema();
+    let all = Vec::from_iter(0..whole.fields().len());
+    let part = |rows: Plan| -> Result<Plan> {
+        let missing = all.len() - rows.schema().fields().len();
+        let column = |place: &usize| {
+            let field = whole.field(*place);
+            let value: Arc<dyn PhysicalExpr> = match place.checked_sub(missing) {
+                Some(own) => Arc::new(Column::new(field.name(), own)),
+                None => Arc::new(Literal::new(field.data_type().try_into()?)),
+            };
+            Ok((value, field.name().clone()))
+        };
+        let columns = full.projection().as_deref().unwrap_or(&all).iter().map(column);
+        Ok(Arc::new(ProjectionExec::try_new(columns.collect::<Result<Vec<_>>>()?, rows)?))
+    };
+    let (paired, lone) =
+        (Arc::new(join(JoinType::Left)?), join(JoinType::RightAnti)?.swap_inputs()?);
+    UnionExec::try_new(vec![part(paired)?, part(lone)?]).map(InTurn::over)
 }
 
 fn in_one_partition(plan: Plan) -> Plan {
@@ -86,7 +117,6 @@ impl LeftSide {
             let Some(join) = node.downcast_ref::<NestedLoopJoinExec>() else {
                 return Ok(Transformed::no(node));
             };
-            let spills = spills && *join.join_type() != JoinType::Full;
             let left = Self::over(in_one_partition(join.left().clone()), spills);
             let right = join.right().clone();
             let mut sides =

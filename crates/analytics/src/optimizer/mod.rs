@@ -10,6 +10,7 @@ mod grouping;
 mod growth;
 mod held;
 mod in_parts;
+mod in_turn;
 mod interrupt;
 mod lists;
 mod long_limits;
@@ -21,6 +22,7 @@ mod reordering;
 mod repeats;
 mod sharing;
 mod skipping;
+mod slow_windows;
 mod uniqueness;
 mod window_keys;
 
@@ -35,6 +37,7 @@ pub use lists::{function, guard_lists};
 pub use loops::{LeftSide, let_loops_spill, loop_too_large};
 pub use pause::Pause;
 pub use repeats::without_repeated_keys;
+pub use slow_windows::cancellable;
 pub use uniqueness::HiddenKey;
 pub use window_keys::with_plain_window_keys;
 

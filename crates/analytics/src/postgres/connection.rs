@@ -46,8 +46,8 @@ pub struct Connection {
     pub settings: Arc<Mutex<Settings>>,
     pub statements: Mutex<Statements>,
     pub cursors: Mutex<Cursors>,
-    pub described: Mutex<Described>,
-    generations: duckdb::Met,
+    pub described: Arc<Mutex<Described>>,
+    pub generations: duckdb::Met,
     /// What the catalogs last told it.
     catalogued: Mutex<Option<(Arc<Catalogued>, Arc<Sight>)>>,
     catalog: OnceLock<Result<PgCatalog>>,
@@ -177,7 +177,9 @@ impl Connection {
                     _ if copy.is_duckdbs && planned.only_table(ast).is_some() => {}
                     Some(told) => {
                         if copy.is_duckdbs {
-                            self.described.lock().check_described(ast).map_err(failure)?;
+                            let login = self.login().map_err(failure)?;
+                            let all = &self.server.described;
+                            all.check(login, &self.described, ast).map_err(failure)?;
                         }
                         planned.copy_as(told)?;
                     }

@@ -86,11 +86,15 @@ impl ClientStatement {
             None => table.starts_with("pg_") && !is_apps(app, table),
         });
         let reads_app = self.reads_tables_of(app);
-        if reads_app && reads_catalogs {
+        // Beside the catalogs' other tables, a bare `pg_class` is theirs, as in PostgreSQL.
+        let is_only_apps = |schema: Option<&str>, table: &str| {
+            names_table_of(app, schema, table) && (schema.is_some() || !table.starts_with("pg_"))
+        };
+        if reads_catalogs && reads(written, is_only_apps) {
             return Err(Code::BadRequest
                 .error("a query can't read both the catalogs and the app's tables: send two"));
         }
-        if reads_app || !(reads_catalogs || calls_catalogs(written)) {
+        if !reads_catalogs && (reads_app || !calls_catalogs(written)) {
             return Ok(None);
         }
         let ast = tools::plannable(loose.clone());
@@ -100,12 +104,13 @@ impl ClientStatement {
 
     pub fn reads_tables_of(&self, app: &AppAt) -> bool {
         self.ast().is_some_and(|written| {
-            reads(written, |schema, table| {
-                schema.is_none_or(|it| [LIVE_SCHEMA, HISTORY_SCHEMA].contains(&it))
-                    && is_apps(app, table)
-            })
+            reads(written, |schema, table| names_table_of(app, schema, table))
         })
     }
+}
+
+fn names_table_of(app: &AppAt, schema: Option<&str>, table: &str) -> bool {
+    schema.is_none_or(|it| [LIVE_SCHEMA, HISTORY_SCHEMA].contains(&it)) && is_apps(app, table)
 }
 
 fn is_apps(app: &AppAt, name: &str) -> bool {

@@ -51,12 +51,16 @@ impl StartupHandler for Connection {
         grant.and_then(|grant| grant.check_lake(&app)).map_err(failure)?;
         AppAt::resolve(self.server.engine.reader(), &app, None).await.map_err(failure)?;
         self.settings.lock().start(client.metadata()).map_err(failure)?;
+        if let Some(moment) = self.settings.lock().moment() {
+            self.generations.moment.get_or_init(|| moment);
+        }
 
         let (pid, secret) = RandomPidSecretKeyGenerator::default().generate(client);
         client.set_pid_and_secret_key(pid, secret.clone());
         let (cancel, _registered) = self.server.cancels.register(pid, secret);
         let is_jdbc = jdbc::is_its_greeting(client.metadata());
-        self.login.get_or_init(|| Login { app, token, is_jdbc, cancel, _registered });
+        let login = self.login.get_or_init(|| Login { app, token, is_jdbc, cancel, _registered });
+        self.server.described.add(login, &self.described);
 
         let mut parameters = DefaultServerParameterProvider::default();
         parameters.server_version = settings::SERVER_VERSION.into();

@@ -3,6 +3,7 @@
 //! A binary `COPY` names no types. Its client has had the query described or has run it, or else
 //! goes by the catalogs.
 
+use super::connection::Login;
 use super::reading::ClientStatement;
 use super::{error_info, failure, names, numerics, rows};
 use crate::errors::for_user;
@@ -11,12 +12,14 @@ use crate::tables::{Kind, Listed};
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
 use datafusion::arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::{self, Expr, SelectItem, SetExpr, TableFactor};
+use parking_lot::Mutex;
 use pgwire::api::Type;
 use pgwire::api::portal::Format;
 use pgwire::api::results::FieldInfo;
 use pgwire::error::{PgWireError, PgWireResult};
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, Weak};
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Result};
 
@@ -149,10 +152,12 @@ impl Query {
 pub struct Described {
     last: VecDeque<(u64, Columns)>,
     trails: VecDeque<Trail>,
+    /// Whether it is known to be the first connection of its DuckDB.
+    pub has_attached: bool,
 }
 
 /// What has become of all the descriptions of one query.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Trail {
     query: u64,
     first_columns: u64,
@@ -183,23 +188,15 @@ impl Described {
         self.trails.iter_mut().for_each(|it| it.is_spent = it.is_copied);
     }
 
-    /// A `postgres_query` with no description in its transaction was prepared, and may go by any earlier one.
-    pub fn check_described(&mut self, statement: &ast::Statement) -> Result<()> {
-        let Some((_, TableFactor::Derived { subquery, .. })) = only_source(statement) else {
-            return Ok(());
+    /// Notes a copy, and gives its trail if its transaction has no description of it.
+    fn copy_of_prepared(&mut self, statement: &ast::Statement) -> Option<Trail> {
+        let (_, TableFactor::Derived { subquery, .. }) = only_source(statement)? else {
+            return None;
         };
         let query = fingerprint(subquery);
-        let Some(trail) = self.trails.iter_mut().find(|it| it.query == query) else {
-            return Ok(());
-        };
-        if trail.has_changed && trail.is_spent {
-            return Err(Code::BadRequest.error(
-                "this query's columns may have changed their types since DuckDB prepared it: run it \
-                 unprepared, or attach the database again and prepare it anew",
-            ));
-        }
+        let trail = self.trails.iter_mut().find(|it| it.query == query)?;
         trail.is_copied = true;
-        Ok(())
+        trail.is_spent.then_some(*trail)
     }
 
     /// DuckDB's `postgres_query` describes a query, and copies some columns of it as a subquery.
@@ -223,6 +220,48 @@ impl Described {
         let is_bare = |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(_));
         select.projection.iter().map(|item| column(item).filter(|_| is_bare(item))).collect()
     }
+}
+
+/// What each open connection of this node has described, by a digest of its app and token.
+#[derive(Default)]
+pub struct AllDescribed(Mutex<Vec<(u64, Weak<Mutex<Described>>)>>);
+
+impl AllDescribed {
+    pub fn add(&self, login: &Login, described: &Arc<Mutex<Described>>) {
+        let mut all = self.0.lock();
+        all.retain(|it| it.1.strong_count() > 0);
+        all.push((client_of(login), Arc::downgrade(described)));
+    }
+
+    /// A `postgres_query` with no description in its transaction was prepared, and may go by any earlier
+    /// one on any of its DuckDB's connections.
+    pub fn check(
+        &self,
+        login: &Login,
+        own: &Mutex<Described>,
+        copy: &ast::Statement,
+    ) -> Result<()> {
+        let Some(trail) = own.lock().copy_of_prepared(copy) else { return Ok(()) };
+        let differs = |it: &Trail| {
+            it.query == trail.query && (it.has_changed || it.first_columns != trail.first_columns)
+        };
+        let (all, client) = (self.0.lock(), client_of(login));
+        let of_token = all.iter().filter(|it| it.0 == client).filter_map(|it| it.1.upgrade());
+        // Those that are older than a DuckDB's first connection are another client's.
+        let is_first = own.lock().has_attached;
+        let mut its = of_token.skip_while(|it| is_first && !std::ptr::eq(&**it, own));
+        if its.any(|it| it.lock().trails.iter().any(differs)) {
+            return Err(Code::BadRequest.error(
+                "this query's columns may have changed their types since DuckDB prepared it: run it \
+                 unprepared, or attach the database again and prepare it anew",
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn client_of(login: &Login) -> u64 {
+    digest(&(&login.app, &login.token))
 }
 
 /// Clients add a `LIMIT` to find a query's types.

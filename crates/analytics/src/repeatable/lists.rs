@@ -1,9 +1,12 @@
 //! `array_agg` and `string_agg`, where DataFusion's own don't do.
 //!
 //! Beside a list of another order, they are refused or reversed wrongly. As window functions they
-//! give each row a list of its own, and no operator counts that memory.
+//! give each row a list of its own, and no operator counts that memory. Nor does any stop them once their
+//! query is cancelled, which also goes for a moving `median` or `DISTINCT` sum, and for `IGNORE NULLS`.
 
 use super::moving::Moving;
+use super::windows::is_whole;
+use crate::optimizer::{cancellable, check_wanted};
 use crate::rewrite;
 use datafusion::arrow::array::ArrayRef;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
@@ -54,10 +57,15 @@ pub fn settle_lists(plan: LogicalPlan, pool: &Arc<dyn MemoryPool>) -> Result<Log
                 {
                     call.func = List::of(call.func.clone(), None).into();
                 }
-                Expr::WindowFunction(call) if is_list(call.fun.name()) => {
+                Expr::WindowFunction(call) if keeps_its_frame(call) => {
                     let results = Results::new(&call.params.window_frame, pool);
                     if let WindowFunctionDefinition::AggregateUDF(function) = &mut call.fun {
                         *function = List::of(function.clone(), Some(results.into())).into();
+                    }
+                }
+                Expr::WindowFunction(call) if call.params.null_treatment.is_some() => {
+                    if let WindowFunctionDefinition::WindowUDF(function) = &mut call.fun {
+                        *function = cancellable(function.clone()).into();
                     }
                 }
                 _ => return Ok(Transformed::no(expr)),
@@ -66,6 +74,12 @@ pub fn settle_lists(plan: LogicalPlan, pool: &Arc<dyn MemoryPool>) -> Result<Log
         })
     };
     plan.transform_up_with_subqueries(settle).data()
+}
+
+fn keeps_its_frame(call: &expr::WindowFunction) -> bool {
+    let name = call.fun.name();
+    let reads_all = name == "median" || (call.params.distinct && matches!(name, "sum" | "avg"));
+    is_list(name) || (reads_all && !is_whole(&call.params.window_frame))
 }
 
 fn order_of(expr: &Expr) -> Option<&[SortExpr]> {
@@ -95,7 +109,7 @@ impl Results {
     fn new(frame: &WindowFrame, pool: &Arc<dyn MemoryPool>) -> Self {
         let memory = MemoryConsumer::new("the lists of a window").register(pool);
         let held = Held { memory, bytes: 0, rows: 0 }.into();
-        Self { is_whole: frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded(), held }
+        Self { is_whole: is_whole(frame), held }
     }
 
     fn count(&self, list: &ScalarValue, rows_read: usize) -> Result<()> {
@@ -224,6 +238,7 @@ impl Accumulator for Counted {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        check_wanted()?;
         let list = self.inner.evaluate()?;
         self.results.count(&list, self.rows).map(|()| list)
     }

@@ -105,7 +105,7 @@ fn keys_of(expr: &Expr) -> Option<(&[Expr], &[SortExpr])> {
     }
 }
 
-fn is_whole(frame: &WindowFrame) -> bool {
+pub fn is_whole(frame: &WindowFrame) -> bool {
     frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded()
 }
 

@@ -4,6 +4,7 @@ mod bounds;
 mod catalog;
 mod column_names;
 mod expansion;
+mod frames;
 mod loose;
 mod placeholders;
 mod plan;

@@ -1,5 +1,6 @@
 //! Plans one read-only statement against an app at one moment.
 
+use super::frames::bind_offsets;
 use super::{AppAt, HISTORY_SCHEMA, LIVE_SCHEMA, Statement};
 use crate::dialect::{self, Binder, Role, Uses};
 use crate::errors::{for_user, from_lake};
@@ -117,9 +118,11 @@ impl Planner {
     /// The types of `$1`, `$2`…, where the statement shows them.
     pub async fn parameter_types(&self) -> Result<Vec<Option<DataType>>> {
         let mut types = Vec::new();
-        for (name, data_type) in
-            super::placeholders::types_in(&self.unbound(None).await?).map_err(for_user)?
-        {
+        let mut asked =
+            super::placeholders::types_in(&self.unbound(None).await?).map_err(for_user)?;
+        let offsets = bind_offsets(&mut self.statement.ast.clone(), None)?;
+        asked.extend(offsets.into_iter().map(|name| (name, Some(DataType::Int64))));
+        for (name, data_type) in asked {
             let Ok(number @ 1..) = name.trim_start_matches('$').parse::<u16>() else {
                 return Err(Code::BadRequest.error("number the parameters, from $1"));
             };
@@ -236,6 +239,7 @@ impl Planner {
             return Err(read_only());
         }
         let mut query = query.clone();
+        bind_offsets(&mut query, parameters.as_ref())?;
         let ControlFlow::Continue(()) = walk::visit_mut(&mut query, &mut optimizer::HiddenKey);
         let session = match self.uses.clone() {
             Some(uses) => Binder { uses, parameters, carried_roles, tags_parts }

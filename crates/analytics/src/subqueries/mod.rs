@@ -18,6 +18,7 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
 use datafusion::logical_expr::*;
 use outer::Outer;
 use std::cell::Cell;
+use std::collections::hash_map::{Entry, HashMap};
 
 /// A subquery can repeat the query around it, so a chain of them can double the plan at each link.
 const MAX_NODES: usize = 10_000;
@@ -79,9 +80,15 @@ pub fn is_lateral(plan: &LogicalPlan) -> bool {
 fn in_expressions(node: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     let (columns, kept) = (node.schema().columns(), NamePreserver::new(&node));
     let mut outer = Outer::new(node.inputs()[0].clone(), names)?;
+    // Equal expressions must stay so, as a `DISTINCT ON` has each key among its sort keys too.
+    let mut resolved = HashMap::new();
     let node = node.map_expressions(|expr| {
         let name = kept.save(&expr);
-        Ok(Transformed::yes(name.restore(outer.resolve(expr, false)?)))
+        let new = match resolved.entry(expr.clone()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(outer.resolve(expr, false)?),
+        };
+        Ok(Transformed::yes(name.restore(new.clone())))
     })?;
     let node = node.data.map_children(|_| Ok(Transformed::yes(outer.joined.clone())))?;
     only(node.data.recompute_schema()?, columns)

@@ -1,13 +1,13 @@
 //! What a feed's consumer may have missed because of just where it left off: in a stage, or in a history
 //! that has since been lost.
 
-use super::remade::{Since, Unseen, columns_read};
-use futures::future::try_join_all;
-use std::collections::BTreeSet;
+use super::other_versions::{by_version, other_versions};
+use super::remade::{Follower, Since, Unseen, columns_read};
+use std::collections::{BTreeMap, BTreeSet};
 use tidewater_lake::layout::Envelope;
-use tidewater_lake::{App, Focus, Lake, Scan, View};
-use tidewater_model::schema::Table;
-use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, ShardId, Timestamp, Version};
+use tidewater_lake::{App, Lake, Scan, View};
+use tidewater_model::schema::{Column, Generated, Table};
+use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, Timestamp, Version};
 use tidewater_schema::following::recomputed;
 
 pub struct LeftOff<'a> {
@@ -100,17 +100,20 @@ impl<'a> LeftOff<'a> {
     /// The updates at the end of a stage have the times and LSNs of earlier records. These versions' may
     /// be left out.
     pub async fn unheard_stages(&self) -> Result<BTreeSet<Version>> {
-        self.stages(|it| matches!(it, Since::Time(_) | Since::AnyTimeOrLsn)).await
+        self.stages(Since::is_by_record).await
     }
 
     /// A virtual column follows a staged formula from when its database takes that version until the
-    /// version is withdrawn. No change tells of either.
+    /// version is withdrawn, and an earlier formula while a release is held back. No change tells of that.
     pub async fn check_formulas(&self, table: &Table) -> Result<()> {
         let read = columns_read(table, self.scan);
+        if read.iter().all(|it| it.generated != Some(Generated::Virtual)) {
+            return Ok(());
+        }
         let refusal = |version: Version, column: &str| {
             load_again(&format!(
-                "the stage of version {version} has changed how the column {column} of {} is computed, \
-                 and no change says so",
+                "a database has begun or ceased to compute the column {column} of {} as version {version} \
+                 does, and no change says so",
                 table.name
             ))
         };
@@ -127,34 +130,93 @@ impl<'a> LeftOff<'a> {
                 return Err(refusal(version, &column.name));
             }
         }
-        if let Some(staged) = &self.app.staged
-            && let Some(column) = recomputed(staged, table, &read)
-            && self.has_spread(staged.version).await?
-        {
-            return Err(refusal(staged.version, &column.name));
-        }
-        Ok(())
+        let change = self.change_of_formula(table, &read).await?;
+        change.map_or(Ok(()), |(version, column)| Err(refusal(version, &column.name)))
     }
 
-    /// Whether a database may have taken the staged version since.
-    async fn has_spread(&self, staged: Version) -> Result<bool> {
-        let now = databases_at(self.lake, self.scan, self.view, staged).await?;
-        let mut has_spread = false;
+    /// A version whose formula for a column some database may have taken or left since.
+    async fn change_of_formula<'c>(
+        &self,
+        table: &Table,
+        read: &[&'c Column],
+    ) -> Result<Option<(Version, &'c Column)>> {
+        if self.seen.is_empty() && self.unseen.is_empty() {
+            return Ok(None);
+        }
+        let (now, mut found) = (self.other_formulas(self.app, self.view, table, read).await?, None);
         for since in self.seen.iter().chain(&self.unseen) {
+            let app = since.app(self.lake, self.app, self.scan.cut).await?;
             // From before the app, a consumer has no older rows.
-            if since.is_moment() && since.app(self.lake, self.app, self.scan.cut).await?.is_none() {
+            if since.is_moment() && app.is_none() {
                 continue;
             }
-            let then = match self.view_at(*since).await? {
-                Some(view) => databases_at(self.lake, self.scan, view, staged).await?,
-                None => BTreeSet::new(),
+            let then = match app.zip(self.view_at(*since).await?) {
+                Some((app, view)) => self.other_formulas(&app, view, table, read).await?,
+                None => BTreeMap::new(),
             };
-            match now.is_subset(&then) {
-                true if self.seen.contains(since) => return Ok(false),
-                is_same => has_spread |= !is_same,
+            let has_changed = |db| now.get(db).map(|it| it.0) != then.get(db).map(|it| it.0);
+            match now.iter().chain(&then).find(|it| has_changed(it.0)) {
+                None if self.seen.contains(since) => return Ok(None),
+                change => found = found.or(change.map(|it| *it.1)),
             }
         }
-        Ok(has_spread)
+        Ok(found)
+    }
+
+    /// The databases that computed one of these columns otherwise than `table` does.
+    async fn other_formulas<'c>(
+        &self,
+        app: &App,
+        view: View,
+        table: &Table,
+        read: &[&'c Column],
+    ) -> Result<BTreeMap<DbId, (Version, &'c Column)>> {
+        let mut all = BTreeMap::new();
+        for other in other_versions(self.lake, app, self.scan, view).await? {
+            if let Some(column) = recomputed(&other.version, table, read) {
+                all.extend(other.databases.iter().map(|db| (*db, (other.version.version, column))));
+            }
+        }
+        Ok(all)
+    }
+
+    /// The updates that give a database the defaults of a release that it is kept from have the time and
+    /// LSN of an earlier record too. Its upgrade gives them again.
+    pub async fn check_held_back_defaults(&self, table: &Table, follower: &Follower) -> Result<()> {
+        let mut filled = columns_read(table, self.scan);
+        filled.retain(|it| {
+            it.fills_older_rows() && (Version(2)..=self.app.held_back).contains(&it.added_in)
+        });
+        let mut bounds = self.seen.iter().chain(&self.unseen);
+        if filled.is_empty() || !follower.replays || !bounds.any(|it| it.is_by_record()) {
+            return Ok(());
+        }
+        let mut heard = self.app.held_back;
+        for since in self.seen.iter().chain(&self.unseen) {
+            let then = match since.app(self.lake, self.app, self.scan.cut).await? {
+                None if since.is_moment() => continue,
+                then => then.map_or(Version(0), |it| it.held_back),
+            };
+            if self.seen.contains(since) {
+                filled.retain(|it| it.added_in > then);
+            }
+            if since.is_by_record() {
+                heard = heard.min(then);
+            }
+        }
+        filled.retain(|it| it.added_in > heard);
+        let Some(column) = filled.into_iter().max_by_key(|it| it.added_in) else { return Ok(()) };
+        let versions = by_version(self.lake, self.scan, self.view).await?;
+        for (version, _) in versions.range(Version(1)..column.added_in) {
+            if self.lake.version(self.scan.app, *version).await?.schema.table(table.id).is_some() {
+                return Err(load_again(&format!(
+                    "a database that has yet to take version {} shows a value in the column {} of {}, and \
+                     no change after that time or LSN says so",
+                    column.added_in, column.name, table.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Whoever replays the changes after a lost moment holds rows that no change will undo. The lake
@@ -187,21 +249,6 @@ impl<'a> LeftOff<'a> {
              older copy",
         ))
     }
-}
-
-/// Those of a scan's databases that were at a version.
-pub async fn databases_at(
-    lake: &Lake,
-    scan: &Scan,
-    view: View,
-    version: Version,
-) -> Result<BTreeSet<DbId>> {
-    let focus = Focus { changes_until: None, ..scan.focus.clone() };
-    let scan = Scan { cut: view.cut, focus, ..scan.clone() };
-    let scans =
-        Vec::from_iter(ShardId::all(view.shards).map(|shard| Scan { shard, ..scan.clone() }));
-    let searches = Vec::from_iter(scans.iter().map(|it| lake.databases_at(it, version)));
-    Ok(try_join_all(searches).await?.into_iter().flatten().collect())
 }
 
 /// `None` for what the lake has lost or no longer keeps.

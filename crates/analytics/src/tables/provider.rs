@@ -1,6 +1,7 @@
 //! A table of the lake, for DataFusion's planner.
 
-use super::left_off::{LeftOff, databases_at};
+use super::left_off::LeftOff;
+use super::other_versions::other_versions;
 use super::pushdown::{Bounds, in_both};
 use super::rekeyed::FeedKey;
 use super::remade::{Follower, Unseen};
@@ -178,7 +179,7 @@ impl LakeTable {
         if self.kind != Kind::View {
             return Ok(retyped_columns(version, &self.table)?.into_iter().map(|it| it.0).collect());
         }
-        let query = ViewQuery::new(&self.app, &self.table, self.view.time)?;
+        let query = ViewQuery::new(&self.app, &self.table, self.view.time, &[])?;
         for table in query.tables().filter_map(|id| self.app.version.schema.table(id)) {
             if !retyped_columns(version, table)?.is_empty() {
                 return Ok(self.table.columns.iter().map(|column| column.id).collect());
@@ -232,22 +233,13 @@ impl LakeTable {
         columns: &[ColumnId],
         scan: &mut Scan,
     ) -> Result<Option<Computed>, Error> {
+        let others = other_versions(&self.reader.lake, &self.app, scan, self.view);
         if self.kind == Kind::View {
-            let mut query = ViewQuery::new(&self.app, &self.table, self.view.time)?;
-            if let Some(staged) = &mut query.staged {
-                staged.databases = self.staged_databases(scan).await?;
-            }
+            let query = ViewQuery::new(&self.app, &self.table, self.view.time, &others.await?)?;
             return Ok(Some(Computed::View(query.into())));
         }
-        let mut generator = Generator::new(&self.app, &self.table, columns)?;
-        if let Some(staged) = generator.as_mut().and_then(|it| it.staged.as_mut()) {
-            staged.databases = self.staged_databases(scan).await?;
-        }
+        let generator = Generator::new(&self.app, &self.table, columns, others).await?;
         Ok(generator.inspect(|it| it.widen(scan)).map(|it| Computed::Columns(it.into())))
-    }
-
-    async fn staged_databases(&self, scan: &Scan) -> Result<BTreeSet<DbId>, Error> {
-        databases_at(&self.reader.lake, scan, self.view, self.app.version.version.next()).await
     }
 
     /// A view is cut up as the largest of its tables is.
@@ -287,6 +279,7 @@ impl LakeTable {
         let staged = left_off.unheard_stages().await?;
         follower.check_names(lake, app, &self.table, scan, &staged).await?;
         left_off.check_formulas(&self.table).await?;
+        left_off.check_held_back_defaults(&self.table, &follower).await?;
         left_off.check_not_lost().await?;
         FeedKey::of(&self.app, &self.table, &follower, scan)
     }

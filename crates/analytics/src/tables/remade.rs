@@ -17,7 +17,7 @@ pub enum Since {
     Lsn(Lsn),
     AnySnapshot,
     AnyTimeOrLsn,
-    /// It picks records by an equality, as a look-up does.
+    /// It names a record by a constant, as a look-up does.
     ChosenLsns,
 }
 
@@ -33,6 +33,11 @@ impl Since {
 
     pub(super) fn is_moment(self) -> bool {
         matches!(self, Self::Snapshot(_) | Self::Time(_))
+    }
+
+    /// Whether it leaves out the updates that a snapshot adds to earlier records.
+    pub(super) fn is_by_record(self) -> bool {
+        matches!(self, Self::Time(_) | Self::AnyTimeOrLsn)
     }
 
     /// The app as it was there, if the place is known and the app had a version.

@@ -209,9 +209,8 @@ async fn a_join_with_no_equality_keeps_its_rows_when_memory_is_short() {
     // Whether a part ends with the last row depends on the memory.
     for (cores, mib) in [(1, 48), (1, 64), (4, 48), (4, 64), (4, 80)] {
         let cramped = lab.analyst(0, cores, mib << 20, false);
-        for query in ["INNER", "LEFT", "RIGHT"].map(totals) {
+        for query in ["INNER", "LEFT", "RIGHT", "FULL"].map(totals) {
             assert_eq!(cramped.rows(&query).await, roomy.rows(&query).await, "{mib} MiB: {query}");
         }
-        cramped.refuses(&totals("FULL"), "TOO_LARGE", "memory").await;
     }
 }

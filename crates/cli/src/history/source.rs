@@ -148,6 +148,8 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
     connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     connection.execute_batch("PRAGMA synchronous = OFF; PRAGMA foreign_keys = OFF")?;
     let (mut text, mut first_line) = (String::new(), 1);
+    // How many rows had been written by the last `COMMIT`.
+    let mut committed = None;
     for line in 1.. {
         let mut limited = (&mut dump).take(STATEMENT_BYTES as u64);
         let read = limited.read_line(&mut text).with_context(|| {
@@ -167,8 +169,12 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
                 "a comment from line {first_line} on would hide the SQL after a bare carriage \
                  return: save the file with line feeds"
             );
+            // After its `COMMIT`, apsw makes a table and rolls that back, so that the schema is read again.
+            let is_harmless =
+                committed == Some(connection.total_changes()) && sql.trim() == "ROLLBACK;";
+            let was_open = !connection.is_autocommit();
             ensure!(
-                !rolls_back(sql),
+                is_harmless || !rolls_back(sql),
                 "line {first_line} says that the dump failed, so rows are missing from it: make it \
                  again, or use `sqlite3 FILE .recover` if the file is damaged"
             );
@@ -176,6 +182,9 @@ fn run_dump(mut dump: impl BufRead, database: &Path) -> Result<()> {
             connection
                 .execute_batch(sql)
                 .map_err(|error| anyhow!("line {first_line}: {}", cause(&error)))?;
+            if was_open && connection.is_autocommit() {
+                committed = Some(connection.total_changes());
+            }
             (text, first_line) = (String::new(), line + 1);
         }
         if read == 0 {
@@ -263,7 +272,10 @@ mod tests {
         assert_eq!(read_bytes(dump.as_bytes()), Ok("one;\ntwo".into()));
         let undone = dump.replace("COMMIT;", "SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; COMMIT;");
         assert_eq!(read_bytes(undone.as_bytes()), Ok("one;\ntwo".into()));
+        let reread = format!("{dump}\nBEGIN;\nCREATE TABLE no_such_table(x);\nROLLBACK;\n");
+        assert_eq!(read_bytes(reread.as_bytes()), Ok("one;\ntwo".into()));
         for (bad, cause) in [
+            (format!("{dump}\nBEGIN;\nINSERT INTO t VALUES (3);\nROLLBACK;"), "the dump failed"),
             (dump.replace("COMMIT;", ""), "before its COMMIT"),
             (dump.replace("COMMIT;", "ROLLBACK; -- due to errors\n"), "the dump failed"),
             (dump.replace("COMMIT;", "/* why */\n rollback transaction;"), "the dump failed"),

@@ -10,7 +10,7 @@ import { row, table } from "../grid.js";
 import { refresh } from "../navigation.js";
 import { rememberNodes } from "../node.js";
 import { badge, card, errorNotice, meter } from "../widgets.js";
-import { rollouts } from "./rollouts.js";
+import { rollouts, stoppedRollouts } from "./rollouts.js";
 
 /** @import {Child} from "../dom.js" */
 
@@ -24,22 +24,37 @@ const UNKNOWN = "Unknown";
 
 export async function overview() {
   const verdict = h("span", "chips");
-  const showVerdict = (/** @type {Child[]} */ ...parts) =>
+  /** @type {{problems: number, at: number} | undefined} It is unknown while the figures are old. */
+  let found;
+  let stopped = 0;
+  const showVerdict = () => {
+    const problems = found?.problems && badge(count(found.problems, "problem"), "bad");
+    const parts = [
+      found ? problems || (!stopped && badge("Healthy", "good")) : badge(UNKNOWN, "warn"),
+      stopped > 0 && badge(count(stopped, "stopped rollout"), "warn"),
+      found && h("span", "hint", `as of ${clock(found.at)}`),
+    ];
     patch(verdict, h("span", "chips", parts));
+  };
   const cluster = live(
     async (signal) => {
       const status = await get("/v1/status", {}, signal);
       rememberNodes(status.nodes);
-      const { healthy, problems } = status;
-      showVerdict(
-        healthy ? badge("Healthy", "good") : badge(count(problems.length, "problem"), "bad"),
-        h("span", "hint", `as of ${clock(Date.now())}`),
-      );
+      found = { problems: status.problems.length, at: Date.now() };
+      showVerdict();
       return report(status);
     },
-    () => showVerdict(badge(UNKNOWN, "warn")),
+    () => {
+      found = undefined;
+      showVerdict();
+    },
   );
-  const apps = live(async (signal) => [h("div", "rollouts", await rollouts(signal))]);
+  const apps = live(async (signal) => {
+    const cards = await rollouts(signal);
+    stopped = stoppedRollouts();
+    showVerdict();
+    return [h("div", "rollouts", cards)];
+  });
   const heading = h("div", "heading", h("h1", "", "Overview"), verdict);
   return { title: "Overview", content: [heading, ...(await Promise.all([cluster, apps]))] };
 }

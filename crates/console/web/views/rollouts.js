@@ -23,10 +23,13 @@ const USE_IS_FORGOTTEN = "A group forgets its clients' use when its leader chang
 
 /** @type {Map<string, number>} How much each app needed attention when it was last asked about. */
 const urgencies = new Map();
+const STOPPED = 3;
+
+export const stoppedRollouts = () => [...urgencies.values()].filter((it) => it === STOPPED).length;
 
 /** @param {any} app */
 function urgency({ rollout, failed_upgrades: failed }) {
-  if (rollout?.state === "stopped") return 3;
+  if (rollout?.state === "stopped") return STOPPED;
   return failed.length > 0 ? 2 : Number(rollout?.state in HOLDING);
 }
 

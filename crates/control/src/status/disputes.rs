@@ -1,9 +1,26 @@
 //! What `status` says of members that hold different histories of a group.
 
-use super::Findings;
+use super::{Findings, Problem};
 use std::collections::BTreeMap;
 
 impl Findings<'_> {
+    /// It is no problem, since the groups serve and have all their members.
+    pub(super) fn check_parted(&mut self) {
+        for (node, status) in &self.survey.nodes {
+            let Some(folders) = status.parted.as_ref().filter(|it| !it.is_empty()) else {
+                continue;
+            };
+            let (name, folders) = (self.names([node]).concat(), folders.join(", "));
+            self.warnings.push(Problem {
+                what: format!(
+                    "{name} has set aside replicas of another history, which may have acknowledged \
+                     writes that their groups lack. They are in its folder parted/: {folders}"
+                ),
+                remedy: "delete each once you are sure that you don't want its writes".into(),
+            });
+        }
+    }
+
     pub(super) fn check_disputes(&mut self) {
         let mut sides = BTreeMap::<_, Vec<_>>::new();
         for (node, status) in &self.survey.nodes {

@@ -205,6 +205,14 @@ impl Buffer {
         self.usage.by_database.get(&db).map_or(0, |used| used.bytes)
     }
 
+    /// The same for its records from `number` on. A spool file that has some of those counts in full.
+    pub fn bytes_from(&self, db: DbId, number: u64) -> u64 {
+        let segments = self.queues_of(db).flat_map(|queue| &self.queues[queue].segments);
+        let spooled = segments.filter(|it| it.end > number).map(|it| it.weight_of(db));
+        let fresh = self.newest_fresh_of(db).take_while(|it| it.0 >= number);
+        spooled.chain(fresh.map(|(_, record)| weight(record))).sum()
+    }
+
     /// One database's records in memory, the newest first, with their numbers. It visits no others.
     pub fn newest_fresh_of(&self, db: DbId) -> impl Iterator<Item = (u64, &Record)> {
         let mut next = self.usage.by_database.get(&db).and_then(|used| used.last);

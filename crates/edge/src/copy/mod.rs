@@ -9,6 +9,7 @@
 mod draft;
 mod reader;
 mod receiver;
+mod room;
 mod salvage;
 
 use crate::buffer::Segment;
@@ -100,6 +101,7 @@ pub struct Copies {
     /// How many copies in a row have ended at damage.
     failures: u32,
     receiving: Option<Receiving>,
+    pub cramped: Option<room::Cramped>,
     /// The attempt that made this replica, whose sender may not have heard so.
     installed: Option<u64>,
 }
@@ -131,10 +133,12 @@ impl Copies {
 }
 
 impl Env {
-    /// The log for laggards takes half of the disk's room at most, so that it never stops writes.
+    /// The log for laggards takes half of the disk's room at most, so that it never stops writes. So do
+    /// the log's spare segments.
     pub fn bound_held_log(&mut self) {
         let room = self.raft.log_bytes().midpoint(self.room.left_on_disk());
         self.raft.set_log_room(room.min(self.config.held_log_bytes));
+        self.raft.set_room_for_spares(self.room.left_on_disk());
     }
 
     /// A member keeps its log in memory until a checkpoint, so it gets none while those are behind.

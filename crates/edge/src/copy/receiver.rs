@@ -161,7 +161,8 @@ impl Group {
                 }
                 Err(Failure::Write(error)) => {
                     tracing::warn!(group = %id, %error, "a copy was dropped");
-                    group.copies.receiving = None;
+                    let dropped = group.copies.receiving.take().expect("it stays while it writes");
+                    group.note_dropped_copy(env, dropped.base, &error);
                     return discard(env, replica::folder(id, generation));
                 }
                 Err(Failure::Sync(error)) => return env.stop(error),

@@ -9,6 +9,7 @@ use crate::leader::{Call, Latest, NewsDue, Ticket};
 use tidewater_engine::Context;
 use tidewater_model::follow::{self, Follow, Followed, News, Standing, WatchId};
 use tidewater_model::home::{GroupReply, Refusal};
+use tidewater_model::memory::{Claim, MEMORY, claimed};
 use tidewater_model::record::Record;
 use tidewater_model::sql::check_app;
 use tidewater_model::{AppId, Code, DbId, Error, Lsn, Timestamp, Version};
@@ -16,6 +17,8 @@ use tidewater_replication::Disk;
 
 /// News shares a connection with Raft, so one reply has only so much of its records.
 const NEWS_BYTES: u64 = 256 << 10;
+/// A smaller read claims no memory. The number of reads that a node asks for at once bounds those.
+const CLAIMED_BYTES: u64 = 2 * follow::PAGE_BYTES;
 
 impl Home<'_> {
     pub(super) fn follow(&mut self, call: Call, what: Follow) {
@@ -95,13 +98,19 @@ impl Home<'_> {
         let end = self.replica.state.databases[&db].position.lsn.next();
         let (until, segments) = match page(after, &fresh, end) {
             Ok(Followed::InLake { until }) => (until, self.replica.buffer.segments_of(db)),
-            page => return self.tell_or_refuse(call, page),
+            Ok(page) => {
+                let page = claim_to_read(page.bytes() as u64).map(|claim| holding(page, claim));
+                return self.tell_or_refuse(call, page);
+            }
+            Err(error) => return self.refuse(call, error),
         };
         let folder = self.replica.pages.folder.clone();
         // A file that can't be read has been confirmed since, or is being mended for the lake.
         let read = move |disk: &dyn Disk| {
+            let claim =
+                claim_to_read(segments.iter().map(|it| it.weight_of(db)).max().unwrap_or(0))?;
             let spooled = spooled_after((disk, &folder), segments, db, after).unwrap_or_default();
-            page(after, &Vec::from_iter(&spooled), until)
+            page(after, &Vec::from_iter(&spooled), until).map(|page| holding(page, claim))
         };
         self.spawn(Some(call), read, move |home, page| home.tell_or_refuse(call, page));
     }
@@ -185,11 +194,37 @@ impl Home<'_> {
     }
 }
 
+/// Records are held twice, as they are and encoded. A follower who is refused asks again.
+fn claim_to_read(bytes: u64) -> Result<Option<Claim>, Error> {
+    if bytes < CLAIMED_BYTES {
+        return Ok(None);
+    }
+    let mut claim = MEMORY.claim(follow::FOLLOWERS);
+    claim.resize((2 * bytes as usize).min(MEMORY.limit_bytes() / 4)).map_err(|_| {
+        Code::Unavailable
+            .error("the database's home has no memory free to read its changes: try again")
+    })?;
+    claim.start_draining();
+    Ok(Some(claim))
+}
+
+/// Keeps the claim until the page has been sent.
+fn holding(mut page: Followed, claim: Option<Claim>) -> Followed {
+    if let Followed::Records(records) = &mut page
+        && let Some((last, claim)) = records.last_mut().zip(claim)
+        // A small page may be handed to a follower on this node as it is, and stay with it.
+        && last.changes.0.len() as u64 >= CLAIMED_BYTES
+    {
+        last.changes.0 = claimed(last.changes.0.clone(), claim);
+    }
+    page
+}
+
 /// The page that follows an LSN. `records` are later ones, and the home has no more before `end`.
 fn page(after: Lsn, records: &[&Record], end: Lsn) -> Result<Followed, Error> {
     let is_too_large = |record: &Record| record.changes.0.len() > follow::RECORD_BYTES;
     let next = following(after, records.iter().copied());
-    let next = next.take_while(|(before, it)| *before < follow::PAGE_BYTES && !is_too_large(it));
+    let next = next.take_while(|(before, it)| follow::joins_page(*before, it) && !is_too_large(it));
     let page = Vec::from_iter(next.map(|it| it.1.clone()));
     match records.iter().find(|record| record.event.parts().is_empty()) {
         _ if !page.is_empty() => Ok(Followed::Records(page)),

@@ -8,7 +8,7 @@ use super::Home;
 use crate::census::failed_version;
 use crate::leader::is_put_off;
 use std::borrow::Cow;
-use tidewater_engine::{App, not_rolled_out, was_withdrawn};
+use tidewater_engine::{App, not_rolled_out};
 use tidewater_model::home::NewDatabase;
 use tidewater_model::planted::planted;
 use tidewater_model::{AppId, Code, DbId, Error, Result, Version};
@@ -18,7 +18,8 @@ impl Home<'_> {
         self.leader.apps.get(self.replica.state.databases.get(&db)?.identity.app?)
     }
 
-    /// A database's app, up to the version that it may take. One that a preview has shown counts as taken.
+    /// A database's app, up to the version that it may take. One that a preview has shown counts as taken,
+    /// unless it was withdrawn.
     pub(super) fn app_of(&self, db: DbId) -> Option<Cow<'_, App>> {
         let app = self.whole_app_of(db)?;
         if !app.holds_back() {
@@ -27,13 +28,19 @@ impl Home<'_> {
         let database = &self.replica.state.databases[&db];
         let identity = &database.identity;
         let latest = self.leader.locks.latest(db);
-        let version = match latest {
-            Some(latest) => latest.version.max(latest.previewed.0),
-            None => identity.previewed.map_or(identity.version, |it| identity.version.max(*it)),
+        let (stored, previewed) = match latest {
+            Some(latest) => (latest.version, latest.previewed.0),
+            None => (identity.version, identity.previewed.map_or(Version(0), |it| *it)),
         };
+        let version = stored.max(app.last_standing(previewed));
         let has_failed = failed_version(database) == Some(app.newest())
             && latest.is_none_or(|it| it.failed_upgrade && !it.is_put_off);
-        Some(Cow::Owned(app.held_at(app.open_to(&identity.name, version, has_failed))))
+        let stopped_by = app.rollout().and_then(|it| it.stopped_by.as_deref());
+        let has_forgotten = identity.failed_upgrade.is_none()
+            && latest.is_none_or(|it| !it.is_put_off)
+            && stopped_by.is_some_and(|it| it.contains(&db));
+        let open = app.open_to(&identity.name, version, has_failed || has_forgotten);
+        Some(Cow::Owned(app.held_at(open)))
     }
 
     /// The version at which a database starts.
@@ -58,10 +65,14 @@ impl Home<'_> {
         let mut open = last.version;
         if let Some(rollout) = &last.rollout {
             open = self.begin_work(db).newest;
+            // A database that is held is given an app which lacks the withdrawal.
+            if let Some((app, asked)) = self.leader.apps.get(app).zip(asked)
+                && open < last.version
+                && app.is_withdrawn(asked)
+            {
+                return Err(app.was_withdrawn(asked));
+            }
             if let Some(asked) = asked.filter(|it| open < *it && *it <= last.version) {
-                if self.leader.apps.get(app).is_some_and(|it| it.is_withdrawn(asked)) {
-                    return Err(was_withdrawn(&last.app_name, asked));
-                }
                 return Err(not_rolled_out(
                     rollout,
                     &last.app_name,

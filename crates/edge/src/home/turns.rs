@@ -1,4 +1,4 @@
-//! Makes commits wait while the lake or the checkpoints are behind, and upgrades while others have
+//! Makes commits wait while the lake, the checkpoints or a move are behind, and upgrades while others have
 //! the memory for them.
 
 use super::Home;
@@ -36,6 +36,9 @@ impl Home<'_> {
             && (self.env.are_checkpoints_behind() || self.env.room.is_follower_behind(id))
         {
             return Err("the home's members are still writing earlier changes to their files");
+        }
+        if !holds_up_reads && self.outruns_its_move(db) {
+            return Err("the database is being written faster than it can be moved");
         }
         let (backlog, queue) = (&mut self.leader.shipper.backlog, self.replica.buffer.queue_of(db));
         match backlog.has_room(queue, db, cost) || holds_up_reads && backlog.take_for_reads(cost) {

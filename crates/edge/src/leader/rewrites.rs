@@ -17,8 +17,7 @@ use tidewater_model::{DbId, Lsn, Position, Version};
 const REST_FACTOR: u32 = 4;
 const LEAST_REST: Duration = Duration::from_secs(1);
 
-/// Begins the cause that is listed for an upgrade which only has to wait.
-pub const PUT_OFF: &str = "the upgrade is large, and starts again by itself";
+pub use tidewater_model::rollout::PUT_OFF;
 
 pub fn is_put_off(failure: Option<&(Version, String)>) -> bool {
     failure.is_some_and(|(_, cause)| cause.starts_with(PUT_OFF))

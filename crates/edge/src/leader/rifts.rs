@@ -91,8 +91,13 @@ impl Rifts {
 
     fn seek_witness(&mut self, env: &mut Env, replica: &Replica, log: &mut Log) {
         let (group, state) = (replica.id, &replica.state);
+        // A leader has applied all that was committed. But a reseed may have given up a mark that
+        // fast clocks dated, and doesn't move the group's time past it.
+        let has_all_marks =
+            !env.raft.is_vouched(group) && state.lineage.reseeded_at == Timestamp(0);
         if let Some(mark) = self.vouching.new_mark(env, group)
-            && state.lineage.sender(group, state.time, state.retired).has_lost(mark)
+            && (state.lineage.sender(group, state.time, state.retired).has_lost(mark)
+                || has_all_marks && mark > state.time)
         {
             self.refute(env, replica, log, Rift::Forgot(mark), state.time);
         }

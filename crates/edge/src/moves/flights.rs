@@ -186,6 +186,7 @@ impl Home<'_> {
                     offer.parcel.parts.iter().zip(had_records).zip(outcomes)
                 {
                     if self.is_current(part.head.db, part.head.stamp) {
+                        self.leaving(part.head.db).brake.note_taken(part.bytes());
                         self.take_outcome(part.head.db, had_records, outcome);
                     }
                 }

@@ -76,6 +76,11 @@ impl Link {
         }
     }
 
+    /// Whether what is offered is on its way or being taken, however slowly.
+    pub fn is_flowing(&self, now: Duration) -> bool {
+        !self.is_busy && now < self.silent_since + RESEND_AFTER
+    }
+
     pub fn answers(&self, now: Duration) -> bool {
         self.last_taken.is_some_and(|at| now < at + RESEND_AFTER)
     }

@@ -11,6 +11,7 @@
 //! answered, so a part's [`Stamp`] is all that the target needs to ignore a late one.
 
 mod apply;
+mod brake;
 mod flights;
 mod link;
 mod overlap;
@@ -106,6 +107,10 @@ impl Part {
     /// What its records add to the target's buffer.
     fn weight(&self) -> u64 {
         self.records.iter().map(crate::buffer::weight).sum()
+    }
+
+    fn bytes(&self) -> u64 {
+        self.weight() + (self.pages.numbers().len() * tidewater_engine::PAGE_BYTES) as u64
     }
 }
 

@@ -1,5 +1,6 @@
 //! The source's leader: takes each database through its rounds of copying, and answers who asked.
 
+use super::brake::Brake;
 use super::link::Link;
 use super::speed::Speed;
 use super::{Outcome, Stamp};
@@ -66,6 +67,7 @@ pub(super) struct Leaving {
     /// The pages that have changed since this round began.
     pub changed: BTreeSet<u32>,
     pub rounds: u32,
+    pub brake: Brake,
     pub parts_in_flight: u32,
     /// The number, in the database's queue, from which records are still to be sent.
     pub records_from: u64,
@@ -91,6 +93,11 @@ pub(super) enum Records {
 impl Leaving {
     pub fn has_unsent_pages(&self) -> bool {
         !self.unsent.is_empty() || !self.resend.is_empty()
+    }
+
+    /// Whether it has been copied once, and is sending what has been written since.
+    pub fn is_catching_up(&self) -> bool {
+        self.phase == Phase::Copying && self.rounds > 1
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -122,9 +129,12 @@ impl Moves {
         self.credit <= 0 && !self.links.is_empty()
     }
 
-    pub fn note_changed(&mut self, db: DbId, delta: &Delta) {
+    /// Notes a commit, whose record has this weight.
+    pub fn note_changed(&mut self, db: DbId, delta: &Delta, weight: u64, now: Duration) {
         if let Some(leaving) = self.leaving.get_mut(&db) {
-            leaving.changed.extend(delta.patches().map(|patch| patch.number));
+            let pages =
+                delta.patches().filter(|patch| leaving.changed.insert(patch.number)).count();
+            leaving.brake.note_written(weight + (pages * PAGE_BYTES) as u64, now);
         }
     }
 }
@@ -203,6 +213,7 @@ impl Home<'_> {
                 resend: VecDeque::new(),
                 changed: BTreeSet::new(),
                 rounds: 0,
+                brake: Brake::default(),
                 parts_in_flight: 0,
                 records_from: 0,
                 records_to: None,
@@ -228,6 +239,7 @@ impl Home<'_> {
         (leaving.born, leaving.records_from, leaving.rounds) = (None, 0, 0);
         (leaving.unsent, leaving.blocked_since) = (0..u32::MAX, None);
         leaving.changed.clear();
+        leaving.brake = Brake::default();
         self.start_round(db);
     }
 
@@ -245,6 +257,7 @@ impl Home<'_> {
         leaving.resend = std::mem::take(&mut leaving.changed).into_iter().collect();
         (leaving.stamp, leaving.parts_in_flight, leaving.records) = (stamp, 0, Records::Unsent);
         (leaving.rounds, leaving.records_to) = (leaving.rounds + 1, None);
+        leaving.brake.start_round();
         self.queue_for_sending(db);
     }
 
@@ -277,7 +290,16 @@ impl Home<'_> {
     /// Whether another round would shorten the pause.
     pub(super) fn is_far_behind(&self, db: DbId) -> bool {
         let leaving = &self.leader.moves.leaving[&db];
-        leaving.changed.len() * PAGE_BYTES > self.env.config.parcel_bytes && leaving.rounds < ROUNDS
+        self.unsent_bytes(db) > self.env.config.parcel_bytes
+            && leaving.rounds < ROUNDS
+            && !leaving.brake.is_outrun()
+    }
+
+    /// What has been written that the present round doesn't send.
+    fn unsent_bytes(&self, db: DbId) -> usize {
+        let leaving = &self.leader.moves.leaving[&db];
+        let records = self.replica.buffer.bytes_from(db, leaving.records_from) as usize;
+        leaving.changed.len() * PAGE_BYTES + records
     }
 
     /// Decides what follows, now that a part has been answered.
@@ -289,6 +311,8 @@ impl Home<'_> {
             self.queue_for_sending(db);
         } else if leaving.parts_in_flight > 0 {
         } else if is_far_behind {
+            let unsent = self.unsent_bytes(db);
+            self.leaving(db).brake.note_unsent(unsent);
             self.start_round(db);
         } else {
             leaving.phase = Phase::Ready;

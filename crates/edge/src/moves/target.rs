@@ -88,7 +88,7 @@ impl Home<'_> {
         let Offer { number, time, urgent, mut parcel, .. } = offer;
         let source = parcel.source.group;
         overlap.leave_out_of(&mut parcel);
-        let pages: u64 = parcel.parts.iter().map(|part| u64::from(part.count)).sum();
+        let pages: u64 = parcel.parts.iter().map(|part| u64::from(self.pages_added_by(part))).sum();
         let fits = pages * (tidewater_engine::PAGE_BYTES as u64) < self.env.room.left_on_disk();
         let weight = parcel.parts.iter().map(Part::weight).sum();
         let room = fits && self.env.room.claim_for_move(self.replica.id, weight);
@@ -114,6 +114,13 @@ impl Home<'_> {
             true => self.stage(item, None, commit),
             false => self.stage_last(item, commit),
         }
+    }
+
+    /// A database's first part has found room for all the pages that it had then.
+    fn pages_added_by(&self, Part { head, count, .. }: &Part) -> u32 {
+        let arriving =
+            self.replica.state.arriving.get(&head.db).filter(|it| it.epoch == head.epoch);
+        count.saturating_sub(arriving.map_or(0, |it| it.stored.extent.pages))
     }
 
     /// The items that go before a parcel for which there is no room, and what it then adds to the

@@ -11,11 +11,12 @@ use crate::pages::{FileId, WholePages};
 use crate::peer::{Body, PeerMessage};
 use crate::replica::Replica;
 use rand::seq::IndexedRandom;
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{io, ops::Range, sync::Arc, time::Duration};
+use std::{hash::BuildHasher, io, ops::Range, sync::Arc, time::Duration};
 use tidewater_model::record::Record;
-use tidewater_model::{DbId, NodeId};
+use tidewater_model::{DbId, GroupId, NodeId};
 use tidewater_replication::{Disk, LogId};
 
 /// Pages are fetched four blocks at a time, since damage seldom stops at one.
@@ -52,6 +53,21 @@ pub enum Message {
     /// The last committed entry of each recent term. A member that is too far behind for the leader's
     /// log hears of no commits, and may hold the last sound records in entries that it hasn't applied.
     Committed(Vec<LogId>),
+}
+
+impl Message {
+    /// Names what it lends in this group, if anything.
+    pub fn load(&self, group: GroupId) -> Option<u64> {
+        match self {
+            Self::Pages { file, span, .. } => {
+                Some(FxBuildHasher.hash_one((group, file.db, file.born, span)))
+            }
+            Self::Records { queue, first, .. } => {
+                Some(FxBuildHasher.hash_one((group, queue, first)))
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -190,8 +206,11 @@ impl Group {
         let (id, applied) = (self.replica.id, self.replica.last_applied());
         // In line with checkpoints, so that the files hold still.
         env.spawn(JobKind::Files, read, move |core, message| {
-            if let Some(message) = message {
-                core.env.send(to, PeerMessage::new(id, Body::Repair { applied, message }));
+            let Some(message) = message else { return };
+            let message = PeerMessage::new(id, Body::Repair { applied, message });
+            // The member asks on a timer, and can't know that its answer is still on a narrow link.
+            if message.load().is_none_or(|load| !core.env.on_their_way.contains(&load)) {
+                core.env.send(to, message);
             }
         });
     }

@@ -466,3 +466,25 @@ fn the_catalog_gets_its_time_to_object_after_the_lake_has_returned() {
     assert!(!fleet.is_answered(read));
     fleet.reply(read).unwrap();
 }
+
+#[test]
+fn writes_go_on_soon_after_a_followers_disk_has_room_again_whenever_that_is() {
+    let mut fleet = Fleet::new();
+    let (follower, mut longest) = (route(A).members[2], 0.0f64);
+    for phase in 0..23 {
+        // Its measurements of the disk are then out of step with the leader's.
+        fleet.crash(follower);
+        fleet.wait(0.35);
+        fleet.start(follower);
+        fleet.leave_free(follower, 512 << 10);
+        fleet.wait(3.0 + f64::from(phase) / 20.0);
+        assert_eq!(write_until_full(&mut fleet, DB), 0);
+        fleet.disks[&follower].set_capacity(None);
+        let freed_at = fleet.now().steady;
+        while rows(&sql_reply(fleet.run(A, DB, request(&insert(1))))).is_err() {
+            fleet.wait(0.02);
+        }
+        longest = longest.max((fleet.now().steady - freed_at).as_secs_f64());
+    }
+    assert!(longest < 2.0, "writes were refused for {longest} s");
+}

@@ -1,9 +1,10 @@
 //! Copies to a member that lags: what they cost, and that they end.
 
 use crate::fleet::*;
+use crate::storage::{erase, has, mark};
 use std::time::Duration;
-use tidewater_model::NodeId;
 use tidewater_model::home::{GroupCall, GroupReply};
+use tidewater_model::{DbId, NodeId};
 use tidewater_replication::{Disk, SimDisk};
 
 const MEMBER: NodeId = NodeId(3);
@@ -156,24 +157,84 @@ fn a_copy_over_a_narrow_link_sends_each_chunk_once() {
     assert!(wide > 10 && narrow <= wide, "{narrow} messages against {wide}");
 }
 
-#[test]
-fn a_member_with_no_room_for_a_copy_keeps_its_old_replica() {
-    let (mut fleet, _) = large_fleet();
-    let disk = fleet.disks[&MEMBER].clone();
+/// Rewrites the database while the member is down, and leaves it too little room for a copy beside its
+/// old replica. Returns the names in that one's folder.
+fn outgrow_the_member(fleet: &mut Fleet) -> Vec<String> {
     fleet.crash(MEMBER);
-    let old = disk.list(&format!("groups/{A}")).unwrap();
     for part in 0..12 {
         fleet.sql(A, DB, &format!("UPDATE t SET body = randomblob(500) WHERE id / 1000 = {part}"));
     }
     fleet.wait(10.0);
-    disk.set_capacity(Some(1 << 30));
-    disk.set_capacity(Some((1 << 30) - disk.free_bytes().unwrap() + (4 << 20)));
+    fleet.leave_free(MEMBER, 4 << 20);
     fleet.narrow_link = Some(Duration::from_millis(100));
-    fleet.start(MEMBER);
+    fleet.disks[&MEMBER].list(&format!("groups/{A}")).unwrap()
+}
+
+fn check_keeps(fleet: &mut Fleet, old: &[String]) {
     fleet.wait(70.0);
-    let kept = disk.list(&format!("groups/{A}")).unwrap();
+    let kept = fleet.disks[&MEMBER].list(&format!("groups/{A}")).unwrap();
     assert!(old.iter().all(|it| kept.contains(it)), "{old:?} became {kept:?}");
-    disk.set_capacity(None);
+}
+
+#[test]
+fn a_member_with_no_room_for_a_copy_keeps_its_old_replica_until_two_others_prove_whole() {
+    let (mut fleet, _) = large_fleet();
+    let old = outgrow_the_member(&mut fleet);
+    fleet.start(MEMBER);
+    fleet.wait(2.0);
+    fleet.cut.insert(NodeId(2));
+    check_keeps(&mut fleet, &old);
+    fleet.cut.clear();
     messages_to_catch_up(&mut fleet);
     fleet.check_members(A, DB);
+}
+
+#[test]
+fn a_member_that_makes_room_for_a_copy_first_lends_its_last_sound_page() {
+    // No routine check of the files finds the damage first.
+    let mut fleet = Fleet::with(|config| {
+        (config.held_log_bytes, config.checkpoint_every) = (64 << 10, Duration::from_secs(3000));
+    });
+    let idle = DbId(11);
+    fleet.create(A, idle);
+    fleet.fill(A, idle, 1);
+    let (expected, row) = (fleet.contents(A, idle), mark(&mut fleet, idle, 1));
+    (0..12).for_each(|_| fleet.fill(A, DB, 1000));
+    fleet.wait(10.0);
+    outgrow_the_member(&mut fleet);
+    [NodeId(1), NodeId(2)].into_iter().for_each(|node| erase(&fleet, node, &row));
+    fleet.start(MEMBER);
+    fleet.wait(60.0);
+    messages_to_catch_up(&mut fleet);
+    fleet.restart_group(A);
+    assert_eq!(fleet.contents(A, idle), expected);
+    fleet.check_members(A, idle);
+}
+
+#[test]
+fn pages_that_are_lent_over_a_narrow_link_are_not_sent_again_on_their_way() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 10);
+    fleet.wait(10.0);
+    let row = mark(&mut fleet, DB, 1);
+    erase(&fleet, MEMBER, &row);
+    fleet.narrow_link = Some(Duration::from_secs(5));
+    fleet.until("the page is repaired", |fleet| has(fleet, MEMBER, &row));
+    assert!(fleet.on_narrow_link.len() <= 2, "{} are queued", fleet.on_narrow_link.len());
+}
+
+#[test]
+fn a_member_catches_up_if_its_power_is_cut_as_it_frees_its_old_replica() {
+    for steps in [0, 1, 3] {
+        let (mut fleet, _) = large_fleet();
+        outgrow_the_member(&mut fleet);
+        fleet.start(MEMBER);
+        let checkpoint = format!("groups/{A}/checkpoint");
+        fleet.until("it frees it", |fleet| fleet.disks[&MEMBER].open(&checkpoint).is_err());
+        (0..steps).for_each(|_| fleet.step());
+        fleet.crash(MEMBER);
+        fleet.start(MEMBER);
+        messages_to_catch_up(&mut fleet);
+        fleet.check_members(A, DB);
+    }
 }

@@ -194,7 +194,7 @@ pub struct Fleet {
     /// If set, chunks and offers share one link, which takes this long for each.
     pub narrow_link: Option<Duration>,
     /// Each with the time at which it arrives.
-    on_narrow_link: VecDeque<(Duration, NodeId, NodeId, PeerMessage)>,
+    pub on_narrow_link: VecDeque<(Duration, NodeId, NodeId, PeerMessage)>,
     cores: BTreeMap<NodeId, Core>,
     stalled: Vec<(NodeId, Job)>,
     tweak: fn(&mut Config),
@@ -287,6 +287,11 @@ impl Fleet {
     pub fn restart_group(&mut self, group: GroupId) {
         route(group).members.iter().for_each(|node| self.crash(*node));
         route(group).members.iter().for_each(|node| self.start(*node));
+    }
+
+    pub fn leave_free(&self, node: NodeId, bytes: u64) {
+        let disk = &self.disks[&node];
+        disk.set_capacity(Some(disk.used_bytes() + bytes));
     }
 
     pub fn buffered(&mut self, node: NodeId) -> u64 {

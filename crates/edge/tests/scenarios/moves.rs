@@ -529,3 +529,59 @@ fn a_database_moves_though_it_takes_more_than_a_parcel_in_each_round_trip() {
     result(fleet.reply(moving)).unwrap();
     fleet.check_lake(B, DB);
 }
+
+/// Rewrites the database until its move has ended. Returns the longest time in which it took no write.
+fn longest_silence_in_a_move(fleet: &mut Fleet, pause: f64) -> Duration {
+    let (moving, began) = (fleet.send(A, move_to(B, DB)), fleet.now().steady);
+    let (mut written_at, mut silence) = (began, Duration::ZERO);
+    while !fleet.is_answered(moving) {
+        assert!(fleet.now().steady < began + Duration::from_secs(900), "it never moves");
+        let reply = fleet.run(A, DB, request("UPDATE t SET body = randomblob(500)"));
+        silence = silence.max(fleet.now().steady - written_at);
+        if reply.is_ok() {
+            written_at = fleet.now().steady;
+        }
+        fleet.wait(pause);
+    }
+    result(fleet.reply(moving)).unwrap();
+    silence
+}
+
+#[test]
+fn a_database_that_is_written_faster_than_its_link_carries_is_not_sealed_for_long() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 4);
+    fleet.lake.down = true;
+    fleet.narrow_link = Some(Duration::from_secs(2));
+    (0..100).for_each(|_| _ = fleet.sql(A, DB, "UPDATE t SET body = randomblob(500)"));
+    let silence = longest_silence_in_a_move(&mut fleet, 0.05);
+    assert!(silence < Duration::from_secs(8), "it took no write for {silence:?}");
+    fleet.lake.down = false;
+    fleet.check_lake(B, DB);
+}
+
+#[test]
+fn a_database_with_unconfirmed_records_needs_its_room_at_the_target_only_once() {
+    let mut fleet = Fleet::new();
+    (0..12).for_each(|_| fleet.fill(A, DB, 1000));
+    fleet.check_lake(A, DB);
+    fleet.wait(2.0);
+    fleet.lake.takes_no_records = true;
+    fleet.fill(A, DB, 1);
+    route(B).members.into_iter().for_each(|node| fleet.leave_free(node, 11 << 20));
+    fleet.narrow_link = Some(Duration::from_millis(10));
+    result(fleet.call(A, move_to(B, DB))).unwrap();
+    assert_eq!(fleet.contents(B, DB).len(), 12_001);
+}
+
+#[test]
+fn a_database_whose_single_writes_outrun_its_link_moves_without_a_long_seal() {
+    let mut fleet = Fleet::new();
+    fleet.fill(A, DB, 30);
+    fleet.lake.down = true;
+    fleet.narrow_link = Some(Duration::from_secs(7));
+    let silence = longest_silence_in_a_move(&mut fleet, 5.0);
+    crate::open_bug::fails_with("it took no write", || {
+        assert!(silence < Duration::from_secs(30), "it took no write for {silence:?}");
+    });
+}

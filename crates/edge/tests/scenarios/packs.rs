@@ -134,3 +134,15 @@ fn a_checkpoint_that_finds_the_disk_full_at_any_point_goes_on_later() {
     fleet.restart_group(A);
     fleet.check_members(A, DB);
 }
+
+#[test]
+fn the_log_gives_back_its_spare_segments_when_the_disk_is_full() {
+    let mut fleet = Fleet::with(|config| config.checkpoint_bytes = 2 << 20);
+    fleet.fill(A, DB, 20);
+    (0..100).for_each(|_| _ = fleet.sql(A, DB, "UPDATE t SET body = randomblob(500)"));
+    fleet.wait(20.0);
+    // Just under the reserve.
+    route(A).members.into_iter().for_each(|node| fleet.leave_free(node, 900 << 10));
+    fleet.wait(30.0);
+    fleet.fill(A, DB, 1);
+}

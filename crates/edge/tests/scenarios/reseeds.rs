@@ -739,3 +739,37 @@ fn r6_a_reseed_vouches_for_a_group_whose_lead_passes_on_just_then() {
         fleet.fill(A, DB, 1);
     }
 }
+
+/// Only the catalog hears of the write.
+fn is_served_without_a_write_that_fast_clocks_dated(fleet: &mut Fleet) -> bool {
+    let backup = images(fleet, 3);
+    let hour = std::time::Duration::from_secs(3600);
+    fleet.ahead.extend(route(A).members.iter().map(|node| (*node, hour)));
+    fleet.wait(5.0);
+    write(fleet, 1);
+    let Ok(GroupReply::Status(status)) = fleet.call(A, GroupCall::Status) else { panic!() };
+    let marks = NodeCall::Marks(vec![(A, status.sender.unwrap().mark)]);
+    fleet.ahead.clear();
+    restart_with(fleet, &backup);
+    route(A).members.iter().for_each(|node| _ = fleet.core(*node).node_call(marks.clone()));
+    fleet.wait(10.0);
+    fleet.run(A, DB, request("SELECT * FROM t")).is_ok()
+}
+
+#[test]
+fn a_group_that_lacks_writes_which_fast_clocks_dated_stops_on_the_catalogs_word_alone() {
+    let mut fleet = fleet();
+    assert!(!is_served_without_a_write_that_fast_clocks_dated(&mut fleet));
+    reseed(&mut fleet);
+    write(&mut fleet, 1);
+}
+
+#[test]
+fn a_reseeded_group_that_lacks_writes_which_fast_clocks_dated_stops_too() {
+    let mut fleet = fleet();
+    reseed(&mut fleet);
+    let is_served = is_served_without_a_write_that_fast_clocks_dated(&mut fleet);
+    crate::open_bug::fails_with("old rows were served", || {
+        assert!(!is_served, "old rows were served");
+    });
+}

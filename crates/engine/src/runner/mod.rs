@@ -5,6 +5,7 @@
 
 mod alter_column;
 mod beneath;
+mod copies;
 mod doubts;
 mod failed;
 mod limited;
@@ -177,7 +178,10 @@ impl Runner<'_, '_> {
         let (key, mut statement) = match self.connection.statements.take(&call.sql) {
             Some((key, statement)) => (Some(key), statement),
             None => match self.prepare(&call.sql) {
-                Ok((statement, None)) => (Statements::key(&call.sql, &statement), statement),
+                Ok((statement, None)) => {
+                    self.refuse_name_as_text(&call.sql)?;
+                    (Statements::key(&call.sql, &statement), statement)
+                }
                 Ok((statement, Some(pragma))) => return self.pragma(statement, pragma, call),
                 Err(Failure::Statement(error)) if codes::is_plain(&error.code) => {
                     let alter = self.parsing(&call.sql, || AlterColumn::parse(&call.sql))?;

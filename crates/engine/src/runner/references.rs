@@ -7,9 +7,6 @@ use tidewater_model::Code;
 use tidewater_model::schema::Table;
 use tidewater_schema::sql::{Tokens, quote};
 
-/// Alembic copies a table to this name and its own, drops it, and renames the copy.
-const ALEMBICS_COPY: &str = "_alembic_tmp_";
-
 impl Runner<'_, '_> {
     /// An index writes its shadow tables with no regard for children, so a key to one wouldn't hold.
     pub(super) fn refuse_shadow_parents(&self, before: &Shape, after: &Shape) -> Result<(), Stop> {
@@ -36,7 +33,7 @@ impl Runner<'_, '_> {
     /// A failed run leaves its copy behind, so only one that has the rows counts.
     pub(super) fn drops_to_rebuild(&mut self, ddl: &str) -> Result<bool, Failure> {
         let Some(name) = dropped_table(ddl) else { return Ok(false) };
-        let (shape, copy_name) = (self.shape(), format!("{ALEMBICS_COPY}{name}"));
+        let (shape, copy_name) = (self.shape(), alembics_copy(&name));
         let schema = &shape.own.followed.schema;
         let both = schema.table_named(&name).zip(schema.table_named(&copy_name));
         let has_children = || schema.tables.iter().any(|it| keys_to(it, &[&name]) > 0);
@@ -57,6 +54,11 @@ impl Runner<'_, '_> {
         }
         Ok(has_rows)
     }
+}
+
+/// Alembic copies a table to this name, drops it, and renames the copy.
+fn alembics_copy(table: &str) -> String {
+    "_alembic_tmp_".chars().chain(table.chars()).take(50).collect()
 }
 
 fn keys_to(table: &Table, names: &[&str]) -> usize {

@@ -16,7 +16,7 @@ use hyper::StatusCode;
 use hyper::header::{HeaderName, HeaderValue, LOCATION};
 use tidewater_catalog::Forward;
 use tidewater_hrana::http::{Endpoint, Exchange, parse, unread};
-use tidewater_hrana::refuse_stray;
+use tidewater_hrana::{TextGuard, refuse_stray};
 use tidewater_model::sql::{Output, SqlError, SqlRequest};
 use tidewater_model::{Code, Error, NodeId, Position, Result};
 
@@ -112,8 +112,9 @@ impl Call<'_> {
             }
         }
 
+        let guard = headers.client.and_then(|client| TextGuard::of(client, &request));
         let (mut position, mut leader) = (None, None);
-        let results = if exchange.needs_no_database() {
+        let mut results = if exchange.needs_no_database() {
             Vec::new()
         } else {
             match self.run(databases, &admitted, &mut exchange, request).await {
@@ -126,6 +127,9 @@ impl Call<'_> {
         };
         exchange.steer(|| self.sure_root(databases, headers));
         self.steer_stray(databases, headers, &mut exchange, &results);
+        if let Some(guard) = guard {
+            guard.refuse_unreadable(&mut results);
+        }
         Ok(Reply { position, leader, ..self.reply(databases, exchange, results) })
     }
 

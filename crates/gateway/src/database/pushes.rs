@@ -36,18 +36,22 @@ impl Call<'_> {
         mut request: SqlRequest,
         cursor: Cursor,
     ) -> Result<Answer> {
-        if let Some(idle) = cursor.trim_if_idle(&mut request) {
-            let mut answer = self.run_whole(databases, admitted, request, &idle.file).await?;
-            return idle.restore(&mut answer.reply.results).map(|()| answer);
-        }
         let look_up = cursor.look_up();
         let mut found =
             databases.send(admitted, self.target, &self.rights, self.forward, look_up).await?;
-        let Some(db) = found.db.filter(|_| self.rights.access != Access::ReadOnly) else {
+        let writable = found.db.filter(|_| self.rights.access != Access::ReadOnly);
+        self.rights.db = writable.or(self.rights.db);
+        let stored = writable.map(|_| Stored::read(found.reply.results.remove(0)));
+        let mut stored = stored.transpose()?.unwrap_or_default();
+        if let Some(idle) =
+            cursor.trim_if_idle(&mut request, (writable, &stored), self.target.version)
+        {
+            let mut answer = self.run_whole(databases, admitted, request, &idle.file).await?;
+            return idle.restore(&mut answer.reply.results).map(|()| answer);
+        }
+        let Some(db) = writable else {
             return self.run_whole(databases, admitted, request, &Pusher::default()).await;
         };
-        self.rights.db = Some(db);
-        let mut stored = Stored::read(found.reply.results.remove(0))?;
         cursor.claim(&databases.router, db, &stored).await?;
         let may_roll_back = tidewater_sync::may_roll_back(&databases.router);
         if let Some(look) = cursor.look_back(&request, db, &stored) {
@@ -55,7 +59,12 @@ impl Call<'_> {
                 databases.send(admitted, self.target, &self.rights, self.forward, look).await?;
             stored.read_aside(found.reply.results.remove(0))?;
         }
-        let trimmed = cursor.trim(&mut request, db, stored, may_roll_back)?;
+        let url = (&*self.target.name, self.target.version);
+        let trimmed =
+            match cursor.needs_origin(&databases.router, &request, (db, &stored), url).await? {
+                true => cursor.ask_for_origin(&mut request, db, stored),
+                false => cursor.trim(&mut request, db, stored, may_roll_back)?,
+            };
         let mut answer = self.run_whole(databases, admitted, request, &trimmed.file).await?;
         trimmed.restore(&mut answer.reply.results).map(|()| answer)
     }

@@ -21,6 +21,7 @@ use tidewater_control::Segments;
 use tidewater_lake::{App, Cut, Window};
 use tidewater_live::events::{Event, LAST_EVENT_ID, MEDIA_TYPE};
 use tidewater_live::{Outlet, Pace, RowChange};
+use tidewater_model::changes::{Change, Op, Row};
 use tidewater_model::schema::AppVersion;
 use tidewater_model::{Code, Error, Moment, Result, SnapshotId, record};
 use tokio::sync::Semaphore;
@@ -206,7 +207,8 @@ impl Stream {
             Transactions::gather(shared, window, Some(&app), most_bytes)
         };
         let mut found = self.history.on_thread(gather).await?;
-        std::mem::take(&mut found.keys).check(&self.history.0.lake, &version, window).await?;
+        found.old_keys =
+            std::mem::take(&mut found.keys).check(&self.history.0.lake, &version, window).await?;
         self.cursor.record.inspect(|(db, lsn)| found.pass_over(self.cursor.snapshot, *db, *lsn));
         Ok(found)
     }
@@ -248,11 +250,18 @@ impl Stream {
         outlet.raw(r#","db":"#).json(name).raw(r#","db_id":"#).json(record.db).raw(",");
         outlet.raw(if record.event == record::Event::Delete { r#""deleted":true,"# } else { "" });
         let mut event = Event::begin(outlet, record);
-        while let Some(one) = window.next_change()? {
-            for change in one.iter() {
-                if let Some(table) = app.schema.table(change.table) {
-                    event.add(&RowChange::new(table, change, record.version)).await?;
+        while let Some((place, one)) = window.next_change()? {
+            for mut change in one.iter() {
+                let Some(table) = app.schema.table(change.table) else { continue };
+                let old_keys = window.old_keys.get(&(record.db, table.id));
+                if let Some(old) = old_keys.and_then(|it| it.get(&(record.lsn, place))) {
+                    let delete = Change { op: Op::Delete, row: Row(old), ..change };
+                    event.add(&RowChange::new(table, delete, record.version)).await?;
+                    if std::mem::replace(&mut change.op, Op::Insert) == Op::Delete {
+                        continue;
+                    }
                 }
+                event.add(&RowChange::new(table, change, record.version)).await?;
             }
         }
         event.end().await

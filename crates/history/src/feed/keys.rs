@@ -1,8 +1,9 @@
-//! Ends an app's stream before a change that it can't [tell](tells_row) by the released version's key.
+//! Finds the released version's key for the changes that don't [tell](tells_row) their rows by it, or else
+//! ends an app's stream before them.
 //!
 //! A database may take a version in a stage before its release, long after it, or never.
 
-use super::kept_keys::are_kept;
+use super::old_keys::{self, OldKeys};
 use super::releases::load_again;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use tidewater_lake::{Finding, Found, Lake, Window};
@@ -15,10 +16,10 @@ use tidewater_schema::following::tells_row;
 /// The versions under whose keys some changes were made.
 #[derive(Default)]
 pub struct Keys {
-    /// Each with whether it added its row, which one that is only restated did not.
-    made: HashSet<(Version, TableId, Op, bool)>,
-    /// The databases that made those of them that are updates.
-    updaters: HashMap<(Version, TableId), BTreeSet<DbId>>,
+    /// A restated row counts as an insert, since it leaves no key.
+    made: HashSet<(Version, TableId, Op)>,
+    /// The databases that made those of them that are updates or deletes.
+    writers: HashMap<(Version, TableId), BTreeSet<DbId>>,
     /// The upgrades that changed a table's older rows, which had the key of the record before.
     upgrades: HashMap<TableId, BTreeSet<(Version, DbId, Lsn)>>,
 }
@@ -27,10 +28,9 @@ impl Keys {
     pub fn note(&mut self, Found { db, row, what, .. }: &Found<'_>) {
         if let Finding::Change(change) = what {
             let op = if row.is_restated() { Op::Insert } else { change.op };
-            let is_new = op == Op::Insert && !row.is_restated();
-            self.made.insert((row.version, change.table, op, is_new));
-            if op == Op::Update {
-                self.updaters.entry((row.version, change.table)).or_default().insert(*db);
+            self.made.insert((row.version, change.table, op));
+            if op != Op::Insert {
+                self.writers.entry((row.version, change.table)).or_default().insert(*db);
             }
             if row.cause == Some(Cause::Upgrade) && op != Op::Insert {
                 self.upgrades.entry(change.table).or_default().insert((row.version, *db, row.lsn));
@@ -38,38 +38,49 @@ impl Keys {
         }
     }
 
-    pub async fn check(self, lake: &Lake, app: &AppVersion, window: Window) -> Result<()> {
-        let tells = async |table: &Table, version: Version, op: Op, is_new: bool| -> Result<bool> {
+    pub async fn check(
+        self,
+        lake: &Lake,
+        app: &AppVersion,
+        window: Window,
+    ) -> Result<HashMap<(DbId, TableId), OldKeys>> {
+        let tells = async |table: &Table, version: Version, op: Op| -> Result<bool> {
             if [Version(0), app.version].contains(&version) {
                 return Ok(true);
             }
             let stored = lake.version(app.app, version).await?;
-            let is_told = |it| tells_row(table, it, op) || (is_new && has_key_of(table, it));
+            let is_told =
+                |it| tells_row(table, it, op) || (op == Op::Insert && has_key_of(table, it));
             Ok(stored.schema.table(table.id).is_none_or(is_told))
         };
-        for (version, table, op, is_new) in self.made {
+        let mut untold = HashMap::<_, BTreeSet<_>>::new();
+        for (version, table, op) in self.made {
             let Some(table) = shown(app, table) else { continue };
-            if tells(table, version, op, is_new).await? {
+            if tells(table, version, op).await? {
                 continue;
             }
-            // An update that leaves the followed key alone is as good as an insert.
-            if op != Op::Update || !tells(table, version, op, true).await? {
+            if !tells(table, version, Op::Insert).await? {
                 return Err(refusal(table, version));
             }
-            for db in &self.updaters[&(version, table.id)] {
-                match are_kept(lake, window, *db, table, version).await {
-                    Ok(true) => {}
-                    Err(error) if error.code != Code::Erased => return Err(error),
-                    _ => return Err(refusal(table, version)),
-                }
+            for db in &self.writers[&(version, table.id)] {
+                untold.entry((*db, table.id)).or_default().insert(version);
             }
+        }
+        let mut found = HashMap::new();
+        for ((db, id), versions) in untold {
+            let (Some(table), Some(version)) = (shown(app, id), versions.first()) else { continue };
+            match old_keys::find(lake, window, db, table, &versions).await {
+                Ok(Some(keys)) => found.insert((db, id), keys),
+                Err(error) if error.code != Code::Erased => return Err(error),
+                _ => return Err(refusal(table, *version)),
+            };
         }
         for (table, upgrades) in self.upgrades {
             let Some(table) = shown(app, table) else { continue };
             // Few tables have ever had another key, and only for those is each database looked up.
             let mut others = BTreeSet::new();
             for version in (1..upgrades.last().map_or(0, |it| it.0.0)).map(Version) {
-                if !tells(table, version, Op::Delete, false).await? {
+                if !tells(table, version, Op::Delete).await? {
                     others.insert(version);
                 }
             }
@@ -84,11 +95,11 @@ impl Keys {
                 }
             }
         }
-        Ok(())
+        Ok(found)
     }
 }
 
-/// Whether a new row has values for the followed key. Another row may share them, but loading the table
+/// Whether a whole row has values for the followed key. Another row may share them, but loading the table
 /// again would give just those same rows. A later delete of either is still refused.
 fn has_key_of(followed: &Table, stored: &Table) -> bool {
     let key = &followed.primary_key;

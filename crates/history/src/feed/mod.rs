@@ -5,9 +5,10 @@
 
 pub mod app;
 mod cursor;
-mod kept_keys;
 mod keys;
+mod old_keys;
 pub mod recall;
 mod releases;
 mod sorter;
 mod transactions;
+pub mod unread;

@@ -3,51 +3,21 @@
 //! Gathering costs about as much for one page as for many, so the rest is kept for the next call.
 
 use super::transactions::Transactions;
+use crate::room::{SCAN_BYTES, SMALL_BYTES};
 use crate::{History, Shared, items, wait};
-use parking_lot::Mutex;
-use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 use tidewater_lake::{Database, Window, was_erased};
 use tidewater_live::LAST_RECORD;
 use tidewater_model::changes::Changes;
 use tidewater_model::follow::{
-    Followed, PAGE_BYTES, RECORD_BYTES, Recall, Standing, reload, reseeded, too_large,
+    Followed, PAGE_BYTES, RECORD_BYTES, Recall, Standing, joins_page, reload, reseeded, too_large,
 };
 use tidewater_model::record::{Event, Record};
 use tidewater_model::{Code, DbId, Error, Lsn, Moment, Result, SnapshotId};
 
 /// A window ends with the snapshot that brings it to this many records.
 const WINDOW_RECORDS: usize = 100_000;
-const KEPT_WINDOWS: usize = 8;
-const KEPT_TIME: Duration = Duration::from_secs(60);
-
-/// The windows that have been read in part, each up to a record, the least recently used first.
-#[derive(Default)]
-pub struct Unread(Mutex<VecDeque<(DbId, Lsn, Instant, Transactions)>>);
-
-impl Unread {
-    fn take(&self, db: DbId, after: Lsn) -> Option<Transactions> {
-        let mut all = self.0.lock();
-        let place = all.iter().position(|it| (it.0, it.1) == (db, after))?;
-        all.remove(place).map(|it| it.3)
-    }
-
-    fn keep(&self, db: DbId, after: Lsn, rest: Transactions) {
-        let mut all = self.0.lock();
-        all.push_back((db, after, Instant::now(), rest));
-        if all.len() > KEPT_WINDOWS {
-            all.pop_front();
-        }
-    }
-
-    pub fn drop_idle(&self) {
-        self.0.lock().retain(|it| it.2.elapsed() < KEPT_TIME);
-    }
-
-    pub fn clear(&self) {
-        self.0.lock().clear();
-    }
-}
+/// A large window is scanned from several sources at once, and sorted.
+const GATHER_BYTES: u64 = 2 * SCAN_BYTES;
 
 impl History {
     pub(crate) async fn recall(self, call: Recall) -> Result<Followed> {
@@ -96,6 +66,10 @@ fn read(shared: &Shared, db: DbId, after: Lsn, mut window: Transactions) -> Resu
     let (mut page, mut bytes) = (Vec::<Record>::new(), 0);
     while bytes < PAGE_BYTES as usize && window.has_more() {
         match next(&mut window, page.last().map_or(after, |it| it.lsn)) {
+            Ok(record) if !joins_page(bytes as u64, &record) => {
+                window.put_back(record);
+                break;
+            }
             Ok(record) => {
                 bytes += size_of::<Record>() + record.changes.0.len();
                 page.push(record);
@@ -113,12 +87,15 @@ fn read(shared: &Shared, db: DbId, after: Lsn, mut window: Transactions) -> Resu
 }
 
 fn next(window: &mut Transactions, after: Lsn) -> Result<Record> {
+    if let Some(record) = window.take_back() {
+        return Ok(record);
+    }
     let record = window.next_record()?.ok_or_else(|| expired(after))?.record;
     if matches!(record.event, Event::Reseed(_)) || record.lsn != after.next() {
         return Err(reseeded(after));
     }
     let mut changes = Vec::new();
-    while let Some(change) = window.next_change()? {
+    while let Some((_, change)) = window.next_change()? {
         changes.extend_from_slice(&change.0);
         if changes.len() > RECORD_BYTES {
             return Err(too_large(record.lsn));
@@ -138,9 +115,20 @@ fn gather(shared: &Shared, first: &Database, after: Lsn) -> Result<Transactions>
         }
     }
     let window = Window { after: SnapshotId(start.0 - 1), to, app: newest.app, db: Some(db) };
-    let mut window = Transactions::gather(shared, window, None, usize::MAX)?;
+    let mut window = gather_in_turn(shared, &first.name, window)?;
     window.pass_over(start, db, after);
     Ok(window)
+}
+
+/// Only gathering tells a window's size, so each is taken for small until it proves large.
+fn gather_in_turn(shared: &Shared, name: &str, window: Window) -> Result<Transactions> {
+    let small_turn = wait(shared.room.for_groups(name, 1));
+    match Transactions::gather(shared, window, None, SMALL_BYTES as usize) {
+        Err(error) if error.code == Code::TooLarge => drop(small_turn),
+        gathered => return gathered,
+    }
+    let _turn = shared.room.for_scans(name, GATHER_BYTES);
+    Transactions::gather(shared, window, None, usize::MAX)
 }
 
 async fn state_at(shared: &Shared, db: DbId, lsn: Lsn, cursor: Lsn) -> Result<Database> {

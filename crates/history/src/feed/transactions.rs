@@ -1,27 +1,37 @@
 //! A window's records in order of snapshot, database and LSN, each followed by its changes.
 
 use super::keys::Keys;
+use super::old_keys::OldKeys;
 use super::sorter::{Key, Sorted, Sorter};
 use crate::{Shared, wait};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
+use std::collections::HashMap;
 use std::iter::Peekable;
 use tidewater_lake::{App, Finding, Found, Window};
 use tidewater_model::changes::Changes;
 use tidewater_model::record::Record;
-use tidewater_model::{Code, DbId, Error, Lsn, Result, SnapshotId, Timestamp};
+use tidewater_model::{Code, DbId, Error, Lsn, Result, SnapshotId, TableId, Timestamp};
 
 /// A key ends with one of these, or with a change's place after them.
 const RECORD: u64 = 0;
 const OWN_SCHEMA: u64 = 1;
 const FIRST_CHANGE: u64 = 2;
+/// A larger window of one database waits on disk, since many of those are kept.
+const RESIDENT_BYTES: usize = 1 << 20;
 
 pub struct Transactions {
     entries: Peekable<Sorted>,
     /// The snapshot, database and LSN of the last record.
     last: [u64; 3],
+    /// A whole record that was taken too soon.
+    put_back: Option<Record>,
     pub bytes: usize,
+    /// About how much memory it holds between records.
+    pub memory_bytes: usize,
     pub keys: Keys,
+    /// What checking those has found.
+    pub old_keys: HashMap<(DbId, TableId), OldKeys>,
 }
 
 /// A record without its changes.
@@ -46,10 +56,17 @@ impl Transactions {
             keys.note(&found);
             sorter.add(&shared.folder, key(&found), |out| encode(found, out)).map_err(disk_failed)
         };
-        let (sorter, keys) = wait(shared.lake.gather(window, restating, add))?;
+        let (mut sorter, keys) = wait(shared.lake.gather(window, restating, add))?;
+        if window.db.is_some() && sorter.total_bytes > RESIDENT_BYTES {
+            // On a full disk it stays in memory.
+            _ = sorter.spill(&shared.folder);
+        }
         Ok(Self {
             bytes: sorter.total_bytes,
+            memory_bytes: sorter.bytes_once_finished(),
+            put_back: None,
             keys,
+            old_keys: HashMap::new(),
             last: [0; 3],
             entries: sorter.finish().peekable(),
         })
@@ -62,7 +79,17 @@ impl Transactions {
     }
 
     pub fn has_more(&mut self) -> bool {
-        self.entries.peek().is_some()
+        self.put_back.is_some() || self.entries.peek().is_some()
+    }
+
+    /// Keeps the last record, with its changes, for [`Self::take_back`].
+    pub fn put_back(&mut self, record: Record) {
+        self.memory_bytes += record.changes.0.len();
+        self.put_back = Some(record);
+    }
+
+    pub fn take_back(&mut self) -> Option<Record> {
+        self.put_back.take().inspect(|record| self.memory_bytes -= record.changes.0.len())
     }
 
     /// Passes over the changes of the last that have not been taken.
@@ -78,9 +105,10 @@ impl Transactions {
         Ok(Some(Heading { snapshot: SnapshotId(key[0]), name, record }))
     }
 
-    /// One change of the last record.
-    pub fn next_change(&mut self) -> Result<Option<Changes>> {
-        Ok(self.next_if(|place| place != RECORD)?.map(|it| Changes(it.1)))
+    /// One change of the last record, with its place there.
+    pub fn next_change(&mut self) -> Result<Option<(u32, Changes)>> {
+        let next = self.next_if(|place| place != RECORD)?;
+        Ok(next.map(|(key, bytes)| (((key[3] - FIRST_CHANGE) >> 32) as u32, Changes(bytes))))
     }
 
     fn next_if(&mut self, is_wanted: fn(u64) -> bool) -> Result<Option<(Key, Bytes)>> {

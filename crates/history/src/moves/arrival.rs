@@ -5,7 +5,7 @@
 //! as many different ones. If no column is left that could have taken them, it was simply dropped.
 
 use super::Move;
-use super::values::{Keyed, Spread, Values, quotes_all};
+use super::values::{Keyed, Spread, Values, can_be_solved, quotes_all};
 use crate::releases::{Stop, owner_name};
 use crate::routes::json::is_keyed_by_rowid;
 use std::cmp::Reverse;
@@ -237,12 +237,27 @@ impl<'a> Search<'a> {
         let is_mixed = inputs.iter().any(is_other) && !place.is_id() && !self.is_key(column);
         let sides = [(&self.before.file.connection, self.old), (&self.after.file.connection, heir)];
         if is_mixed {
-            return Ok(!quotes_all([(sides[0], column, &old_key), (sides[1], new, &new_key)])?);
+            let both = [(sides[0], column, &old_key[..]), (sides[1], new, &new_key[..])];
+            let others = stored(self.old).filter(|it| inputs.contains(&it.id) && is_other(&it.id));
+            let others = Vec::from_iter(others);
+            return Ok(
+                !(quotes_all(both)? || (self.all_last(&others)? && can_be_solved(both, &others)?))
+            );
         }
         // Counts miss it where the conversion also fills blanks.
         Ok(is_alone
             && Keyed::read(sides[1], new, &new_key)?
                 .blurs(&Keyed::read(sides[0], column, &old_key)?))
+    }
+
+    /// Whether each of these columns stays, or has been copied as it is.
+    fn all_last(&self, columns: &[&Column]) -> Result<bool> {
+        let mut going = Vec::from_iter(columns.iter().filter(|it| self.goes(it)));
+        for heir in &self.moved.heirs {
+            let copies = self.copies_in(heir)?;
+            going.retain(|it| copies.iter().all(|[old, _]| old.id != it.id));
+        }
+        Ok(going.is_empty())
     }
 
     fn is_from(&self, (heir, new): (&Table, &Column), old: &Column) -> bool {

@@ -4,6 +4,7 @@
 //! may have gone to, and the rows say whether they [arrived](arrival).
 
 mod arrival;
+pub mod swaps;
 mod values;
 
 pub use arrival::Shortfall;

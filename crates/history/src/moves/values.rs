@@ -5,8 +5,8 @@ use crate::failed;
 use crate::releases::is_blank;
 use rusqlite::Connection;
 use std::hash::{DefaultHasher, Hasher};
-use tidewater_model::Result;
 use tidewater_model::schema::{Column, Table};
+use tidewater_model::{Result, Value};
 use tidewater_schema::from_sqlite;
 use tidewater_schema::sql::{commas, quote};
 use tidewater_transfer::{each_row, first_row, select_values};
@@ -97,8 +97,7 @@ pub type Side<'a> = ((&'a Connection, &'a Table), &'a Column, &'a [&'a Column]);
 /// Whether each old value stands whole within its row's new one, as when columns are joined.
 pub fn quotes_all([(old, column, key), (new, heir, new_key)]: [Side<'_>; 2]) -> Result<bool> {
     let names = Vec::from_iter([column].iter().chain(key).map(|it| quote(&it.name)));
-    let tests =
-        String::from_iter(new_key.iter().map(|it| format!(" AND {} IS ?", quote(&it.name))));
+    let tests = has_key(new_key);
     let find = format!(
         "SELECT 1 FROM {} WHERE instr({}, ?){tests}",
         quote(&new.1.name),
@@ -111,6 +110,49 @@ pub fn quotes_all([(old, column, key), (new, heir, new_key)]: [Side<'_>; 2]) -> 
         Ok(())
     })?;
     Ok(has_all)
+}
+
+/// Whether one sum, product or quotient gives each row's new number from its old one and the `others`,
+/// so that the old one can be worked out again.
+pub fn can_be_solved(
+    [(old, column, key), (new, heir, new_key)]: [Side<'_>; 2],
+    others: &[&Column],
+) -> Result<bool> {
+    /// Each takes the new number, the old one and the others, and must give the same for all rows.
+    type Rule = fn(f64, f64, &[f64]) -> f64;
+    const RULES: [Rule; 5] = [
+        |new, old, others| new / old / others.iter().product::<f64>(),
+        |new, old, others| new / old * others.iter().product::<f64>(),
+        |new, old, others| new * old / others.iter().product::<f64>(),
+        |new, old, others| (new - others.iter().sum::<f64>()) / old,
+        |new, old, others| (new + others.iter().sum::<f64>()) / old,
+    ];
+    let number = |value: &Value| match *value {
+        Value::Integer(it) => it as f64,
+        Value::Real(it) => it,
+        _ => f64::NAN,
+    };
+    let names = Vec::from_iter([column].iter().chain(others).chain(key).map(|it| quote(&it.name)));
+    let (name, table) = (quote(&heir.name), quote(&new.1.name));
+    let find = format!("SELECT {name} FROM {table} WHERE 1{}", has_key(new_key));
+    let mut holding = Vec::from(RULES.map(|rule| (rule, None)));
+    each_row(old.0, &select_values(&quote(&old.1.name), &names), |row| {
+        let (inputs, key) = row.split_at(1 + others.len());
+        if !holding.is_empty() && !is_blank(inputs[0].as_ref()) {
+            let inputs = Vec::from_iter(inputs.iter().map(number));
+            let result = first_row(new.0, &find, key)?.map_or(f64::NAN, |it| number(&it[0]));
+            holding.retain_mut(|(rule, first)| {
+                let factor = rule(result, inputs[0], &inputs[1..]);
+                (factor / *first.get_or_insert(factor) - 1.0).abs() < 1e-12
+            });
+        }
+        Ok(())
+    })?;
+    Ok(!holding.is_empty())
+}
+
+fn has_key(key: &[&Column]) -> String {
+    String::from_iter(key.iter().map(|it| format!(" AND {} IS ?", quote(&it.name))))
 }
 
 /// Gives `take` a hash of each row's value, unless that is blank, and one of its columns `beside`.

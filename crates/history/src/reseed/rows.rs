@@ -13,7 +13,7 @@ use tidewater_lake::{Database, Lake, StoredRow};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row, UsedKey};
 use tidewater_model::record::{Cause, Event, Record, Reseed};
 use tidewater_model::schema::Table;
-use tidewater_model::{Epoch, Result, TableId, Timestamp, ValueRef};
+use tidewater_model::{Epoch, Result, TableId, Timestamp, ValueRef, Version};
 
 /// Changes up to this size travel in the record, and others ahead of it.
 const RECORD_BYTES: usize = 256 << 10;
@@ -226,6 +226,17 @@ impl Sides<'_> {
         self.compare_tables(|_, _| Keep::All, found)
     }
 
+    fn tables_in_lake(&self, database: &Database) -> Result<Vec<Table>> {
+        match (self.shared.release(database.app, database.version), database.app) {
+            // A preview reads the store as it is, while the node's own lake has stopped.
+            (Err(_), Some(app)) => {
+                let versions = self.lake.stored_versions(app, [Version(1), database.version]);
+                tables::stored(Some(&App::from_iter(wait(versions)?)), database)
+            }
+            (release, _) => tables::stored(release?.app.as_ref(), database),
+        }
+    }
+
     /// `keep` is also told whether both sides define the table alike.
     fn compare_tables(
         &self,
@@ -238,8 +249,7 @@ impl Sides<'_> {
         let (at_home, mut in_lake) =
             (by_id(tables::stored(self.app, &self.home.database)?), BTreeMap::new());
         if let Some(database) = self.in_lake {
-            let release = self.shared.release(database.app, database.version)?;
-            in_lake = by_id(tables::stored(release.app.as_ref(), database)?);
+            in_lake = by_id(self.tables_in_lake(database)?);
         }
         let own = self.in_lake.into_iter().flat_map(|it| items(self.lake.rows_without_app(it)));
         let mut own =

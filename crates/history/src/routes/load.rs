@@ -156,6 +156,9 @@ pub(super) async fn fork(
             let cause = format!("at version {version}: {cause}");
             return Err(cannot_leave_out(&source, *release, &cause));
         }
+        if without_releases.iter().any(|it| !versions.is_withdrawn(*it)) {
+            crate::stamps::advance(shared, &source, version, &file.connection)?;
+        }
         let made = OpenFile::new(
             shared,
             &shared.live_release(source.app, version)?.new_database(shared)?,

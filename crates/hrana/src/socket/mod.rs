@@ -5,6 +5,7 @@
 //! requests and cursors' results are all bounded.
 
 mod message;
+mod read_only;
 mod stream;
 
 pub use message::Message;
@@ -16,6 +17,7 @@ use serde::Deserialize;
 use std::collections::{HashMap, VecDeque};
 use stream::{Job, Progress, Started, Stream, Task};
 use tidewater_model::limits::{REPLY_BYTES, REQUEST_BYTES};
+use tidewater_model::memory::MEMORY;
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, Error, Result};
 
@@ -26,6 +28,11 @@ const STREAMS: usize = 1024;
 /// A cursor's size is known only once it has run, so only this many run at once.
 const OPENING_CURSORS: usize = 8;
 const WAITING_REQUESTS: usize = 4096;
+/// While a transaction's next request is looked for, so many times the usual load may wait. Past the
+/// first, a request that would start outside a transaction is refused. At the second, reading stops.
+const OVERLOADS: (usize, usize) = (4, 8);
+/// Reading also stops at a quarter of the node's memory for requests, since filling that closes the socket.
+const BUDGET_DIVISOR: usize = 4;
 
 pub enum Action {
     /// Check this token, then send [`Message::hello_ok`], or [`Message::hello_error`] and close.
@@ -61,6 +68,8 @@ pub struct Socket {
     stored: StoredSql,
     last_key: StreamKey,
     stream_ids: HashMap<i32, StreamKey>,
+    /// The last streams that were one too many. Clients use a stream before they hear of that.
+    refused_ids: VecDeque<i32>,
     cursor_ids: HashMap<i32, StreamKey>,
     streams: HashMap<StreamKey, Stream>,
     /// Streams whose next request waits for other cursors to open.
@@ -106,7 +115,19 @@ impl Socket {
 
     /// When it is full, stop reading, so that TCP slows the client down.
     pub fn is_full(&self) -> bool {
-        self.waiting >= WAITING_REQUESTS || self.waiting_bytes >= REQUEST_BYTES
+        self.holds(1)
+    }
+
+    /// Whether to read on although it is full. What fills it may be waiting for a transaction whose
+    /// next request is further back.
+    pub fn awaits_transaction(&self) -> bool {
+        !self.holds(OVERLOADS.1)
+            && self.waiting_bytes < MEMORY.limit_bytes() / BUDGET_DIVISOR
+            && self.streams.values().any(|it| it.may_hold_lock() && it.is_idle())
+    }
+
+    fn holds(&self, loads: usize) -> bool {
+        self.waiting >= loads * WAITING_REQUESTS || self.waiting_bytes >= loads * REQUEST_BYTES
     }
 
     /// Its stored SQL, its requests and its cursors, less any cursor's rows that are `large`.
@@ -203,13 +224,18 @@ impl Socket {
 
     fn stream_key(&self, id: Option<i32>) -> Result<StreamKey> {
         let id = required(id, "stream_id")?;
-        self.stream_ids.get(&id).copied().ok_or_else(|| not_open("stream", id))
+        self.stream_ids.get(&id).copied().ok_or_else(|| match self.refused_ids.contains(&id) {
+            true => too_many_streams(),
+            false => not_open("stream", id),
+        })
     }
 
     fn open_stream(&mut self, id: i32) -> Result<()> {
+        self.refused_ids.retain(|it| *it != id);
         if self.stream_ids.len() >= STREAMS {
-            let message = format!("a connection is limited to {STREAMS} streams: close some");
-            return Err(Code::TooLarge.error(message));
+            self.refused_ids.push_front(id);
+            self.refused_ids.truncate(STREAMS);
+            return Err(too_many_streams());
         }
         self.last_key.0 += 1;
         self.stream_ids.insert(id, self.last_key);
@@ -226,9 +252,19 @@ impl Socket {
     }
 
     fn enqueue(&mut self, key: StreamKey, job: Job) {
+        let is_crowded = self.holds(OVERLOADS.0);
         self.waiting += 1;
         self.waiting_bytes += job.bytes;
-        self.streams.get_mut(&key).expect("an id names a stream").queue.push_back(job);
+        let stream = self.streams.get_mut(&key).expect("an id names a stream");
+        let is_refused = is_crowded
+            && stream.is_idle()
+            && !stream.is_in_transaction()
+            && matches!(job.task, Task::Run(_) | Task::OpenCursor(_));
+        stream.queue.push_back(job);
+        if is_refused {
+            stream.start();
+            return self.finish(key, Err(crowded()));
+        }
         self.advance(key);
     }
 
@@ -283,6 +319,15 @@ impl Socket {
     fn respond(&mut self, request_id: i32, response: Response) {
         self.actions.push_back(Action::Send(Message(Content::Response(request_id, response))));
     }
+}
+
+fn too_many_streams() -> Error {
+    Code::TooLarge.error(format!("a connection is limited to {STREAMS} streams: close some"))
+}
+
+fn crowded() -> Error {
+    Code::Unavailable
+        .error("too much is waiting on this connection, so this did not run: try again shortly")
 }
 
 fn not_open(what: &str, id: i32) -> Error {

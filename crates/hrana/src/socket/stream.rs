@@ -1,6 +1,7 @@
 //! One stream of a WebSocket: its session, its cursor, and its requests, which run one at a time.
 
 use super::message::Response;
+use super::read_only::{begins_read_only, stays_read_only};
 use crate::cursor::Cursor;
 use crate::in_vain::InVain;
 use crate::standing::{Sent, Standing};
@@ -45,6 +46,8 @@ pub(super) struct Stream {
     standing: Standing,
     sent: Sent,
     in_vain: Option<InVain>,
+    /// Whether any transaction that the last request leaves open is known to be read-only.
+    is_read_only: bool,
     pub queue: VecDeque<Job>,
     running: Option<Started>,
     cursor: Option<Result<Peekable<Cursor>, SqlError>>,
@@ -65,8 +68,16 @@ impl Stream {
         self.running.as_ref().is_some_and(|job| job.opens_cursor)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.running.is_none() && self.queue.is_empty()
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         self.standing.names_transaction()
+    }
+
+    pub fn may_hold_lock(&self) -> bool {
+        self.is_in_transaction() && !self.is_read_only
     }
 
     /// A cursor's batch has run by the time that it is open, but only its entries say how.
@@ -91,6 +102,10 @@ impl Stream {
                 self.running = Some(started);
                 let request;
                 (request, self.sent) = self.standing.request(vec![command], false);
+                self.is_read_only = match request.session.transaction {
+                    None => request.commands.iter().all(begins_read_only),
+                    Some(_) => self.is_read_only && request.commands.iter().all(stays_read_only),
+                };
                 self.in_vain = InVain::of(&request);
                 return Some(Progress::Call(request));
             }

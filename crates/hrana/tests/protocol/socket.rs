@@ -3,7 +3,7 @@ use serde_json::{Value as Json, json};
 use std::collections::VecDeque;
 use tidewater_hrana::socket::{Action, Socket, StreamKey};
 use tidewater_model::Code;
-use tidewater_model::sql::SqlRequest;
+use tidewater_model::sql::{SqlRequest, TransactionId};
 
 /// A connection whose calls are answered only when the test says so.
 #[derive(Default)]
@@ -220,4 +220,53 @@ fn a_client_that_outruns_its_replies_is_slowed_down() {
     }
     peer.answer_all();
     assert!(!peer.socket.is_full());
+}
+
+#[test]
+fn a_request_on_one_stream_too_many_names_the_limit() {
+    let mut peer = Peer::greeted();
+    (0..=1024).for_each(|stream| peer.open(stream));
+    peer.execute(1024, "x");
+    assert_eq!(peer.replies.last().unwrap()["error"]["code"], "TOO_LARGE");
+}
+
+#[test]
+fn a_commit_is_reached_behind_any_number_of_large_writes() {
+    let mut peer = Peer::greeted();
+    peer.open(0);
+    peer.execute(0, "BEGIN");
+    peer.answer_all();
+    let args = json!([{"type": "text", "value": "x".repeat(1 << 20)}]).to_string();
+    for stream in 1..=140 {
+        peer.open(stream);
+        let write = format!(
+            r#"{{"type":"request","request_id":-{stream},"request":{{"type":"execute",
+            "stream_id":{stream},"stmt":{{"sql":"a","args":{args}}}}}}}"#
+        );
+        peer.socket.receive(write.as_bytes()).unwrap();
+        assert!(peer.socket.awaits_transaction());
+    }
+    peer.execute(0, "COMMIT");
+    let refused = peer.replies.iter().filter(|reply| reply["error"]["code"] == "UNAVAILABLE");
+    assert_eq!((peer.calls.len(), refused.count()), (128 + 1, 12));
+    assert!(peer.socket.is_full() && !peer.socket.awaits_transaction());
+}
+
+#[test]
+fn only_a_transaction_that_may_write_is_awaited() {
+    for (begin, is_awaited) in [("BEGIN TRANSACTION READONLY", false), ("BEGIN", true)] {
+        let mut peer = Peer::greeted();
+        peer.open(0);
+        for (id, sql) in (1..).zip([begin, "SELECT 1", "BEGIN READONLY"]) {
+            peer.execute(0, sql);
+            let (key, request) = peer.calls.pop_front().unwrap();
+            let mut reply = echo(&request);
+            reply.session.transaction = Some(TransactionId(id));
+            peer.socket.complete(key, Ok(reply));
+            assert_eq!(peer.socket.awaits_transaction(), is_awaited, "{begin}, then {sql}");
+        }
+        peer.send(json!({"type": "sequence", "stream_id": 0, "sql": "COMMIT; BEGIN"}));
+        peer.answer_all();
+        assert!(peer.socket.awaits_transaction());
+    }
 }

@@ -15,7 +15,7 @@ use crate::protocol::{Offer, Rewrite};
 use crate::{Horizon, Lake};
 use futures::future::join_all;
 use object_store::path::Path;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::planted::planted;
@@ -30,6 +30,8 @@ pub(super) enum Edit {
     Shred(Shredded),
     /// Of different lanes. Each is applied if it still fits.
     Lanes(Vec<(Lane, LaneEdit)>),
+    /// Shared files, each with what is left of it.
+    PurgeLayers(BTreeMap<ObjectId, Option<Mixed>>),
 }
 
 /// The newest layers and the next fresh files, rewritten as runs and a new layer.
@@ -160,6 +162,9 @@ impl Edit {
                 let shared = layer.iter().map(|mixed| &mixed.file);
                 runs.iter().flat_map(|(_, run)| &run.files).chain(shared).map(|it| it.id).collect()
             }
+            Self::PurgeLayers(replaced) => {
+                replaced.values().flatten().map(|it| it.file.id).collect()
+            }
             Self::Lanes(edits) => {
                 edits.iter().flat_map(|(_, edit)| edit.new_files()).map(|it| it.id).collect()
             }
@@ -286,6 +291,7 @@ impl Lake {
         revision.discard_manifest(state.manifest);
         let applied = match edit {
             Edit::Shred(shredded) => revision.shred(state, shredded),
+            Edit::PurgeLayers(replaced) => revision.purge_layers(replaced),
             Edit::Lanes(edits) => {
                 let mut any = false;
                 for (lane, edit) in edits {
@@ -357,6 +363,22 @@ impl Revision {
             }
             None => self.discard(id, Kind::Manifest, self.grace),
         }
+    }
+
+    fn purge_layers(&mut self, replaced: &BTreeMap<ObjectId, Option<Mixed>>) -> bool {
+        let layers = &mut self.manifest.layers;
+        if !replaced.keys().all(|id| layers.iter().flatten().any(|it| it.file.id == *id)) {
+            return false;
+        }
+        for layer in layers.iter_mut() {
+            let left = |it: Mixed| replaced.get(&it.file.id).cloned().unwrap_or(Some(it));
+            *layer = std::mem::take(layer).into_iter().filter_map(left).collect();
+        }
+        layers.retain(|layer| !layer.is_empty());
+        // Only a lane's mark can say that the layers are clean, so there must be a lane.
+        self.manifest.lanes.entry(Lane::Log).or_default();
+        self.discard(replaced.keys().copied(), Kind::Parquet, self.grace);
+        true
     }
 
     fn shred(&mut self, state: &ShardHead, edit: &Shredded) -> bool {

@@ -113,13 +113,13 @@ impl Lake {
     /// Says whether it is done.
     async fn clear(&self, head: &Head) -> Outcome<bool> {
         let (mut clearing, batch) = (self.compactor.clearing.lock().await, head.erasures.batch);
-        if clearing.batch != (batch, head.reseeded_at()) {
+        if clearing.batch != (batch, head.recovered_at()) {
             for shard in head.shard_ids().filter(|_| head.erasures.is_purging()) {
                 if !self.is_purged(head, shard).await? {
                     return Ok(false);
                 }
             }
-            *clearing = Clearing { batch: (batch, head.reseeded_at()), ..Clearing::default() };
+            *clearing = Clearing { batch: (batch, head.recovered_at()), ..Clearing::default() };
         }
         while clearing.rounds < ROUNDS && !planted("keep-replaced-files") {
             clearing.stage = match &mut clearing.stage {

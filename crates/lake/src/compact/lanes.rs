@@ -2,8 +2,8 @@
 
 use super::edit::{Edit, LaneEdit};
 use super::job::Job;
-use super::policy::{Situation, next_merge, next_task};
-use crate::manifest::{Apps, Lane, Run, Underway};
+use super::policy::{Situation, Task, next_merge, next_task};
+use crate::manifest::{Apps, Lane, LaneFiles, Run, Underway};
 use crate::objects::Outcome;
 use crate::{ALL_DATABASES, AddedDefault, Lake};
 use std::collections::BTreeSet;
@@ -97,6 +97,17 @@ impl Lake {
         Ok(())
     }
 
+    /// A task that reads a damaged file would come first for ever, while later runs pile up. Those are
+    /// merged first. It is still tried when they are done, as it may not need the damaged part.
+    fn around_damage(&self, shard: ShardId, task: Task, lane: &LaneFiles, at: &Situation) -> Task {
+        let is_damaged = |run: &&Run| run.files.iter().any(|it| self.is_damaged(shard, it));
+        let last = task.inputs().filter(is_damaged).map(|run| run.span.last).max();
+        match last.and_then(|last| next_merge(lane.clone(), last, at)) {
+            Some(later) => self.around_damage(shard, later, lane, at),
+            None => task,
+        }
+    }
+
     async fn tend_lane(
         &self,
         shard: ShardId,
@@ -143,6 +154,7 @@ impl Lake {
             }
             None => next_task(&files, &situation),
         };
+        let task = task.map(|task| self.around_damage(shard, task, &files, &situation));
         let Some(task) = task else { return Ok(false) };
         if let Some(job) = task.in_steps(self.options.long_job_rows, rand::random()) {
             pass.edits.extend(pinned.is_none().then_some((lane, LaneEdit::Begin(job))));

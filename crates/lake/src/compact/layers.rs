@@ -2,14 +2,18 @@
 //!
 //! Shredding takes the newest layers in with the fresh files, and leaves one new layer. So a row is
 //! written a few times, however long it waits. A lane's runs must come before its shared rows, so it
-//! gets a run only from a job that has taken every layer that holds it.
+//! gets a run only from a job that has taken every layer that holds it. If damage keeps one from being taken,
+//! even a large lane goes into the new layer, in pieces.
 
 use super::run_writer::span_of;
 use crate::Lake;
 use crate::files::{Columns, FileWriter, raw_bytes};
-use crate::manifest::{Kind, Lane, Mixed, ShardManifest, Span};
+use crate::manifest::{File, Kind, Lane, Mixed, ObjectId, ShardManifest, Span};
 use crate::objects::Outcome;
+use crate::read::plan::{Form, Source};
+use crate::read::source::Batches;
 use arrow::array::{BooleanArray, RecordBatch};
+use futures::TryStreamExt;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tidewater_model::ShardId;
@@ -36,15 +40,43 @@ pub(super) fn worth_keeping(layers: &[Vec<Mixed>], fresh: &[Mixed], small_bytes:
     kept
 }
 
+/// The shared files after so many layers. A lane's pieces are read in turn, so memory doesn't grow with them.
+pub(super) fn sources_after(manifest: &ShardManifest, kept: usize) -> Vec<Source> {
+    let layers =
+        manifest.layers[kept..].iter().map(Vec::as_slice).chain([manifest.quiet.as_slice()]);
+    let source = |pieces: &[Mixed]| Source {
+        files: pieces.iter().map(|it| it.file.clone()).collect(),
+        span: pieces.iter().fold(pieces[0].span, |span, it| span.join(it.span)),
+        ..Source::mixed(&pieces[0], Form::Quiet)
+    };
+    layers.flat_map(|layer| layer.chunk_by(|a, b| a.lanes == b.lanes)).map(source).collect()
+}
+
 impl Lake {
+    /// Those up to the last that has a large lane's pieces, which each job would otherwise write again.
+    pub(super) fn large_layers_worth_keeping(
+        &self,
+        manifest: &ShardManifest,
+        fresh: &[Mixed],
+    ) -> usize {
+        let worth = worth_keeping(&manifest.layers, fresh, self.options.small_layer_bytes);
+        let rows = |layer: &[Mixed]| layer.iter().map(|it| it.file.rows).sum::<u64>();
+        let is_large =
+            |it: &Vec<Mixed>| rows(it) > self.options.held_rows || bytes_of(it) > LAYER_BYTES;
+        manifest.layers[..worth].iter().rposition(is_large).map_or(0, |last| last + 1)
+    }
+
     pub(super) fn longest_wait(&self) -> Duration {
         self.at_most(LEAST_WAIT).max(self.options.retention() / WAIT_DIVISOR)
     }
 
+    pub(super) fn is_damaged(&self, shard: ShardId, file: &File) -> bool {
+        self.objects.damage.has(&file.id.path(Some(shard), Kind::Parquet))
+    }
+
     /// How many of the oldest layers must stay as they are, since the last of them has a damaged file.
     pub(super) fn layers_to_set_aside(&self, shard: ShardId, manifest: &ShardManifest) -> usize {
-        let is_damaged =
-            |it: &Mixed| self.objects.damage.has(&it.file.id.path(Some(shard), Kind::Parquet));
+        let is_damaged = |it: &Mixed| self.is_damaged(shard, &it.file);
         let last = manifest.layers.iter().rposition(|layer| layer.iter().any(is_damaged));
         last.map_or(0, |last| last + 1)
     }
@@ -80,13 +112,41 @@ impl Lake {
         files
     }
 
+    pub(super) async fn write_pieces(
+        &self,
+        shard: ShardId,
+        lane: Lane,
+        mut rows: Batches,
+        time: Duration,
+    ) -> Outcome<Vec<Mixed>> {
+        let (mut pieces, mut next) = (Vec::new(), rows.try_next().await?);
+        while next.is_some() {
+            let (mut held, mut bytes) = (Vec::new(), 0);
+            while let Some(batch) =
+                next.take_if(|_| bytes < self.options.file_bytes.min(LAYER_BYTES))
+            {
+                bytes += raw_bytes(&batch);
+                held.extend(Some(batch).filter(|it| it.num_rows() > 0));
+                next = rows.try_next().await?;
+            }
+            if !held.is_empty() {
+                pieces.push(self.write_shared(shard, &held, [lane].into(), time).await?);
+            }
+        }
+        Ok(pieces)
+    }
+
+    /// The file outlasts the fence for `time` more.
     pub(super) async fn write_shared(
         &self,
         shard: ShardId,
         batches: &[RecordBatch],
         lanes: BTreeSet<Lane>,
+        time: Duration,
     ) -> Outcome<Mixed> {
-        let (mut writer, mut spans) = (FileWriter::shared(self.new_id()), Vec::new());
+        let id = self.new_id();
+        let id = ObjectId { born: id.born.plus(time), ..id };
+        let (mut writer, mut spans) = (FileWriter::shared(id), Vec::new());
         for batch in batches {
             let keep = BooleanArray::from_iter(batch.lanes().map(|lane| lanes.contains(&lane)));
             let batch =

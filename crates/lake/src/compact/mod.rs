@@ -21,6 +21,7 @@ mod policy;
 #[cfg(test)]
 mod policy_tests;
 mod purge;
+mod purge_layers;
 mod run_writer;
 mod scrub;
 mod shred;
@@ -196,7 +197,10 @@ pub(crate) async fn run(lake: Lake) {
             .into_iter()
             .filter(|_| head.committer == me);
         let mine = mine.flat_map(|(id, _)| Chore::of_shard(id));
-        for chore in mine.chain(shared).chain([Chore::RecheckDamage, Chore::Scrub]) {
+        // A dead node's shards pass to others only by a commit, and a full store takes none.
+        let is_refused = lake.objects.put_error().is_some();
+        let deletes = head.shard_ids().filter(|_| is_refused).map(Chore::Delete);
+        for chore in mine.chain(shared).chain(deletes).chain([Chore::RecheckDamage, Chore::Scrub]) {
             let due = due.entry(chore).or_insert(Some(Instant::now()));
             if due.take_if(|due| *due <= Instant::now()).is_some() {
                 let (lake, shards) = (lake.clone(), head.shard_count());

@@ -3,12 +3,14 @@
 //! No more of their rows can arrive, so shredding first brings all of them into lanes. Each file that
 //! holds any is then written again without them. A lane is marked as purged by the same commit that
 //! finds all its files clean, and no job that read it before that may commit afterwards.
+//!
+//! Beside a damaged shared file, the others are [purged where they lie](super::purge_layers) before any lane is marked.
 
 use super::edit::{Edit, LaneEdit};
 use super::run_writer::time_for;
 use crate::files::{Columns, OpenFile, log};
 use crate::layout::Envelope;
-use crate::manifest::{File, Head, Lane, LaneFiles, ObjectId, Run};
+use crate::manifest::{File, Head, Lane, LaneFiles, ObjectId, Run, ShardManifest};
 use crate::objects::Outcome;
 use crate::read::plan::fresh_files;
 use crate::{ALL_DATABASES, Lake, Register};
@@ -58,27 +60,29 @@ fn suspects(lane: &LaneFiles, batch: SnapshotId) -> impl Iterator<Item = &File> 
 }
 
 /// Says which of a lane's rows must go.
-struct Sieve {
-    shard: ShardId,
-    lane: Lane,
+#[derive(Clone)]
+pub(super) struct Sieve {
+    pub shard: ShardId,
+    pub lane: Lane,
     /// Of any shard, as an inherited file has others' rows too.
-    erased: BTreeSet<DbId>,
+    pub erased: BTreeSet<DbId>,
+}
+
+/// The log keeps a database's positions, so that no late shipment brings it back.
+pub(super) fn is_erasable(lane: Lane, rowid: i64) -> bool {
+    lane.is_data() || (lane == Lane::Log && rowid == log::OWN_SCHEMA_ROW)
 }
 
 impl Sieve {
-    fn may_be_in(&self, file: &File, databases: RangeInclusive<DbId>) -> bool {
+    pub fn may_be_in(&self, file: &File, databases: RangeInclusive<DbId>) -> bool {
         let is_shared = file.id.inherited.is_some();
         (self.lane.is_data() || self.lane == Lane::Log)
             && self.erased.range(databases).any(|db| is_shared || self.shard.holds(*db))
     }
 
-    /// The log keeps a database's positions, so that no late shipment brings it back.
     fn erased_rows<'a>(&'a self, batch: &'a RecordBatch) -> impl Iterator<Item = bool> {
         let rows = batch.databases().iter().zip(batch.longs(Envelope::Rowid));
-        rows.map(|(db, rowid)| {
-            (self.lane != Lane::Log || *rowid == log::OWN_SCHEMA_ROW)
-                && self.erased.contains(&DbId(*db))
-        })
+        rows.map(|(db, rowid)| is_erasable(self.lane, *rowid) && self.erased.contains(&DbId(*db)))
     }
 
     fn sift(&self, batch: &RecordBatch) -> RecordBatch {
@@ -90,18 +94,17 @@ impl Sieve {
 }
 
 impl Lake {
-    /// Whether every row up to the batch's snapshot is in a lane.
-    async fn is_shredded_for_purge(&self, head: &Head, shard: ShardId) -> Outcome<bool> {
+    async fn has_fresh_rows_to_purge(&self, head: &Head, shard: ShardId) -> Outcome<bool> {
         let batch = head.erasures.batch.to;
         let fresh = fresh_files(&self.objects, head, shard, |span| span.first <= batch).await?;
-        let manifest = self.manifest(head, shard).await?;
-        Ok(manifest.shared_files().chain(&fresh).all(|mixed| mixed.span.first > batch))
+        Ok(fresh.iter().any(|mixed| mixed.span.first <= batch))
     }
 
     pub(super) async fn is_purged(&self, head: &Head, shard: ShardId) -> Outcome<bool> {
-        let lanes = &self.manifest(head, shard).await?.lanes;
-        Ok(lanes.values().all(|lane| lane.purged_to >= head.erasures.batch.to)
-            && self.is_shredded_for_purge(head, shard).await?)
+        let (manifest, batch) = (self.manifest(head, shard).await?, head.erasures.batch.to);
+        Ok(manifest.lanes.values().all(|lane| lane.purged_to >= batch)
+            && has_clean_layers(&manifest, batch)
+            && !self.has_fresh_rows_to_purge(head, shard).await?)
     }
 
     /// Does one commit's worth, and says whether there may be more to do at once.
@@ -113,11 +116,20 @@ impl Lake {
         if !head.erasures.is_purging() {
             clean.clear();
             return Ok(false);
-        } else if !self.is_shredded_for_purge(&head, shard).await? {
-            return self.shred_next(shard, batch).await;
         }
         let (register, manifest) =
             (self.objects.register(&head).await?, self.manifest(&head, shard).await?);
+        let has_damage = self.layers_to_set_aside(shard, &manifest) > 0;
+        let are_clean = has_clean_layers(&manifest, batch);
+        if self.has_fresh_rows_to_purge(&head, shard).await? || !(are_clean || has_damage) {
+            // Such fresh files are due anyway, and only a job that isn't forced sets layers aside.
+            return self.shred_next(shard, if has_damage { SnapshotId(0) } else { batch }).await;
+        } else if !are_clean {
+            let sieve = sieve(&register, shard, Lane::Own, head.erasures.cleared_to..=batch);
+            if let Some(committed) = self.purge_layers(&head, &manifest, sieve, &mut clean).await? {
+                return Ok(committed);
+            }
+        }
         let (mut lots, mut room) = (Vec::new(), (COMMIT_FILES, COMMIT_BYTES));
         for (lane, recent) in manifest.lanes.iter().filter(|(_, it)| it.purged_to < batch) {
             let (files, clean) =
@@ -182,6 +194,12 @@ impl Lake {
         }
         Ok(false)
     }
+}
+
+/// No lane is marked until they are, and no row of the batch can come into one after that.
+fn has_clean_layers(manifest: &ShardManifest, batch: SnapshotId) -> bool {
+    manifest.shared_files().all(|mixed| mixed.span.first > batch)
+        || manifest.lanes.values().any(|lane| lane.purged_to >= batch)
 }
 
 fn sieve(

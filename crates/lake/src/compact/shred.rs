@@ -4,7 +4,7 @@
 //! waited long enough. So the number of puts follows the rows, not the number of tables.
 
 use super::edit::{Edit, Shredded};
-use super::layers::worth_keeping;
+use super::layers::{sources_after, worth_keeping};
 use super::run_writer::{RunWriter, time_for};
 use crate::files::shred::shreds_for;
 use crate::files::{Columns, Style};
@@ -21,7 +21,7 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tidewater_model::{Code, ShardId, SnapshotId};
+use tidewater_model::{ShardId, SnapshotId};
 
 /// Shredding starts at this many fresh files, this much in them, or when the oldest is this old.
 const DUE_FILES: usize = 24;
@@ -66,14 +66,17 @@ impl Lake {
         }
 
         let all = || manifest.shared_files().chain(&fresh);
-        // A lane that is streamed always gets a run.
+        // A lane that is streamed gets a run, unless damage has set its older rows aside.
         let may_stream = fresh.iter().any(Mixed::is_part)
             || all().map(|mixed| mixed.file.rows).sum::<u64>() > self.options.held_rows;
         let kept = match forced || is_overdue || may_stream || manifest.quiet.is_some() {
             true => 0,
             false => worth_keeping(&manifest.layers, &fresh, self.options.small_layer_bytes),
         };
-        let kept = kept.max(set_aside);
+        let kept = match set_aside {
+            0 => kept,
+            _ => kept.max(set_aside).max(self.large_layers_worth_keeping(&manifest, &fresh)),
+        };
         let raw_bytes = all().map(|mixed| mixed.raw_bytes).sum::<u64>();
         let room = (&self.compactor.shredders, raw_bytes.min(JOB_BYTES));
         let job = self.clone().shred_files(head, shard, (manifest, kept), fresh, forced);
@@ -117,35 +120,34 @@ impl Lake {
         forced: bool,
     ) -> Outcome<Shredded> {
         let left = manifest.layers[..kept].concat();
-        let quiet = Vec::from_iter(manifest.shared_files().skip(left.len()).cloned());
-        let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
-        let all: Vec<_> = sources.chain(Source::fresh(&fresh)).collect();
+        let quiet = sources_after(&manifest, kept);
+        let all: Vec<_> = quiet.iter().cloned().chain(Source::fresh(&fresh)).collect();
         let sources = all.iter().filter(|source| source.form != Form::Parts).cloned();
-        let cut = Cut::at(head.snapshot);
-        let target =
-            Target { shard, lane: Lane::Own, cut, rows: Rows::ALL, databases: ALL_DATABASES };
-        let want =
-            Want { purpose: Purpose::Split, ..Want::new(target, &Envelope::ALL, Values::Encoded) };
         let parts = fresh.iter().filter(|it| it.is_part()).map(|it| it.lanes[0]);
         let mut streamed = BTreeSet::from_iter(parts);
-        let rows = merge(self.objects.clone(), want, sources.collect(), None);
+        let rows = self.rows_of_all_lanes(head.snapshot, shard, sources.collect());
         let batches = hold(rows, &mut streamed, self.options.held_rows).await?;
 
-        // Its run would come before its older rows, in a layer that was set aside.
-        if left.iter().flat_map(|mixed| &mixed.lanes).any(|lane| streamed.contains(lane)) {
-            let message =
-                "a table with very many new rows waits for a damaged file of its older ones";
-            return Err(Code::Unavailable.error(message).into());
-        }
-
         let mut lanes = by_lane(&batches);
-        let mut large = Vec::new();
+        // The job's large lanes are all committed together.
+        let taken = manifest.shared_files().skip(left.len()).chain(&fresh);
+        let time = taken.map(|mixed| time_for(mixed.file.rows, mixed.raw_bytes)).sum();
+        let (mut large, mut pieces) = (Vec::new(), Vec::new());
         for lane in streamed {
-            large.push((lane, self.shred_large(&head, shard, lane, &quiet, &fresh).await?));
+            let rows = self.rows_of_lane(head.snapshot, shard, lane, &quiet, &fresh);
+            // Its run would come before its older rows, in a layer that was set aside.
+            match left.iter().any(|mixed| mixed.lanes.contains(&lane)) {
+                true => pieces.extend(self.write_pieces(shard, lane, rows, time).await?),
+                false => {
+                    large.push((lane, self.shred_large(&head, shard, lane, rows, time).await?))
+                }
+            }
         }
         let layer = if forced { Vec::new() } else { self.plan_layer(&lanes, &left) };
         lanes.retain(|lane, _| !layer.iter().any(|file| file.contains(lane)));
-        let layer = layer.into_iter().map(|lanes| self.write_shared(shard, &batches, lanes));
+        let layer = layer
+            .into_iter()
+            .map(|lanes| self.write_shared(shard, &batches, lanes, Duration::ZERO));
         let layer = futures::stream::iter(layer.collect::<Vec<_>>()).buffered(LANES_AT_ONCE);
         let apps = self.objects.apps(&head).await?;
         let runs = lanes.into_iter().map(|(lane, rows)| self.write_run(&apps, shard, lane, rows));
@@ -158,8 +160,42 @@ impl Lake {
             kept,
             replaced_fresh: fresh.iter().map(|mixed| mixed.file.id).collect(),
             runs: [large, runs.try_collect().await?].concat(),
-            layer: layer.try_collect().await?,
+            layer: [pieces, layer.try_collect().await?].concat(),
         })
+    }
+
+    pub(super) fn rows_of_all_lanes(
+        &self,
+        at: SnapshotId,
+        shard: ShardId,
+        sources: Vec<Source>,
+    ) -> Batches {
+        let cut = Cut::at(at);
+        let target =
+            Target { shard, lane: Lane::Own, cut, rows: Rows::ALL, databases: ALL_DATABASES };
+        let want =
+            Want { purpose: Purpose::Split, ..Want::new(target, &Envelope::ALL, Values::Encoded) };
+        merge(self.objects.clone(), want, sources, None)
+    }
+
+    fn rows_of_lane(
+        &self,
+        at: SnapshotId,
+        shard: ShardId,
+        lane: Lane,
+        quiet: &[Source],
+        fresh: &[Mixed],
+    ) -> Batches {
+        let fresh: Vec<_> = fresh.iter().filter(|mixed| mixed.may_hold(lane)).cloned().collect();
+        let sources = quiet.iter().cloned();
+        let sources = sources.chain(Source::fresh(&fresh)).collect();
+        let cut = Cut::at(at);
+        let target = Target { shard, lane, cut, rows: Rows::ALL, databases: ALL_DATABASES };
+        let want = Want {
+            purpose: Purpose::Compact,
+            ..Want::new(target, &Envelope::ALL, Values::Encoded)
+        };
+        merge(self.objects.clone(), want, sources, None)
     }
 
     /// A lane that has parts of a large upgrade, or very many rows, is streamed, as it need not fit in memory.
@@ -168,8 +204,8 @@ impl Lake {
         head: &Head,
         shard: ShardId,
         lane: Lane,
-        quiet: &[Mixed],
-        fresh: &[Mixed],
+        mut batches: Batches,
+        time: Duration,
     ) -> Outcome<Run> {
         let apps = self.objects.apps(head).await?;
         let table = self.table_now(&apps, lane).await?;
@@ -181,18 +217,6 @@ impl Lake {
                 }
             }
         }
-        // The job's other large lanes are committed with this one.
-        let time = fresh.iter().map(|mixed| time_for(mixed.file.rows, mixed.raw_bytes)).sum();
-        let fresh: Vec<_> = fresh.iter().filter(|mixed| mixed.may_hold(lane)).cloned().collect();
-        let sources = quiet.iter().map(|mixed| Source::mixed(mixed, Form::Quiet));
-        let sources = sources.chain(Source::fresh(&fresh)).collect();
-        let cut = Cut::at(head.snapshot);
-        let target = Target { shard, lane, cut, rows: Rows::ALL, databases: ALL_DATABASES };
-        let want = Want {
-            purpose: Purpose::Compact,
-            ..Want::new(target, &Envelope::ALL, Values::Encoded)
-        };
-        let mut batches = merge(self.objects.clone(), want, sources, None);
         let mut writer = RunWriter::new(self, shard, &Vec::from_iter(shreds), Style::Plain, time);
         while let Some(batch) = batches.try_next().await? {
             match lane {

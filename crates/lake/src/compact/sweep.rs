@@ -4,21 +4,21 @@
 //! committer takes nothing that old, so no stalled writer can bring an orphan into a snapshot.
 //! The bucket may be shared, so only an object with exactly one of the lake's own names is deleted.
 //!
-//! No shard deletes an object that it inherited with others. That becomes an orphan once the last of
-//! them has replaced it, and its grace there is over.
+//! An object that several shards inherited is deleted by the last in which its grace ends.
 
 use crate::manifest::{
     APPS_FOLDER, BUNDLE_FOLDER, ERASURES_FOLDER, Head, Kind, ObjectId, Replaced, SHARED_FOLDER,
-    STAMP_FOLDER, STAMPS_IN_PAGE, ShardManifest, shard_folder, stamp_page_path,
+    STAMP_FOLDER, STAMPS_IN_PAGE, ShardManifest, Stamp, shard_folder, stamp_page_path,
 };
 use crate::needed::needed_in_shard;
 use crate::objects::{Fault, Outcome};
 use crate::protocol::Offer;
 use crate::read::plan::fresh_files;
-use crate::read::view::first_snapshot;
+use crate::read::view::{search_stamps, stamp_of};
 use crate::{Horizon, Lake};
 use object_store::path::Path;
 use rustc_hash::FxHashSet;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::planted::planted;
@@ -38,7 +38,10 @@ impl Lake {
         let left: Vec<_> = due().filter(|object| !deleted.contains(&object.id)).copied().collect();
         // What is left of a listing that has gone is the sweep's.
         let listed = self.listed_in(shard, &left).await?;
-        let is_its_own = |it: &&Replaced| it.id.heirs() == 1 || planted("delete-a-shared-file");
+        let shared =
+            self.kept_by_heirs(&head, listed.iter().chain(&left).map(|it| it.id).collect()).await;
+        let is_its_own =
+            |it: &&Replaced| !shared.contains(&it.id) || planted("delete-a-shared-file");
         let must_wait = |it: &&Replaced| it.id.offset.is_some() && !self.is_spent(&head, it.id);
         let ready = listed.iter().chain(&left).filter(|it| is_its_own(it) && !must_wait(it));
         let path = |it: &Replaced| it.id.path(Some(shard), it.kind);
@@ -46,6 +49,27 @@ impl Lake {
         let gone = due().filter(|it| !must_wait(it) && !kept.contains(&path(it)));
         *jobs.deleted.lock() = Arc::new(gone.map(|object| object.id).collect());
         Ok(())
+    }
+
+    /// Those of these replaced objects that one of their heirs keeps, or may keep as it can't be read.
+    /// Each has been committed once and can't be again, so the rest needn't wait for the fence.
+    async fn kept_by_heirs(&self, head: &Head, mut ids: Vec<ObjectId>) -> FxHashSet<ObjectId> {
+        ids.retain(|id| id.heirs() > 1);
+        let (mut kept, count) = (FxHashSet::default(), head.shard_count());
+        let parents = ids.iter().filter_map(|id| id.inherited);
+        let parents = BTreeSet::from_iter(
+            parents.map(|it| ShardId { number: it.folder, of: count / it.heirs }),
+        );
+        let heirs = BTreeSet::from_iter(parents.into_iter().flat_map(|it| it.among(count)));
+        for heir in heirs {
+            if !ids.is_empty() {
+                let used = self.kept_by(head, heir).await.ok();
+                let is_kept =
+                    |id: &mut ObjectId| used.as_ref().is_none_or(|it| it.contains(&id.object()));
+                kept.extend(ids.extract_if(.., is_kept));
+            }
+        }
+        kept
     }
 
     /// What one `head` has replaced stays so in every later one, so this needs no proof of the newest.
@@ -113,13 +137,28 @@ impl Lake {
         }
         // The snapshot that was the newest at that time stays.
         let first_later =
-            first_snapshot(&self.objects, &head, time, |stamp| stamp.time > time).await?;
+            search_stamps(&head, |id| self.stamp_or_later(&head, id), time, |it| it.time > time)
+                .await?;
         let snapshot = head.at_or_before(SnapshotId(first_later.0.saturating_sub(1)));
         let offer = Offer { horizon: Some(Horizon { snapshot, time }), ..Offer::default() };
         let unanswered =
             || Code::Unavailable.error("the lake's committer is not answering: try again");
         let bulletin = self.offer(head.committer, offer).await.ok_or_else(unanswered)?;
         self.objects.at_least(bulletin.snapshot).await.map(drop)
+    }
+
+    /// A snapshot whose stamp is damaged or lost is kept for as long as the next that has one.
+    async fn stamp_or_later(&self, head: &Head, mut snapshot: SnapshotId) -> Outcome<Stamp> {
+        loop {
+            match stamp_of(&self.objects, head, snapshot).await {
+                Err(fault) if self.objects.is_damaged_or_lost(&fault) => {}
+                stamp => return stamp,
+            }
+            snapshot = SnapshotId(snapshot.0.next_multiple_of(STAMPS_IN_PAGE) + 1);
+            let mut skipped = head.lineage.iter().flat_map(|it| &it.skipped);
+            snapshot = skipped.find(|ids| ids.contains(&snapshot)).map_or(snapshot, |ids| ids.end);
+            snapshot = snapshot.min(head.snapshot);
+        }
     }
 
     pub(super) async fn sweep_shard(&self, shard: ShardId) -> Outcome<()> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_model::versions::StoredVersion;
-use tidewater_model::{AppId, ColumnId, SnapshotId, TableId, Timestamp, Version};
+use tidewater_model::{AppId, ColumnId, SnapshotId, TableId, Timestamp, Version, updates};
 
 /// The index itself holds up to this much of the newest versions.
 const RECENT_BYTES: usize = 256 << 10;
@@ -45,6 +45,10 @@ pub struct AppIndex {
     pub staged: BTreeMap<Version, Option<Since>>,
     #[serde(default)]
     pub withdrawn: BTreeSet<Version>,
+    /// The versions that a failed upgrade or a pause has kept from any database, each with when the lake
+    /// first heard of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_back: Option<updates::Since<3, BTreeMap<Version, Since>>>,
 }
 
 /// An object with a run of versions, of which only the first may be a checkpoint.
@@ -79,6 +83,10 @@ pub struct Since {
 impl Since {
     pub fn earliest(self, other: Self) -> Self {
         Self { snapshot: self.snapshot.min(other.snapshot), time: self.time.min(other.time) }
+    }
+
+    fn latest(self, other: Self) -> Self {
+        Self { snapshot: self.snapshot.max(other.snapshot), time: self.time.max(other.time) }
     }
 
     pub fn holds_at(self, cut: Cut) -> bool {
@@ -144,11 +152,19 @@ impl AppIndex {
 
     /// The last that had been released to all databases.
     pub fn version_at(&self, cut: Cut) -> Option<Version> {
-        let is_released = |version: &Version| {
-            let arrival = &self.versions[version.0 as usize - 1];
-            self.staged.get(version).unwrap_or(&Some(*arrival)).is_some_and(|it| it.holds_at(cut))
-        };
+        let is_released = |it: &Version| self.release_of(*it).is_some_and(|it| it.holds_at(cut));
         (1..=self.versions.len() as u32).map(Version).rfind(is_released)
+    }
+
+    fn release_of(&self, version: Version) -> Option<Since> {
+        let arrival = self.versions.get((version.0 as usize).checked_sub(1)?)?;
+        *self.staged.get(&version).unwrap_or(&Some(*arrival))
+    }
+
+    /// The released versions that have been held back, each with when both were known.
+    pub fn holds(&self) -> impl Iterator<Item = (Version, Since)> {
+        let all = self.held_back.iter().flat_map(|it| it.iter());
+        all.filter_map(|(it, heard)| Some((*it, self.release_of(*it)?.latest(*heard))))
     }
 
     /// The newest version, if its rollout has yet to end.

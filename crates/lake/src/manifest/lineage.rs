@@ -105,6 +105,12 @@ impl Head {
         self.lineage.as_ref().map(|lineage| lineage.reseeded_at).unwrap_or_default()
     }
 
+    /// When the last reseed ended that mended the lake, or a group from the lake.
+    pub fn recovered_at(&self) -> Timestamp {
+        let ends = self.lineage.iter().flat_map(|it| &it.lost).map(|(_, times)| times.end);
+        ends.filter(|end| *end != Lineage::NEVER).fold(self.reseeded_at(), Timestamp::max)
+    }
+
     /// Whether this very snapshot ends a jump.
     pub fn has_jumped(&self) -> bool {
         self.lineage.iter().flat_map(|it| it.skipped.last()).any(|ids| ids.end == self.snapshot)

@@ -241,7 +241,8 @@ pub struct ShardManifest {
     /// Whichever node has the shard deletes these, so a crash leaves none behind.
     pub replaced: Vec<Replaced>,
     /// The newest rows of lanes too quiet to be worth a file each, oldest first. They follow those
-    /// lanes' runs. The files of one layer have no lane in common.
+    /// lanes' runs. The files of one layer have no lane in common, but for the pieces of a
+    /// large one, which follow each other in order.
     #[serde(default)]
     pub layers: Vec<Vec<Mixed>>,
 }

@@ -19,7 +19,7 @@ use tidewater_model::lineage::{ClusterId, Heard, Sender};
 use tidewater_model::planted::planted;
 use tidewater_model::shipping::GroupNews;
 use tidewater_model::versions::StoredVersion;
-use tidewater_model::{AppId, GroupId, NodeId, SnapshotId, TableId, Timestamp, Version};
+use tidewater_model::{AppId, GroupId, NodeId, SnapshotId, TableId, Timestamp, Version, updates};
 
 /// How long a writer has from naming an object to committing it.
 pub const WRITER_TIME: Duration = Duration::from_secs(10 * 60);
@@ -124,8 +124,7 @@ impl Draft {
         }
         offer.senders.iter().for_each(|sender| self.add_sender(sender));
         for (version, logged) in &offer.versions {
-            // What has been answered about a time that is complete must stay true.
-            let time = self.stamp.complete_to.plus(Duration::from_micros(1)).max(*logged);
+            let time = self.first_open_time().max(*logged);
             self.add_version(version, time);
             if !version.rollout.as_ref().is_some_and(|it| it.is_staged()) {
                 self.end_rollout(
@@ -235,7 +234,8 @@ impl Draft {
                 index.restated.extend(version.restated.iter().map(|it| (version.version, *it)));
                 let has_stage = version.rollout.as_ref().is_some_and(|it| it.stage.is_some());
                 index.staged.extend(has_stage.then_some((version.version, None)));
-                index.withdrawn.extend(version.withdraws.then_some(Version(place as u32)));
+                let first = version.withdrawn_release().unwrap_or(version.version);
+                index.withdrawn.extend((first.0..version.version.0).map(Version));
                 self.objects.extend(index.keep(version.clone()));
             }
         }
@@ -281,7 +281,26 @@ impl Draft {
         }
     }
 
+    fn add_hold(&mut self, news: updates::Since<3, (AppId, Version)>) {
+        let (app, version) = *news;
+        let known = self.apps.0.get(&app).and_then(|index| index.held_back.as_deref());
+        let mut all = known.cloned().unwrap_or_default();
+        let since = Since { snapshot: self.head.snapshot, time: self.first_open_time() };
+        if all.insert(version, since).is_none() {
+            let index = Arc::make_mut(Arc::make_mut(&mut self.apps).0.entry(app).or_default());
+            index.held_back = Some(news.map(|_| all));
+        }
+    }
+
+    /// What has been answered about a time that is complete must stay true.
+    fn first_open_time(&self) -> Timestamp {
+        self.stamp.complete_to.plus(Duration::from_micros(1))
+    }
+
     fn add_news(&mut self, id: GroupId, news: GroupNews) {
+        if let GroupNews::HeldBack(news) = news {
+            return self.add_hold(news);
+        }
         let Stamp { time: registered, complete_to } = self.stamp;
         let group = self.head.groups.entry(id).or_insert(Group::Live { registered, complete_to });
         match (news, &mut *group) {

@@ -187,8 +187,8 @@ impl Lake {
         Ok(found)
     }
 
-    /// The databases in a scan's range that were at this version at its cut.
-    pub async fn databases_at(&self, scan: &Scan, version: Version) -> Result<Vec<DbId>> {
+    /// The databases in a scan's range with their versions at its cut.
+    pub async fn versions_in(&self, scan: &Scan) -> Result<Vec<(DbId, Version)>> {
         let Want { target, focus, .. } = scan.want();
         let target = Target { lane: Lane::Log, rows: Rows::Live, ..target };
         let want = Want::new(target, &[Envelope::Version], Values::NONE);
@@ -197,7 +197,7 @@ impl Lake {
         let (mut batches, mut found) = (read(self.objects.clone(), want), Vec::new());
         while let Some(batch) = batches.try_next().await? {
             let all = batch.databases().iter().zip(batch.ints(Envelope::Version).iter());
-            found.extend(all.filter(|(_, at)| **at as u32 == version.0).map(|(db, _)| DbId(*db)));
+            found.extend(all.map(|(db, at)| (DbId(*db), Version(*at as u32))));
         }
         Ok(found)
     }

@@ -66,6 +66,9 @@ pub struct App {
     pub never_released: BTreeSet<Version>,
     /// The versions up to this one that had a stage.
     pub once_staged: BTreeSet<Version>,
+    /// The last version that a failed upgrade or a pause had kept from a database, or zero. Those that
+    /// are before it can't be taken to upgrade before they answer.
+    pub held_back: Version,
     /// The storage classes that each column had held by then, added defaults included.
     pub shreds: BTreeMap<TableId, BTreeSet<Shred>>,
     /// The columns that had held an integer that a double can't hold exactly, or text that isn't
@@ -78,7 +81,10 @@ pub struct App {
 pub enum Standing {
     Staged,
     Released,
-    Withdrawn,
+    /// With the nearest versions that are not.
+    Withdrawn {
+        between: [Version; 2],
+    },
 }
 
 /// One shard's part of an app's table.

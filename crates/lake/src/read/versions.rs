@@ -39,7 +39,11 @@ impl Lake {
         let (_, index) = self.index_with(app, version).await?;
         Ok(match index.in_stage() {
             Some(staged) if staged == version => Standing::Staged,
-            _ if index.withdrawn.contains(&version) => Standing::Withdrawn,
+            _ if index.withdrawn.contains(&version) => {
+                let stands = |it: &u32| !index.withdrawn.contains(&Version(*it));
+                let nearest = [(1..version.0).rfind(stands), (version.0..).find(stands)];
+                Standing::Withdrawn { between: nearest.map(|it| Version(it.unwrap_or_default())) }
+            }
             _ => Standing::Released,
         })
     }

@@ -189,11 +189,13 @@ impl Lake {
         let unended = index.staged.range(..version.version).filter(|(_, end)| end.is_none());
         let never_released = unended.map(|(version, _)| *version).collect();
         let once_staged = index.staged.range(..=version.version).map(|it| *it.0).collect();
+        let holds = index.holds().filter(|(_, since)| since.holds_at(cut));
         let mut app = App {
             version,
             staged,
             never_released,
             once_staged,
+            held_back: holds.map(|it| it.0).max().unwrap_or_default(),
             shreds: <_>::default(),
             wide_columns: <_>::default(),
         };
@@ -336,13 +338,22 @@ pub(crate) async fn first_snapshot(
     near: Timestamp,
     reached: impl Fn(Stamp) -> bool,
 ) -> Outcome<SnapshotId> {
+    search_stamps(head, |id| stamp_of(objects, head, id), near, reached).await
+}
+
+/// As [`first_snapshot`], by the stamps that `read` gives.
+pub(crate) async fn search_stamps<Read: Future<Output = Outcome<Stamp>>>(
+    head: &Head,
+    read: impl Fn(SnapshotId) -> Read,
+    near: Timestamp,
+    reached: impl Fn(Stamp) -> bool,
+) -> Outcome<SnapshotId> {
     let (mut low, mut high) = (head.horizon.snapshot.0, head.snapshot.0 + 1);
     // Most reads are of the last few minutes, whose stamps are in `head` itself.
     let mut probes = vec![(high - head.stamps.len() as u64).max(low)];
     let mut seen = vec![(head.snapshot.0, head.stamp().time)];
     while low < high {
-        let stamps =
-            Vec::from_iter(probes.iter().map(|id| stamp_of(objects, head, SnapshotId(*id))));
+        let stamps = Vec::from_iter(probes.iter().map(|id| read(SnapshotId(*id))));
         for (id, stamp) in probes.into_iter().zip(futures::future::try_join_all(stamps).await?) {
             match reached(stamp) {
                 true => high = high.min(id),

@@ -1,9 +1,9 @@
 //! Flipped bits, lost ends and swapped objects in the store: each is an error that names the object.
 
 use crate::histories::start;
-use crate::retention::scan;
+use crate::retention::{manifest, scan};
 use crate::support::store::{Fate, Verb};
-use crate::support::{HOUR, Node};
+use crate::support::{DAY, HOUR, Node};
 use crate::world::{APP, TABLES, World};
 use crate::{check, run};
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tidewater_lake::layout::Envelope;
-use tidewater_lake::manifest::{AppIndex, version_path};
+use tidewater_lake::manifest::{AppIndex, STAMPS_IN_PAGE, stamp_page_path, version_path};
 use tidewater_lake::manifest::{File, HEAD_PATH, Kind, Lane, ShardManifest, Stored};
 use tidewater_lake::{Cut, Lake, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
@@ -31,6 +31,11 @@ async fn get(node: &Node, path: &Path) -> Bytes {
 
 async fn put(node: &Node, path: &Path, bytes: impl Into<Bytes>) {
     node.store.objects.put(path, bytes.into().into()).await.unwrap();
+}
+
+/// Flips a bit of each byte, so a second call mends it.
+pub async fn toggle_damage(node: &Node, path: &Path) {
+    put(node, path, Vec::from_iter(get(node, path).await.iter().map(|it| it ^ 1))).await;
 }
 
 fn flipped(sound: &[u8], at: usize, rng: &mut impl Rng) -> Vec<u8> {
@@ -406,5 +411,58 @@ fn no_flipped_bit_in_a_log_file_without_checksums_makes_a_reader_panic() {
             refused += u32::from(read.await.is_err_and(|it| it.message.contains("lake's log")));
         }
         assert!(refused > 0, "no flip left the file well formed");
+    });
+}
+
+#[test]
+fn retention_passes_a_damaged_page_of_stamps_and_expires_nothing_early() {
+    run(async {
+        let (node, mut world) = start(1, |it| {
+            (it.config.retention, it.config.cache) =
+                (jiff::Span::new().days(10), Default::default())
+        })
+        .await;
+        let mut made = Vec::new();
+        for _ in 0..STAMPS_IN_PAGE + 20 {
+            let time = world.clock.advance(HOUR / 2);
+            made.push((world.settle(&node).await.snapshot, time));
+        }
+        toggle_damage(&node, &stamp_page_path(0)).await;
+        for _ in 0..11 {
+            let oldest = world.clock.advance(DAY).minus(10 * DAY);
+            world.settle(&node).await;
+            _ = node.lake.maintain().await;
+            let horizon = node.store.peek().await.unwrap().horizon;
+            assert!(horizon.time >= oldest.minus(HOUR), "the horizon stands still");
+            assert!(made.iter().all(|(id, time)| *id >= horizon.snapshot || *time < oldest));
+        }
+        assert!(node.store.peek().await.unwrap().horizon.snapshot.0 > STAMPS_IN_PAGE);
+    });
+}
+
+#[test]
+fn the_runs_after_a_damaged_one_are_merged() {
+    run(async {
+        let (node, mut world) = start(1, |it| {
+            (it.config.shards, it.quiet_rows, it.archive_runs) = (1, 0, 999);
+            (it.base_rows, it.config.cache) = (1 << 20, Default::default());
+        })
+        .await;
+        let (databases, lane) = ([(); 8].map(|()| world.create()), Lane::Table(APP, TABLES[0]));
+        let runs = async || manifest(&node).await.lanes.remove(&lane).unwrap().runs;
+        let first = async || runs().await[0].files[0].id.path(Some(SHARD), Kind::Parquet);
+        let mut moments = Vec::new();
+        for round in 0..20 {
+            databases.repeat(3).into_iter().for_each(|db| world.log(db, Event::Write));
+            moments.push(Moment::Snapshot(world.settle(&node).await.snapshot));
+            world.clock.advance(HOUR);
+            _ = node.lake.maintain().await;
+            if round == 0 {
+                toggle_damage(&node, &first().await).await;
+            }
+        }
+        assert!(runs().await.len() < 10, "{} runs", runs().await.len());
+        toggle_damage(&node, &first().await).await;
+        read_all(&node, &world, &[moments[0], moments[9], moments[19]]).await.unwrap();
     });
 }

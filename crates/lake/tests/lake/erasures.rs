@@ -1,11 +1,12 @@
 //! Erased databases leave every answer at once and every object in time, and no other answer changes.
 
 use crate::backups::flaws;
+use crate::damage::toggle_damage;
 use crate::histories::start;
 use crate::retention::scan;
 use crate::support::{DAY, HOUR, Node};
 use crate::world::{APP, TABLES, World};
-use crate::{check, in_parquet, run};
+use crate::{check, in_parquet, open_bug, run};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use rand::Rng;
@@ -13,10 +14,11 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
+use tidewater_lake::manifest::Kind;
 use tidewater_lake::{Cut, Depth, Focus, Options, Rows, Scan};
 use tidewater_model::changes::{Change, Changes, Key, Op, Row};
 use tidewater_model::record::Event;
-use tidewater_model::{Code, ColumnId, DbId, Moment, SnapshotId, ValueRef};
+use tidewater_model::{Code, ColumnId, DbId, Moment, ShardId, SnapshotId, ValueRef};
 
 fn secret(db: DbId) -> String {
     format!("{:016x}-secret", db.0)
@@ -373,4 +375,49 @@ fn head_stays_small_however_many_are_erased() {
         assert!(erasures.pages > 1 && erasures.recent.len() <= 128);
         check_all(&mut node, &world, &[snapshot, full]).await;
     });
+}
+
+/// One database's rows are in a damaged shared file, and the erased one's are in the next layer.
+async fn erase_beside_damage(is_the_first_erased_too: bool) {
+    let (mut node, mut world) = start(5, |it| {
+        (it.config.shards, it.quiet_rows, it.config.cache) = (1, 9999, Default::default())
+    })
+    .await;
+    let pass = async |node: &Node, world: &mut World, times| {
+        for _ in 0..times {
+            world.settle(node).await;
+            world.clock.advance(4 * HOUR);
+            _ = node.lake.maintain().await;
+        }
+    };
+    let first = world.create();
+    write_to_all(&mut world, 20);
+    pass(&node, &mut world, 1).await;
+    let file = crate::retention::manifest(&node).await.layers[0][0].file.id;
+    let path = file.path(Some(ShardId::WHOLE), Kind::Parquet);
+    let [db, _] = [(); 2].map(|()| create_in_the_app(&mut world));
+    write_to_all(&mut world, 20);
+    let snapshot = world.settle(&node).await.snapshot;
+    assert!(!traces(&node, &[db]).await.is_empty());
+    toggle_damage(&node, &path).await;
+    for db in is_the_first_erased_too.then_some(first).into_iter().chain([db]) {
+        erase(&node, &mut world, db).await;
+        pass(&node, &mut world, 42).await;
+    }
+    assert!(cleared(&node, &world).await.contains(&db), "the erasure is overdue");
+    toggle_damage(&node, &path).await;
+    assert_eq!(traces(&node, &[db]).await, [].into());
+    check_all(&mut node, &world, &[snapshot]).await;
+    node.lake.compact().await.unwrap();
+    check_all(&mut node, &world, &[snapshot]).await;
+}
+
+#[test]
+fn a_damaged_shared_file_of_other_databases_holds_up_no_erasure() {
+    run(erase_beside_damage(false));
+}
+
+#[test]
+fn an_erasure_that_waits_for_its_damaged_file_holds_up_no_later_one() {
+    open_bug::fails_with("the erasure is overdue", || run(erase_beside_damage(true)));
 }

@@ -70,8 +70,18 @@ fn the_merges_of_many_tables_share_a_commit() {
 
 #[test]
 fn shredding_goes_on_beside_a_damaged_shared_file_and_loses_nothing() {
+    shred_beside_a_damaged_shared_file(u64::MAX);
+}
+
+#[test]
+fn tables_too_large_for_memory_are_shredded_beside_a_damaged_shared_file() {
+    shred_beside_a_damaged_shared_file(5);
+}
+
+fn shred_beside_a_damaged_shared_file(held_rows: u64) {
     run(async {
         let (node, mut world) = start(1, |it| {
+            it.held_rows = it.held_rows.min(held_rows);
             (it.config.shards, it.quiet_rows, it.config.cache) = (1, 300, Default::default())
         })
         .await;
@@ -91,7 +101,10 @@ fn shredding_goes_on_beside_a_damaged_shared_file_and_loses_nothing() {
             moments.push(Moment::Snapshot(world.settle(&node).await.snapshot));
             world.clock.advance(10 * DAY);
             // The first job is what finds the damage.
-            assert_eq!(node.lake.maintain().await.is_err(), round == 0, "{round}");
+            let failure = node.lake.maintain().await.err();
+            assert!(failure.iter().all(|it| it.message.contains(path.as_ref())), "{failure:?}");
+            // Streamed tables have runs, and a base of those needs the damaged part of the log.
+            assert!(failure.is_some() == (round == 0) || held_rows < u64::MAX, "{round}");
             let delay = node.lake.shredding_delay().await.unwrap();
             assert_eq!(delay.is_some_and(|it| it.message.contains(path.as_ref())), round == 0);
         }

@@ -25,6 +25,13 @@ const CHAIN_BYTES: usize = 256 << 10;
 /// The last format of plans that 0.3.1 or earlier wrote.
 const LAST_UNCHAINED_FORMAT: u8 = 4;
 
+const WITHDRAWING: &str = "-- Withdraws version ";
+
+/// The text of a version that takes a release back. It is the record of which one.
+pub fn withdrawing(release: Version) -> String {
+    format!("{WITHDRAWING}{release}.\n")
+}
+
 pub type Revision = (Version, Timestamp);
 
 /// Its public fields are as in [`AppVersion`], and cost nothing to read.
@@ -79,6 +86,14 @@ impl StoredVersion {
 
     pub fn sql(&self) -> String {
         String::from_utf8(difference::apply([&self.sql])).expect("it was text")
+    }
+
+    /// The release that it takes back, along with every version since.
+    pub fn withdrawn_release(&self) -> Option<Version> {
+        let text = self.withdraws.then(|| self.sql())?;
+        let number =
+            text.strip_prefix(WITHDRAWING).and_then(|it| it.split_once('.')?.0.parse().ok());
+        Some(Version(number.unwrap_or(self.version.0 - 1)))
     }
 
     /// Zero if it has no rollout.

@@ -144,6 +144,12 @@ impl Raft {
         }
     }
 
+    /// Drops this node's log of a group, which it then joins again as if its disk had been emptied.
+    pub fn start_empty(&mut self, group: GroupId) {
+        self.drop_group(group, None);
+        self.cx.events.push_back(Event::Removed { group });
+    }
+
     pub(super) fn leave(&mut self, group: GroupId, base: Option<Base>) {
         tracing::info!(%group, "removed from the group");
         count("leave");

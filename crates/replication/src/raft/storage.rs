@@ -55,6 +55,11 @@ impl Raft {
         self.log_room_bytes = bytes;
     }
 
+    /// Bounds the used segments that are kept to be written again.
+    pub fn set_room_for_spares(&mut self, bytes: u64) {
+        self.journal.room_for_spares = (bytes / self.cx.config.segment_bytes.max(1)) as usize;
+    }
+
     /// A read of entries that a laggard needs. Until it is finished, that member gets none.
     pub fn take_recall(&mut self) -> Option<Recall> {
         self.cx.recalls.pop().map(|wanted| self.journal.recall(wanted))

@@ -34,6 +34,7 @@ pub(crate) struct Journal {
     /// The same, as of the last job that left none of those, and as of the job that is out if it will.
     purged_below: u64,
     purging_below: u64,
+    pub room_for_spares: usize,
 }
 
 impl Journal {
@@ -49,6 +50,7 @@ impl Journal {
             condemned_below: 0,
             purged_below: 0,
             purging_below: 0,
+            room_for_spares: usize::MAX,
         }
     }
 
@@ -123,7 +125,8 @@ impl Journal {
             self.purging_below = self.condemned_below;
         }
         let (start, obsolete) = (self.start.take(), std::mem::take(&mut self.obsolete));
-        Job { start, frame, obsolete, condemned_below: self.condemned_below }
+        let Self { condemned_below, room_for_spares, .. } = *self;
+        Job { start, frame, obsolete, condemned_below, room_for_spares }
     }
 
     /// Gives the job back if it must be run again.

@@ -13,6 +13,8 @@ use tidewater_model::planted::planted;
 
 /// As many as one checkpoint frees. Deleting that many would keep the next sync waiting.
 const SPARE_SEGMENTS: usize = 24;
+/// On a full disk, the log goes on in these.
+const LAST_SPARE_SEGMENTS: usize = 2;
 /// A new file grows by its own size, up to this much at a time.
 const GROWTH_BYTES: u64 = 256 << 10;
 const BLOCK_BYTES: u64 = 4096;
@@ -26,6 +28,8 @@ pub struct Job {
     pub(super) obsolete: Vec<SegmentName>,
     /// No file that has held a segment with a lower number is used again.
     pub(super) condemned_below: u64,
+    /// How many spare segments the disk has room for.
+    pub(super) room_for_spares: usize,
 }
 
 /// The outcome of a [`Job`]: its buffer to use again, or the job itself if the disk was full.
@@ -89,6 +93,8 @@ impl LogWriter {
         for name in job.obsolete {
             self.retire(name)?;
         }
+        let kept = self.spares.len().min(job.room_for_spares.max(LAST_SPARE_SEGMENTS));
+        self.spares.split_off(kept).iter().try_for_each(|spare| self.destroy(spare))?;
         self.ballast.refill(&*self.disk);
         Ok(Done { outcome: Ok(job.frame), is_short: self.ballast.is_drawn })
     }

@@ -4,21 +4,32 @@
 use super::Access;
 use super::rules::{read, read_parents};
 use crate::names::{Names, column_mark, table_mark};
-use crate::sql::commas;
-use crate::sql::definition::ClauseKind::{Check, Collate, ForeignKey, NotNull, PrimaryKey, Unique};
+use crate::sql::definition::ClauseKind::{
+    Check, Collate, ForeignKey, Generated, NotNull, PrimaryKey, Unique,
+};
 use crate::sql::definition::is_constant;
+use crate::sql::{Tokens, commas};
 use crate::storage::{Storage, StoredColumn, StoredTable};
 use rusqlite::Connection;
+use tidewater_model::TableId;
 use tidewater_model::schema::Schema;
 
-/// As reads.
-pub fn at_stake([before, after]: [&Storage; 2], schema: &Schema) -> Access {
+/// As reads. `is_written` tells the tables that the migration writes to.
+pub fn at_stake(
+    [before, after]: [&Storage; 2],
+    schema: &Schema,
+    is_written: impl Fn(TableId) -> bool,
+) -> Access {
     let mut access = Access::default();
     for (old, new) in after.tables.iter().filter_map(|new| Some((before.table(new.id)?, new))) {
         if old.strict != new.strict {
             read(&mut access, old, |_| true);
         }
-        if new.columns.iter().all(|it| old.column(it.id).is_some()) {
+        let mut keys = after.unique_indexes(new.id).filter(|it| !before.indexes.contains(it));
+        if keys.any(|it| is_all_computed(&it.template)) {
+            read(&mut access, old, |_| false);
+        }
+        if new.columns.iter().all(|it| old.column(it.id).is_some() && !has_new_formula(old, it)) {
             continue;
         }
         for column in new.columns.iter().filter(|_| new.strict) {
@@ -44,8 +55,8 @@ pub fn at_stake([before, after]: [&Storage; 2], schema: &Schema) -> Access {
             if may_break {
                 read(&mut access, old, |_| false);
             }
-            // Even with no default, since the migration may fill the column.
-            if kind == ForeignKey {
+            let is_computed = tested.iter().any(|it| it.generated.is_some());
+            if kind == ForeignKey && (may_break || is_computed || is_written(new.id)) {
                 read_parents(&mut access, before, template);
             }
         }
@@ -53,9 +64,23 @@ pub fn at_stake([before, after]: [&Storage; 2], schema: &Schema) -> Access {
     access
 }
 
-/// Those of a new generated column.
+/// Such a key can have a value though all its columns are NULL.
+fn is_all_computed(index: &str) -> bool {
+    let tokens = Tokens::new(index);
+    tokens.list(tokens.inside(0)).into_iter().all(|term| {
+        tokens.is_literal(term.start)
+            || term.len() > 1 && !tokens.is_any(term.start + 1, &["COLLATE", "ASC", "DESC"])
+    })
+}
+
+fn has_new_formula(old: &StoredTable, column: &StoredColumn) -> bool {
+    let mut formula = column.clauses.iter().filter(|it| it.kind == Generated);
+    formula.any(|it| old.column(column.id).is_none_or(|was| !was.clauses.contains(it)))
+}
+
+/// Those of a new formula.
 fn read_inputs(access: &mut Access, [old, new]: [&StoredTable; 2], column: &StoredColumn) {
-    if column.generated.is_some() && old.column(column.id).is_none() {
+    if has_new_formula(old, column) {
         read(access, old, |id| new.with_generated_from(vec![id]).contains(&column.id));
     }
 }

@@ -3,6 +3,7 @@
 //! It knows a copy from that table alone, and an update of its rows from themselves. Whatever else
 //! writes a table may have drawn on any column.
 
+use super::{Effect, Effects};
 use crate::App;
 use crate::copies::named;
 use crate::plan::{Action, Merge, Plan};
@@ -117,6 +118,19 @@ impl Lineage {
     }
 }
 
+impl Effects {
+    /// The tables to which it may pass something on from this one, be it by way of others.
+    pub fn derived_from(&self, table: TableId) -> BTreeSet<TableId> {
+        let mut reached = BTreeSet::new();
+        for Effect { all, .. } in &self.statements {
+            if all.sources.contains(&table) || !all.sources.is_disjoint(&reached) {
+                reached.extend(all.written());
+            }
+        }
+        reached
+    }
+}
+
 fn written_table(tokens: &Tokens) -> Option<String> {
     Insert::of(tokens).map(|insert| insert.table).or_else(|| {
         let update = tokens.level(tokens.all()).find(|at| tokens.is(*at, "UPDATE"))?;
@@ -127,7 +141,8 @@ fn written_table(tokens: &Tokens) -> Option<String> {
 /// Each column of `new`, with those of `old` that a plain copy reads for it.
 fn copied(sql: &str, old: &Table, new: &Table) -> Option<Vec<(ColumnId, Vec<ColumnId>)>> {
     let tokens = Tokens::new(sql);
-    let insert = Insert::of(&tokens).filter(|it| !tokens.is(it.source.end, "ON"))?;
+    let insert = Insert::of(&tokens)?;
+    let upsert = insert.source.end..tokens.all().end;
     let from = tokens.level(insert.source).find(|at| tokens.is(*at, "FROM"))?;
     let mut sources = tokens.until(from, |at| tokens.is_any(at, &["WHERE", "GROUP", "ORDER"]));
     if sources.any(|at| tokens.is_any(at, &["JOIN", ","]))
@@ -135,10 +150,15 @@ fn copied(sql: &str, old: &Table, new: &Table) -> Option<Vec<(ColumnId, Vec<Colu
     {
         return None;
     }
-    let mut copy = CopyStatement::read(sql, old, new);
+    let mut copy = CopyStatement::read(tokens.text(0..upsert.start), old, new);
     // An order alone changes no value.
     if !tokens.all().any(|at| tokens.is_any(at, &["WHERE", "GROUP", "HAVING", "WINDOW", "LIMIT"])) {
         copy.in_clauses.clear();
+    }
+    if tokens.is(upsert.start, "ON")
+        && !(copy.in_clauses.is_empty() && only_copies(&tokens, upsert))
+    {
+        return None;
     }
     let read = |id| match copy.sources.iter().find(|it| it.0 == id).map(|it| &it.1) {
         None => Some(Vec::new()),
@@ -147,6 +167,17 @@ fn copied(sql: &str, old: &Table, new: &Table) -> Option<Vec<(ColumnId, Vec<Colu
         Some(Source::Unknown) => None,
     };
     new.columns.iter().map(|column| Some((column.id, read(column.id)?))).collect()
+}
+
+/// Whether `ON CONFLICT` clauses give a column no other value than the one that was to be inserted.
+fn only_copies(tokens: &Tokens, clauses: Span) -> bool {
+    let lists = clauses.filter(|at| tokens.follows(*at, &["SET"]));
+    let lists = lists.map(|at| tokens.until(at, |at| tokens.is_any(at, &["WHERE", "ON"])));
+    lists.flat_map(|list| tokens.list(list)).all(|it| {
+        it.len() == 5
+            && tokens.names(it.start + 2, "excluded")
+            && tokens.names(it.start + 4, &tokens.name(it.start))
+    })
 }
 
 /// Each column that an update sets from its own row, with those that it reads for that.

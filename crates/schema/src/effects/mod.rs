@@ -7,6 +7,7 @@ mod access;
 mod compiling;
 mod defaults;
 mod flow;
+mod formulas;
 mod idle;
 mod lineage;
 mod rehearsal;
@@ -34,9 +35,9 @@ pub struct Effects {
     statements: Vec<Effect>,
     /// What the constraints, triggers and defaults that it bears on concern.
     rules: Access,
-    /// What decides whether its new columns' defaults meet their rules. [`App::effects`] adds it.
+    /// What the recorded rules leave out. [`App::effects`] adds it.
     #[serde(skip)]
-    defaults: Access,
+    further_rules: Access,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,10 +55,27 @@ impl Effects {
         schema: &Schema,
         stages: &[Stage],
     ) -> Self {
-        let statements = compiling::statements(stages);
-        let updates = statements.iter().flat_map(|it| &it.all.updates).copied().collect();
-        let rules = rules::at_stake([before, after], schema, &updates);
-        Self { rules, statements, ..Self::default() }
+        let effects = Self { statements: compiling::statements(stages), ..Self::default() };
+        Self { rules: rules::at_stake([before, after], schema, &effects.updates()), ..effects }
+    }
+
+    fn updates(&self) -> BTreeSet<(TableId, ColumnId)> {
+        self.statements.iter().flat_map(|it| &it.all.updates).copied().collect()
+    }
+
+    fn with_further_rules(
+        self,
+        storages @ [before, after]: [&Storage; 2],
+        schema: &Schema,
+    ) -> Self {
+        let mut further_rules = defaults::at_stake(storages, schema, |it| self.writes(it));
+        further_rules.add(&formulas::at_stake(storages, &self.updates()));
+        // With foreign keys off, no statement reads the parents of the rows that it inserts.
+        let filled = self.statements.iter().filter(|it| !it.is_copy).flat_map(|it| &it.all.inserts);
+        for (_, clause) in filled.filter_map(|id| after.table(*id)).flat_map(|it| it.clauses()) {
+            rules::read_parents(&mut further_rules, before, &clause.template);
+        }
+        Self { further_rules, ..self }
     }
 
     /// Whether one of its statements is a `DELETE` from the table.
@@ -201,8 +219,7 @@ impl App {
         let (storages, schema) = ([&before.unwrap_or_default(), &plan.storage], &published.schema);
         let effects =
             plan.effects.unwrap_or_else(|| Effects::work_out(storages, schema, &plan.stages));
-        let effects =
-            Arc::new(Effects { defaults: defaults::at_stake(storages, schema), ..effects });
+        let effects = Arc::new(effects.with_further_rules(storages, schema));
         self.known_effects().insert(version, effects.clone());
         Ok(effects)
     }
@@ -214,7 +231,7 @@ impl App {
             let effects = self.effects(version)?;
             effects.statements.iter().for_each(|it| pending.add(&it.all));
             pending.add(&effects.rules);
-            pending.add(&effects.defaults);
+            pending.add(&effects.further_rules);
         }
         Ok(pending)
     }

@@ -96,7 +96,7 @@ fn lacks_a_trigger([one, other]: [&Storage; 2], table: TableId) -> bool {
 }
 
 /// Those that get other values, or whose values compare otherwise.
-fn changed_columns(
+pub fn changed_columns(
     [old, new]: [&StoredTable; 2],
     updates: &BTreeSet<(TableId, ColumnId)>,
 ) -> Vec<ColumnId> {

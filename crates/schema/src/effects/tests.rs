@@ -15,7 +15,8 @@ fn effects(sql: &str) -> Arc<Effects> {
     let recorded = App::from_iter(versions.clone()).effects(Version(2)).unwrap();
     // An earlier Tidewater's version has no record, and must get the same.
     let plan = Plan::of(&versions[1]).unwrap();
-    assert_eq!(plan.effects.as_ref(), Some(&*recorded));
+    let further_rules = Access::default();
+    assert_eq!(plan.effects, Some(Effects { further_rules, ..Effects::clone(&recorded) }));
     Arc::make_mut(&mut versions[1]).plan =
         Plan { effects: None, ..plan }.encode(&versions[1].schema);
     assert_eq!(App::from_iter(versions).effects(Version(2)).unwrap(), recorded);
@@ -88,4 +89,29 @@ fn random_numbers_are_followed_from_a_default() {
          UPDATE t SET n = (SELECT code FROM codes c WHERE c.id = t.id); UPDATE u SET name = 'a'",
     );
     assert!(effects.draws_for(T) && !effects.draws_for(U));
+}
+
+#[test]
+fn older_writes_wait_for_formulas_that_may_fail_and_for_new_children() {
+    let write = Access { tables: [T].into(), ..Access::default() };
+    let set = |column| Access { updates: [(T, ColumnId(column))].into(), ..write.clone() };
+    let writes = [set(2), set(3), Access { inserts: [T].into(), ..write.clone() }];
+    let child = "PRAGMA foreign_keys = OFF; CREATE TABLE c(t REFERENCES t);";
+    for (sql, waits) in [
+        ("ALTER TABLE t ADD g AS (n ->> 'a')", [true, false, true]),
+        ("ALTER TABLE t ADD g AS (k + 1); CREATE INDEX i ON t(abs(g))", [false, true, true]),
+        ("ALTER TABLE t ADD g AS (n * 2)", [false; 3]),
+        ("CREATE INDEX i ON t(id) WHERE json_extract(n, '$.a')", [true, false, true]),
+        ("CREATE INDEX i ON t(n, k DESC) WHERE k IN (1, 2)", [false; 3]),
+        ("ALTER TABLE t ADD c; CREATE UNIQUE INDEX i ON t(ifnull(c, ''))", [false, false, true]),
+        ("ALTER TABLE t ADD c; CREATE UNIQUE INDEX i ON t(c ISNULL)", [false, false, true]),
+        ("ALTER TABLE t ADD c; CREATE UNIQUE INDEX i ON t(c DESC) WHERE c NOTNULL", [false; 3]),
+        ("ALTER TABLE u ADD c REFERENCES t", [false; 3]),
+        ("ALTER TABLE u ADD c REFERENCES t; UPDATE u SET c = t", [false, false, true]),
+        (child, [false; 3]),
+        (&format!("{child} INSERT INTO c VALUES (1)"), [false, false, true]),
+    ] {
+        let rules = &effects(sql).further_rules;
+        assert_eq!(writes.each_ref().map(|it| !it.commutes_with(rules)), waits, "{sql}");
+    }
 }

@@ -61,7 +61,7 @@ impl App {
         storage: &Storage,
     ) -> Result<Vec<Dropped>> {
         // What a withdrawn version dropped has come back.
-        let stands = |it: &Version| it.next() == newest.version || !self.is_withdrawn(it.next());
+        let stands = |it: &Version| !self.is_withdrawn_by(it.next(), newest.version);
         self.dropped_after(
             (oldest.0..newest.version.0).map(Version).filter(stands),
             newest,

@@ -8,7 +8,6 @@ use super::newer_keys::mark_newer_keys;
 use super::{key_guards, withdrawn_checks};
 use crate::App;
 use crate::keys::{ForeignKey, OnDelete, UniqueKey};
-use crate::names::HIDDEN;
 use crate::plan::Plan;
 use crate::sql::definition::{ClauseKind, TableDefinition};
 use crate::sql::insert::Insert;
@@ -19,7 +18,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::Result;
 use tidewater_model::schema::{AppVersion, ObjectKind, Schema};
-use tidewater_sqlite::clients::collating_for_client;
+use tidewater_sqlite::clients::{FORMER_TRIGGER, collating_for_client};
 
 /// The storage as one client is to be told it, and the triggers that only it fires.
 pub struct FormerRules {
@@ -31,12 +30,12 @@ impl FormerRules {
     /// `storage` is that of `newest`.
     pub fn of(app: &App, storage: &Storage, [newest, client]: [&AppVersion; 2]) -> Result<Self> {
         let mut rules = Self { storage: storage.clone(), triggers: Vec::new() };
+        if let Some(withdrawal) = app.returning_for([newest, client]) {
+            let withdrawal = app.version(withdrawal).expect("it is published");
+            withdrawn_checks::relax(&mut rules.storage, &Plan::storage_of(&withdrawal)?);
+        }
         if client.version == newest.version {
             return Ok(rules);
-        }
-        if app.is_withdrawn(newest.version) {
-            let withdrawal = app.version(newest.version.next()).expect("it is published");
-            withdrawn_checks::relax(&mut rules.storage, &Plan::storage_of(&withdrawal)?);
         }
         for [last, next] in drops(app, [newest, client]) {
             let had = Plan::storage_of(&last)?;
@@ -113,7 +112,7 @@ impl FormerRules {
 
     fn give_trigger(&mut self, trigger: &StoredTrigger, renderer: &TriggerRenderer) {
         // A newer trigger may have its name.
-        let name = format!("{HIDDEN}former_trigger{}", self.triggers.len());
+        let name = format!("{FORMER_TRIGGER}{}", self.triggers.len());
         let tokens = Tokens::new(&trigger.template);
         let mut edits = Edits::new(&tokens);
         edits.replace(2..3, format!(" {name} "));

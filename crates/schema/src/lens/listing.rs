@@ -3,7 +3,7 @@
 
 use crate::COUNTERS;
 use crate::names::HIDDEN;
-use crate::sql::{Edits, Tokens, commas, literal, mentions, target};
+use crate::sql::{Edits, Tokens, commas, literal, mentions, quote, results_of, target};
 use crate::storage::Storage;
 use crate::text::{self, Entry, Row};
 use std::collections::HashSet;
@@ -58,8 +58,8 @@ impl Listing {
         if tokens.all().any(|at| tokens.names(at, "rowid") || tokens.is(at, "DELETE")) {
             return sql.to_owned();
         }
-        replace_sources(&tokens, &["sqlite_master", "sqlite_schema"], |alias| {
-            format!("{} AS {alias}", self.0)
+        replace_sources(&tokens, &["sqlite_master", "sqlite_schema"], |alias, _| {
+            [format!("{} AS {alias}", self.0), String::new()]
         })
     }
 }
@@ -149,14 +149,19 @@ impl OtherCounters {
         let others = commas(self.0.iter().map(|name| literal(name)));
         // `*` would give that column too. A join in parentheses keeps its table's rowid instead.
         let joins = |alias: &str| columns != "*" && tokens.all().any(|at| is_star(at, alias));
-        replace_sources(&tokens, &[COUNTERS], |alias| match joins(alias) {
-            true => format!(
-                "(main.{COUNTERS} AS {alias} JOIN (SELECT 1 AS {HIDDEN}one) \
-                 ON ({alias}.name IN ({others})) IS NOT TRUE)"
-            ),
-            false => format!(
-                "(SELECT {columns} FROM main.{COUNTERS} WHERE (name IN ({others})) IS NOT TRUE) AS {alias}"
-            ),
+        replace_sources(&tokens, &[COUNTERS], |alias, is_nested| {
+            let table = format!("main.{COUNTERS} AS {alias}");
+            let is_own = format!("({alias}.name IN ({others})) IS NOT TRUE");
+            let filter = format!(" JOIN (SELECT 1 AS {HIDDEN}one) ON {is_own}");
+            match (joins(alias), is_nested) {
+                // A rowid is kept only one level deep.
+                (true, true) => [table, filter],
+                (true, false) => [format!("({table}{filter})"), String::new()],
+                _ => [
+                    format!("(SELECT {columns} FROM {table} WHERE {is_own}) AS {alias}"),
+                    String::new(),
+                ],
+            }
         })
     }
 }
@@ -166,8 +171,13 @@ fn reads_counters(kind: &str, sql: &str) -> bool {
 }
 
 /// Has a statement read another source, under the same alias, in place of a table of one of these names.
-fn replace_sources(tokens: &Tokens, names: &[&str], source: impl Fn(&str) -> String) -> String {
-    let (mut edits, mut is_replaced) = (Edits::new(tokens), false);
+/// `source` is told whether that is part of an inner join in parentheses, and may then add to its end.
+fn replace_sources(
+    tokens: &Tokens,
+    names: &[&str],
+    source: impl Fn(&str, bool) -> [String; 2],
+) -> String {
+    let (mut edits, mut replaced) = (Edits::new(tokens), Vec::new());
     for start in tokens.all().filter(|at| tokens.follows(*at, &["FROM", "JOIN", ","])) {
         let mut end = start;
         let name = tokens.eat_name(&mut end).to_ascii_lowercase();
@@ -180,22 +190,56 @@ fn replace_sources(tokens: &Tokens, names: &[&str], source: impl Fn(&str) -> Str
             let hint = end + usize::from(has_alias) + usize::from(tokens.is(end, "AS"));
             let hint = hint.min(tokens.all().end);
             let alias = if has_alias { tokens.text(hint - 1..hint) } else { &name };
-            edits.replace(start..hint, format!(" {} ", source(alias)));
+            let close = end_of_inner_join(tokens, start);
+            let [source, ending] = source(alias, close.is_some());
+            edits.replace(start..hint, format!(" {source} "));
+            if let Some(close) = close {
+                edits.replace(close..close, ending);
+            }
             if tokens.is(hint, "NOT") && tokens.is(hint + 1, "INDEXED") {
                 edits.replace(hint..hint + 2, " ");
             }
-            is_replaced = true;
+            replaced.push(start);
         }
     }
     // A subquery is in no database, so `main.t.c` becomes `t.c`.
-    for at in
-        tokens.all().filter(|at| is_replaced && tokens.is(at + 1, ".") && tokens.is(at + 3, "."))
+    for at in tokens
+        .all()
+        .filter(|at| !replaced.is_empty() && tokens.is(at + 1, ".") && tokens.is(at + 3, "."))
     {
         if tokens.names(at, "main") && names.iter().any(|name| tokens.names(at + 2, name)) {
             edits.replace(at..at + 2, " ");
         }
     }
+    // A result with no alias is named by its text.
+    for select in tokens.all().filter(|at| !replaced.is_empty() && tokens.is(*at, "SELECT")) {
+        for item in tokens.list(results_of(tokens, select)) {
+            let next = replaced.get(replaced.partition_point(|at| *at < item.start));
+            if next.is_some_and(|at| *at + 1 < item.end) && !ends_in_alias(tokens, item.end - 1) {
+                edits.surround(item.clone(), "", format!(" AS {} ", quote(tokens.text(item))));
+            }
+        }
+    }
     edits.apply(tokens.all())
+}
+
+/// The parenthesis that closes the join of which this table is a part, unless that has an outer join.
+fn end_of_inner_join(tokens: &Tokens, table: usize) -> Option<usize> {
+    let close = tokens.until(table, |_| false).end;
+    let open = (0..table).rfind(|at| tokens.is(*at, "(") && tokens.after(*at) == close + 1)?;
+    let is_other = |at| tokens.is_any(at, &["SELECT", "LEFT", "RIGHT", "FULL"]);
+    (!tokens.level(tokens.inside(open)).any(is_other)).then_some(close)
+}
+
+/// Whether a result's last token is its alias, and so follows `AS` or a whole operand.
+fn ends_in_alias(tokens: &Tokens, last: usize) -> bool {
+    let ends_operand = |at| tokens.is_any(at, &[")", "END", "NULL", "ISNULL", "NOTNULL"]);
+    let is_operator = |at| {
+        tokens.word(at).chars().all(|it| "+-*/%<>=!|&~.".contains(it))
+            || tokens
+                .is_any(at, &["AND", "OR", "IS", "NOT", "IN", "FROM", "LIKE", "GLOB", "COLLATE"])
+    };
+    !ends_operand(last) && !is_operator(last - 1)
 }
 
 /// What `client` declared of its tables and views.

@@ -54,6 +54,8 @@ pub struct Lens {
     differences: TableMappings,
     /// In lower case.
     pub(crate) app_names: HashSet<String>,
+    /// For each hidden column, its name in the newest live version that has it.
+    last_names: HashMap<String, String>,
     /// Those of the virtual tables, and of the tables behind them.
     module_names: Vec<String>,
     /// The full-text tables with columns that this version doesn't know, and that can't be read back.
@@ -72,7 +74,13 @@ pub struct Lens {
 impl Lens {
     /// The lens of a version on its own storage.
     pub(crate) fn new(storage: &Storage, schema: &Schema, writer: Version) -> Self {
-        Self::with_entries(storage, [schema, schema], writer, entries(storage, schema, schema))
+        Self::with_entries(
+            storage,
+            [schema, schema],
+            writer,
+            entries(storage, schema, schema),
+            false,
+        )
     }
 
     /// The lens of `client` on the storage of `newest`.
@@ -86,10 +94,12 @@ impl Lens {
         entries.extend(rules.triggers.into_iter().chain(strays::guards(app, newest, client)));
         OtherCounters::hide_in_app(&mut entries, storage, [&newest.schema, &client.schema]);
         let dropped = app.dropped_since(newest.oldest_live, newest, storage)?;
+        let schemas = [&newest.schema, &client.schema];
+        let is_relaxed = app.returning_for([newest, client]).is_some();
         Ok(Self {
             loose_keys: LooseKey::among(&dropped, storage, &client.schema),
             serves_clients: true,
-            ..Self::with_entries(storage, [&newest.schema, &client.schema], client.version, entries)
+            ..Self::with_entries(storage, schemas, client.version, entries, is_relaxed)
         })
     }
 
@@ -98,6 +108,7 @@ impl Lens {
         [newest, client]: [&Schema; 2],
         writer: Version,
         own_entries: Vec<Entry>,
+        is_relaxed: bool,
     ) -> Self {
         let names = Names::of(client);
         let stored = storage.tables.iter().map(|t| Captured::stored(t, &names, client.table(t.id)));
@@ -119,7 +130,7 @@ impl Lens {
         lens.claim_names(client);
         if may_lack_marks(storage) {
             lens.stored = Some(entries(storage, newest, newest));
-        } else if !lens.is_newest || lens.other_counters.is_some() {
+        } else if !lens.is_newest || is_relaxed || lens.other_counters.is_some() {
             lens.stored = Some(entries(storage, newest, newest)).filter(|e| *e != lens.entries);
         }
         if lens.stored.is_some() {
@@ -140,15 +151,27 @@ impl Lens {
         self.app_names.extend(tables.chain(objects).map(|name| name.to_ascii_lowercase()));
     }
 
+    /// Takes each live version in turn, the oldest first.
+    pub(crate) fn note_live(&mut self, live: &Schema) {
+        self.claim_names(live);
+        for entry in &self.entries {
+            for (id, hidden) in entry.columns.iter().filter(|it| it.1.starts_with(HIDDEN)) {
+                let table = entry.table.and_then(|table| live.table(table));
+                let known = table.and_then(|it| it.columns.iter().find(|it| it.id == *id));
+                self.last_names.extend(known.map(|it| (hidden.clone(), it.name.clone())));
+            }
+        }
+    }
+
     pub(crate) fn identify(
         &mut self,
         stored: &AppVersion,
         client: &AppVersion,
-        is_withdrawn: bool,
+        returning: Option<Version>,
     ) {
-        let hash = blake3::hash(
-            &postcard::to_stdvec(&(stored, client, is_withdrawn)).expect("it encodes"),
-        );
+        let ahead = returning.map_or(0, |it| it.0 - stored.version.0);
+        let hash =
+            blake3::hash(&postcard::to_stdvec(&(stored, client, ahead)).expect("it encodes"));
         self.id = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
     }
 
@@ -209,9 +232,12 @@ impl Lens {
         let rows = text::read(connection)?;
         let mut renamed = rows.clone();
         let mut own = OwnRows::new(&mut renamed, stored, &|name| self.has(name));
-        let mended = own.forget_parents(stored, &[]) | own.expose_hidden_names();
+        let mut mended = own.forget_parents(stored, &[]) | own.expose_hidden_names();
         if self.stored.is_some() {
             own.follow(stored, &self.entries)?;
+        }
+        if !self.last_names.is_empty() {
+            mended |= own.name_hidden_results(&self.entries, &self.last_names)?;
         }
         let others = self.other_counters.as_ref().filter(|_| self.serves_clients);
         let rewrote = text::rewrite_own(&mut renamed, stored, &self.differences)

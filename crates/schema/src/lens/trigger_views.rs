@@ -11,6 +11,7 @@ use crate::sql::{Edits, Tokens, commas, mentioned, quote, target};
 use crate::storage::{Storage, StoredTable};
 use std::collections::{HashMap, HashSet};
 use tidewater_model::schema::{Object, ObjectKind, Schema};
+use tidewater_sqlite::clients::VIEWS_TRIGGER;
 
 #[derive(Default)]
 pub struct TriggerViews {
@@ -111,7 +112,7 @@ impl TriggerViews {
         for (number, trigger) in triggers.iter().enumerate() {
             let on = target(&trigger.sql);
             let place = views.iter().position(|view| view.name.eq_ignore_ascii_case(&on));
-            let name = format!("{HIDDEN}trigger{number}");
+            let name = format!("{VIEWS_TRIGGER}{number}");
             let sql = moved(&trigger.sql, &name, &hidden_view(place.unwrap_or_default()));
             made.push(Object { kind: ObjectKind::Trigger, name, sql });
         }

@@ -1,11 +1,24 @@
 //! On a database that has yet to leave a withdrawn version, older clients may write what the returning
 //! `CHECK`s allow. If the two versions allow no value in common, nothing else could mend its rows.
 
+use crate::App;
 use crate::names::column_mark;
 use crate::sql::Tokens;
 use crate::sql::definition::ClauseKind::Check;
 use crate::storage::{Clause, Storage};
 use std::ops::Range;
+use tidewater_model::Version;
+use tidewater_model::schema::AppVersion;
+
+impl App {
+    /// The withdrawal by whose rules a client may write too. If the version that it goes back to is
+    /// retired, the stored one is all that is left to mend in.
+    pub(crate) fn returning_for(&self, [stored, client]: [&AppVersion; 2]) -> Option<Version> {
+        let mends = client.version < stored.version
+            || self.last_standing(stored.version) < self.oldest_live();
+        Some(self.first_standing(stored.version)).filter(|it| mends && *it > stored.version)
+    }
+}
 
 /// Has each `CHECK` that goes also pass where those that return to its columns do. `next` is the
 /// withdrawal's storage.

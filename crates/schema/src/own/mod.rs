@@ -1,5 +1,6 @@
 //! Keeps a database's own objects true to their meaning, as the app's change around them.
 
+mod hidden_results;
 mod older;
 mod renaming;
 

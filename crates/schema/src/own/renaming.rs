@@ -25,7 +25,7 @@ impl OwnRows<'_> {
         if all.is_empty() || (views.is_empty() && !all.iter().any(|it| is_used(&it.table))) {
             return Ok(Vec::new());
         }
-        let mut scene = Scene { tables: tables(old), made: self.modules.clone(), renames: all };
+        let mut scene = Scene::new(old, &self.modules, all);
         if !views.is_empty() {
             let (before, after) = (scene.with_views(old)?, scene.with_views(new)?);
             for Entry { name, .. } in views {
@@ -57,7 +57,11 @@ impl OwnRows<'_> {
     }
 
     /// Renames in the rows at these places, and adds the views among them to the scene.
-    fn pass(&mut self, scene: &mut Scene, places: &[usize]) -> rusqlite::Result<Vec<String>> {
+    pub(super) fn pass(
+        &mut self,
+        scene: &mut Scene,
+        places: &[usize],
+    ) -> rusqlite::Result<Vec<String>> {
         let scratch = scene.open()?;
         let code = places.iter().map(|at| &self.own[*at]).filter(|row| row.kind != "table");
         // A view that stands as a table takes no INSTEAD OF trigger.
@@ -109,15 +113,19 @@ impl OwnRows<'_> {
 }
 
 /// What the objects that are renamed may name.
-struct Scene {
+pub(super) struct Scene {
     /// Each with its columns.
     tables: Vec<(String, Vec<String>)>,
     /// The statements that make the rest.
-    made: Vec<String>,
-    renames: Vec<Rename>,
+    pub made: Vec<String>,
+    pub renames: Vec<Rename>,
 }
 
 impl Scene {
+    pub fn new(entries: &[Entry], modules: &[String], renames: Vec<Rename>) -> Self {
+        Self { tables: tables(entries), made: modules.to_vec(), renames }
+    }
+
     fn open(&self) -> rusqlite::Result<Connection> {
         // What goes may leave its name to something that stays.
         let is_among = |name: &str, side: fn(&Rename) -> &str| {
@@ -141,7 +149,7 @@ impl Scene {
         Ok(scratch)
     }
 
-    fn with_views(&self, entries: &[Entry]) -> rusqlite::Result<Connection> {
+    pub fn with_views(&self, entries: &[Entry]) -> rusqlite::Result<Connection> {
         let scratch = self.open_with(tables(entries).iter())?;
         let views = entries.iter().filter(|entry| entry.kind == "view");
         views.for_each(|view| _ = scratch.execute(&view.sql, []));
@@ -149,7 +157,7 @@ impl Scene {
     }
 
     /// A view that can't be read has no columns, and is left out.
-    fn add_view(&mut self, name: &str, had: Vec<String>, has: &[String]) {
+    pub fn add_view(&mut self, name: &str, had: Vec<String>, has: &[String]) {
         let is_renamed = |(from, to): &(&String, &String)| {
             self.renames.iter().any(|it| it.is_column && it.from == **from && it.to == **to)
         };
@@ -197,7 +205,7 @@ fn tables(entries: &[Entry]) -> Vec<(String, Vec<String>)> {
 }
 
 /// None, if it can't be read.
-fn columns(scratch: &Connection, view: &str) -> Vec<String> {
+pub(super) fn columns(scratch: &Connection, view: &str) -> Vec<String> {
     let read = || -> rusqlite::Result<_> {
         let mut select = scratch.prepare("SELECT name FROM pragma_table_xinfo(?)")?;
         select.query_map([view], |row| row.get(0))?.collect()

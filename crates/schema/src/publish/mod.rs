@@ -5,6 +5,7 @@
 
 mod additions;
 mod conversions;
+mod dropped_formulas;
 mod former_keys;
 mod inheritance;
 mod reading;

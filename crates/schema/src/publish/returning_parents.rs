@@ -4,9 +4,11 @@ use super::samples;
 use crate::App;
 use crate::effects::Effects;
 use crate::keys::ForeignKey;
-use crate::names::Names;
+use crate::names::{INTERNAL, Names};
 use crate::plan::Action;
-use crate::sql::{commas, quote};
+use crate::sql::copy::{CopyStatement, Source};
+use crate::sql::insert::Insert;
+use crate::sql::{Tokens, commas, quote};
 use crate::storage::Storage;
 use tidewater_model::schema::{Column, Schema};
 
@@ -27,25 +29,62 @@ pub fn tests(
             (it.child, &it.columns) == (leaving.child, &leaving.columns)
                 && !ForeignKey::all(had).any(|kept| kept.joins_as(it))
         };
-        // The rows of a copy count as the original's, whatever has been written to them since.
-        let is_copied = |it: &ForeignKey| effects.fills_from(leaving.parent, it.parent);
-        for returning in ForeignKey::all(has).filter(|it| returns(it) && !is_copied(it)) {
-            let seeds = match effects.writes(leaving.parent) {
-                true => seeded_keys(app, taken, &leaving),
-                false => Some(String::new()),
+        for returning in ForeignKey::all(has).filter(returns) {
+            let (schemas, keys) = ([taken, wanted], [&leaving, &returning]);
+            let inserted = if effects.fills_from(leaving.parent, returning.parent) {
+                copied_keys(app, schemas, keys)
+            } else if effects.writes(leaving.parent) {
+                seeded_keys(app, taken, &leaving)
+            } else {
+                Some(String::new())
             };
-            tests.extend(seeds.and_then(|it| test([taken, wanted], [&leaving, &returning], &it)));
+            tests.extend(inserted.and_then(|it| test(schemas, keys, &it)));
         }
     }
     tests
 }
 
-/// The parents' keys in a new database, as the rows of a `VALUES`. `None` if they can't be listed.
+/// A query for the keys that the release's copy would take from the old table now, if it leaves rows out.
+/// `None` if it takes all, or if that can't be told.
+fn copied_keys(
+    app: &App,
+    [taken, wanted]: [&Schema; 2],
+    [leaving, returning]: [&ForeignKey; 2],
+) -> Option<String> {
+    let (new, old) = (taken.table(leaving.parent)?, wanted.table(returning.parent)?);
+    let release = app.version(app.last_standing_release())?;
+    let file = Tokens::new(&release.sql);
+    let statements = file.statements().into_iter().map(|it| Tokens::new(file.text(it)));
+    let inserts = statements.filter_map(|it| Some((Insert::of(&it)?, it)));
+    let inserts = Vec::from_iter(inserts.filter(|it| it.0.table.eq_ignore_ascii_case(&new.name)));
+    let [(insert, tokens)] = &inserts[..] else { return None };
+    let copy = CopyStatement::read(tokens.sql, old, new);
+    copy.filter.as_ref()?;
+    let key = leaving.parent_columns.iter().zip(&returning.parent_columns).map(|(to, from)| {
+        copy.sources.contains(&(*to, Source::Plain(*from))).then(|| format!("c{to}"))
+    });
+    let (key, names) = (key.collect::<Option<Vec<_>>>()?, Names::of(taken));
+    let query = format!(
+        "WITH {}({}) AS (SELECT {} FROM main.{}), {INTERNAL}copy({}) AS ({}) SELECT {} FROM {INTERNAL}copy",
+        quote(&old.name),
+        commas(old.columns.iter().map(|it| quote(&it.name))),
+        commas(old.columns.iter().map(|it| quote(&names.column(old.id, it.id)))),
+        quote(&names.table(old.id)),
+        commas(copy.sources.iter().map(|(id, _)| format!("c{id}"))),
+        tokens.text(insert.source.clone()),
+        commas(key)
+    );
+    // It may use another table that the release went on to drop.
+    samples::new_database(app, None).ok()?.ok()?.prepare(&query).ok()?;
+    Some(query)
+}
+
+/// The parents' keys in a new database, as a `VALUES` if there are any. `None` if they can't be listed.
 fn seeded_keys(app: &App, schema: &Schema, key: &ForeignKey) -> Option<String> {
     let names = Names::of(schema);
     let literal = |id: &_| format!("quote({})", quote(&names.column(key.parent, *id)));
     let select = format!(
-        "SELECT ifnull(group_concat('(' || {} || ')'), '') FROM {}",
+        "SELECT ifnull('VALUES ' || group_concat('(' || {} || ')'), '') FROM {}",
         Vec::from_iter(key.parent_columns.iter().map(literal)).join(" || ',' || "),
         quote(&names.table(key.parent))
     );
@@ -55,11 +94,11 @@ fn seeded_keys(app: &App, schema: &Schema, key: &ForeignKey) -> Option<String> {
 }
 
 /// Finds a child whose two parents differ in a column that both tables have. The rows that the release
-/// inserts itself, which have the keys `seeds`, are constants that it states again, and may differ.
+/// inserts itself, whose keys the query `inserted` gives, are copies or constants, and may differ.
 fn test(
     [taken, wanted]: [&Schema; 2],
     [leaving, returning]: [&ForeignKey; 2],
-    seeds: &str,
+    inserted: &str,
 ) -> Option<Action> {
     let names = Names::of(taken);
     let (new, old) = (taken.table(leaving.parent)?, wanted.table(returning.parent)?);
@@ -86,9 +125,9 @@ fn test(
         join(returning, "o"),
         if differences.is_empty() { "1".into() } else { differences.join(" OR ") }
     );
-    if !seeds.is_empty() {
+    if !inserted.is_empty() {
         let key = leaving.parent_columns.iter().map(|it| format!("n.{}", column(new.id, *it)));
-        select += &format!(" AND (({}) IN (VALUES {seeds})) IS NOT 1", commas(key));
+        select += &format!(" AND (({}) IN ({inserted})) IS NOT 1", commas(key));
     }
     let cause = format!(
         "FOREIGN KEY constraint failed: rows of {} refer to the withdrawn version's {}, and would \

@@ -1,6 +1,6 @@
 //! Works out how a schema is stored, given how it was stored and which versions are still live.
 
-use super::former_keys;
+use super::{dropped_formulas, former_keys};
 use crate::names::{Names, column_mark, table_mark};
 use crate::retyping;
 use crate::sql::affinity::Affinity;
@@ -239,6 +239,11 @@ impl<'a> Storing<'a> {
                 column
                     .clauses
                     .retain(|c| matches!(c.kind, ClauseKind::Collate | ClauseKind::Generated));
+                for clause in
+                    column.clauses.iter_mut().filter(|it| it.kind == ClauseKind::Generated)
+                {
+                    clause.template = dropped_formulas::lenient(&clause.template);
+                }
                 columns.insert(next, column);
                 next += 1;
             }

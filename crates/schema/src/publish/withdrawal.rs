@@ -1,4 +1,4 @@
-//! Makes the version that withdraws an app's newest.
+//! Makes the version that withdraws an app's newest release that stands.
 //!
 //! It is what an empty migration would have made in the withdrawn version's place. So a database that
 //! passes over both has next to nothing to do, and one that took the withdrawn version is reshaped as
@@ -17,29 +17,32 @@ use crate::virtual_table::VirtualTable;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tidewater_model::schema::{AppVersion, Schema};
+use tidewater_model::versions::withdrawing;
 use tidewater_model::{Timestamp, Version};
 
-/// The app with one more version, which has the schema of the one before its newest.
+/// The app with one more version, which has the schema of the one before that release.
 pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> {
-    let last = earlier.version(earlier.newest()).filter(|it| it.version > Version(1));
+    let release = earlier.last_standing_release();
+    // If later ones have been withdrawn, this has the release's schema, and stores what they left.
+    let last = earlier.version(earlier.newest()).filter(|_| release > Version(1));
     let last = last.ok_or_else(|| Mistake::new("there is no earlier version to go back to"))?;
-    let before = Version(last.version.0 - 1);
+    let before = Version(release.0 - 1);
     let plan_of = |it: &AppVersion| Plan::of(it).map_err(|error| Mistake::new(error.message));
     let taken = plan_of(&last)?;
     let nothing = Migration {
         app: last.app,
         app_name: last.app_name.clone(),
-        sql: format!("-- Withdraws version {}.\n", last.version),
+        sql: withdrawing(release),
         // A lock that a pause has kept from some databases goes with its version.
         locked: earlier.rollout().is_none_or(|it| !it.holds_back()).then_some(last.locked),
-        retire_before: Some(last.oldest_live),
+        retire_before: Some(last.oldest_live.min(release)),
         published_at,
         // It runs no statement that could draw from this.
         secret: [0; 32],
         cluster_version: taken.cluster_version,
     };
     let instead = compile(&earlier.up_to(before), &nothing)?.app;
-    let instead = instead.version(last.version).expect("it was just added");
+    let instead = instead.version(release).expect("it was just added");
     let mut plan = plan_of(&instead)?;
 
     check_virtual_tables(&instead.schema, &last.schema)?;
@@ -50,7 +53,7 @@ pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> 
     keep_as_written(&mut plan.storage, &taken.storage);
     plan.ids.add(&taken.ids);
     plan.ids.trim(&instead.schema);
-    let effects = earlier.effects(last.version).map_err(|error| Mistake::new(error.message))?;
+    let effects = earlier.effects(release).map_err(|error| Mistake::new(error.message))?;
     let (schemas, storages) = ([&last.schema, &instead.schema], [&taken.storage, &plan.storage]);
     let tests = returning_parents::tests(earlier, schemas, storages, &effects);
     plan.stages.extend(stage(&last.schema, &taken.storage, tests));

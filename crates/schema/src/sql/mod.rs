@@ -11,6 +11,7 @@ pub(crate) mod type_tests;
 mod values;
 pub(crate) mod writes;
 
+pub(crate) use stars::results_of;
 pub use tokens::{Edits, Tokens};
 pub use values::without_values;
 

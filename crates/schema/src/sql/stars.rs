@@ -77,12 +77,17 @@ pub fn expand_in(tokens: &Tokens, at: usize, tables: &TableMappings, edits: &mut
     }
 }
 
+/// The list of results of the `SELECT` at `at`.
+pub fn results_of(tokens: &Tokens, at: usize) -> Span {
+    let first = at + 1 + usize::from(tokens.is_any(at + 1, &["DISTINCT", "ALL"]));
+    tokens.until(first, |at| {
+        ends_from(tokens, at) || (tokens.is(at, "FROM") && !tokens.follows(at, &["DISTINCT"]))
+    })
+}
+
 /// Expands the stars of the `SELECT` at `at`.
 pub fn expand_select(tokens: &Tokens, at: usize, tables: &TableMappings, edits: &mut Edits) {
-    let first = at + 1 + usize::from(tokens.is_any(at + 1, &["DISTINCT", "ALL"]));
-    let results = tokens.until(first, |at| {
-        ends_from(tokens, at) || (tokens.is(at, "FROM") && !tokens.follows(at, &["DISTINCT"]))
-    });
+    let results = results_of(tokens, at);
     if !tokens.is(results.end, "FROM")
         || !tokens.level(results.clone()).any(|at| tokens.is(at, "*"))
     {

@@ -209,7 +209,7 @@ pub fn upgrade(
     let mut reached = from;
     while reached.next() < failure.version && !failure.transient && undo() {
         let middle = Version(reached.0.midpoint(failure.version.0));
-        match attempt(app.last_standing(middle)) {
+        match attempt(app.last_standing(middle).max(from)) {
             Ok(_) => reached = middle,
             Err(earlier) => failure = earlier,
         }

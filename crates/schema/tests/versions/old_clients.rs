@@ -359,3 +359,30 @@ fn triggers_and_own_views_find_each_counter_once() {
         }
     }
 }
+
+#[test]
+fn a_hidden_trigger_leaves_no_trace_in_a_clients_counts() {
+    for (version, table) in [(1, "jobs"), (2, "tasks")] {
+        let mut fleet = Fleet::new(
+            "CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, up REFERENCES jobs)",
+        );
+        fleet.publish("ALTER TABLE jobs RENAME TO tasks");
+        fleet.sql(version, "SELECT 1");
+        let (connection, before) = (&fleet.connection, fleet.connection.total_changes());
+        connection.execute_batch(&format!("INSERT INTO {table} VALUES (7, NULL)")).unwrap();
+        connection.execute_batch(&format!("INSERT INTO {table} VALUES (8, 9)")).unwrap_err();
+        assert_eq!((connection.total_changes() - before, connection.last_insert_rowid()), (1, 7));
+    }
+}
+
+#[test]
+fn a_dropped_formula_reads_null_from_what_is_no_json() {
+    for formula in ["(d ->> 'a')", "(upper(JSON_EXTRACT(d, '$.a'))) STORED", "(d -> '$' ->> 'a')"] {
+        let mut fleet = Fleet::new(&format!("CREATE TABLE t(d, a AS {formula})"));
+        fleet.sql(1, "INSERT INTO t VALUES ('{a:\"A\"}'), (jsonb_object('a', 'B'))");
+        fleet.publish("ALTER TABLE t DROP a");
+        fleet.sql(2, "INSERT INTO t VALUES ('plain')");
+        fleet.publish("ALTER TABLE t ADD b; UPDATE t SET d = d");
+        assert_eq!(fleet.sql(1, "SELECT a FROM t"), "'A' 'B' NULL", "{formula}");
+    }
+}

@@ -199,3 +199,50 @@ fn a_virtual_table_is_not_renamed_if_that_breaks_a_view_or_a_trigger() {
         assert!(failure.cause.contains("ambiguous column name: search"), "{failure}");
     }
 }
+
+#[test]
+fn a_star_keeps_an_own_result_whose_column_was_dropped() {
+    for select in [
+        "SELECT title, id FROM jobs",
+        "SELECT DISTINCT (j.title) COLLATE NOCASE, id FROM jobs j ORDER BY title",
+        "SELECT * FROM (SELECT title, id FROM jobs)",
+        "WITH w AS (SELECT title, id FROM jobs) SELECT w.* FROM w",
+        "SELECT title, id FROM jobs UNION SELECT title, id FROM jobs ORDER BY title",
+        "SELECT * FROM plain",
+        "SELECT title, id FROM plain WHERE title NOTNULL",
+    ] {
+        let mut fleet = Fleet::new(&format!("{JOBS}; INSERT INTO jobs VALUES (1, 'pump')"));
+        fleet.sql(1, "CREATE VIEW plain AS SELECT title, id FROM jobs");
+        fleet.sql(1, &format!("CREATE VIEW report AS {select}"));
+        fleet.sql(1, "CREATE TABLE mine(a)");
+        fleet.publish("ALTER TABLE jobs DROP title");
+        fleet.sql(2, "ALTER TABLE mine RENAME TO ours");
+        for version in [1, 2] {
+            assert_eq!(
+                fleet.sql(version, "SELECT *, title FROM report"),
+                "'pump'|1|'pump'",
+                "{select}"
+            );
+        }
+        fleet.publish("ALTER TABLE jobs RENAME id TO title");
+        assert_eq!(fleet.sql(3, "SELECT *, title FROM report"), "'pump'|1|1", "{select}");
+    }
+}
+
+#[test]
+fn a_write_to_an_own_view_reaches_its_dropped_column() {
+    let mut fleet = Fleet::new(JOBS);
+    for ddl in [
+        "CREATE VIEW report AS SELECT id, title FROM jobs",
+        "CREATE TRIGGER put INSTEAD OF INSERT ON report
+         BEGIN INSERT INTO jobs(id, title) VALUES (new.id, new.title); END",
+        "CREATE TABLE mine(a)",
+        "CREATE TRIGGER pass AFTER INSERT ON mine BEGIN INSERT INTO report(title) SELECT new.a; END",
+    ] {
+        fleet.sql(1, ddl);
+    }
+    fleet.publish("ALTER TABLE jobs DROP title");
+    fleet.sql(2, "INSERT INTO report VALUES (1, 'pump')");
+    fleet.sql(2, "INSERT INTO mine VALUES ('valve')");
+    assert_eq!(fleet.sql(1, "SELECT * FROM jobs"), "1|'pump' 2|'valve'");
+}

@@ -79,6 +79,18 @@ fn a_paused_withdrawal_holds_the_retirement_of_its_version() {
 }
 
 #[test]
+fn a_second_withdrawal_holds_a_retirement_for_a_database_between_the_two_releases() {
+    let mut fleet = Fleet::new("CREATE TABLE t(a)");
+    fleet.publish("ALTER TABLE t ADD b");
+    fleet.try_publish("ALTER TABLE t ADD c", Some(2)).unwrap();
+    fleet.withdraw();
+    fleet.withdraw();
+    fleet.pause();
+    let open = [0, 1, 2, 3, 4].map(|at| fleet.app.open_to("acme", Version(at), false).0);
+    assert_eq!(open, [5, 1, 2, 5, 5]);
+}
+
+#[test]
 fn a_withdrawal_that_would_orphan_a_row_fails_until_that_is_mended() {
     for (old, new, parent, child) in [
         ("(a TEXT PRIMARY KEY, b)", "(a TEXT COLLATE NOCASE PRIMARY KEY, b)", "'x', 1", "'X'"),
@@ -146,6 +158,8 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
              ALTER TABLE c ALTER COLUMN a TO a REFERENCES u;"
         )
     };
+    let some =
+        |name| other("name") + &format!("INSERT INTO u SELECT * FROM t WHERE name = '{name}';");
     for (file, write, is_same) in [
         (anew.clone(), "INSERT INTO t VALUES (1, 'South')", false),
         (anew + "INSERT INTO t VALUES (1, 'North')", "INSERT INTO t VALUES (2, 'South')", true),
@@ -153,6 +167,10 @@ fn a_withdrawal_gives_children_back_only_to_the_same_parents() {
         (other("name") + "INSERT INTO u VALUES (2, 'E')", "INSERT INTO u VALUES (1, 'S')", false),
         (other("title"), "INSERT INTO u VALUES (1, 'South')", false),
         (other("name") + "INSERT INTO u SELECT * FROM t", "UPDATE u SET name = 'N'", true),
+        (some("North"), "UPDATE u SET name = 'N'", true),
+        (some("North") + "DROP TABLE t", "UPDATE u SET name = 'N'", true),
+        (some("East"), "INSERT INTO u VALUES (1, 'South')", false),
+        (some("East") + "DROP TABLE t", "INSERT INTO u VALUES (1, 'South')", false),
     ] {
         let mut fleet = Fleet::new(&format!("{PARENT} CREATE TABLE c(a REFERENCES t)"));
         fleet.sql(1, "INSERT INTO t VALUES (1, 'North'), (2, 'East')");
@@ -227,5 +245,36 @@ fn a_pause_holds_only_the_lock_of_its_own_version() {
         fleet.pause();
         assert_eq!(fleet.app.held_at(Version(2)).locked(), locks[2]);
         assert_eq!(fleet.app.up_to(Version(2)).locked(), locks[0]);
+    }
+}
+
+#[test]
+fn releases_are_withdrawn_in_turn_from_whichever_version_a_database_has() {
+    for reached in 1..=4 {
+        let mut fleet = Fleet::new("CREATE TABLE t(a, b TEXT, c); CREATE TABLE u(t)");
+        fleet.sql(1, "INSERT INTO t VALUES (1, '2', 3)");
+        fleet.publish(
+            "UPDATE t SET a = a + 1; ALTER TABLE t DROP c; CREATE VIRTUAL TABLE f USING fts5(a)",
+        );
+        for step in 2..=4 {
+            if step == reached {
+                fleet.upgrade().unwrap();
+            }
+            match step {
+                2 => fleet.publish(
+                    "ALTER TABLE t ALTER COLUMN b TO b INT; DROP TABLE u; CREATE VIRTUAL TABLE g USING fts5(a)",
+                ),
+                _ => fleet.withdraw(),
+            }
+        }
+        assert!(!backfills_on_the_way(&fleet.app));
+        let live = [1, 2, 3, 4, 5].map(|it| fleet.app.admit(Version(it)).is_ok());
+        assert_eq!(live, [true, false, false, false, true]);
+        fleet.app.past_lens(Version(4), Version(2)).unwrap();
+        let row = if reached == 1 { "1|'2'|3" } else { "2|'2'|3" };
+        assert_eq!(fleet.sql(5, "SELECT * FROM t"), row, "from version {reached}");
+        assert_eq!(fleet.sql(5, "SELECT name FROM sqlite_schema ORDER BY 1"), "'t' 'u'");
+        fleet.publish("ALTER TABLE t ADD d; CREATE VIRTUAL TABLE f USING fts5(a)");
+        assert_eq!(fleet.sql(1, "SELECT * FROM t"), row);
     }
 }

@@ -211,7 +211,10 @@ structures! {
     }
 
     Trigger = "Trigger" {
-        fields { pub name: Option<Text> = "zName" @ 0; }
+        fields {
+            pub name: Option<Text> = "zName" @ 0;
+            pub next: Option<Trigger> = "pNext" @ 64;
+        }
     }
 
     Upsert = "Upsert" {

@@ -4,7 +4,7 @@ use super::{NEW, is_note};
 use crate::pushed::{Form, Verb, forms};
 use std::ops::Range;
 use std::rc::Rc;
-use tidewater_model::sql::{SqlError, Step};
+use tidewater_model::sql::{SqlError, Statement, Step};
 use tidewater_model::{Code, Error, Value};
 use tidewater_schema::sql::{literal, quote};
 
@@ -29,11 +29,23 @@ pub struct Changes<'a> {
     steps: &'a mut [Step],
     /// For the steps that are still as a client writes them.
     forms: Vec<Option<Rc<Form>>>,
+    /// How many of the push's changes come before these.
+    start: usize,
+    /// Further statements, each with the place in the push of the change that it follows.
+    pub added: Vec<(usize, Statement)>,
 }
 
 impl<'a> Changes<'a> {
-    pub fn new(steps: &'a mut [Step]) -> Self {
-        Self { forms: forms(steps), steps }
+    pub fn new(steps: &'a mut [Step], start: usize) -> Self {
+        Self { forms: forms(steps), steps, start, added: Vec::new() }
+    }
+
+    pub fn in_push(&self, at: usize) -> usize {
+        self.start + at
+    }
+
+    pub fn follow(&mut self, at: usize, statement: Statement) {
+        self.added.push((self.in_push(at), statement));
     }
 
     /// Each note moves up, to stay beside its update.

@@ -2,7 +2,7 @@
 
 use super::changes::{Changes, noted_assignments, noted_changes, refusal, row_name};
 use super::departures::Departed;
-use super::{CLASHES, DELETES, IS_OWN, Likeness, NEW, OLD, REFERS, ROWS, UNSURE, joined};
+use super::{CLASHES, DELETES, IS_OWN, Likeness, NEW, OLD, Placed, REFERS, ROWS, UNSURE, joined};
 use crate::pushed::{Form, Verb};
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
@@ -19,7 +19,7 @@ struct Noted {
     has_clashes: bool,
 }
 
-pub fn mend(changes: &mut Changes<'_>, departed: &Departed) {
+pub fn mend(changes: &mut Changes<'_>, departed: &Departed, placed: Option<&Placed>) {
     let (mut tables, mut notes) = (HashMap::new(), Vec::new());
     for at in changes.places() {
         if let Some(form) = changes.form(at).filter(|it| it.verb == Verb::Insert)
@@ -52,12 +52,17 @@ pub fn mend(changes: &mut Changes<'_>, departed: &Departed) {
             |(column, n): (&str, usize)| noted.set.contains(&row_name(column, &args[n..=n]));
         let is_made = upserts.contains(&at)
             || changes.form(at).is_some_and(|note| noted_changes(&note, args).all(is_set));
-        apply(changes, at, noted.ignored_updates > 0 || !is_made, anywhere.contains(&at), departed);
+        if let Some(placed) = placed.filter(|_| has_flag(args, IS_OWN) && !deletes(args)) {
+            let rows = noted_rows(&name, args);
+            placed.record_update(changes, at, &rows);
+        }
+        let may_be_ignored = noted.ignored_updates > 0 || !is_made;
+        apply(changes, at, may_be_ignored, anywhere.contains(&at), departed, placed);
     }
 }
 
-/// The notes of updates whose row another writer may have changed, under a rowid that is not known.
-/// None comes between two changes of one push. Deletes are left out, as their rows are often gone.
+/// The notes whose row another writer may have changed, under a rowid that the client doesn't know.
+/// None comes between two changes of one push.
 fn first_edits_of_own_rows(changes: &Changes<'_>) -> HashSet<usize> {
     let (mut met, mut edits) = (HashSet::new(), HashSet::new());
     for at in changes.places() {
@@ -72,7 +77,7 @@ fn first_edits_of_own_rows(changes: &Changes<'_>) -> HashSet<usize> {
         if old == new && !deletes(args) {
             continue;
         }
-        if met.insert(old) && has_flag(args, IS_OWN) && !deletes(args) {
+        if met.insert(old) && has_flag(args, IS_OWN) {
             edits.insert(at);
         }
         met.insert(new);
@@ -161,6 +166,7 @@ fn apply(
     may_be_ignored: bool,
     may_be_anywhere: bool,
     departed: &Departed,
+    placed: Option<&Placed>,
 ) -> Option<()> {
     let (note, mut args) = (changes.form(at)?, changes.take(at));
     let ([rowid, _], pairs) = note.columns.as_chunks::<2>().0.split_first()?;
@@ -185,10 +191,15 @@ fn apply(
     ));
     // If the row is gone, or is as the client wants it already, there is nothing to do.
     let is_done = format!("NOT ?2 & {DELETES} AND {}", new.test("r.", true));
-    let may_be_it = match may_be_anywhere {
+    let mut may_be_it = match may_be_anywhere && !deletes(&args) {
         true => format!("r.{rowid} = ?1 OR {}", has_half(&old)),
         false => format!("r.{rowid} = ?1"),
     };
+    if let Some(placed) = placed.filter(|_| may_be_anywhere) {
+        let [row, _] = noted_rows(table, &args);
+        // It rules out no other row, since it may be that of an equal one, or from before a rebuild.
+        may_be_it = format!("r.{rowid} = {} OR {may_be_it}", placed.rowid(&row, &mut args));
+    }
     let referring = (0..pairs.len()).filter(|it| pairs[*it][0].starts_with(REFERS));
     let referring = referring.take_while(|it| *it < old.values.len());
     let (followed, is_deleted) = departed.effects(at, &old, referring, &mut args);

@@ -14,6 +14,7 @@ mod keyless;
 mod keys;
 mod layout;
 mod origin;
+mod placed;
 mod pulls;
 mod replaces;
 mod triggers;
@@ -23,15 +24,18 @@ pub use changes::{explain, refusal, refused};
 pub use departures::Departures;
 pub use keys::{extra_updates, has_key};
 pub use origin::Origin;
+pub use placed::Placed;
 pub use pulls::{
-    CLIENTS_TABLES, NEW_COLUMNS, NEW_COLUMNS_BYTES, NEW_COLUMNS_PAGE, Pulled, with_new_columns,
+    CLIENTS_TABLES, NEW_COLUMNS, NEW_COLUMNS_BYTES, NEW_COLUMNS_PAGE, Pulled, UNNOTED,
+    with_new_columns,
 };
 pub use triggers::{add_to_copy, add_to_new_table};
 
+use crate::Pusher;
 use crate::pushed::Form;
 use changes::Changes;
 use tidewater_model::Value;
-use tidewater_model::sql::Step;
+use tidewater_model::sql::{Statement, Step};
 use tidewater_schema::sql::quote;
 use tidewater_transfer::SYNC_NOTES;
 
@@ -40,16 +44,19 @@ const PREFIX: &str = SYNC_NOTES[0];
 const UNSYNCED: &str = SYNC_NOTES[1];
 /// Before an insert, for each row that has one of its unique keys: the table, the start of that
 /// row's primary key, or else its rowid, and its [`Fate`].
-const CLASHES: &str = "__tw_sync_clashes";
+const CLASHES: &str = "turso_tw_sync_clashes";
 const NOTED_KEY_COLUMNS: usize = 4;
 /// With a table's name. After a change of primary key, each column's old and new values.
-const KEYS: &str = "__tw_sync_keys_";
+const KEYS: &str = "turso_tw_sync_keys_";
 /// With the name of a table that has no primary key. Before an update or a delete: the rowid, the two
 /// flags below, and each column's old and new values.
-const ROWS: &str = "__tw_sync_rows_";
+const ROWS: &str = "turso_tw_sync_rows_";
 const DELETES: i64 = 1;
 /// The client may have inserted the row, which then has any rowid at the home.
 const IS_OWN: i64 = 2;
+
+/// Its column `reads` has 1 and then 0. The others have the names of a rowid.
+const TWICE: &str = "turso_tw_sync_twice";
 
 /// A note's columns are named by one of these and the table's column.
 const OLD: &str = "old ";
@@ -83,18 +90,31 @@ fn unsynced_view(purpose: &str, table: &str) -> String {
     format!("{UNSYNCED}{purpose}_{:x}", crate::digest(table.as_bytes()))
 }
 
+/// A trigger's subquery, from its value to the end of its `WHERE`, and the `rest`.
+///
+/// Turso 0.7 aborts its app if a statement fails while a trigger's cursor is on a page that the statement
+/// began. So the subquery runs again and reads nothing, which leaves it a new cursor.
+fn looked_up(query: &str, rest: &str) -> String {
+    format!("(SELECT max((SELECT {query} AND {TWICE}.reads {rest})) FROM {TWICE})")
+}
+
 pub fn is_note(form: &Form) -> bool {
     form.table.starts_with(PREFIX)
+}
+
+pub fn is_note_of_key(form: &Form) -> bool {
+    form.table.starts_with(KEYS)
 }
 
 /// Whether it is a note that stands for no change by itself.
 pub fn only_explains(form: &Form, args: &[Value]) -> bool {
     let is_of_row = form.table.starts_with(ROWS) && args.first() != Some(&Value::Null);
-    is_note(form) && !is_of_row && !form.table.starts_with(KEYS)
+    is_note(form) && !is_of_row && !is_note_of_key(form)
 }
 
-/// Each step keeps its place, and one that is not to run is left with no text.
-pub fn mend(steps: &mut [Step], earlier: &Departures) {
+/// Each step keeps its place, and one that is not to run is left with no text. It gives further
+/// statements in order, each with the place of the step that it must directly follow.
+pub fn mend(steps: &mut [Step], file: &Pusher) -> Vec<(usize, Statement)> {
     // The client sends the renaming of a column again for each view that has it.
     for same in steps.chunk_by_mut(|one, other| one.statement.sql == other.statement.sql) {
         if same[0]
@@ -107,21 +127,27 @@ pub fn mend(steps: &mut [Step], earlier: &Departures) {
             same[1..].iter_mut().for_each(|repeat| repeat.statement.sql.clear());
         }
     }
+    let (mut start, mut added, placed) = (0, Vec::new(), file.placed.as_ref());
     // A table that the client makes in a dropped one's place takes no notes.
     for steps in steps.split_mut(|it| it.statement.sql.starts_with("DROP table ")) {
-        let mut changes = Changes::new(steps);
+        let mut changes = Changes::new(steps, start);
+        start += changes.places().end + 1;
         changes.take_extra_updates();
-        let departed = departures::Departed::new(earlier, &changes);
+        let departed = departures::Departed::new(&file.departures, &changes);
         replaces::mend(&mut changes);
         keys::mend(&mut changes);
-        keyless::mend(&mut changes, &departed);
+        keyless::mend(&mut changes, &departed, placed);
         for at in changes.places() {
             if changes.is_note(at) {
                 changes.take(at);
             }
         }
         keys::match_nulls(&mut changes);
+        placed.inspect(|it| it.record_inserts(&mut changes));
+        added.append(&mut changes.added);
     }
+    placed.inspect(|it| it.bound(&mut added));
+    added
 }
 
 /// How to find a row of a table with no primary key. Rows with equal values are as good as each other.

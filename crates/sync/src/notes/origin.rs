@@ -13,7 +13,7 @@ use tidewater_catalog::json;
 use tidewater_model::sql::Statement;
 use tidewater_model::{DbId, Value, Version};
 
-const ORIGIN: &str = "__tw_sync_origin";
+const ORIGIN: &str = "turso_tw_sync_origin";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Origin {

@@ -8,7 +8,7 @@
 //! records a note that leads the changes, which the second takes back. The app may also commit in
 //! between, so that a batch ends before the following note. The leading one then stays.
 
-use super::{UNSYNCED, unsynced};
+use super::{UNSYNCED, looked_up, unsynced};
 use crate::PAGE_BYTES;
 use crate::layout::{column_digest, table_digest};
 use crate::pushed::{Form, Verb};
@@ -18,9 +18,9 @@ use tidewater_model::Value;
 use tidewater_model::schema::{CREATE_SYNC_CURSORS, SYNC_CURSORS};
 use tidewater_schema::sql::{literal, quote};
 
-const PULLS: &str = "__tw_sync_pulls";
+const PULLS: &str = "turso_tw_sync_pulls";
 /// The same table, in the record of a leading note whose replay is over.
-const PULLS_AFTERWARDS: &str = "__tw_sync_PULLS";
+const PULLS_AFTERWARDS: &str = "turso_tw_sync_PULLS";
 /// A file that can't push keeps this many notes, and the one that follows its last push.
 const KEPT_NOTES: u32 = 64;
 /// The tables in which the client records its changes.
@@ -28,9 +28,11 @@ pub const CLIENTS_TABLES: [&str; 2] = ["turso_cdc", "turso_cdc_version"];
 
 /// A copy's first table, which so has its second page. Each pull writes in the table's one value which
 /// columns it adds to that file, and in which tables it moves them.
-pub const NEW_COLUMNS: &str = "__tw_sync_new_columns";
+pub const NEW_COLUMNS: &str = "turso_tw_sync_new_columns";
 pub const NEW_COLUMNS_PAGE: u32 = 1;
 pub const NEW_COLUMNS_BYTES: usize = 4000;
+/// It stands there if the file took no notes before that pull.
+pub const UNNOTED: &str = "(unnoted)";
 const BLANK: &str = "~";
 /// A row of [`PULLS`] in SQLite's record format: three integers of eight bytes, a text, and the number 1.
 const LEADING_NOTE: &str = "unhex(printf('07060606%02x%02x09%016x%016x%016x', \
@@ -90,14 +92,18 @@ pub fn refuse_shifts(table: &str) -> String {
     ));
     String::from_iter(["INSERT", "UPDATE", "DELETE"].map(|event| {
         format!(
-            "CREATE TRIGGER {} BEFORE {event} ON {} WHEN (SELECT instr(hex(after), hex('{}')) \
-             FROM turso_cdc WHERE change_id = 1 AND table_name = '{PULLS}') \
-             BEGIN SELECT RAISE(ABORT, {why}); END;",
+            "CREATE TRIGGER {} BEFORE {event} ON {} WHEN {} BEGIN SELECT RAISE(ABORT, {why}); END;",
             unsynced(&format!("pulls {event}"), table),
             quote(table),
-            table_digest(table)
+            pull_says(&table_digest(table))
         )
     }))
+}
+
+/// SQL for whether a pull is replaying the file's changes, and has this word in [`NEW_COLUMNS`].
+pub fn pull_says(word: &str) -> String {
+    let note = format!("FROM turso_cdc WHERE change_id = 1 AND table_name = '{PULLS}'");
+    looked_up(&format!("instr(hex(after), hex('{word}')) {note}"), "")
 }
 
 /// SQL for whether a pull is replaying the file's changes.

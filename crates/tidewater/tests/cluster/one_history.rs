@@ -742,3 +742,27 @@ fn a_database_that_is_deleted_while_a_reseed_rebuilds_it_stays_deleted() {
     });
     assert_eq!(query_now(&client, "field", "SELECT DISTINCT _db FROM jobs"), json!([]));
 }
+
+#[test]
+fn idle_databases_keep_a_default_whose_upgrade_the_store_has_lost() {
+    let cluster = cluster(1);
+    let client = with_databases(&cluster, "us-east", &["acme", "idle"]);
+    let count = query_now(&client, "field", "SELECT count(*) FROM jobs");
+    cluster.back_up(&["store"]).unwrap();
+    client.publish("field", 2, "ALTER TABLE jobs ADD cost DEFAULT 5").unwrap();
+    eventually("the sweep has upgraded both", || {
+        let status = printed_json(&cluster, &["schema", "status", "field"]);
+        (status["versions"][1]["databases"] == 2).then_some(())
+    });
+    wait_for_empty_buffers(&client);
+
+    cluster.put_back(&["store"]).unwrap();
+    wait_for_problem(&cluster, "put back from an older copy");
+    // One of them may not have the app's versions in its cache.
+    for node in ["lake-1", "lake-2"] {
+        cluster.client_of(node).unwrap().post("/v1/lake/reseed", json!({"preview": true})).unwrap();
+    }
+    assert_eq!(steps(&reseed(&cluster))["idle"][0], "reseed");
+    assert_eq!(query_now(&client, "field", "SELECT count(*) FROM jobs WHERE cost = 5"), count);
+    ["acme", "idle"].iter().for_each(|db| check_in_step(&client, db, &[]));
+}

@@ -151,12 +151,14 @@ fn rows_that_triggers_and_cascades_changed_go_back_unless_a_foreign_key_would_br
     let it = Workspace::new(&cluster, "acme", schema, rows);
     it.release("DELETE FROM sites WHERE id > 1; INSERT INTO kinds VALUES ('used'), ('unused')");
     it.write("INSERT INTO sites(name) VALUES ('new'); INSERT INTO visits VALUES ('vn', 2, 'used')");
-    assert_eq!(it.undo(2), json!([["sites", 2], ["kinds", "used"], ["visits", "vb"], ["mine", 1]]));
+    // The log has the only copy of the site that can't go back.
+    let left = json!([["sites", 2], ["log", 4], ["kinds", "used"], ["visits", "vb"], ["mine", 1]]);
+    assert_eq!(it.undo(2), left);
     let visits = "SELECT code, name FROM visits JOIN sites ON id = site ORDER BY 1";
     assert_eq!(it.read(visits), json!([["va", "a"], ["vc", "c"], ["vn", "new"]]));
     assert_eq!(it.read("SELECT * FROM kinds"), json!([["used"]]));
     assert_eq!(it.read("SELECT * FROM mine"), json!([[null], [3]]));
-    assert_eq!(it.read("SELECT group_concat(what, '') FROM log"), json!([["+a+b+c+new"]]));
+    assert_eq!(it.read("SELECT group_concat(what, '') FROM log"), json!([["+a+b+c-b+new"]]));
 }
 
 #[test]
@@ -290,6 +292,131 @@ fn the_copy_of_a_moved_row_stays_if_the_row_cannot_go_back() {
         assert_eq!(it.read("SELECT title FROM jobs"), json!([["new"], ["b"]]), "{name}");
         assert_eq!(it.read("SELECT group_concat(what) FROM old"), json!([[kept]]), "{name}");
     }
+}
+
+#[test]
+fn a_copy_stays_if_it_was_converted_or_merged_or_its_table_is_undone_alone() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, title); CREATE TABLE old(what)";
+    let rows =
+        "INSERT INTO jobs VALUES (1, 'a'), (2, 'b'), (3, 'c'); INSERT INTO old VALUES (NULL)";
+    let logged = "CREATE TRIGGER t AFTER DELETE ON jobs BEGIN
+        INSERT INTO old VALUES ('lost ' || old.title); END";
+    let all =
+        "SELECT group_concat(title) FROM (SELECT title FROM jobs UNION ALL SELECT * FROM old)";
+    for (name, copy, kept) in [
+        ("logged", logged, "a,new,c,lost b"),
+        ("chance", &logged.replace("'lost ' || old.title", "'plan b'"), "a,new,c"),
+        ("cell", "UPDATE old SET what = (SELECT upper(title) FROM jobs WHERE id = 2)", "a,new,c,B"),
+        (
+            "merged",
+            "UPDATE jobs SET title = (SELECT group_concat(title, '+') FROM jobs) WHERE id = 1",
+            "a+b+c,new,c",
+        ),
+        ("unrelated", "INSERT INTO old SELECT id FROM jobs WHERE title != 'b'", "a,new,c"),
+        ("partly", "INSERT INTO old SELECT id FROM jobs", "a,new,c,2"),
+    ] {
+        let it = Workspace::new(&cluster, name, schema, rows);
+        it.release(&format!("{copy}; DELETE FROM jobs WHERE id > 1"));
+        it.write("INSERT INTO jobs(title) VALUES ('new')");
+        it.undo(2);
+        assert_eq!(it.read(all), json!([[kept]]), "{name}");
+    }
+    let it = Workspace::new(&cluster, "alone", schema, rows);
+    it.release("INSERT INTO old SELECT title FROM jobs; DELETE FROM jobs");
+    for (table, kept) in [("old", "a,b,c"), ("jobs", "a,b,c,a,b,c"), ("old", "a,b,c")] {
+        it.restore(json!({"undo_upgrade": 2, "table": table})).unwrap();
+        assert_eq!(it.read(all), json!([[kept]]), "{table}");
+    }
+}
+
+#[test]
+fn what_was_wiped_goes_back_and_what_came_from_a_dropped_column_stays() {
+    let cluster = cluster(1);
+    let rebuild = |columns: &str, copy: &str| {
+        format!(
+            "CREATE TABLE next(id INTEGER PRIMARY KEY, {columns}); INSERT INTO next{copy} FROM jobs;
+             DROP TABLE jobs; ALTER TABLE next RENAME TO jobs;"
+        )
+    };
+    let drop = "ALTER TABLE jobs DROP note";
+    for (name, release, price, left) in [
+        ("forgot", rebuild("price INTEGER, note TEXT", "(id, note) SELECT id, note"), 500, 0),
+        (
+            "column",
+            "ALTER TABLE jobs DROP price; ALTER TABLE jobs ADD price DEFAULT 1".into(),
+            500,
+            0,
+        ),
+        ("table", format!("DROP TABLE jobs; {PRICES}"), 500, 0),
+        ("beside", format!("{DAMAGE}; {drop}"), 500, 0),
+        ("itself", format!("UPDATE jobs SET note = note || '!'; {drop}"), 500, 0),
+        ("rebuilt", rebuild("price INTEGER", " SELECT id, price") + DAMAGE, 500, 0),
+        ("merged", format!("UPDATE jobs SET price = price + note; {drop}"), 507, 1),
+    ] {
+        let it = Workspace::new(&cluster, name, PRICES, "INSERT INTO jobs VALUES (1, 500, '7')");
+        it.release(&release);
+        assert_eq!(it.undo(2).as_array().unwrap().len(), left, "{name}");
+        assert_eq!(it.read("SELECT price FROM jobs"), json!([[price]]), "{name}");
+    }
+}
+
+#[test]
+fn a_remade_column_gets_the_old_values_only_if_it_is_defined_alike() {
+    let cluster = cluster(1);
+    let schema =
+        "CREATE TABLE sites(id INTEGER PRIMARY KEY); CREATE TABLE vans(id INTEGER PRIMARY KEY);
+        CREATE TABLE jobs(id INTEGER PRIMARY KEY, place INT REFERENCES sites, state TEXT)";
+    let rows = "INSERT INTO sites VALUES (1); INSERT INTO vans VALUES (1);
+        INSERT INTO jobs VALUES (1, 1, 'open')";
+    for (name, column, definition, value) in [
+        ("alike", "place", "INTEGER references \"sites\"", json!(1)),
+        ("elsewhere", "place", "INT REFERENCES vans", json!(null)),
+        ("retyped", "state", "INTEGER", json!(null)),
+    ] {
+        let it = Workspace::new(&cluster, name, schema, rows);
+        it.release(&format!(
+            "ALTER TABLE jobs DROP {column}; ALTER TABLE jobs ADD {column} {definition}"
+        ));
+        it.undo(2);
+        assert_eq!(it.read(&format!("SELECT {column} FROM jobs")), json!([[value]]), "{name}");
+    }
+}
+
+#[test]
+fn an_index_over_a_join_finds_its_parents_for_as_long_as_it_needs_them() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, site); CREATE TABLE sites(id INTEGER PRIMARY KEY, name);
+        CREATE VIEW docs AS SELECT jobs.id, name FROM jobs JOIN sites ON sites.id = site;
+        CREATE VIRTUAL TABLE words USING fts5(name, content = docs, content_rowid = id);
+        CREATE TRIGGER added AFTER INSERT ON jobs BEGIN
+          INSERT INTO words(rowid, name) SELECT * FROM docs WHERE id = new.id; END;
+        CREATE TRIGGER removed BEFORE DELETE ON jobs BEGIN
+          INSERT INTO words(words, rowid, name) SELECT 'delete', * FROM docs WHERE id = old.id; END";
+    let rows = "INSERT INTO sites VALUES (1, 'dock'); INSERT INTO jobs VALUES (1, 1)";
+    let it = Workspace::new(&cluster, "acme", schema, rows);
+    it.release(
+        "DELETE FROM jobs; DELETE FROM sites;
+         INSERT INTO sites VALUES (2, 'yard'); INSERT INTO jobs VALUES (2, 2)",
+    );
+    assert_eq!(it.undo(2), json!([]));
+    assert_eq!(it.read("SELECT rowid FROM words('dock OR yard')"), json!([[1]]));
+}
+
+#[test]
+fn a_row_goes_back_once_the_release_that_gave_away_its_parents_id_is_undone() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE sites(id INTEGER PRIMARY KEY, name);
+        CREATE TABLE jobs(id INTEGER PRIMARY KEY, site REFERENCES sites)";
+    let rows = "INSERT INTO sites VALUES (1, 'dock'); INSERT INTO jobs VALUES (7, 1)";
+    let it = Workspace::new(&cluster, "acme", schema, rows);
+    it.release("DELETE FROM jobs");
+    it.release("DELETE FROM sites; INSERT INTO sites(name) VALUES ('yard')");
+    assert_eq!(
+        [2, 3, 2].map(|version| it.undo(version)),
+        [json!([["jobs", 7]]), json!([]), json!([])]
+    );
+    assert_eq!(it.read("SELECT name FROM jobs JOIN sites ON sites.id = site"), json!([["dock"]]));
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! The list of clauses. The parser's structs are taken apart in full, so a field that a newer
 //! parser adds has to be looked at before the program builds.
 
-use super::expressions::{call, condition};
+use super::expressions::{call, condition, function_call, number};
 use super::{Lowering, each_own_expr, refusal};
+use crate::dialect::binder::SUBQUERY;
 use crate::dialect::{sets, totals};
 use crate::walk;
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
@@ -157,6 +158,17 @@ impl Lowering<'_> {
         projection.iter().try_for_each(|item| self.check_item(item))?;
         if let GroupByExpr::All(_) = group_by {
             *group_by = GroupByExpr::Expressions(places_of_keys(projection)?, Vec::new());
+        }
+        // DataFusion makes the one group of all rows only for an aggregate.
+        if let Some(having) = having.as_mut().filter(|_| !is_present) {
+            let binary = |left: Expr, op, right: Expr| Expr::BinaryOp {
+                left: left.into(),
+                op,
+                right: right.into(),
+            };
+            let always =
+                binary(function_call("count", [number(1)]), BinaryOperator::GtEq, number(0));
+            *having = binary(having.clone(), BinaryOperator::And, always);
         }
         from.iter().flat_map(|it| &it.joins).try_for_each(|join| self.check_join(join))
     }
@@ -329,6 +341,19 @@ pub fn lower_select(select: &mut Select) {
         .flatten()
         .for_each(condition);
     select.from.iter_mut().for_each(lower_joins);
+    if let GroupByExpr::Expressions(keys, _) = &mut select.group_by
+        && !keys.is_empty()
+    {
+        let items = select.projection.iter_mut().filter_map(|item| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+            _ => None,
+        });
+        for key in keys.iter_mut().chain(items).flat_map(super::names::group_keys) {
+            if matches!(key, Expr::Exists { .. } | Expr::Subquery(_)) {
+                *key = call(SUBQUERY, [key.clone()]);
+            }
+        }
+    }
 }
 
 fn lower_joins(from: &mut TableWithJoins) {

@@ -1,6 +1,6 @@
 //! The parser's settings: PostgreSQL's precedence, and the few additions that analysts expect.
 
-use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -56,23 +56,59 @@ fn trim_of_spaces(parser: &mut Parser) -> Result<Expr, ParserError> {
     Ok(Expr::Trim { expr, trim_where, trim_what: None, trim_characters: None })
 }
 
-/// The parser would take all of `IN ((SELECT …), 2)` for a subquery in brackets.
-fn is_list_after_brackets(parser: &Parser) -> bool {
-    use Keyword::{EXCEPT, FETCH, FOR, IN, INTERSECT, LIMIT, NOT, OFFSET, ORDER, UNION};
-    let mut tokens = ahead(parser).peekable();
-    tokens.next_if(|it| keyword(it) == NOT);
-    if tokens.next().map(keyword) != Some(IN) || !tokens.by_ref().take(2).eq([&Token::LParen; 2]) {
-        return false;
+/// Whether tokens that begin with two brackets go on as a query once the inner one has closed. `None` if
+/// they don't go on.
+fn goes_on_as_query<'a>(mut tokens: impl Iterator<Item = &'a Token>) -> Option<bool> {
+    use Keyword::{EXCEPT, FETCH, FOR, INTERSECT, LIMIT, OFFSET, ORDER, UNION};
+    if !tokens.by_ref().take(2).eq([&Token::LParen; 2]) {
+        return None;
     }
     let mut depth = 1;
-    let close = tokens.find(|it| {
+    tokens.find(|it| {
         depth += i32::from(**it == Token::LParen) - i32::from(**it == Token::RParen);
         depth == 0
-    });
-    close.and(tokens.next()).is_some_and(|next| {
-        *next != Token::RParen
-            && ![UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH, FOR]
-                .contains(&keyword(next))
+    })?;
+    let next = tokens.next().filter(|it| **it != Token::RParen)?;
+    Some([UNION, INTERSECT, EXCEPT, ORDER, LIMIT, OFFSET, FETCH, FOR].contains(&keyword(next)))
+}
+
+/// The parser would take all of `IN ((SELECT …), 2)` for a subquery in brackets.
+fn is_list_after_brackets(parser: &Parser) -> bool {
+    let mut tokens = ahead(parser).peekable();
+    tokens.next_if(|it| keyword(it) == Keyword::NOT);
+    tokens.next().map(keyword) == Some(Keyword::IN) && goes_on_as_query(tokens) == Some(false)
+}
+
+/// The parser would end `= ANY ((SELECT …) UNION …)` at the first query's bracket.
+fn comparison_with_compound(parser: &Parser) -> Option<BinaryOperator> {
+    let mut tokens = ahead(parser);
+    let operator = match tokens.next()? {
+        Token::Eq => BinaryOperator::Eq,
+        Token::Neq => BinaryOperator::NotEq,
+        Token::Lt => BinaryOperator::Lt,
+        Token::LtEq => BinaryOperator::LtEq,
+        Token::Gt => BinaryOperator::Gt,
+        Token::GtEq => BinaryOperator::GtEq,
+        _ => return None,
+    };
+    let is_quantified =
+        [Keyword::ANY, Keyword::SOME, Keyword::ALL].contains(&keyword(tokens.next()?));
+    (is_quantified && goes_on_as_query(tokens)?).then_some(operator)
+}
+
+fn quantified(
+    parser: &mut Parser,
+    left: &Expr,
+    compare_op: BinaryOperator,
+) -> Result<Expr, ParserError> {
+    parser.advance_token();
+    let quantifier = keyword(&parser.next_token().token);
+    parser.expect_token(&Token::LParen)?;
+    let (left, right) = (left.clone().into(), Expr::Subquery(parser.parse_query()?).into());
+    parser.expect_token(&Token::RParen)?;
+    Ok(match quantifier {
+        Keyword::ALL => Expr::AllOp { left, compare_op, right },
+        _ => Expr::AnyOp { left, compare_op, right, is_some: quantifier == Keyword::SOME },
     })
 }
 
@@ -157,6 +193,9 @@ impl Dialect for Grammar {
         }
         if is_list_after_brackets(parser) {
             return Some(in_list(parser, left));
+        }
+        if let Some(operator) = comparison_with_compound(parser) {
+            return Some(quantified(parser, left, operator));
         }
         let make = match () {
             () if parser.parse_keywords(&[IS, DISTINCT, FROM]) => Expr::IsDistinctFrom,

@@ -210,7 +210,7 @@ pub fn label(query: &mut Query) {
 }
 
 /// What one item of `GROUP BY` groups by.
-fn group_keys(item: &mut Expr) -> Vec<&mut Expr> {
+pub fn group_keys(item: &mut Expr) -> Vec<&mut Expr> {
     match item {
         Expr::Nested(key) => group_keys(key),
         Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => {

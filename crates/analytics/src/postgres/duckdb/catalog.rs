@@ -52,13 +52,14 @@ pub async fn list(
     let note = |known: &mut Generations| {
         Vec::from_iter(told.iter().map(|(table, types)| known.note(table, types)))
     };
-    let store = engine.reader().lake.store();
-    let generations = notes::update(&**store, &Generations::path(app), note).await?;
+    let lake = &engine.reader().lake;
+    let generations =
+        notes::update(&**lake.store(), &Generations::path(lake, app, met), note).await?;
     // A look-up of one name may find nothing in its schema, and DuckDB then keeps what it had.
     if only.is_none() {
         met.note_listing(told.iter().map(|it| &it.0).zip(&generations));
     }
-    let in_force = engine.reader().lake.head_version();
+    let in_force = lake.head_version();
 
     let [schema, table] = match table_name {
         SelectItem::ExprWithAlias { .. } => ["table_schema", "table_name"],

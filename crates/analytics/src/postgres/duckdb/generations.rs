@@ -11,16 +11,17 @@
 use crate::notes;
 use crate::sql::AppAt;
 use crate::tables::{ColumnTypes, Listed};
-use object_store::ObjectStore;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tidewater_formats::{Format, stored};
+use tidewater_lake::Lake;
 use tidewater_lake::manifest::Stored;
-use tidewater_model::Result;
 use tidewater_model::updates::ClusterVersion;
+use tidewater_model::{Moment, Result};
 
 /// The default of its setting `pg_pages_per_task`.
 pub const PAGES_A_TASK: u64 = 1000;
@@ -50,6 +51,8 @@ pub enum Generation {
 pub struct Met {
     latest: Mutex<BTreeMap<String, usize>>,
     has_listed: AtomicBool,
+    /// The moment that it gave at its start, as all connections of its DuckDB do.
+    pub moment: OnceLock<Moment>,
 }
 
 impl Met {
@@ -82,12 +85,19 @@ impl Stored for Generations {
 }
 
 impl Generations {
-    pub fn path(app: &AppAt) -> Path {
-        format!("postgres/{}/duckdb", app.name()).into()
+    /// Those that attach at a moment have generations of their own, and so change no other's.
+    pub fn path(lake: &Lake, app: &AppAt, met: &Met) -> Path {
+        let moment =
+            match met.moment.get().filter(|_| lake.head_version() >= Some(ClusterVersion(3))) {
+                Some(Moment::Snapshot(it)) => format!("-at-snapshot-{it}"),
+                Some(Moment::Time(it)) => format!("-at-time-{}", it.0),
+                _ => String::new(),
+            };
+        format!("postgres/{}/duckdb{moment}", app.name()).into()
     }
 
-    pub async fn read(store: &dyn ObjectStore, app: &AppAt) -> Result<Self> {
-        Ok(notes::read(store, &Self::path(app)).await?.0.unwrap_or_default())
+    pub async fn read(lake: &Lake, app: &AppAt, met: &Met) -> Result<Self> {
+        Ok(notes::read(&**lake.store(), &Self::path(lake, app, met)).await?.0.unwrap_or_default())
     }
 
     /// Gives the generation that has these types. The scans of the first two look like those that

@@ -32,6 +32,11 @@ pub fn is_its_begin(sql: &str) -> bool {
     sql.starts_with("BEGIN TRANSACTION ISOLATION LEVEL ")
 }
 
+/// What it asks once for each `ATTACH`, on the first connection.
+pub fn is_its_attach(sql: &str) -> bool {
+    sql == "SELECT version(), (SELECT COUNT(*) FROM pg_settings WHERE name LIKE 'rds%')"
+}
+
 /// The type in which it best reads a column whose results have `field`.
 fn type_for(app: &AppAt, table: &Table, column: &Column, field: &Field) -> Listed {
     let is_exact = !app.app.wide_columns.contains(&(table.id, column.id));

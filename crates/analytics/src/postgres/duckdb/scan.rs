@@ -80,7 +80,7 @@ pub async fn adapt_scan(
     });
     let now = engine.with_computed_types(app.clone(), &scan.words).await?;
     let held = Relation::of(&now, (schema, kind, table)).columns;
-    let known = Generations::read(&**engine.reader().lake.store(), &app).await?;
+    let known = Generations::read(&engine.reader().lake, &app, met).await?;
     // No DuckDB has listed the table, so it was told no types.
     if protocol == Protocol::Text && !known.has(&path) {
         return Ok(app);

@@ -110,7 +110,7 @@ impl Origin {
         let after = |lsn: i64| Since::Lsn(Lsn(lsn.max(0) as u64));
         let is_lsn = !self.is_shifted && self.positions.iter().all(|it| it.1 == Envelope::Lsn);
         let since = match (operator.filter(|_| is_lsn), limit) {
-            (Some(Operator::Eq), _) => Since::ChosenLsns,
+            (Some(Operator::Eq), Some(_)) => Since::ChosenLsns,
             (Some(Operator::Gt), Some(ScalarValue::Int64(Some(lsn)))) => after(*lsn),
             (Some(Operator::GtEq), Some(ScalarValue::Int64(Some(lsn)))) => {
                 after(lsn.saturating_sub(1))

@@ -7,6 +7,7 @@
 mod backlog;
 mod catch_up;
 mod cursor;
+mod held_back;
 mod routes;
 
 pub use backlog::cost;
@@ -61,6 +62,8 @@ pub struct Shipper {
     next_versions: (Vec<usize>, Vec<(Arc<StoredVersion>, Timestamp)>),
     told_complete: Timestamp,
     told_retired: bool,
+    /// It is told again after any failure, since the lake may have been put back.
+    told_held_back: Vec<GroupNews>,
     told_incarnation: Option<IncarnationId>,
     /// Whether the lake has confirmed more than the group has logged.
     has_unlogged: bool,
@@ -75,6 +78,8 @@ pub struct Flight {
     versions: u64,
     carried_versions: usize,
     news: Option<GroupNews>,
+    /// With news, all the releases that databases were kept from.
+    held_back: Option<Vec<GroupNews>>,
     incarnation: Option<IncarnationId>,
     /// The group's time when it left.
     pub as_of: Timestamp,
@@ -317,7 +322,9 @@ impl Shipper {
         let sender =
             Some(Sender { incarnation, ..state.lineage.sender(group, state.time, state.retired) });
         let (versions, count) = self.versions_to_carry(replica);
-        let groups = news.map(|news| (group, news)).into_iter().collect();
+        let held_back = news.map(|_| Vec::from_iter(held_back::news(replica)));
+        let untold = held_back.iter().flatten().filter(|it| !self.told_held_back.contains(it));
+        let groups = untold.copied().chain(news).map(|news| (group, news)).collect();
         let (carried_versions, as_of) = (versions.len(), state.time);
         let flight = Flight {
             spans: load.spans,
@@ -325,6 +332,7 @@ impl Shipper {
             versions: count,
             carried_versions,
             news,
+            held_back,
             incarnation,
             as_of,
         };
@@ -404,9 +412,13 @@ impl Shipper {
         let Some(receipt) = receipt else {
             metrics::counter!("tidewater_failed_shipments_total").increment(1);
             self.contact = None;
+            self.told_held_back.clear();
             return self.backlog.note_failure(env.now.steady);
         };
         self.told_incarnation = flight.incarnation.or(self.told_incarnation);
+        if let Some(held_back) = flight.held_back {
+            self.told_held_back = held_back;
+        }
         // A lake node answers anything else without the store.
         if took_records && !watermarks.is_empty() || flight.news.is_some() {
             self.backlog.note_lake_works();

@@ -32,6 +32,7 @@ use std::time::Duration;
 use tidewater_catalog::Forward;
 use tidewater_hrana::InVain;
 use tidewater_hrana::socket::{Action, Message, SUBPROTOCOLS, Socket, StreamKey};
+use tidewater_model::limits::TRANSACTION_IDLE_TIME;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
 use tidewater_model::{Code, Result};
 use tokio::time::{Instant, sleep, timeout};
@@ -89,6 +90,7 @@ pub fn accept(
             header_token,
             token,
             closing_since,
+            transaction_answered: None,
             counted: 0,
         }
         .run()
@@ -147,6 +149,12 @@ impl Route {
     }
 }
 
+fn note_transaction(answered: &mut Option<Instant>, reply: &Result<SqlReply>) {
+    if reply.as_ref().is_ok_and(|it| it.session.transaction.is_some()) {
+        *answered = Some(Instant::now());
+    }
+}
+
 struct Conversation<'a> {
     route: &'a Route,
     seat: &'a Seat,
@@ -157,6 +165,8 @@ struct Conversation<'a> {
     header_token: Option<Arc<str>>,
     token: Option<Arc<str>>,
     closing_since: Option<Instant>,
+    /// When a reply last left a transaction open.
+    transaction_answered: Option<Instant>,
     /// What it keeps besides large replies, as last counted.
     counted: usize,
 }
@@ -193,7 +203,8 @@ impl Conversation<'_> {
     }
 
     async fn step(&mut self) -> Result<(), Ended> {
-        let (mut listens, mut may_close) = (!self.socket.is_full(), false);
+        let (mut listens, mut may_close) =
+            (!self.socket.is_full() || self.awaits_transaction(), false);
         if let Some(since) = self.closing_since {
             listens &= since.elapsed() < HEARING_TIME * if self.is_settled() { 1 } else { 2 };
             may_close = self.calls.is_empty();
@@ -205,7 +216,10 @@ impl Conversation<'_> {
         // brings: the wire is flushed only when there is nothing else to do.
         tokio::select! {
             biased;
-            Some((key, reply)) = self.calls.next() => self.socket.complete(key, reply),
+            Some((key, reply)) = self.calls.next() => {
+                note_transaction(&mut self.transaction_answered, &reply);
+                self.socket.complete(key, reply);
+            }
             text = self.wire.receive(listens) => self.take(text?).await?,
             () = self.seat.closing(), if self.closing_since.is_none() => {
                 self.closing_since = Some(Instant::now());
@@ -239,6 +253,17 @@ impl Conversation<'_> {
         Ok(())
     }
 
+    /// One that its client has abandoned is rolled back by now, and holds nobody up. Nor does one
+    /// whose token may only read.
+    fn awaits_transaction(&self) -> bool {
+        self.transaction_answered.is_some_and(|at| at.elapsed() < TRANSACTION_IDLE_TIME)
+            && self.socket.awaits_transaction()
+            && self
+                .route
+                .rights(self.token.as_deref())
+                .is_ok_and(|it| it.access != Access::ReadOnly)
+    }
+
     fn is_settled(&self) -> bool {
         self.socket.rollbacks().next().is_none() && !self.socket.has_unread_cursor()
     }
@@ -255,6 +280,7 @@ impl Conversation<'_> {
                     // This counts until all that is queued has left, and `step` counts afresh.
                     let kept = self.counted + uncounted_bytes(&reply);
                     self.route.unsent.recount(replace(&mut self.counted, kept), kept);
+                    note_transaction(&mut self.transaction_answered, &reply);
                     self.socket.complete(key, reply);
                 }
             }

@@ -135,7 +135,7 @@ impl Files {
         let file = shared.copy(current.clone(), None).change(|copy| copy.open_as_file(shared))?;
         let stands = |it: &Version| release.app.as_ref().is_some_and(|app| !app.is_withdrawn(*it));
         if without_releases.iter().any(stands)
-            || (source.scope.only_deleted && !left_out.is_empty())
+            || (source.scope.only_deleted && past.version != current.version)
         {
             let stored = tables::stored(release.app.as_ref(), &current)?;
             stamps::keep([&file.connection, &wanted.connection], &stored)?;

@@ -188,8 +188,10 @@ async fn upgrade_to(
     let current = at_least(lake, home.id, home.lsn).await?;
     let upgrade = Upgrade::find(lake, &current, version).await?;
     // A record that goes past a withdrawn version has not run it.
-    let is_skipped = upgrade.as_ref().is_some_and(|it| it.after.version > version)
-        && control.versions(app).await?.is_withdrawn(version);
+    let is_skipped = match upgrade.as_ref().map(|it| it.after.version).filter(|it| *it > version) {
+        Some(reached) => control.versions(app).await?.is_withdrawn_by(version, reached),
+        None => false,
+    };
     Ok((upgrade.filter(|_| !is_skipped), current))
 }
 
@@ -466,19 +468,19 @@ impl Job<'_> {
         if !self.scope.is_everything() {
             rekeyed::check_keys_are_kept(self.source, files, summary)?;
         }
-        let is_written = |table: &TableReport| {
-            let mut written = summary.tables.iter().filter(|it| it.changed() > 0);
-            written.any(|it| table.names().any(|name| name == it.table))
-        };
+        let writes =
+            |name: &str| summary.tables.iter().any(|it| it.changed() > 0 && it.table == name);
+        let is_written = |table: &TableReport| table.names().any(writes);
         let blocks = |release: &&ReleaseReport| {
             let mut tables =
                 release.tables.iter().filter(|it| it.names().any(|name| self.scope.has(name)));
             // If nothing else differs, it can only be the release that was to be undone.
-            tables.any(|it| match self.scope.only_deleted {
-                _ if release.differs && is_written(it) => true,
+            let harms = tables.any(|it| match self.scope.only_deleted {
                 true => it.drops_rows || (it.loses && is_written(it)),
                 false => it.loses || (it.overwrites && !summary.writes),
-            }) && !self.options.with_releases.contains(&release.version)
+            });
+            (harms || release.unlike.iter().any(|it| self.scope.has(it) && writes(it)))
+                && !self.options.with_releases.contains(&release.version)
         };
         match Vec::from_iter(files.releases.iter().filter(blocks).map(|it| it.version))[..] {
             [] => Ok(()),

@@ -129,7 +129,11 @@ pub fn note_reused(
                         || (is_same && deleted_at.0 == step.at.0 && is_named);
                     is_in_doubt = (was_same || is_in_doubt) && reseeds.contains(&step.at.0);
                 }
-                Op::Update => {}
+                // The undo of a refill is logged as an update too.
+                Op::Update => {
+                    is_same =
+                        is_same || (images.contains(&step.image) && steps.iter().any(is_refill));
+                }
             }
             images.extend((is_same && step.op != Op::Delete).then_some(step.image));
         }

@@ -1,6 +1,8 @@
 //! The notes of a table whose primary key is not its rowid.
 
-use super::{CHANGES, MOST_COLUMNS, REPLAY, Table, follows_gap, noted, take_notes, unrecorded};
+use super::{
+    CHANGES, MOST_COLUMNS, REPLAY, Table, follows_gap, noted, relay, take_notes, unrecorded,
+};
 use crate::notes::{KEYS, NEW, OLD, PREFIX, UNSURE, any};
 use tidewater_schema::sql::{commas, literal, quote};
 
@@ -57,7 +59,8 @@ impl Table<'_> {
         let declared = commas(columns.iter().flat_map(|it| &it[1..]));
         let pairs = commas(columns.iter().map(values).flat_map(|it| [it.old, it.new]));
         let mut script = format!("CREATE TABLE {notes}({declared});");
-        let mut note = format!("INSERT INTO {notes} VALUES ({pairs})");
+        let (draft, after) = (format!("{PREFIX}draft_{name}"), format!("AFTER {event}"));
+        let write_draft = format!("INSERT INTO {} VALUES ({pairs})", quote(&draft));
         if let [[first, ..], ..] = droppable {
             let names = || droppable.iter().map(|[it, ..]| it);
             let sets = commas(names().map(|it| format!("{it} = {}", read(it, &is("old")))));
@@ -68,17 +71,22 @@ impl Table<'_> {
                 self.trigger("before key", &format!("BEFORE {event}"), table, &differs, &keep)
             );
             // An insert into the notes would compile their trigger, which sets a dropped column too.
-            let draft = format!("{PREFIX}draft_{name}");
             script += &format!("CREATE TABLE {}({declared});", quote(&draft));
             let is_draft = format!("table_name = {} COLLATE NOCASE", literal(&draft));
-            note = format!(
-                "INSERT INTO {} VALUES ({pairs}); INSERT INTO {CHANGES} VALUES (NULL, 0, 0, 1, {}, 0, \
+            let note = format!(
+                "{write_draft}; INSERT INTO {CHANGES} VALUES (NULL, 0, 0, 1, {}, 0, \
                  (SELECT after FROM turso_cdc WHERE {is_draft} ORDER BY change_id DESC LIMIT 1)); \
                  DELETE FROM turso_cdc WHERE {} AND {is_draft}",
-                quote(&draft),
                 literal(&format!("{KEYS}{name}")),
                 follows_gap()
             );
+            script += &self.trigger("key", &after, table, &differs, &take_notes(&note));
+        } else {
+            let values =
+                commas(columns.iter().flat_map(|it| &it[1..]).map(|it| format!("new.{it}")));
+            let note = take_notes(&format!("INSERT INTO {notes} VALUES ({values})"));
+            script += &relay(&draft, &declared, &note);
+            script += &self.relaying("key", &after, [&differs, &differs], &write_draft);
         }
 
         let sets = commas(columns.iter().map(|column @ [it, old, new]| {
@@ -89,8 +97,6 @@ impl Table<'_> {
             "UPDATE OR IGNORE {table} SET {sets} WHERE {is_old}; SELECT RAISE(IGNORE) WHERE changes()"
         );
         let is_there = format!("EXISTS (SELECT 1 FROM {table} WHERE {is_old})");
-        script
-            + &self.trigger("key", &format!("AFTER {event}"), table, &differs, &take_notes(&note))
-            + &self.trigger(REPLAY, "BEFORE INSERT", &notes, &is_there, &replay)
+        script + &self.trigger(REPLAY, "BEFORE INSERT", &notes, &is_there, &replay)
     }
 }

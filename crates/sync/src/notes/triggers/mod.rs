@@ -3,12 +3,11 @@
 mod keys;
 mod nulls;
 mod rows;
+mod unnoted;
 
 use super::layout::{Layout, rows};
 use super::upserts::{COLUMNS_PER_NOTE, digest_of_names};
-use super::{
-    CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, UNSYNCED, any, unsynced, unsynced_view,
-};
+use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, TWICE, any, looked_up, unsynced};
 use crate::Shape;
 use rusqlite::{Connection, Result};
 use std::collections::BTreeSet;
@@ -23,25 +22,32 @@ const FIRST_CLASH: i64 = -(3 << 61);
 const FIRST_ROW: i64 = -(2 << 61);
 const MOST_CHANGES_AT_ONCE: i64 = 1 << 24;
 const MOST_NOTES: i64 = 1 << 32;
+const MOST_UNIQUE_KEYS: usize = 32;
 /// A note has two columns for each of these, and SQLite allows 2,000.
 const MOST_COLUMNS: usize = 999;
 
-/// A view, so that no trigger need name a rowid.
-const LAST_CLASH: &str = "__tw_sync_last_clash";
+/// A view, so that no trigger need name a rowid. Earlier ones follow its first row.
+const LAST_CLASH: &str = "turso_tw_sync_last_clash";
 /// The same for the last note, if that is of [`Fate::Sets`].
-const LAST_SETS: &str = "__tw_sync_last_sets";
+const LAST_SETS: &str = "turso_tw_sync_last_sets";
 /// It stays empty. An insert into it takes the note of a clash.
-const CLASHING: &str = "__tw_sync_clashing";
+const CLASHING: &str = "turso_tw_sync_clashing";
+/// The same for the note of a row's update, just after a clash, and for that of a column which it sets.
+const UPDATING: &str = "turso_tw_sync_updating";
+const SETTING: &str = "turso_tw_sync_setting";
 /// For each table with no primary key, the least rowid that the client has given out since its pull.
-const OWN_ROWS: &str = "__tw_sync_own_rows";
+const OWN_ROWS: &str = "turso_tw_sync_own_rows";
 /// Such a trigger outlasts its table, and the client then names it as it refuses an `ALTER TABLE`.
 const REPLAY: &str = "replay (sync between DROP TABLE and ALTER TABLE)";
 /// The client's list of changes, and the values after the id of one that it neither pushes nor replays.
 const CHANGES: &str =
     "turso_cdc(change_id, change_time, change_txn_id, change_type, table_name, id, after)";
 const BLANK: &str = "0, 0, 1, 'sqlite_gap', 0, x'0200'";
-/// The last in that list that is not a commit.
-const LAST_RECORD: &str = "FROM turso_cdc WHERE change_type != 2 ORDER BY change_id DESC LIMIT 1";
+/// Those in that list that are not commits.
+const RECORDS: &str = "FROM turso_cdc WHERE change_type != 2";
+const LAST: &str = "ORDER BY change_id DESC LIMIT 1";
+/// `turso_version()` gives only the version that wrote the file.
+const IS_BEFORE_0_8: &str = "(sqlite_source_id() < '2026-09')";
 
 pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     if !shape.takes_notes {
@@ -49,21 +55,23 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
     }
     let tables = "SELECT name FROM sqlite_schema WHERE type = 'table' AND name NOT GLOB ?";
     let tables: Vec<String> = rows(copy, tables, "sqlite_*", |row| row.get(0))?;
-    let key = commas((0..NOTED_KEY_COLUMNS).map(|it| format!("k{it}")));
+    let columns = clash_columns("");
     copy.execute_batch(&format!(
-        "BEGIN; CREATE TABLE {CLASHES}(name, {key}, fate);
-         CREATE VIEW {LAST_CLASH} AS SELECT k0 || name || fate FROM {CLASHES} \
-           WHERE fate IS NOT {0} ORDER BY rowid DESC LIMIT 1;
+        "BEGIN; CREATE TABLE {CLASHES}({columns});
+         CREATE VIEW {LAST_CLASH} AS SELECT fate || name || k0 FROM {CLASHES} \
+           WHERE fate IS NOT {0} ORDER BY rowid DESC LIMIT {MOST_UNIQUE_KEYS};
          CREATE VIEW {LAST_SETS} AS SELECT CASE fate WHEN {0} THEN k0 END \
            FROM {CLASHES} ORDER BY rowid DESC LIMIT 1;
          CREATE TABLE {OWN_ROWS}(name, least);
+         CREATE TABLE {TWICE}(reads, rowid, _rowid_, oid);
+         INSERT INTO {TWICE}(reads) VALUES (1), (0);
          INSERT INTO {CLASHES}(rowid) VALUES ({FIRST_CLASH})",
         Fate::Sets as u8
     ))?;
-    copy.execute_batch(&take_clashes())?;
+    copy.execute_batch(&(take_clashes() + &take_upserts()))?;
     tables.iter().try_for_each(|table| add_to_table(copy, shape, table))?;
     super::pulls::add_to_copy(copy)?;
-    copy.execute_batch(&nulls::add_to_copy())?;
+    copy.execute_batch(&(nulls::add_to_copy() + &unnoted::add_to_copy()))?;
     Origin::write(copy, shape)?;
     copy.execute_batch("COMMIT")
 }
@@ -94,8 +102,9 @@ fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> {
         _ => table.note_keys(is_of_app) + &table.refuse_lossy_replays(),
     };
     let finite = if is_of_app { table.refuse_infinity() } else { String::new() };
+    let remade = if shape.has_followers(name) { table.refuse_remaking() } else { String::new() };
     // The last to be made runs first.
-    let scripts = [table.note_clashes(), by_key, table.delete_displaced(), finite];
+    let scripts = [table.note_clashes(), by_key, table.delete_displaced(is_of_app), finite, remade];
     copy.execute_batch(&(scripts.concat() + &table.record_renamings()))
 }
 
@@ -113,6 +122,21 @@ impl Table<'_> {
         format!("CREATE TRIGGER {name} {event} ON {on} WHEN {when} BEGIN {body}; END;")
     }
 
+    /// A trigger that inserts into a [`relay`]. Outside a transaction that records a commit too, which a
+    /// second trigger removes if `has_noted`.
+    fn relaying(
+        &self,
+        purpose: &str,
+        event: &str,
+        [when, has_noted]: [&str; 2],
+        insert: &str,
+    ) -> String {
+        let last = looked_up("change_type FROM turso_cdc WHERE 1", LAST);
+        let is_parted = format!("{has_noted} AND {last} = 2");
+        self.trigger(&format!("join {purpose}"), event, &self.quoted, &is_parted, &join_notes())
+            + &self.trigger(purpose, event, &self.quoted, when, insert)
+    }
+
     /// The client records a column's renaming once for each trigger whose text that changes, and so not
     /// at all if there is none. This is the table's only one that isn't [`unsynced`]. It is spelt as the
     /// client would spell it, so that a renaming in another table leaves it as it is.
@@ -125,15 +149,6 @@ impl Table<'_> {
         )
     }
 
-    /// Where a trigger can read [`Self::key`].
-    fn with_key(&self) -> String {
-        let Layout { primary_key, columns, .. } = &self.layout;
-        match primary_key.is_empty() && columns.len() <= MOST_COLUMNS {
-            true => unsynced_view("rowids", self.name),
-            false => self.quoted.clone(),
-        }
-    }
-
     fn key(&self) -> impl Iterator<Item = String> {
         let key = &self.layout.primary_key;
         key.iter().map(|it| quote(it)).chain(key.is_empty().then(|| self.rowid.into()))
@@ -142,46 +157,41 @@ impl Table<'_> {
     /// A `REPLACE` is pushed just as a delete and an insert are, and so is an upsert that was replayed.
     fn note_clashes(&self) -> String {
         let (table, name) = (&self.quoted, literal(self.name));
-        let key = |row: &str| {
-            let key = self.key().map(|it| format!("{row}.{it}")).chain(repeat("NULL".into()));
-            commas(key.take(NOTED_KEY_COLUMNS))
+        let key = |read: &dyn Fn(String) -> String| {
+            commas(self.key().map(read).chain(repeat("NULL".into())).take(NOTED_KEY_COLUMNS))
         };
         if self.layout.unique_keys.is_empty() {
             return String::new();
         }
-        let rows = |of: String| {
-            self.clash_tests("r.", "new").map(move |it| format!("FROM {of} r WHERE {it}"))
-        };
-        let when = exists(rows(table.clone()));
-        let clashes = rows(self.with_key()).map(|it| format!("SELECT {name}, {} {it}", key("r")));
+        let tests = || self.clash_tests("r.", |it| of_row("new", it));
+        let when = exists(tests().map(|it| format!("FROM {table} r WHERE {it}")));
+        let clashes = tests().map(|test| {
+            let read = |it: String| looked_up(&format!("{it} FROM {table} r WHERE {test}"), "");
+            format!("SELECT {}, {}", read(name.clone()), key(&read))
+        });
         let body =
             format!("INSERT INTO {CLASHING} {}", Vec::from_iter(clashes).join(" UNION ALL "));
-        // Outside a transaction, that insert records a commit too.
-        let is_parted = format!(
-            "{when} AND (SELECT change_type FROM turso_cdc ORDER BY change_id DESC LIMIT 1) = 2"
-        );
-        let clash = self.trigger("join", "BEFORE INSERT", table, &is_parted, &join_notes())
-            + &self.trigger("clash", "BEFORE INSERT", table, &when, &body);
+        let clash = self.relaying("clash", "BEFORE INSERT", [&when, &when], &body);
         // With no key, the notes of rows say the rest.
         let Some(first) = self.layout.primary_key.first() else { return clash };
+        let old = key(&|it| format!("old.{it}"));
         let note =
-            |fate: &str| format!("INSERT INTO {CLASHES} VALUES ({name}, {}, {fate})", key("old"));
+            |into: &str, fate: &str| format!("INSERT INTO {into} VALUES ({name}, {old}, {fate})");
         let [upserted, apart] = [Fate::Upserted, Fate::Apart].map(|it| (it as u8).to_string());
         let (is_open, is_replayed) = (self.is_open_clash(first), follows_replayed(FIRST_CLASH));
         let is_noted = format!("{} AND ({is_open} OR NOT {is_replayed})", follows_clash());
-        // It follows another note, and so a gap.
-        let update = note(&format!("CASE WHEN {is_open} THEN {upserted} ELSE {apart} END"));
-        let update = format!("{update}; {}", join_notes());
+        let update =
+            note(UPDATING, &format!("CASE WHEN {is_open} THEN {upserted} ELSE {apart} END"));
         let is_fresh = format!("NOT {is_replayed} AND {}", follows_clash());
         clash
-            + &self.trigger("upsert", "BEFORE UPDATE", table, &is_noted, &update)
+            + &self.relaying("upsert", "BEFORE UPDATE", [&is_noted, &follows_clash()], &update)
             + &self.note_set_columns(first)
             + &self.trigger(
                 "no clash",
                 "BEFORE DELETE",
                 table,
                 &is_fresh,
-                &take_notes(&note(&apart)),
+                &take_notes(&note(CLASHES, &apart)),
             )
     }
 
@@ -194,36 +204,45 @@ impl Table<'_> {
         // The last is for an upsert that sets only the key.
         String::from_iter(places.chain([(count, commas(self.key()))]).map(|(place, names)| {
             let (group, bit) = (place / COLUMNS_PER_NOTE, 1u64 << (place % COLUMNS_PER_NOTE));
-            let last = format!("(SELECT * FROM {LAST_SETS})");
-            // It takes the place of its group's note so far, as each is a long statement in a push.
-            let note = format!(
-                "DELETE FROM turso_cdc WHERE change_id = (SELECT change_id {LAST_RECORD}) \
-                 AND ({last} >> {COLUMNS_PER_NOTE}) = {group}; \
-                 INSERT INTO {CLASHES}(k0, k1, k2, fate) \
-                 VALUES (iif(changes(), {last}, {}) | {bit}, {count}, {digest}, {})",
-                (group as u64) << COLUMNS_PER_NOTE,
-                Fate::Sets as u8
-            );
+            let bits = ((group as u64) << COLUMNS_PER_NOTE) | bit;
+            let note = format!("INSERT INTO {SETTING} VALUES ({bits}, {count}, {digest})");
             let (purpose, event) = (format!("sets {place}"), format!("BEFORE UPDATE OF {names}"));
-            self.trigger(&purpose, &event, &self.quoted, &self.has_just_clashed(key), &note)
+            let when = format!("{} AND {}", follows_clash(), self.is_open_clash(key));
+            self.trigger(&purpose, &event, &self.quoted, &when, &note)
         }))
     }
 
     /// Whether the last thing recorded is an open clash with the old row, whose key starts with `key`.
     fn has_just_clashed(&self, key: &str) -> String {
-        format!("({} AND {})", self.is_open_clash(key), follows_clash())
+        format!("({} AND {})", self.is_of_old_row(key, 0), follows_clash())
     }
 
+    /// An insert may clash with another row for each unique key, and then update any of them.
     fn is_open_clash(&self, key: &str) -> String {
-        let (key, name, open) = (quote(key), literal(self.name), Fate::Open as u8);
-        format!("(SELECT * FROM {LAST_CLASH}) IS (old.{key} || {name} || {open})")
+        let notes = self.layout.unique_keys.len().min(MOST_UNIQUE_KEYS);
+        let is_among = any((0..notes).map(|it| self.is_of_old_row(key, it)));
+        if notes == 1 {
+            return is_among;
+        }
+        format!("((SELECT * FROM {LAST_CLASH}) LIKE '{}%' AND {is_among})", Fate::Open as u8)
     }
 
-    /// For each unique key, whether the row with this prefix has the `other` row's values in it.
-    fn clash_tests(&self, row: &str, other: &str) -> impl Iterator<Item = String> {
+    /// Whether the note of a clash that has `later` ones after it is open, and of the old row.
+    fn is_of_old_row(&self, key: &str, later: usize) -> String {
+        let (key, name, open) = (quote(key), literal(self.name), Fate::Open as u8);
+        let skip = if later == 0 { String::new() } else { format!(" LIMIT 1 OFFSET {later}") };
+        format!("(SELECT * FROM {LAST_CLASH}{skip}) IS ({open} || {name} || old.{key})")
+    }
+
+    /// For each unique key, whether the row with this prefix has in it what `other` gives for each column.
+    fn clash_tests(
+        &self,
+        row: &str,
+        other: impl Fn(&str) -> String + Copy,
+    ) -> impl Iterator<Item = String> {
         let test = move |(name, collation): &(String, String)| match collation.as_str() {
-            "BINARY" => format!("{row}{0} = {other}.{0}", quote(name)),
-            _ => format!("{row}{0} = {other}.{0} COLLATE {collation}", quote(name)),
+            "BINARY" => format!("{row}{} = {}", quote(name), other(name)),
+            _ => format!("{row}{} = {} COLLATE {collation}", quote(name), other(name)),
         };
         self.layout
             .unique_keys
@@ -232,38 +251,45 @@ impl Table<'_> {
     }
 
     /// For each unique key, a `FROM` with the other row that has an update's new values in it.
-    fn rows_in_the_way(&self) -> impl Iterator<Item = String> {
-        self.clash_tests("", "new").zip(self.clash_tests("", "old")).map(|(test, is_old)| {
+    fn rows_in_the_way(&self, value: fn(&str, &str) -> String) -> impl Iterator<Item = String> {
+        let tests = |row: &'static str| self.clash_tests("", move |it| value(row, it));
+        tests("new").zip(tests("old")).map(|(test, is_old)| {
             format!("FROM {} WHERE {test} AND ({is_old}) IS NOT 1", self.quoted)
         })
     }
 
     /// The client records nothing of the rows that an `UPDATE OR REPLACE` displaces, so this deletes
     /// them first. A trigger's insert inherits that policy, and only under it does the second one count.
-    fn delete_displaced(&self) -> String {
-        let Self { quoted: table, layout, .. } = self;
-        let columns =
-            BTreeSet::from_iter(layout.unique_keys.iter().flatten().map(|it| quote(&it.0)));
+    fn delete_displaced(&self, is_of_app: bool) -> String {
+        let Self { name, quoted: table, layout, .. } = self;
+        let columns = BTreeSet::from_iter(layout.unique_keys.iter().flatten().map(|it| &*it.0));
         if columns.len() == usize::from(layout.key_is_rowid) {
             return String::new();
         }
-        let when = exists(self.rows_in_the_way());
-        let deletes =
-            self.rows_in_the_way().map(|it| format!("; DELETE {it} AND last_insert_rowid() > 0"));
-        let body = format!(
-            "{gap}; INSERT INTO {CLASHES}(name) VALUES (NULL); \
-             INSERT OR IGNORE INTO {CLASHES}(rowid) VALUES (last_insert_rowid()); \
-             INSERT INTO {CHANGES} SELECT NULL, {BLANK} WHERE changes(){}",
-            String::from_iter(deletes),
-            gap = gap(),
-        );
-        self.trigger(
-            "displace",
-            &format!("BEFORE UPDATE OF {}", commas(columns)),
-            table,
-            &when,
-            &body,
-        )
+        let event = format!("BEFORE UPDATE OF {}", commas(columns.iter().map(|it| quote(it))));
+        let when = exists(self.rows_in_the_way(of_row));
+        let body = |value| {
+            let rows = self.rows_in_the_way(value);
+            let deletes = rows.map(|it| format!("; DELETE {it} AND last_insert_rowid() > 0"));
+            format!(
+                "{gap}; INSERT INTO {CLASHES}(name) VALUES (NULL); \
+                 INSERT OR IGNORE INTO {CLASHES}(rowid) VALUES (last_insert_rowid()); \
+                 INSERT INTO {CHANGES} SELECT NULL, {BLANK} WHERE changes(){}",
+                String::from_iter(deletes),
+                gap = gap(),
+            )
+        };
+        // A relay would outlast a table that the client drops, and then fail its `ALTER TABLE`.
+        if !is_of_app {
+            return self.trigger("displace", &event, table, &when, &body(of_row));
+        }
+        let pairs = |value: fn(&str, &str) -> String| {
+            commas(columns.iter().flat_map(|it| [value("old", it), value("new", it)]))
+        };
+        let displacing = format!("{PREFIX}displacing_{name}");
+        let insert = format!("INSERT INTO {} VALUES ({})", quote(&displacing), pairs(of_row));
+        relay(&displacing, &pairs(noted), &body(|row, it| format!("new.{}", noted(row, it))))
+            + &self.trigger("displace", &event, table, &when, &insert)
     }
 
     /// The client can't read its own record of such an update, even if the value stays, and never syncs
@@ -306,8 +332,40 @@ impl Table<'_> {
     }
 }
 
-/// Turso 0.7 keeps a trigger's cursors open unless it ends with `RAISE(IGNORE)`. If the insert then fails
-/// with one of them on a new page, the client aborts.
+/// A table that stays empty, and an insert into which runs `body`.
+///
+/// Turso 0.7 keeps a trigger's cursors open unless it ends with `RAISE(IGNORE)`. If the statement then
+/// fails with one of them on a new page, the client aborts. So a table's triggers write through these.
+fn relay(name: &str, columns: &str, body: &str) -> String {
+    let (trigger, table) = (unsynced("relay", name), quote(name));
+    format!(
+        "CREATE TABLE {table}({columns});
+         CREATE TRIGGER {trigger} BEFORE INSERT ON {table} BEGIN {body}; SELECT RAISE(IGNORE); END;"
+    )
+}
+
+/// These notes follow another, and so a gap.
+fn take_upserts() -> String {
+    let update =
+        format!("INSERT INTO {CLASHES} VALUES ({}); {}", clash_columns("new."), join_notes());
+    let last = format!("(SELECT * FROM {LAST_SETS})");
+    // It takes the place of its group's note so far, as each is a long statement in a push.
+    let set = format!(
+        "DELETE FROM turso_cdc WHERE change_id = (SELECT change_id {RECORDS} {LAST}) \
+         AND ({last} >> {COLUMNS_PER_NOTE}) = (new.bits >> {COLUMNS_PER_NOTE}); \
+         INSERT INTO {CLASHES}(k0, k1, k2, fate) \
+         VALUES (iif(changes(), {last}, 0) | new.bits, new.among, new.digest, {})",
+        Fate::Sets as u8
+    );
+    relay(UPDATING, &clash_columns(""), &update) + &relay(SETTING, "bits, among, digest", &set)
+}
+
+/// Those of [`CLASHES`], each after a prefix.
+fn clash_columns(row: &str) -> String {
+    let key = commas((0..NOTED_KEY_COLUMNS).map(|it| format!("{row}k{it}")));
+    format!("{row}name, {key}, {row}fate")
+}
+
 fn take_clashes() -> String {
     let key = |row: &str| commas((0..NOTED_KEY_COLUMNS).map(|it| format!("{row}k{it}")));
     // A trigger's insert inherits a policy of `REPLACE`, and only under it does the second one count.
@@ -319,12 +377,8 @@ fn take_clashes() -> String {
         Fate::Replaced as u8,
         Fate::Open as u8
     ));
-    format!(
-        "CREATE TABLE {CLASHING}(name, {});
-         CREATE TRIGGER {UNSYNCED}clashing BEFORE INSERT ON {CLASHING} \
-           BEGIN {note}; SELECT RAISE(IGNORE); END",
-        key("")
-    )
+    let body = format!("SELECT RAISE(IGNORE) WHERE new.name IS NULL; {note}");
+    relay(CLASHING, &format!("name, {}", key("")), &body)
 }
 
 fn take_notes(inserts: &str) -> String {
@@ -346,7 +400,7 @@ fn follows_gap() -> String {
     format!("change_id > last_insert_rowid() - {}", MOST_CHANGES_AT_ONCE / 2)
 }
 
-/// Has an update be neither pushed nor replayed.
+/// Has an update or a delete be neither pushed nor replayed.
 fn unrecorded(update: &str) -> String {
     let first = blank_change("NULL");
     format!("{first}; {update}; DELETE FROM turso_cdc WHERE change_id >= last_insert_rowid()")
@@ -365,15 +419,20 @@ fn blank_change(id: &str) -> String {
 }
 
 fn exists(rows: impl Iterator<Item = String>) -> String {
-    any(rows.map(|it| format!("EXISTS (SELECT 1 {it})")))
+    any(rows.map(|it| format!("({} IS 1)", looked_up(&format!("1 {it}"), ""))))
 }
 
 fn follows_clash() -> String {
-    format!("(SELECT table_name {LAST_RECORD}) IS '{CLASHES}'")
+    format!("{} IS '{CLASHES}'", looked_up(&format!("table_name {RECORDS}"), LAST))
 }
 
 fn follows_replayed(first_note: i64) -> String {
     format!("(last_insert_rowid() BETWEEN {first_note} AND {})", first_note + MOST_NOTES)
+}
+
+/// A column of a trigger's `old` or `new`.
+fn of_row(row: &str, column: &str) -> String {
+    format!("{row}.{}", quote(column))
 }
 
 fn noted(kind: &str, column: &str) -> String {

@@ -2,15 +2,13 @@
 //!
 //! In a replay, Turso 0.7 finds no such row. Later versions delete them all before they insert another.
 
-use super::{Table, take_notes};
+use super::{IS_BEFORE_0_8, Table, take_notes};
 use crate::notes::pulls::is_replaying;
 use crate::notes::{UNSYNCED, any};
 use tidewater_schema::sql::quote;
 
 /// Before each update or delete of such a row.
-const NULLS: &str = "__tw_sync_nulls";
-/// `turso_version()` gives only the version that wrote the file.
-const MONTH_OF_0_8: &str = "2026-09";
+const NULLS: &str = "turso_tw_sync_nulls";
 const REFUSAL: &str = "SELECT RAISE(ABORT, 'this pull would lose a change to a row with a NULL in its \
     primary key: open the file again, and push first')";
 
@@ -18,7 +16,7 @@ pub fn add_to_copy() -> String {
     format!(
         "CREATE TABLE {NULLS}(deletes);
          CREATE TRIGGER {UNSYNCED}nulls BEFORE INSERT ON {NULLS} \
-           WHEN {} AND sqlite_source_id() < '{MONTH_OF_0_8}' BEGIN {REFUSAL}; END",
+           WHEN {} AND {IS_BEFORE_0_8} BEGIN {REFUSAL}; END;",
         is_replaying()
     )
 }

@@ -1,13 +1,17 @@
 //! The notes of a table with no primary key.
 //!
 //! Turso drops no table's column once any trigger names a rowid, other than as `main.old.rowid` or
-//! `main.new.rowid`. So these triggers read rowids through views.
+//! `main.new.rowid`. So these triggers read rowids through a view, or within a table that has a column of
+//! that name, as [`looked_up`] does.
 
 use super::{FIRST_CLASH, FIRST_ROW, OWN_ROWS, Table, blank_change, exists, follows_replayed};
-use super::{REPLAY, noted, take_notes, unrecorded};
+use super::{REPLAY, noted, of_row, relay, take_notes, unrecorded};
 use crate::Shape;
 use crate::notes::layout::Column;
-use crate::notes::{DELETES, IS_OWN, Likeness, NEW, OLD, REFERS, ROWS, UNSURE, any, unsynced_view};
+use crate::notes::{
+    DELETES, IS_OWN, Likeness, NEW, OLD, PREFIX, REFERS, ROWS, UNSURE, any, looked_up,
+    unsynced_view,
+};
 use tidewater_schema::sql::definition::is_constant;
 use tidewater_schema::sql::{commas, literal, quote};
 
@@ -43,6 +47,14 @@ impl Table<'_> {
         };
         let is_choosing =
             format!("(last_insert_rowid() BETWEEN {} AND {})", CHOSEN / 2 * 3, CHOSEN / 2);
+        let noting = format!("{PREFIX}noting_{name}");
+        let places =
+            |row: &str| commas((0..2 + 2 * layout.columns.len()).map(|it| format!("{row}v{it}")));
+        let take = take_notes(&format!(
+            "INSERT INTO {notes}(rowid, {likely}, kind, {listed}) \
+             VALUES ({FIRST_ROW} - last_insert_rowid(), {})",
+            places("new.")
+        ));
         let on = |event: &str, after: &str, deletes: i64| {
             let values =
                 commas(columns().map(|it| format!("old.{0}, {after}.{0}", quote(&it.name))));
@@ -54,12 +66,12 @@ impl Table<'_> {
                 "SELECT RAISE(IGNORE) WHERE {is_choosing}; SELECT RAISE(IGNORE) \
                  WHERE (SELECT * FROM {last_note}) & {DELETES} = {deletes} AND ({deletes} OR {differs})"
             );
-            let note = take_notes(&format!(
-                "INSERT INTO {notes}(rowid, {likely}, kind, {listed}) VALUES \
-                 ({FIRST_ROW} - last_insert_rowid(), main.old.{rowid}, {deletes} + {IS_OWN} * {}, {values})",
+            let note = format!(
+                "INSERT INTO {} VALUES (main.old.{rowid}, {deletes} + {IS_OWN} * {}, {values})",
+                quote(&noting),
                 is_own("old")
-            ));
-            let is_blocked = exists(self.rows_in_the_way().filter(|_| deletes == 0));
+            );
+            let is_blocked = exists(self.rows_in_the_way(of_row).filter(|_| deletes == 0));
             let is_fresh =
                 format!("NOT ({after_row} OR {after_clash} OR {is_choosing} OR {is_blocked})");
             let may_pass_over = format!(
@@ -67,20 +79,18 @@ impl Table<'_> {
             );
             let before = format!("BEFORE {event}");
             self.trigger(&format!("replayed {event}"), &before, table, &may_pass_over, &pass_over)
-                + &self.trigger(event, &before, table, &is_fresh, &note)
+                + &self.relaying(event, &before, [&is_fresh, &is_fresh], &note)
         };
         let own = unrecorded(&format!(
             "UPDATE {OWN_ROWS} SET least = main.new.{rowid} WHERE name = {table_name}"
         ));
-        let names = commas(columns().map(|it| quote(&it.name)));
         format!(
             "CREATE TABLE {notes}({likely}, kind, {declared});
              INSERT INTO {notes}(rowid) VALUES ({FIRST_ROW});
              INSERT INTO {OWN_ROWS}(name) VALUES ({table_name});
-             CREATE VIEW {last_note} AS SELECT kind FROM {notes} WHERE rowid = last_insert_rowid();
-             CREATE VIEW {}({rowid}, {names}) AS SELECT {rowid}, {names} FROM {table};",
-            self.with_key()
-        ) + &on("UPDATE", "new", 0)
+             CREATE VIEW {last_note} AS SELECT kind FROM {notes} WHERE rowid = last_insert_rowid();"
+        ) + &relay(&noting, &places(""), &take)
+            + &on("UPDATE", "new", 0)
             + &on("DELETE", "old", 1)
             + &self.trigger("own", "AFTER INSERT", table, &format!("NOT {}", is_own("new")), &own)
             + &self.replay_rows(&notes, &likeness)
@@ -92,13 +102,12 @@ impl Table<'_> {
         let sets = commas(layout.columns.iter().map(set));
         let likely = format!("new.{}", noted(OLD, rowid));
         let is_replayed = format!("main.new.rowid > {FIRST_ROW} AND {likely} IS NOT NULL");
-        let chosen = format!(
-            "{CHOSEN} + coalesce((SELECT r.{rowid} FROM {} r WHERE {} \
-             ORDER BY {} DESC, r.{rowid} = {likely} DESC, 1 DESC LIMIT 1), 0)",
-            self.with_key(),
-            likeness.test("r.", false),
-            likeness.test("r.", true)
-        );
+        let [is_same, is_similar] = [true, false].map(|it| likeness.test("r.", it));
+        let rows = format!("{rowid} FROM {table} r WHERE");
+        let best = format!("ORDER BY {is_same} DESC, {rowid} = {likely} DESC, 1 DESC LIMIT 1");
+        let in_place = looked_up(&format!("{rows} {rowid} = {likely} AND {is_same}"), "");
+        let elsewhere = looked_up(&format!("{rows} {in_place} ISNULL AND {is_similar}"), &best);
+        let chosen = format!("{CHOSEN} + coalesce({in_place}, {elsewhere}, 0)");
         let (deletes, is_like) = (format!("(new.kind & {DELETES})"), likeness.test("", false));
         // The change is recorded before the note, so a blank one has the next replay pass it over.
         // The two that follow leave only a `last_insert_rowid()`, which lets it through unnoted.

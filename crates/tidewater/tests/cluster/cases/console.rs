@@ -6,6 +6,7 @@ cases! {
     wrong_activity_counts_replaced_rows_as_deleted,
     wrong_diff_misses_changes,
     wrong_preview_and_diff_misread_an_own_tables_columns,
+    wrong_preview_shows_a_dropped_tables_stored_name,
     wrong_row_history_ends_at_a_rebuild_that_changes_its_only_value,
     wrong_row_history_joins_a_dropped_archive,
     wrong_row_history_joins_a_stranger_if_its_write_read_the_archive,

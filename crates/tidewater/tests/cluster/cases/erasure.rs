@@ -23,6 +23,7 @@ cases! {
     loss_yes_after_a_preview_takes_a_new_database_of_the_name,
     promise_erasure_refuses_another_databases_past_through_a_view fails with "gets ERASED",
     promise_one_erasure_makes_a_put_back_stores_past_unreadable,
+    promise_purge_that_cannot_list_its_files_does_not_say_so,
     promise_put_back_store_hides_an_erased_database_and_answers_for_the_others,
     stop_erased_database_stays_listed_and_keeps_its_name_after_a_restore,
     stop_fork_of_a_moment_before_a_move_is_refused_in_every_region,

@@ -79,7 +79,7 @@ cases! {
     stop_fork_deadlocks_lake_node_and_neighbours_past,
     stop_fork_fails_at_a_tables_limits,
     stop_import_is_refused_for_a_view_that_reads_another_tables_rowid,
-    stop_import_is_refused_for_a_view_with_a_column_called_oid fails with "expected an import",
+    stop_import_is_refused_for_a_view_with_a_column_called_oid,
     stop_narrow_restore_makes_rows_under_a_contentless_index_unwritable,
     stop_import_with_a_table_of_an_older_version_shuts_its_clients_out,
     stop_only_deleted_doubts_the_last_row_after_an_insert_from_a_query,

@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/store`.
 
 cases! {
+    loss_lease_renewal_deletes_a_teams_own_objects,
     stop_lake_node_cannot_start_while_the_store_is_full,
     stop_restarted_cluster_reads_and_frees_nothing_in_a_full_store,
     wrong_damaged_shared_file_freezes_every_iceberg_table,

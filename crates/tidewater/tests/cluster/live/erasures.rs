@@ -75,3 +75,22 @@ fn the_updates_that_end_a_rollout_lack_it() {
     assert!(streamed.iter().all(|event| event["db"] == "zenith"));
     assert_eq!(each(&streamed, "op"), json!(["insert", "update"]));
 }
+
+/// Its rows may share a snapshot with the erasure and the rollout's end, and then need no update.
+#[test]
+fn a_rollout_that_ends_before_the_lake_has_its_rows_lacks_it() {
+    let cluster = cluster(1);
+    let client = workspace(&cluster, JOBS);
+    let both = ["acme", "bolt"];
+    client.create("bolt", "us-east", Some("field")).unwrap();
+    let release = json!({"sql": "ALTER TABLE jobs ADD note", "stage": {"databases": both}});
+    client.put("/v1/apps/field/versions/2", release).unwrap();
+    both.iter().for_each(|db| write(&client, db, "INSERT INTO jobs VALUES (1, 'open', 'new')"));
+    printed(&cluster, &["db", "erase", "acme", "--yes"]);
+    write(&client, "bolt", "INSERT INTO jobs VALUES (2, 'open', 'new')");
+    printed(&cluster, &["schema", "rollout", "field", "--to", "100%"]);
+
+    let noted =
+        "SELECT DISTINCT _db, id FROM history.jobs WHERE note = 'new' OR _db = 'acme' ORDER BY 2";
+    assert_eq!(query_now(&client, "field", noted), json!([["bolt", 1], ["bolt", 2]]));
+}

@@ -16,6 +16,8 @@ pub struct Indexes {
     triggers: Vec<String>,
     /// The virtual tables that they write to.
     followed: Vec<String>,
+    /// For each of the triggers: its table, whether an insert fires it, and its SQL with that of its views.
+    reading: Vec<(String, bool, String)>,
     reads_views: bool,
 }
 
@@ -26,19 +28,30 @@ impl Indexes {
             file.prepare(&sql)?.query_map([], |row| row.try_into())?.collect()
         };
         let all = read("name", "type = 'table' AND rootpage = 0").map_err(failed)?;
-        let mut found =
-            Self { all, triggers: Vec::new(), followed: Vec::new(), reads_views: false };
+        let mut found = Self {
+            all,
+            triggers: Vec::new(),
+            followed: Vec::new(),
+            reading: Vec::new(),
+            reads_views: false,
+        };
         for (on, sql) in read("tbl_name", "type = 'trigger'").map_err(failed)? {
             if tables.iter().any(|it| it.name.eq_ignore_ascii_case(&on)) {
-                found.follow(&sql);
+                found.follow(on, &sql);
             }
         }
         let views = read("name", "type = 'view'").map_err(failed)?;
         found.reads_views = views.iter().any(|(view, _)| found.mentions(view));
+        for (.., sql) in &mut found.reading {
+            let mut rest = Vec::from_iter(&views);
+            while let Some(at) = rest.iter().position(|(view, _)| mentions(sql, view)) {
+                *sql += &format!("\n{}", rest.swap_remove(at).1);
+            }
+        }
         Ok(found)
     }
 
-    fn follow(&mut self, trigger: &str) {
+    fn follow(&mut self, on: String, trigger: &str) {
         let tokens = Tokens::new(trigger);
         let is_begin =
             |at: &usize| tokens.is(*at, "BEGIN") && !tokens.follows(*at, &[".", "OF", ","]);
@@ -53,8 +66,17 @@ impl Indexes {
             }
         }
         let head = tokens.text(1..begin);
-        self.triggers
-            .extend((!kept.is_empty()).then(|| format!("CREATE TEMP {head} BEGIN {kept} END")));
+        if !kept.is_empty() {
+            let sql = format!("CREATE TEMP {head} BEGIN {kept} END");
+            self.reading.push((on, (1..begin).any(|at| tokens.is(at, "INSERT")), sql.clone()));
+            self.triggers.push(sql);
+        }
+    }
+
+    /// Whether the triggers of one table, or just those `of_inserts`, may read another.
+    pub fn looks_up(&self, [table, other]: [&Table; 2], of_inserts: bool) -> bool {
+        let mut own = self.reading.iter().filter(|it| it.0.eq_ignore_ascii_case(&table.name));
+        table.id != other.id && own.any(|it| (it.1 || !of_inserts) && mentions(&it.2, &other.name))
     }
 
     fn mentions(&self, name: &str) -> bool {

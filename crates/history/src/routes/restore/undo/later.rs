@@ -75,14 +75,14 @@ impl Fate {
     }
 }
 
-/// A later insert or delete.
+/// A later change of a row.
 struct Passage {
     id: u64,
     turn: Turn,
     op: Op,
     cause: Option<Cause>,
-    /// Whether the whole row is as the upgrade left it.
-    is_new: bool,
+    /// Digests of the row as the upgrade left it, and as this did, less the added columns.
+    images: [Option<u64>; 2],
 }
 
 /// The ids whose rows are gone, or may be others now.
@@ -92,14 +92,21 @@ struct Passage {
 fn replaced(mut passages: Vec<Passage>) -> HashSet<u64> {
     passages.sort_by_key(|it| it.turn);
     let (mut deleted, mut replaced) = (HashMap::new(), HashSet::new());
-    for (at, passage) in passages.iter().enumerate() {
+    let (mut at, mut images) = (0, HashMap::new());
+    for passage in &passages {
+        at += usize::from(passage.op != Op::Update);
         if passage.op == Op::Delete {
             deleted.insert(passage.id, (at, passage));
             continue;
         }
+        let [upgraded, image] = passage.images;
+        let last = images.insert(passage.id, image).unwrap_or(upgraded);
+        if passage.op == Op::Update {
+            continue;
+        }
         let is_same = deleted.remove(&passage.id).is_some_and(|(deleted_at, delete)| {
             match (delete.cause, passage.cause) {
-                (Some(Cause::Upgrade), Some(Cause::Restore)) => passage.is_new,
+                (Some(Cause::Upgrade), Some(Cause::Restore)) => image == last || image == upgraded,
                 _ if delete.turn.0 != passage.turn.0 => false,
                 (_, cause) => !is_by_client(cause) || deleted_at + 1 == at,
             }
@@ -169,9 +176,10 @@ impl Later {
             let place =
                 if is_by_client(cause) { stored.sequence } else { (op != Op::Delete).into() };
             let (turn, row) = ((stored.lsn, place), Some(&row).filter(|_| op != Op::Delete));
-            if op != Op::Update {
-                let is_new = Part::Row.is_alike(change.new.as_ref(), row);
-                passages.push(Passage { id, turn, op, cause, is_new });
+            if op != Op::Update || !parts.is_empty() {
+                let image = |row: &Row| Part::Row.digest(&rows.without_added(row.clone()));
+                let images = [change.new.as_ref(), row].map(|it| it.map(image));
+                passages.push(Passage { id, turn, op, cause, images });
             }
             for part in parts.into_iter().filter(|part| row.is_some() || *part == Part::Row) {
                 let [is_old, is_new] =
@@ -186,7 +194,8 @@ impl Later {
         later.fates = of_parts.map(|steps| (steps[0].of, Fate::after(steps))).collect();
         later.replaced = replaced(passages);
         if !later.fates.is_empty() && !rows.table.without_rowid {
-            later.reused = reused(shared, span, rows.table)?;
+            // After a release that refills the table, rows are compared whole.
+            later.reused = reused(shared, span, [rows.table; 2], &Refills::default())?;
         }
         Ok(later)
     }
@@ -226,8 +235,13 @@ impl Later {
 }
 
 /// The rowids that have passed to other rows between two states.
-pub fn reused(shared: &Shared, span: [&Database; 2], table: &Table) -> Result<Keys> {
+pub fn reused(
+    shared: &Shared,
+    span: [&Database; 2],
+    [was, table]: [&Table; 2],
+    refills: &Refills,
+) -> Result<Keys> {
     let (mut since, changes) = (Since::default(), shared.lake.changes(span[0], span[1], table.id));
-    note_reused((shared, span), [table; 2], (changes, &Refills::default()), &mut since)?;
+    note_reused((shared, span), [was, table], (changes, refills), &mut since)?;
     Ok(since.reused)
 }

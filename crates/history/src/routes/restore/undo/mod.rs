@@ -6,28 +6,36 @@
 //! The work is done in a copy that has just the tables which it depends on. It stands for as long as
 //! none of those is written.
 
+mod dropped;
 mod indexes;
 mod later;
+mod left;
 mod moved;
 mod references;
 mod revert;
 mod table;
 mod upgrade;
+mod wiped;
 
 pub use upgrade::Upgrade;
 
 use super::files::Source;
+use super::refills::Refills;
 use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::releases::{Stop, owner_name};
+use crate::replays::Upgrades;
 use crate::routes::steps::is_written;
 use crate::stamps::is_stamp;
 use crate::{failed, tables, taken, wait};
+use dropped::Outflow;
 use futures::future::try_join_all;
 use indexes::Indexes;
 use later::Later;
+use left::Left;
+use moved::Moves;
 use references::Reference;
-use revert::{Left, Reverting, Tried};
+use revert::{Reverting, Tried};
 use rusqlite::{Connection, Params, params_from_iter};
 use std::sync::Arc;
 use table::{Id, UpgradedTable};
@@ -35,8 +43,8 @@ use tidewater_engine::App;
 use tidewater_lake::Database;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Error, Result, TableId, Value, Version};
-use tidewater_schema::{Flow, HIDDEN, Lineage, to_sqlite};
-use tidewater_transfer::Keys;
+use tidewater_schema::{HIDDEN, Lineage, to_sqlite};
+use tidewater_transfer::{Keys, Scope};
 use upgrade::Sides;
 
 /// A row that must stay may keep another from going back, and so on. After this many tries, a table in
@@ -90,7 +98,9 @@ impl Undo<'_> {
         let current = OpenFile::new(shared, &copy.store)?;
         let (wanted, tried) = work.revert(&copy, &current.connection)?;
         let notes = work.notes(&sides, &stored, &tried)?;
-        Ok(([current, wanted], Findings { left: work.left(tried)?, notes, read }))
+        let mut left = work.left(tried)?;
+        left.extend(work.left_in_dropped(&sides, &stored, self.listed)?);
+        Ok(([current, wanted], Findings { left, notes, read }))
     }
 }
 
@@ -118,44 +128,96 @@ impl<'a> Work<'a> {
         let mut following = taken::changing_rows(shared, app, [&upgrade.before, state])?;
         following.retain(|it| *it > upgrade.version);
         let stays = |it: &Table| it.shadow || (is_stamp(it) && !app.is_withdrawn(upgrade.version));
-        for table in written(sides, stored).filter(|it| !stays(it) && source.scope.has(&it.name)) {
+        let effects = app.effects(upgrade.version)?;
+        let outflows = Outflow::all(app, [upgrade.version, state.version])?;
+        let changed = || written(sides, stored).filter(|it| !stays(it));
+        for table in changed() {
+            let is_undone = source.scope.has(&table.name);
+            let mut undone = changed().filter(|it| source.scope.has(&it.name));
+            if !is_undone {
+                let moves = Moves::of(app, upgrade.version, table.id)?;
+                if !undone.any(|it| moves.reach(it.id)) {
+                    continue;
+                }
+            }
             let [Some(old), Some(new)] = [&sides.found, &sides.left].map(|it| within(it, table))
             else {
                 continue;
             };
-            let rows = UpgradedTable::new([old, new], table, schema)?;
+            let rows = match UpgradedTable::new([old, new], table, schema) {
+                Err(error) if error.code == Code::Conflict && !is_undone => continue,
+                rows => rows?,
+            };
             let later = Later::read(
                 (shared, [&upgrade.after, state]),
                 (app, upgrade.version, &following),
                 &rows,
             )?;
-            if !(later.is_rekeyed && rows.has_same_rows()?) {
-                tables.push(Reverting::new(rows, later, listed));
+            if later.is_rekeyed && rows.has_same_rows()? {
+                continue;
             }
+            let inherited = outflows.iter().flat_map(|it| it.parts(&rows, &effects)).collect();
+            let mut table = match is_undone {
+                true => Reverting::new(rows, later, listed),
+                false => Reverting::witness(rows, later),
+            };
+            table.inherited = inherited;
+            tables.push(table);
         }
-        let reverted = Vec::from_iter(tables.iter().map(|it| it.rows.table));
-        let (effects, mut references) = (app.effects(upgrade.version)?, Vec::new());
+        let reverted =
+            Vec::from_iter(tables.iter().filter(|it| !it.is_witness).map(|it| it.rows.table));
+        let mut references = Vec::new();
         for key in Reference::all(schema, stored, &app.dropped_keys(state.version)?)? {
             let [child, parent] = [&key.child, &key.parent].map(|end| {
-                reverted.iter().any(|it| it.id == end.table.id) && end.may_change(&effects)
+                reverted.iter().any(|it| it.id == end.table.id)
+                    && (end.may_change(&effects) || sides.wiped.contains(&end.table.id))
             });
-            let reused = (child && key.is_by_id())
-                .then(|| later::reused(shared, [&upgrade.before, state], key.parent.table));
+            let reused = (child && key.is_by_id()).then(|| {
+                let parent = key.parent.table;
+                let was = wiped::forerunner(sides, parent.id).unwrap_or(parent);
+                reused(source, [&upgrade.before, state], (app, &following), [was, parent])
+            });
             let reused = reused.transpose()?.unwrap_or_default();
             references.extend((child || parent).then_some((key, reused)));
         }
         let indexes = Indexes::over(schema, &reverted)?;
-        Ok(Self { source, upgrade, app, state, following, tables, references, indexes })
+        let mut work = Self { source, upgrade, app, state, following, tables, references, indexes };
+        work.put_parents_first();
+        Ok(work)
+    }
+
+    /// An index's triggers count on the order in which an app must write.
+    fn put_parents_first(&mut self) {
+        let all = Vec::from_iter(self.tables.iter().map(|it| it.rows.table));
+        let mut rest = std::mem::take(&mut self.tables);
+        let waits = |table: &Table, rest: &[Reverting<'_>]| {
+            let others = || rest.iter().map(|it| it.rows.table).filter(|it| it.id != table.id);
+            let mut keys = self.references.iter().filter(|it| it.0.child.table.id == table.id);
+            (
+                keys.any(|key| others().any(|it| it.id == key.0.parent.table.id)),
+                others().any(|it| self.indexes.looks_up([table, it], true)),
+            )
+        };
+        while let Some(at) = (0..rest.len()).min_by_key(|at| waits(rest[*at].rows.table, &rest)) {
+            let mut next = rest.remove(at);
+            next.is_looked_up =
+                all.iter().any(|it| self.indexes.looks_up([it, next.rows.table], false));
+            self.tables.push(next);
+        }
     }
 
     fn rows_of(&self, table: TableId) -> Option<&UpgradedTable<'a>> {
-        self.tables.iter().map(|it| &it.rows).find(|it| it.table.id == table)
+        self.tables
+            .iter()
+            .filter(|it| !it.is_witness)
+            .map(|it| &it.rows)
+            .find(|it| it.table.id == table)
     }
 
     fn tables_to_read(&self, stored: &[Table]) -> Vec<TableId> {
         let ends = || self.references.iter().flat_map(|(it, _)| [it.child.table, it.parent.table]);
         let is_read = |table: &&Table| {
-            self.rows_of(table.id).is_some()
+            self.tables.iter().any(|it| it.rows.table.id == table.id)
                 || ends().any(|it| it.id == table.id)
                 || self.indexes.needs(table)
         };
@@ -175,11 +237,13 @@ impl<'a> Work<'a> {
             self.indexes.install(&wanted.connection)?;
             let (mut all, mut refused) = (Vec::new(), Vec::new());
             for table in &self.tables {
-                let mut tried = table.try_in(files, self.source.running)?;
+                all.push(table.try_in(files, self.source.running)?);
+            }
+            for (table, tried) in self.tables.iter().zip(&mut all).rev() {
+                table.finish_deletes(&wanted.connection, tried)?;
                 refused.extend(
                     tried.refused.drain(..).map(|(id, why)| (table.rows.table.id, id, why)),
                 );
-                all.push(tried);
             }
             if refused.is_empty() {
                 for (key, reused) in &self.references {
@@ -204,17 +268,14 @@ impl<'a> Work<'a> {
         let (app, version, mut found) = (self.app, self.upgrade.version, Vec::new());
         for (source, tried) in self.tables.iter().zip(tried).filter(|it| !it.1.stranded.is_empty())
         {
-            let (from, effects) = (source.rows.table, app.effects(version)?);
-            let before = app.version(Version(version.0 - 1)).expect("it upgraded from one");
-            let mut flow = Flow { table: from.id, ..Flow::default() };
-            flow.follow(&effects, &before.schema, &Lineage::default());
-            let lineage = Lineage::of(&app.up_to(version), from.id, [version; 2])?;
-            for heir in self.tables.iter().filter(|it| it.rows.table.id != from.id) {
-                let to = heir.rows.table.id;
-                let (ids, ends) = ([from.id, to], [&source.rows, &heir.rows]);
-                if (flow.reaches(to) || effects.passes_on(ids)) && !effects.removes_first(ids) {
-                    let is_filled = flow.inserts.contains(&to);
-                    let mut copies = moved::copies_of(&tried.stranded, ends, &lineage, is_filled)?;
+            let from = source.rows.table.id;
+            let moves = Moves::of(app, version, from)?;
+            let lineage = Lineage::of(&app.up_to(version), from, [version; 2])?;
+            for heir in &self.tables {
+                let (to, ends) = (heir.rows.table.id, [&source.rows, &heir.rows]);
+                if moves.reach(to) {
+                    let mut copies =
+                        moved::copies_of(&tried.stranded, ends, &lineage, moves.fill(to))?;
                     copies.retain(|id| !heir.is_refused(id));
                     let why = "it may be the only copy of a row that can't go back";
                     found.extend(copies.into_iter().map(|id| (to, id, why.to_owned())));
@@ -249,7 +310,9 @@ impl<'a> Work<'a> {
     fn left(&self, tried: Vec<Tried>) -> Result<Vec<Left>> {
         let (named, mut all) =
             (tables::as_last_named(Some(self.app), self.state.version)?, Vec::new());
-        for (reverting, Tried { mut left, reverted, .. }) in self.tables.iter().zip(tried) {
+        for (reverting, Tried { mut left, reverted, .. }) in
+            self.tables.iter().zip(tried).filter(|it| !it.0.is_witness)
+        {
             let table = reverting.rows.table;
             let table = named.iter().find(|it| it.id == table.id).unwrap_or(table);
             if reverting.later.is_rekeyed
@@ -261,6 +324,23 @@ impl<'a> Work<'a> {
             }
             left.table.clone_from(&table.name);
             all.extend((left.count > 0).then_some(left));
+        }
+        Ok(all)
+    }
+
+    fn left_in_dropped(&self, sides: &Sides, stored: &[Table], listed: usize) -> Result<Vec<Left>> {
+        let (effects, mut all) = (self.app.effects(self.upgrade.version)?, Vec::new());
+        let mut named = tables::as_last_named(Some(self.app), self.state.version)?;
+        named.extend(tables::as_last_named(Some(self.app), sides.left.version)?);
+        for table in written(sides, &sides.left.tables).filter(|it| !it.shadow && !is_stamp(it)) {
+            let today = stored.iter().find(|it| it.id == table.id);
+            let name = &named.iter().find(|it| it.id == table.id).or(today).unwrap_or(table).name;
+            if let Some(old) = within(&sides.found, table).filter(|_| self.source.scope.has(name)) {
+                let both = [old, (&sides.left.file.connection, table)];
+                let mut left = dropped::changes(both, today, &effects, listed)?;
+                left.table.clone_from(name);
+                all.extend((left.count > 0).then_some(left));
+            }
         }
         Ok(all)
     }
@@ -284,7 +364,9 @@ impl<'a> Work<'a> {
                 notes.push(format!("Version {version} added {name}, which keeps its rows"));
             }
         }
-        for (Reverting { rows, .. }, tried) in self.tables.iter().zip(tried) {
+        for (Reverting { rows, .. }, tried) in
+            self.tables.iter().zip(tried).filter(|it| !it.0.is_witness)
+        {
             let name = &rows.table.name;
             for column in tried.filled.iter().map(|place| &rows.column(*place).name) {
                 notes.push(format!(
@@ -303,6 +385,25 @@ impl<'a> Work<'a> {
         notes.dedup();
         Ok(notes)
     }
+}
+
+/// The ids of a table that clients, or the `following` versions, have given to other rows.
+fn reused(
+    source: Source<'_>,
+    span: [&Database; 2],
+    (app, following): (&App, &[Version]),
+    [was, table]: [&Table; 2],
+) -> Result<Keys> {
+    let (mut refilling, mut refills) = (Vec::new(), Refills::default());
+    for &version in following {
+        refilling.extend(app.effects(version)?.refills(table.id).then_some(version));
+    }
+    if !refilling.is_empty() {
+        let scope = &Scope { table: Some(table.name.clone()), ..Scope::default() };
+        let upgrades = Upgrades::between(source.shared, span, scope)?;
+        refills = Refills::find(Source { scope, ..source }, span[1], &upgrades, &refilling)?;
+    }
+    later::reused(source.shared, span, [was, table], &refills)
 }
 
 fn written<'a>(sides: &Sides, stored: &'a [Table]) -> impl Iterator<Item = &'a Table> {

@@ -1,36 +1,26 @@
 //! Puts one table's cells and rows back in a copy of the database, and lists those that stay.
 
 use super::later::{Fate, Later};
+use super::left::Left;
 use super::parameters;
 use super::table::{Change, Id, Part, Row, UpgradedTable, digest};
 use crate::failed;
-use crate::routes::json;
+use crate::releases::is_blank;
 use crate::routes::restore::control::Running;
 use rusqlite::{Connection, ErrorCode};
-use serde::Serialize;
-use serde_json::json;
 use std::collections::HashMap;
 use tidewater_model::{Result, Value};
-use tidewater_schema::HIDDEN;
 use tidewater_schema::sql::{cause, commas, mentions, quote};
-
-/// A table stops listing its rows once they take this many bytes.
-const LISTED_BYTES: usize = 1 << 20;
-
-/// One table's rows that don't go back, or not wholly.
-#[derive(Default, Serialize)]
-pub struct Left {
-    pub table: String,
-    pub count: u64,
-    key_columns: Vec<String>,
-    rows: Vec<serde_json::Value>,
-    #[serde(skip)]
-    bytes: usize,
-}
 
 pub struct Reverting<'a> {
     pub rows: UpgradedTable<'a>,
     pub later: Later,
+    /// What may hold the values of a dropped table or column. [`Part::Row`] stands for inserted rows.
+    pub inherited: Vec<Part>,
+    /// An index's triggers on another table read it, so its rows are deleted as late as can be.
+    pub is_looked_up: bool,
+    /// It is not being undone, and only tells which of its rows are still missing.
+    pub is_witness: bool,
     /// The rows whose going back breaks a constraint, with its message.
     refused: HashMap<u64, String>,
     /// Set once the search for those has been given up.
@@ -55,6 +45,8 @@ pub struct Tried {
     pub moved: HashMap<u64, Id>,
     /// Rows that may fit once the others have gone back, each with whether it is there now.
     waiting: Vec<(Id, bool, Row)>,
+    /// Rows that have yet to be deleted.
+    doomed: Vec<Id>,
     /// How many rows with no key were taken to be back already, by their values.
     seen: HashMap<u64, u32>,
 }
@@ -62,7 +54,21 @@ pub struct Tried {
 impl<'a> Reverting<'a> {
     pub fn new(rows: UpgradedTable<'a>, later: Later, listed: usize) -> Self {
         let on_conflict = if mentions(&rows.table.sql, "CONFLICT") { "OR ABORT" } else { "" };
-        Self { rows, later, refused: HashMap::new(), all_refused: None, listed, on_conflict }
+        Self {
+            rows,
+            later,
+            inherited: Vec::new(),
+            is_looked_up: false,
+            is_witness: false,
+            refused: HashMap::new(),
+            all_refused: None,
+            listed,
+            on_conflict,
+        }
+    }
+
+    pub fn witness(rows: UpgradedTable<'a>, later: Later) -> Self {
+        Self { is_witness: true, all_refused: Some(String::new()), ..Self::new(rows, later, 0) }
     }
 
     pub fn is_refused(&self, id: &Id) -> bool {
@@ -87,6 +93,10 @@ impl<'a> Reverting<'a> {
             let Some((now, target)) = self.judge(&change, now, &mut tried) else { return Ok(()) };
             tried.reverted += 1;
             let failure = match (&now, &target) {
+                (_, None) if self.is_looked_up => {
+                    tried.doomed.push(change.id.clone());
+                    None
+                }
                 (_, None) => self.delete(wanted, &change.id)?,
                 (Some(now), Some(target)) => self.update(wanted, &change.id, [now, target])?,
                 (None, Some(row)) if self.rows.has_rowid(wanted, &row[0])? => Some(String::new()),
@@ -99,8 +109,29 @@ impl<'a> Reverting<'a> {
             }
             Ok(())
         })?;
-        self.try_waiting(wanted, &mut tried)?;
+        if !tried.waiting.is_empty() {
+            self.finish_deletes(wanted, &mut tried)?;
+            self.try_waiting(wanted, &mut tried)?;
+        }
         Ok(tried)
+    }
+
+    pub fn finish_deletes(&self, wanted: &Connection, tried: &mut Tried) -> Result<()> {
+        for id in tried.doomed.drain(..) {
+            tried.refused.extend(self.delete(wanted, &id)?.map(|why| (id, why)));
+        }
+        Ok(())
+    }
+
+    fn is_inherited(&self, change: &Change, part: Part) -> bool {
+        let Some(new) = &change.new else { return false };
+        let holds =
+            |at: usize| self.inherited.contains(&Part::Cell(at)) && !is_blank(new[at].as_ref());
+        match part {
+            Part::Cell(at) => holds(at),
+            Part::Row if change.old.is_none() => self.inherited.contains(&part),
+            Part::Row => self.rows.cells(change).any(holds),
+        }
     }
 
     /// Rows that trade unique values can only go back together.
@@ -160,15 +191,20 @@ impl<'a> Reverting<'a> {
         now = now.filter(|_| !is_keyless);
         let refusal = self.refused.get(&change.id.digest()).or(self.all_refused.as_ref());
         let refusal = refusal.filter(|_| !back.is_empty()).inspect(|_| left.append(&mut back));
+        let inherited = Vec::from_iter(back.extract_if(.., |it| self.is_inherited(change, *it)));
+        left.extend(&inherited);
         if !left.is_empty() {
             let why = match (&change.new, &now) {
+                _ if !inherited.is_empty() => {
+                    "it may be all that is left of a dropped table or column"
+                }
                 _ if is_keyless => "a row with its values has been inserted since",
                 (None, _) => "its key has been used since",
                 (_, None) => "it has been deleted since",
                 _ => "it has been written since",
             };
             let why = refusal.map_or(why, String::as_str);
-            self.list(&mut tried.left, (change, now.as_ref()), &left, why);
+            tried.left.add((&self.rows, self.listed), (change, now.as_ref()), &left, why);
             tried.stranded.extend(change.old.iter().filter(|_| change.new.is_none()).cloned());
         }
         let mut target = now.clone();
@@ -194,42 +230,6 @@ impl<'a> Reverting<'a> {
             seen if seen <= inserts.in_all => Fate::Written,
             _ => Fate::Intact,
         }
-    }
-
-    fn list(
-        &self,
-        left: &mut Left,
-        (change, now): (&Change, Option<&Row>),
-        parts: &[Part],
-        why: &str,
-    ) {
-        left.count += 1;
-        if left.rows.len() >= self.listed || left.bytes > LISTED_BYTES {
-            return;
-        }
-        let name = |place: &usize| match &self.rows.column(*place).name {
-            name if name.starts_with(HIDDEN) => "(a dropped column)".to_owned(),
-            name => name.clone(),
-        };
-        left.key_columns = match &self.rows.key[..] {
-            [] => vec!["rowid".into()],
-            key => key.iter().map(name).collect(),
-        };
-        let is_left = |at: &usize| parts.contains(&Part::Row) || parts.contains(&Part::Cell(*at));
-        let places = Vec::from_iter((1..=self.rows.columns.len()).filter(is_left));
-        let values = |row: Option<&Row>| {
-            row.map(|row| Vec::from_iter(places.iter().map(|at| json::value(row[*at].as_ref()))))
-        };
-        let row = json!({
-            "key": Vec::from_iter(change.id.values().iter().map(|it| json::value(it.as_ref()))),
-            "reason": why,
-            "columns": Vec::from_iter(places.iter().map(name)),
-            "before": values(change.old.as_ref()),
-            "upgraded": values(change.new.as_ref()),
-            "now": values(now),
-        });
-        left.bytes += row.to_string().len();
-        left.rows.push(row);
     }
 
     fn delete(&self, file: &Connection, id: &Id) -> Result<Option<String>> {

@@ -6,7 +6,7 @@
 use crate::failed;
 use crate::namesakes::name_in;
 use crate::routes::json;
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hasher};
 use tidewater_lake::StoredRow;
@@ -165,8 +165,9 @@ pub struct UpgradedTable<'a> {
 fn has_computed_default(schema: &Connection, table: &Table, column: &Column) -> Result<bool> {
     let sql = r#"SELECT dflt_value, "notnull" FROM pragma_table_info(?1) WHERE name = ?2"#;
     let read = |row: &rusqlite::Row<'_>| Ok((row.get(0)?, row.get(1)?));
-    let (default, is_required): (Option<String>, bool) =
-        schema.query_row(sql, [&table.name, &column.name], read).map_err(failed)?;
+    // A dropped column is not listed.
+    let found = schema.query_row(sql, [&table.name, &column.name], read).optional();
+    let (default, is_required): (Option<String>, bool) = found.map_err(failed)?.unwrap_or_default();
     Ok(column.added_default == Value::Null
         && default.is_some_and(|it| is_required || !is_constant(&it)))
 }
@@ -246,6 +247,10 @@ impl<'a> UpgradedTable<'a> {
     pub fn change_of(&self, id: Id) -> Result<Change> {
         let (old, new) = (self.old.1.find(self.old.0, &id)?, self.new.1.find(self.new.0, &id)?);
         Ok(Change { id, old, new })
+    }
+
+    pub fn each_old(&self, take: impl FnMut(Row) -> Result<()>) -> Result<()> {
+        self.old.1.each(self.old.0, take)
     }
 
     /// The rows that it inserted come first, as they may be in the others' way.

@@ -1,5 +1,6 @@
 //! Finds the record that took a database to a version, and its rows on either side of that version.
 
+use super::wiped;
 use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::releases::Stop;
@@ -25,6 +26,8 @@ pub struct Sides {
     pub found: Stop,
     pub left: Stop,
     pub written: BTreeSet<TableId>,
+    /// Those of them that it [`wiped`], wholly or in part.
+    pub wiped: BTreeSet<TableId>,
 }
 
 impl Upgrade {
@@ -70,20 +73,35 @@ impl Upgrade {
 
     /// `None` if it wrote no row.
     pub fn sides(&self, shared: &Shared, app: &App) -> Result<Option<Sides>> {
+        let namesakes = wiped::by(app, self.version)?;
+        let wiped = namesakes.iter().flat_map(|it| it.tables).collect();
+        let Some(mut sides) = self.sides_by_id(shared, app, wiped)? else { return Ok(None) };
+        for namesake in &namesakes {
+            wiped::pair(namesake, &mut sides.found, &sides.left);
+        }
+        Ok(Some(sides))
+    }
+
+    fn sides_by_id(
+        &self,
+        shared: &Shared,
+        app: &App,
+        wiped: BTreeSet<TableId>,
+    ) -> Result<Option<Sides>> {
         // The record ran its own version, even if that has been withdrawn since.
         let app = &app.up_to(self.after.version);
         let ran = Vec::from_iter(app.changing_rows(self.before.version));
-        if !ran.contains(&self.version) {
+        if !ran.contains(&self.version) && wiped.is_empty() {
             return Ok(None);
         }
         let ids = Vec::from_iter(tables::stored(Some(app), &self.after)?.iter().map(|it| it.id));
         let written = wait(fetch_written(shared, [&self.before, &self.after], &ids));
-        let written = BTreeSet::from_iter(written);
+        let written = &BTreeSet::from_iter(written) | &wiped;
         if written.is_empty() {
             return Ok(None);
         }
-        if ran.len() > 1 {
-            return self.replay(shared, app, (&ran, &written)).map(Some);
+        if ran.iter().any(|it| *it != self.version) {
+            return self.replay(shared, app, (&ran, &written), wiped).map(Some);
         }
         let side = |state: &Database| {
             let mut copy = Copy::new(shared, Arc::new(state.clone()))?;
@@ -105,7 +123,7 @@ impl Upgrade {
                 self.reach((shared, app), &mut copy, last)?.0
             }
         };
-        Ok(Some(Sides { found, left: side(&self.after)?, written }))
+        Ok(Some(Sides { found, left: side(&self.after)?, written, wiped }))
     }
 
     /// A record has only the net changes of the migrations that `ran`, so those are run again apart.
@@ -114,6 +132,7 @@ impl Upgrade {
         shared: &Shared,
         app: &App,
         (ran, written): (&[Version], &BTreeSet<TableId>),
+        wiped: BTreeSet<TableId>,
     ) -> Result<Sides> {
         for version in ran.iter().filter(|it| **it <= self.version && !app.draws_alike(**it)) {
             let effects = app.effects(*version)?;
@@ -124,7 +143,7 @@ impl Upgrade {
         let mut copy = Copy::new(shared, Arc::new(self.before.clone()))?;
         let (found, _) = self.reach((shared, app), &mut copy, Version(self.version.0 - 1))?;
         let (left, written) = self.reach((shared, app), &mut copy, self.version)?;
-        Ok(Sides { found, left, written })
+        Ok(Sides { found, left, written: &written | &wiped, wiped })
     }
 
     /// Takes a copy to a version. It gives the rows there, and the tables that were written on the way.

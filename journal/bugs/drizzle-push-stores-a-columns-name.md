@@ -1,0 +1,10 @@
+# `drizzle-kit push` filled a new column with its own name
+
+- **Found by:** an independent tester, which was a model.
+- **How it showed:** A push that rebuilt a table and added `urgent` said "Changes applied", and every row had `'urgent'`.
+- **Cause:** The tool selects the new column from the old table, in double quotes. libSQL refuses that, and SQLite takes it for text. Only publishing had a guard.
+- **Fix:** A home refuses that tool's copy, in just the form that it writes, if the old table lacks one of its columns. Turning such text off
+  for every statement was rejected, since it would stop SQL that stock SQLite runs (T5).
+- **Test:** `wrong_drizzle_push_fills_a_new_column_with_its_own_name`, which failed before.
+- **The fix's tester** found that it stopped `migrate` on every new database, whose tables are empty. It now refuses only a copy of some row
+  (`stop_drizzle_migrations_that_worked_fail_on_every_new_database`).
