@@ -45,6 +45,8 @@ pub const SLOW_HANDOVER_RETRY: Duration = ms(500);
 pub const WIND_DOWN: Duration = ms(2000);
 pub const SLOW_WIND_DOWN: Duration = ms(1000);
 pub const LAST_WIND_DOWN: Duration = ms(5000);
+/// How much longer it waits if it only evens out the load: as long as a transaction may last.
+pub const PUT_OFF: Duration = ms(60_000);
 pub const COPY_REMINDER: Duration = ms(1000);
 /// The log is kept for a member that answers, and has taken some this recently. It may pause for a checkpoint.
 pub const CATCHING_UP: Duration = ms(30_000);

@@ -28,6 +28,8 @@ pub(super) struct Leader {
     pub next_handover_at: Duration,
     /// Since when a handover has waited for the owner's unfinished work.
     pub winding_down: Option<Duration>,
+    /// Until when an optional handover waits for a moment with no such work.
+    pub put_off_until: Option<Duration>,
     /// The commit index at the last two marks, the older first, and when the next is due.
     marks: ([Index; 2], Duration),
 }
@@ -125,6 +127,7 @@ impl RaftGroup {
             handover: None,
             next_handover_at: cx.now,
             winding_down: None,
+            put_off_until: None,
             marks: ([self.log.last().index + 1; 2], cx.now),
         }));
         self.open_term(cx);

@@ -111,7 +111,10 @@ impl RaftGroup {
         let may_try = leader.ready && cx.now >= leader.next_handover_at;
         let is_willing = self.is_willing_to_lead(cx);
         let successor = may_try.then(|| self.successor(is_willing, cx)).flatten();
-        if self.wind_down(successor.is_some(), cx) {
+        let could_stay = is_willing && self.log.members().wanted.contains(&cx.config.me);
+        if self.put_off(successor.is_some() && could_stay, cx)
+            || self.wind_down(successor.is_some(), cx)
+        {
             return;
         }
         if let (Some(to), Role::Leader(leader)) = (successor, &mut self.role) {
@@ -122,6 +125,22 @@ impl RaftGroup {
             count("unfit_to_lead");
             self.resign(None, cx);
         }
+    }
+
+    /// Returns whether a leader that would go only to even out the load should stay for now. Work
+    /// that has outlasted a wind-down is worth more than that, so it waits for a quiet moment.
+    fn put_off(&mut self, is_optional: bool, cx: &Context) -> bool {
+        let Role::Leader(leader) = &mut self.role else { return false };
+        if !is_optional {
+            leader.put_off_until = None;
+        } else if leader.winding_down.is_some_and(|since| cx.now >= since + timing::WIND_DOWN) {
+            leader.put_off_until.get_or_insert(cx.now + timing::PUT_OFF);
+        }
+        let stays = self.has_unfinished && leader.put_off_until.is_some_and(|at| cx.now < at);
+        if stays {
+            leader.winding_down = None;
+        }
+        stays
     }
 
     /// Returns whether a leader that is about to go should first let the owner finish its work.

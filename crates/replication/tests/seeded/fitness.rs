@@ -205,3 +205,20 @@ fn a_leader_that_stops_serves_on_while_it_has_work_but_not_for_ever() {
         cluster.run_until(limit, |it| it.leader(GROUPS[0]) == Some(NODES[1])).unwrap();
     }
 }
+
+#[test]
+fn a_leader_that_could_stay_gives_a_group_back_when_its_work_ends_or_after_a_minute() {
+    for finishes in [true, false] {
+        let mut cluster = region(4);
+        cluster.crash(A);
+        cluster.run_until(ms(3000), |it| it.leader(GROUPS[0]) == Some(NODES[1])).unwrap();
+        cluster.raft(NODES[1]).unwrap().set_unfinished(GROUPS[0], true);
+        cluster.start(A);
+        cluster.run_for(ms(59_000));
+        assert_eq!(cluster.leader(GROUPS[0]), Some(NODES[1]));
+        assert!(!cluster.raft(NODES[1]).unwrap().is_winding_down(GROUPS[0]));
+        cluster.raft(NODES[1]).unwrap().set_unfinished(GROUPS[0], !finishes);
+        let limit = ms(if finishes { 300 } else { 10_000 });
+        cluster.run_until(limit, |it| it.leader(GROUPS[0]) == Some(A)).unwrap();
+    }
+}

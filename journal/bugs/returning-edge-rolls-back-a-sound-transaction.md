@@ -1,0 +1,11 @@
+# A sound leader rolled back a transaction, only to give its group back
+
+- **Found by:** CI, by chance, at `5e210718`. `wrong_transaction_commits_its_rest_after_a_limit` got `CONFLICT` in its set-up, with no fault. That one failure kept a whole landing's fixes out, until `ee1ccf09` applied them.
+- **How it showed:** The group changed its leader 3.1 s after its first election, inside the case's transaction.
+- **Cause:** Another member had won that election. A leader gives its group to the usual one once that has been healthy for 1 s, and it waited only 2 s for open transactions, which may last 60 s.
+  Any restart of an edge did the same to the transactions of the groups that it took back.
+- **Fix:** If work outlasts those 2 s, and the leader is fit and still wanted, it stays and serves as usual. It hands over at the first moment with no such work, or after a minute.
+- **Cost:** A group that is never without an open transaction, and has one of over 2 s, goes back to its usual leader a minute later.
+- **Tests:** `a_leader_that_could_stay_gives_a_group_back_when_its_work_ends_or_after_a_minute` is seeded. `stop_returning_edge_rolls_back_a_sound_transaction` shows it on real processes, and CI leaves it out since it rests on timing. The case that failed is unchanged.
+- **Wrong guesses:** We first blamed the catalog's balancing, which has no part in it. Having `tidewater dev` wait for the usual leaders would have hidden it from the tests, and left it for users.
+  The new case's control once failed too, on the old build. The third member had probably won, and handed over to the second.
