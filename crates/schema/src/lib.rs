@@ -45,6 +45,7 @@ pub use keys::{DroppedKey, Fate, Fates, LooseKey};
 pub use lens::{Captured, CapturedColumn, Lens};
 pub use names::HIDDEN;
 pub use own::own_views_for;
+pub use plan::published_under;
 pub use publish::{Compiled, Migration, Mistake, Sample, compile, publish, same_text, withdraw};
 pub use report::{Outlook, outlooks};
 pub use retyping::{generating_clauses, hidden_columns, retyped_columns};

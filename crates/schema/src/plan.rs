@@ -128,6 +128,11 @@ pub struct Pairing {
     pub same_key: Vec<ColumnId>,
 }
 
+/// The cluster version that was in force when a version was published.
+pub fn published_under(version: &AppVersion) -> Result<ClusterVersion> {
+    Plan::as_stored(version).map(|plan| plan.cluster_version)
+}
+
 impl Plan {
     /// `schema` is its version's.
     pub fn encode(mut self, schema: &Schema) -> Bytes {

@@ -5,6 +5,7 @@
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tidewater_model::schema::{Schema, Table};
 use tidewater_model::{ColumnId, TableId};
 
@@ -73,6 +74,19 @@ impl Layout {
             })
         });
         shifted.map(|it| pair(it.name, Name::default())).collect()
+    }
+
+    /// The same for a file that has one of `olds`: the tables for which that is so whichever it has.
+    pub fn shifted_since_each(&self, olds: &[Self]) -> Vec<String> {
+        let mut verdicts = BTreeMap::new();
+        for old in olds {
+            let shifted = self.shifted_since(old);
+            for table in old.0.iter().map(|it| pair(it.name, Name::default())) {
+                let is_shifted = shifted.contains(&table);
+                *verdicts.entry(table).or_insert(true) &= is_shifted;
+            }
+        }
+        verdicts.into_iter().filter(|it| it.1).map(|it| it.0).collect()
     }
 }
 

@@ -85,7 +85,7 @@ impl Names {
 }
 
 /// A database's app as its home has it, and the version of a request that names none.
-async fn app_of(router: &Router, database: &str) -> Result<(App, Version)> {
+pub(crate) async fn app_of(router: &Router, database: &str) -> Result<(App, Version)> {
     let mut home = match router.find_nearby(database).await {
         Ok(Some(home)) => home,
         _ => router.find_fresh(database).await?,

@@ -6,7 +6,8 @@
 use crate::calls::{Call, Delta, Reply, Revision};
 use crate::layout::Layout;
 use crate::notes::{NEW_COLUMNS_BYTES, NEW_COLUMNS_PAGE, UNNOTED, with_new_columns};
-use crate::{Download, Subject, Synced};
+use crate::retired::app_of;
+use crate::{Download, Subject, Synced, blocking};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tidewater_live::{Live, Wanted};
 use tidewater_model::{Code, DbId, Lsn, Result, Version};
+use tidewater_schema::published_under;
 
 /// Proxies close a connection that is silent for much longer.
 const LONGEST_POLL: Duration = Duration::from_secs(30);
@@ -152,6 +154,8 @@ impl Updates {
         if let Some(before) = &before {
             let [old, new] = layouts(live, &synced.subject, [before, &after]).await?;
             words.extend([new.shifted_since(&old), new.added_since(&old)].concat());
+        } else if let Some(version) = version.filter(|_| is_unnoted && after.takes_notes) {
+            words.extend(Box::pin(shifted_since_0_4_0(&synced, version)).await?);
         }
         let new_columns = words.join(" ");
         if new_columns.len() > NEW_COLUMNS_BYTES {
@@ -192,6 +196,22 @@ async fn own_layout(live: &Live, subject: &Subject, at: Lsn) -> Result<Layout> {
     let mut follower =
         live.follow(Wanted { name, db, after: Some(at), ..Wanted::default() }).await?;
     Ok(Layout::of(&*follower.own_schema().await?))
+}
+
+/// A revision of 0.4.0 names no version, but its file has one from before the update was finalized.
+async fn shifted_since_0_4_0(synced: &Synced, version: Version) -> Result<Vec<String>> {
+    let (app, _) = app_of(&synced.router, &synced.subject.name).await?;
+    let shifted = move || {
+        let mut olds = Vec::new();
+        for old in app.versions() {
+            if published_under(&old)?.0 < 3 {
+                olds.push(Layout::of(&old.schema));
+            }
+        }
+        let new = app.version(version).map(|it| Layout::of(&it.schema)).unwrap_or_default();
+        Ok(new.shifted_since_each(&olds))
+    };
+    blocking(shifted).await
 }
 
 /// They have the app's tables only if those may differ.

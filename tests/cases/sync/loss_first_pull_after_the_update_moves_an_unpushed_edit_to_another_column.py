@@ -2,8 +2,8 @@
 
 Promise: Y1, and docs/live.md: if a column is dropped and "the file has unpushed changes in that table, its pull fails
 and changes nothing". No column's name is reused, so this is not the listed `loss_unpushed_edit_lands`.
-Cause: `Held::parse` in crates/sync/src/turso.rs gives None for a revision of 0.4.0, which `Updates::download` takes
-for a new file. So no table is marked as shifted, and the triggers of `refuse_shifts` let the replay through.
+Cause: a revision of 0.4.0 names no version, so `Updates::download` in crates/sync/src/turso.rs marked no table as
+shifted, and the triggers of `refuse_shifts` let the replay through.
 With --control, the file pulls once after finalizing and before its edit. Its later pull is then refused.
 """
 
