@@ -45,7 +45,8 @@ const CHANGES: &str =
 const BLANK: &str = "0, 0, 1, 'sqlite_gap', 0, x'0200'";
 /// Those in that list that are not commits.
 const RECORDS: &str = "FROM turso_cdc WHERE change_type != 2";
-const LAST: &str = "ORDER BY change_id DESC LIMIT 1";
+/// It ends a `WHERE`. Without a range, Turso 0.8 sorts the whole list in a correlated subquery.
+const LAST: &str = "AND change_id <= 9223372036854775807 ORDER BY change_id DESC LIMIT 1";
 /// `turso_version()` gives only the version that wrote the file.
 const IS_BEFORE_0_8: &str = "(sqlite_source_id() < '2026-09')";
 
