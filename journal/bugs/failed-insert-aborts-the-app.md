@@ -28,8 +28,8 @@ The app still aborted if an earlier row of the failing statement had begun a pag
 
 **What failed.** Renewing only the cursors of the trigger's body changed nothing. A view's cursor is not renewed, so keyless rows' rowids are now read without one.
 
-**Still open.** A change of several keys in an own table aborts, as its triggers also keep the row's other values. `stop_app_aborts_after_its_changes_of_several_keys_fail` is marked.
-The notes stay, as an abort loses only an open transaction, while without them committed writes reach the wrong rows.
+A change of several keys in an own table still aborted, as its triggers also kept the row's other values. Those notes [now have only the key](phone-cannot-alter-its-tables.md#own-tables-with-a-key-lost-their-replaying-trigger),
+and go through an empty table too. The test is `stop_app_aborts_after_its_changes_of_several_keys_fail`.
 
 ## `UPDATE OR REPLACE`
 

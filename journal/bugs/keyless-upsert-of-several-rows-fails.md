@@ -12,3 +12,5 @@
 
 **Still open.** Of 60 random runs on such a table, 40 failed before and 14 do now. In each of those, a pull failed aloud on the unique column as it replayed upserts.
 That has a marked test in `pushes.test.js`. Push first.
+
+That pull fails on 0.4.0 too, from both clients, and so does the one that replays a `REPLACE` of a new row whose rowid another writer has taken. No fix caused them.

@@ -2,8 +2,8 @@
 
 Y2 and E2: the error is `no such column`, with no advice. An app that pulls before it pushes never syncs again.
 
-Cause: `note_keys` in crates/sync/src/notes/triggers/keys.rs now has the replay's trigger set an own table's other
-columns too. The draft table avoids compiling that at the update, but the replay inserts into the notes.
+Cause: the trigger that replayed the note of a key set an own table's other columns too.
+JavaScript's client is told to push first, which is stop_pull_fails_after_a_change_of_key_in_an_own_table.
 
 With --control, the phone drops no column.
 """
@@ -22,6 +22,10 @@ with cluster() as c:
             phone.sql("ALTER TABLE jobs DROP COLUMN fax")
         phone.sql("UPDATE jobs SET id = 'b'")
         c.rows(db, "INSERT INTO jobs(id) VALUES ('z')")
-        phone.refusal("pull")
+        refusal = phone.refusal("pull")
+        if client == TURSO_JS and "push first" in refusal:
+            phone.close()
+            phone = Phone(c, client, db, db)
+            phone.push()
         got[db] = phone.refusal("pull", "push") or c.rows(db, "SELECT id FROM jobs ORDER BY 1")
     finish(all(it == [["b"], ["z"]] for it in got.values()), str(got))

@@ -33,14 +33,22 @@ const starting =
   async (t, table, rows) => {
     const db = await make(`${TICKS}; CREATE TABLE t ${table}`);
     await db.sql(`INSERT INTO t VALUES ${rows}`);
-    const phone = await phoneOf(t, client, db.at(1));
+    const path = newPath();
+    let phone = await phoneOf(t, client, db.at(1), path);
+    /** JavaScript's client can't replay a change of key in an own table. */
+    const pushFirst = async (/** @type {Error} */ error) => {
+      const isAsked = /would lose a change to a primary key.*push first/.test(error.message);
+      if (!isAsked || make !== withOwnTables || client === "pyturso") throw error;
+      await phone.close();
+      phone = await phoneOf(t, client, db.at(1), path);
+    };
     const all = "SELECT * FROM t ORDER BY 1, 2";
     const home = async () => (await db.sql(all)).map((row) => row.join(" ").trim());
     const push = async (/** @type {string[]} */ ...statements) => {
       for (const sql of statements) await phone.sql(sql);
       for (let pull = 0; pull < pulls; pull++) {
         await db.sql("INSERT INTO ticks VALUES (NULL)");
-        await phone.sql("pull");
+        await phone.sql("pull").catch(pushFirst);
       }
       await phone.sync();
       assert.deepEqual(await phone.sql(all), await db.at(1).sql(all));
@@ -253,8 +261,8 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
       await push(
         'DELETE FROM "A Log" WHERE "A Line" = 1',
         'UPDATE "A Log" SET "A Line" = 3',
-        'UPDATE "My Jobs" SET id = upper(id), state = 2',
       );
+      await push('UPDATE "My Jobs" SET id = upper(id), state = 2');
       const rows = await db.sql(
         'SELECT id || state || "A Line" FROM "My Jobs", "A Log" ORDER BY 1',
       );
@@ -372,8 +380,38 @@ for (const client of WRITING_OFFLINE) {
       await assert.rejects(db.sql("SELECT * FROM log"), /no such table/);
     });
 
-    test("expected to fail: a column is dropped after a table", async (t) => {
-      const tables = `${NULLABLE}; CREATE TABLE old (id TEXT PRIMARY KEY)`;
+    test("a column is dropped after a table", async (t) => {
+      const tables = `(id TEXT PRIMARY KEY, n, m); CREATE TABLE old (id TEXT PRIMARY KEY, n UNIQUE)`;
+      const { push } = await starting(client, 2, withOwnTables)(t, tables, "('k', 1, 2)");
+      assert.deepEqual(await push("DROP TABLE old", "ALTER TABLE t DROP COLUMN n"), ["k 2"]);
+    });
+
+    test("a change of part of an own table's key keeps the other columns that it set", async (t) => {
+      const { push } = await startOwn(t, "(x, y, n, m, PRIMARY KEY (x, y))", "(1, 1, 0, 0)");
+      const rows = await push("UPDATE t SET x = 2, n = 5", "UPDATE t SET x = 2, m = 6");
+      assert.deepEqual(rows, ["2 1 5 6"]);
+    });
+
+    test("a pull replays a change of case in an own table's key that ignores case", async (t) => {
+      const table = "(id TEXT COLLATE NOCASE PRIMARY KEY, n)";
+      const { db, phone, push } = await startOwn(t, table, "('k', 1), ('l', 1)");
+      await phone.sql("UPDATE t SET id = upper(id), n = 2");
+      await db.sql("INSERT INTO ticks VALUES (NULL)");
+      await phone.sql("pull");
+      assert.deepEqual(await push(), ["K 2", "L 2"]);
+    });
+
+    test("no update sorts the file's unpushed changes", async (t) => {
+      for (const table of ["(id INTEGER PRIMARY KEY, n)", "(id, n)"]) {
+        const { phone } = await start(t, table, "(1, 1)");
+        const plan = await phone.sql("EXPLAIN QUERY PLAN UPDATE t SET n = 2");
+        assert.match(String(plan), /turso_cdc/);
+        assert.doesNotMatch(String(plan), /SORTER/);
+      }
+    });
+
+    test("expected to fail: a column is dropped after a table with no key", async (t) => {
+      const tables = `${NULLABLE}; CREATE TABLE old (id)`;
       const { push } = await startOwn(t, tables, "(1, 'k')");
       const pushed = push("DROP TABLE old", "ALTER TABLE t DROP COLUMN n");
       await assert.rejects(pushed, /sync between DROP TABLE and ALTER TABLE/i, GONE);
@@ -386,9 +424,10 @@ for (const client of WRITING_OFFLINE) {
         "ALTER TABLE t RENAME COLUMN n TO m",
         'ALTER TABLE "A log" RENAME COLUMN line TO words',
         "ALTER TABLE t RENAME COLUMN m TO o",
-        "UPDATE t SET o = 2, id = 'l'",
+        "UPDATE t SET o = 3",
       );
-      assert.deepEqual(await db.sql("SELECT o, id FROM t"), [[2, "l"]]);
+      await push("ALTER TABLE t RENAME COLUMN o TO p", "UPDATE t SET p = 2, id = 'l'");
+      assert.deepEqual(await db.sql("SELECT p, id FROM t"), [[2, "l"]]);
       assert.deepEqual(await db.sql('SELECT words FROM "A log"'), []);
     });
 

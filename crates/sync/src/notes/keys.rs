@@ -64,7 +64,7 @@ pub fn extra_updates(steps: &[Step], forms: &[Option<Rc<Form>>]) -> BTreeSet<usi
     for (at, note) in forms.iter().enumerate() {
         let Some(note) = note.as_ref().filter(|it| it.verb == Verb::Insert) else { continue };
         let Some(table) = note.table.strip_prefix(KEYS) else { continue };
-        // The row of an update that makes all of the note's changes, and how many columns it sets.
+        // The row of an update that makes all of the note's changes, and whether a note may have made it.
         let making = |update: usize| {
             let form = forms.get(update)?.as_ref().filter(|it| it.may_lack_old_key())?;
             let is_set = |(column, place): (&str, usize)| {
@@ -72,14 +72,20 @@ pub fn extra_updates(steps: &[Step], forms: &[Option<Rc<Form>>]) -> BTreeSet<usi
                 sets.any(|it| it.0 == column && *it.1 == args(at)[place])
             };
             (form.table == table && noted_changes(note, args(at)).all(is_set))
-                .then(|| (form.key_in(args(update)), form.columns.len()))
+                .then(|| (form.key_in(args(update)), sets_just_noted(form, note)))
         };
         extra.extend((at + 1..steps.len()).take_while(|it| {
             let pair = making(*it).zip(making(it + 1));
-            pair.is_some_and(|(it, next)| it.0 == next.0 && 2 * it.1 == note.columns.len())
+            pair.is_some_and(|(it, next)| it.0 == next.0 && it.1)
         }));
     }
     extra
+}
+
+/// Whether an update sets all of a note's columns, and no others.
+fn sets_just_noted(update: &Form, note: &Form) -> bool {
+    2 * update.columns.len() == note.columns.len()
+        && update.columns.iter().all(|it| note.columns.contains(&format!("{NEW}{it}")))
 }
 
 /// The row of an update that sets its key, if Turso 0.7 wrote it.
@@ -100,6 +106,11 @@ fn change_key(
     let key = note.columns.iter().zip(1..).filter_map(|(it, n)| Some((it.strip_prefix(OLD)?, n)));
     let old = Vec::from_iter(key.clone().map(|(_, n)| args[n - 1].clone()));
     let new = key.clone().map(|(_, n)| args.get(n).cloned()).collect::<Option<Vec<_>>>()?;
+    // A later client sends a sound update for a record of 0.7, and the note may lack its other columns.
+    let is_sound = changes.such(at + 1, Verb::Update, table).is_some_and(|it| it.matches_null);
+    if is_sound && changes.key(at + 1).as_ref() == Some(&old) {
+        return None;
+    }
     let row = row_name(table, &new);
     let is_next = || {
         let next = changes
@@ -114,11 +125,7 @@ fn change_key(
     let update = earlier.remove(&row).or_else(is_next);
     // The update that a replayed note makes sets every column, though its client may not have.
     let is_clients = |it: &usize| {
-        !is_replayed
-            || changes.form(*it).is_some_and(|it| {
-                2 * it.columns.len() != note.columns.len()
-                    || it.columns.iter().any(|it| !note.columns.contains(&format!("{NEW}{it}")))
-            })
+        !is_replayed || changes.form(*it).is_some_and(|it| !sets_just_noted(&it, note))
     };
     if let Some(update) = update.filter(is_clients) {
         for (place, value) in changes.form(update)?.key_places().zip(old) {

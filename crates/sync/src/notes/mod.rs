@@ -46,7 +46,8 @@ const UNSYNCED: &str = SYNC_NOTES[1];
 /// row's primary key, or else its rowid, and its [`Fate`].
 const CLASHES: &str = "turso_tw_sync_clashes";
 const NOTED_KEY_COLUMNS: usize = 4;
-/// With a table's name. After a change of primary key, each column's old and new values.
+/// With a table's name. After a change of primary key, the old and new values of the key's columns,
+/// and in an app's table of the others.
 const KEYS: &str = "turso_tw_sync_keys_";
 /// With the name of a table that has no primary key. Before an update or a delete: the rowid, the two
 /// flags below, and each column's old and new values.
