@@ -46,7 +46,7 @@ OPEN_BUGS = {
     "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",
-    "sync/loss_first_pull_after_the_update_moves_an_unpushed_edit_to_another_column": "'555'",
+    "sync/loss_first_pull_after_the_update_moves_an_edit_between_two_older_versions": "555",
     "sync/loss_upsert_of_an_old_file_still_deletes_children": "['unfinalized', 'keyless']",
     "sync/stop_pull_of_many_edits_of_rows_with_no_key_is_slow": "the pulls took",
     "sync/wrong_sync_after_one_that_broke_at_its_fifth_request_brings_nothing": "reads [[4]]",
