@@ -26,5 +26,10 @@ a word or number that only the missing rows had. So a log keeps its entry for a 
 `rows_that_triggers_and_cascades_changed_go_back_unless_a_foreign_key_would_break` now expects that. A table may hold copies of its own rows, and
 `--table` reads the tables from which its rows came (`a_copy_stays_if_it_was_converted_or_merged_or_its_table_is_undone_alone`).
 
-**Still open.** A copy that a trigger or an update encoded or computed shares no word with its original
-(`loss_undo_deletes_a_copy_that_a_trigger_encoded`, marked to fail). The missing row is still listed with its values.
+**Encoded copies.** One that a trigger encoded or computed shares no word with its original (`loss_undo_deletes_a_copy_that_a_trigger_encoded`). If a delete trigger
+inserts a row's values into a table, and no copy of a missing row is found there, all that the release inserted there now stays and is listed. The first try went by the
+recorded effects. It kept a log's entries for rows that did go back, as a cascade also reads its child's columns. So it goes by the trigger's text.
+
+**Still open.** A copy that an update encoded is still blanked (`loss_undo_deletes_a_copy_that_an_update_encoded`, marked to fail). Keeping every cell that was computed from
+the table would also keep each count and total of its rows. A trigger's encoded copy also goes if another missing row's was recognised, or if the trigger is the database's own.
+The missing row is always listed with its values.

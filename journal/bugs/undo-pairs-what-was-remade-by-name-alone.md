@@ -10,13 +10,18 @@ refers to another table, and text into an `INTEGER`. An old value that broke a n
 **Fix.** A remade parent is compared with the table that it replaced. A column is paired only if it converts no value, has the same foreign keys,
 and has no new `CHECK`, `NOT NULL` or `UNIQUE`. A table is paired only if all its columns with old names are.
 
-**Cost and limits.** Clauses are compared word for word, so a reworded one leaves the column empty, as in 0.4.0. Unique indexes are not compared.
+**Cost and limits.** Checks are compared word for word, so a reworded one leaves the column empty, and its old values are [listed](undo-is-silent-about-what-it-does-not-pair.md). Unique indexes are not compared.
 
 **Tests.** `wrong_undo_of_remade_tables_gives_a_row_a_stranger`, `stop_undo_keeps_damage_beside_a_redefined_column` and
 `a_remade_column_gets_the_old_values_only_if_it_is_defined_alike`.
 
-**Still open, with no fix tried.** Both have cases that are marked to fail.
+**What that broke.** A second tester, also a model, found two undos that left too much.
 
-- `stop_undo_keeps_damage_once_a_column_in_its_where_is_dropped` came with the earlier fix. `SET state = 'void' WHERE legacy = 1` is also how a flag
-  is moved, and then the cell is its only copy. Leaving and listing the cell does less harm than the loss that the earlier fix ended.
-- `wrong_undo_skips_a_wiped_column_that_a_where_read`. A release's recorded effects don't tell a read in a filter from a copy.
+- A foreign key that was spelled otherwise, or `NOT NULL` on an id, kept a whole table from coming back. Keys are now compared by their columns and their
+  parent, which is followed through a rename (`stop_undo_skips_a_remade_table_whose_foreign_key_is_spelled_otherwise`).
+- A row that the release seeded counted as a stranger, though the same undo made it the old row again, so its children stayed out. A parent that ends
+  up with all of its old values is now the old row (`stop_undo_leaves_out_children_of_a_remade_tables_seeded_row`).
+
+**Still open, with no fix tried.** `stop_undo_keeps_damage_once_a_column_in_its_where_is_dropped` came with the earlier fix, and is marked to fail.
+`SET state = 'void' WHERE legacy = 1` is also how a flag is moved, and then the cell is its only copy. Leaving and listing the cell does less harm than
+the loss that the earlier fix ended.

@@ -10,7 +10,7 @@ use crate::plan::{Action, Merge, Plan};
 use crate::sql::copy::{CopyStatement, Source};
 use crate::sql::insert::Insert;
 use crate::sql::tokens::Span;
-use crate::sql::{Tokens, mentioned};
+use crate::sql::{Tokens, mentioned, target};
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::schema::{ObjectKind, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId, Version};
@@ -19,7 +19,11 @@ use tidewater_model::{ColumnId, Result, TableId, Version};
 type Inputs = Option<BTreeSet<ColumnId>>;
 
 #[derive(Debug, Default)]
-pub struct Lineage(BTreeMap<(TableId, ColumnId), Inputs>);
+pub struct Lineage {
+    inputs: BTreeMap<(TableId, ColumnId), Inputs>,
+    /// The tables into which the source's triggers insert a deleted row's values, other than its key.
+    archives: BTreeSet<TableId>,
+}
 
 impl Lineage {
     /// Follows the columns of `source` through the versions from `first` to `last`.
@@ -29,6 +33,7 @@ impl Lineage {
             for stage in Plan::of(&version)?.stages {
                 stage.merge.iter().for_each(|merge| lineage.merge(merge));
                 lineage.doubt_triggers(&stage.schema, source);
+                lineage.archives.extend(archives(&stage.schema, source));
                 for step in &stage.steps {
                     if let Action::Run { sql, .. } = &step.action {
                         lineage.follow(sql, &stage.schema, source);
@@ -41,12 +46,16 @@ impl Lineage {
 
     /// All that a written column may be computed from, if that is known.
     pub fn inputs(&self, table: TableId, column: ColumnId) -> Option<&BTreeSet<ColumnId>> {
-        self.0.get(&(table, column))?.as_ref()
+        self.inputs.get(&(table, column))?.as_ref()
+    }
+
+    pub fn is_archive(&self, table: TableId) -> bool {
+        self.archives.contains(&table)
     }
 
     /// Whether another column of the source may be computed from this one.
     pub(super) fn may_spread(&self, source: TableId, column: ColumnId) -> bool {
-        let mut others = self.0.iter().filter(|(it, _)| it.0 == source && it.1 != column);
+        let mut others = self.inputs.iter().filter(|(it, _)| it.0 == source && it.1 != column);
         others.any(|(_, inputs)| inputs.as_ref().is_none_or(|it| it.contains(&column)))
     }
 
@@ -97,7 +106,7 @@ impl Lineage {
         let mut all = BTreeSet::from_iter(read.iter().copied());
         for column in old.columns.iter().filter(|it| read.contains(&it.id)) {
             column.generated.is_none().then_some(())?;
-            if let Some(written) = self.0.get(&(old.id, column.id)) {
+            if let Some(written) = self.inputs.get(&(old.id, column.id)) {
                 all.extend(written.as_ref()?);
             }
         }
@@ -105,13 +114,13 @@ impl Lineage {
     }
 
     fn add(&mut self, place: (TableId, ColumnId), inputs: Inputs) {
-        let known = self.0.entry(place).or_insert(Some(BTreeSet::new()));
+        let known = self.inputs.entry(place).or_insert(Some(BTreeSet::new()));
         *known = known.take().zip(inputs).map(|(known, more)| &known | &more);
     }
 
     fn merge(&mut self, merge: &Merge) {
         for (from, to) in &merge.columns {
-            if let Some(inputs) = self.0.remove(&(merge.replacement, *from)) {
+            if let Some(inputs) = self.inputs.remove(&(merge.replacement, *from)) {
                 self.add((merge.table, *to), inputs);
             }
         }
@@ -129,6 +138,25 @@ impl Effects {
         }
         reached
     }
+}
+
+fn archives(schema: &Schema, source: TableId) -> Vec<TableId> {
+    let (Some(table), mut found) = (schema.table(source), Vec::new()) else { return Vec::new() };
+    let triggers = schema.objects.iter().filter(|it| it.kind == ObjectKind::Trigger);
+    for trigger in triggers.filter(|it| target(&it.sql).eq_ignore_ascii_case(&table.name)) {
+        let tokens = Tokens::new(&trigger.sql);
+        if !tokens.until(0, |at| tokens.is(at, "ON")).any(|at| tokens.is(at, "DELETE")) {
+            continue;
+        }
+        let is_value = |at: usize| {
+            let column = named(table, &tokens.name(at + 2));
+            tokens.names(at, "old") && column.is_some_and(|it| !table.primary_key.contains(&it.id))
+        };
+        let inserts = tokens.all().filter_map(|at| Insert::at(&tokens, at));
+        let copies = inserts.filter(|it| it.source.clone().any(is_value));
+        found.extend(copies.filter_map(|it| Some(schema.table_named(&it.table)?.id)));
+    }
+    found
 }
 
 fn written_table(tokens: &Tokens) -> Option<String> {

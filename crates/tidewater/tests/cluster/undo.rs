@@ -371,6 +371,7 @@ fn a_remade_column_gets_the_old_values_only_if_it_is_defined_alike() {
         INSERT INTO jobs VALUES (1, 1, 'open')";
     for (name, column, definition, value) in [
         ("alike", "place", "INTEGER references \"sites\"", json!(1)),
+        ("spelled", "place", "INT REFERENCES sites(ID) ON DELETE SET NULL", json!(1)),
         ("elsewhere", "place", "INT REFERENCES vans", json!(null)),
         ("retyped", "state", "INTEGER", json!(null)),
     ] {
@@ -380,6 +381,61 @@ fn a_remade_column_gets_the_old_values_only_if_it_is_defined_alike() {
         ));
         it.undo(2);
         assert_eq!(it.read(&format!("SELECT {column} FROM jobs")), json!([[value]]), "{name}");
+    }
+}
+
+#[test]
+fn the_old_values_of_what_was_made_anew_are_listed_unless_they_are_there() {
+    let cluster = cluster(1);
+    let remake =
+        |kind: &str| format!("ALTER TABLE jobs DROP note; ALTER TABLE jobs ADD note {kind}");
+    let read = "UPDATE jobs SET price = 0 WHERE note = 'void'";
+    let aside = format!("CREATE TABLE aside AS SELECT * FROM jobs; DROP TABLE jobs; {PRICES}");
+    let back =
+        |rows: &str| format!("{aside}; INSERT INTO jobs SELECT * FROM {rows}; DROP TABLE aside");
+    let rekeyed = "CREATE TABLE jobs(id INTEGER, note TEXT PRIMARY KEY) WITHOUT ROWID";
+    let (cell, row) = (json!([["open"]]), json!([[1, 5, "open"], [2, 6, null]]));
+    for (name, release, listed) in [
+        ("alike", remake("TEXT"), json!([])),
+        ("read", format!("{read}; {}", remake("TEXT")), cell.clone()),
+        ("retyped", remake("INTEGER"), cell.clone()),
+        ("checked", remake("TEXT CHECK (note != '')"), cell),
+        (
+            "kept",
+            "ALTER TABLE jobs RENAME note TO was; ALTER TABLE jobs ADD note".into(),
+            json!([]),
+        ),
+        ("rekeyed", format!("DROP TABLE jobs; {rekeyed}"), row.clone()),
+        ("aside", aside.clone(), row),
+        ("copied", back("aside"), json!([])),
+    ] {
+        let rows = "INSERT INTO jobs VALUES (1, 5, 'open'), (2, 6, NULL)";
+        let it = Workspace::new(&cluster, name, PRICES, rows);
+        it.release(&release);
+        let reply = it.restore(json!({"undo_upgrade": 2})).unwrap();
+        let tables = reply["left"].as_array().unwrap().iter();
+        let rows = tables.flat_map(|table| table["rows"].as_array().unwrap());
+        assert_eq!(
+            Value::from_iter(rows.map(|row| row["before"].clone())),
+            listed,
+            "{name}: {reply}"
+        );
+    }
+}
+
+#[test]
+fn it_says_so_if_a_client_may_have_chosen_a_value_that_goes_back() {
+    let cluster = cluster(1);
+    let it = Workspace::new(&cluster, "acme", PRICES, &jobs(2));
+    it.release("UPDATE jobs SET price = 0");
+    for (write, notes) in [("price = 7 WHERE id = 1", 0), ("price = 0 WHERE id = 2", 1)] {
+        it.write(&format!("UPDATE jobs SET {write}"));
+        let reply = it.restore(json!({"undo_upgrade": 2, "preview": true})).unwrap();
+        assert_eq!(
+            reply["notes"].to_string().matches("saved rows of jobs").count(),
+            notes,
+            "{reply}"
+        );
     }
 }
 

@@ -130,6 +130,8 @@ pub struct Later {
     /// For rows that go by their key, and by their rowid.
     is_unsteady: [bool; 2],
     fates: HashMap<(u64, Part), Fate>,
+    /// The rows that a client has written, of those that the upgrade changed.
+    saved: HashSet<u64>,
     /// The rows that one record deleted and another inserted, or that are another's now.
     replaced: HashSet<u64>,
     reused: Keys,
@@ -192,6 +194,7 @@ impl Later {
         steps.sort_by_key(|it| (it.of, it.turn));
         let of_parts = steps.chunk_by(|a, b| a.of == b.of);
         later.fates = of_parts.map(|steps| (steps[0].of, Fate::after(steps))).collect();
+        later.saved = steps.iter().filter(|it| is_by_client(it.cause)).map(|it| it.of.0).collect();
         later.replaced = replaced(passages);
         if !later.fates.is_empty() && !rows.table.without_rowid {
             // After a release that refills the table, rows are compared whole.
@@ -226,6 +229,11 @@ impl Later {
             }
             fate => fate,
         }
+    }
+
+    /// A record has the whole row, and doesn't say which of its cells the client assigned.
+    pub fn may_have_chosen(&self, change: &Change) -> bool {
+        change.new.is_some() && self.saved.contains(&change.id.digest())
     }
 
     /// A row with no key may have come back under another rowid.

@@ -12,6 +12,7 @@ mod later;
 mod left;
 mod moved;
 mod references;
+mod replaced;
 mod revert;
 mod table;
 mod upgrade;
@@ -21,6 +22,7 @@ pub use upgrade::Upgrade;
 
 use super::files::Source;
 use super::refills::Refills;
+use super::reuse::records_of;
 use crate::copy::Copy;
 use crate::file::OpenFile;
 use crate::releases::{Stop, owner_name};
@@ -41,6 +43,7 @@ use std::sync::Arc;
 use table::{Id, UpgradedTable};
 use tidewater_engine::App;
 use tidewater_lake::Database;
+use tidewater_model::record::Event;
 use tidewater_model::schema::Table;
 use tidewater_model::{Code, Error, Result, TableId, Value, Version};
 use tidewater_schema::{HIDDEN, Lineage, to_sqlite};
@@ -332,14 +335,25 @@ impl<'a> Work<'a> {
         let (effects, mut all) = (self.app.effects(self.upgrade.version)?, Vec::new());
         let mut named = tables::as_last_named(Some(self.app), self.state.version)?;
         named.extend(tables::as_last_named(Some(self.app), sides.left.version)?);
-        for table in written(sides, &sides.left.tables).filter(|it| !it.shadow && !is_stamp(it)) {
+        for table in sides.left.tables.iter().filter(|it| !it.shadow && !is_stamp(it)) {
             let today = stored.iter().find(|it| it.id == table.id);
             let name = &named.iter().find(|it| it.id == table.id).or(today).unwrap_or(table).name;
-            if let Some(old) = within(&sides.found, table).filter(|_| self.source.scope.has(name)) {
+            if !self.source.scope.has(name) {
+                continue;
+            }
+            let mut found = Vec::new();
+            if let Some(old) =
+                within(&sides.found, table).filter(|_| is_among_written(sides, table))
+            {
                 let both = [old, (&sides.left.file.connection, table)];
-                let mut left = dropped::changes(both, today, &effects, listed)?;
+                found.push(dropped::changes(both, today, &effects, listed)?);
+            }
+            for namesake in sides.replaced.iter().filter(|it| it.tables[1] == table.id) {
+                found.push(replaced::lost(namesake, sides, listed)?);
+            }
+            for mut left in found.into_iter().filter(|it| it.count > 0) {
                 left.table.clone_from(name);
-                all.extend((left.count > 0).then_some(left));
+                all.push(left);
             }
         }
         Ok(all)
@@ -351,6 +365,11 @@ impl<'a> Work<'a> {
         let span = [&self.upgrade.after, self.state];
         let written = keys.map(|(it, _)| is_written(self.source.shared, span, it.child.table.id));
         Ok(wait(try_join_all(written))?.contains(&true))
+    }
+
+    fn crosses_a_reseed(&self) -> Result<bool> {
+        let span = [&self.upgrade.after, self.state];
+        Ok(!records_of(self.source.shared, span, |it| matches!(it, Event::Reseed(_)))?.is_empty())
     }
 
     fn notes(&self, sides: &Sides, stored: &[Table], tried: &[Tried]) -> Result<Vec<String>> {
@@ -373,6 +392,12 @@ impl<'a> Work<'a> {
                     "Version {version} added {name}.{column}, which keeps its values"
                 ));
             }
+            if tried.reverts_saved {
+                notes.push(format!(
+                    "Clients have since saved rows of {name} with the values that version {version} \
+                     left. Those go back too, even if a client chose them"
+                ));
+            }
             for &later in &self.following {
                 if tried.reverted > 0 && self.app.effects(later)?.writes(rows.table.id) {
                     notes.push(format!(
@@ -380,6 +405,12 @@ impl<'a> Work<'a> {
                     ));
                 }
             }
+        }
+        if tried.iter().any(|it| it.reverted > 0) && self.crosses_a_reseed()? {
+            notes.push(format!(
+                "A reseed since version {version} shows only the outcome of the writes that it stands \
+                 for. A row goes back even if those changed it and changed it back, or used its key"
+            ));
         }
         notes.retain(|note| !note.contains(HIDDEN));
         notes.dedup();
@@ -407,7 +438,11 @@ fn reused(
 }
 
 fn written<'a>(sides: &Sides, stored: &'a [Table]) -> impl Iterator<Item = &'a Table> {
-    stored.iter().filter(|it| it.id != TableId::SEQUENCE && sides.written.contains(&it.id))
+    stored.iter().filter(|it| is_among_written(sides, it))
+}
+
+fn is_among_written(sides: &Sides, table: &Table) -> bool {
+    table.id != TableId::SEQUENCE && sides.written.contains(&table.id)
 }
 
 fn within<'a>(stop: &'a Stop, table: &Table) -> Option<(&'a Connection, &'a Table)> {

@@ -53,8 +53,8 @@ fn picked(row: &Cells, pairs: &[[usize; 2]], side: usize) -> Cells {
     pairs.iter().map(|pair| row[pair[side]]).collect()
 }
 
-/// The rows of `heir` that may hold the values of the `stranded` rows of `source`. If it `is_filled`
-/// from there and no column shows which those are, any that the upgrade inserted may.
+/// The rows of `heir` that may hold the values of the `stranded` rows of `source`. If it is filled
+/// from there and nothing shows which those are, any that the upgrade inserted may.
 pub fn copies_of(
     stranded: &[Row],
     [source, heir]: [&UpgradedTable<'_>; 2],
@@ -102,11 +102,16 @@ pub fn copies_of(
         // A word that other rows' copies have too, as of the time of day, tells nothing.
         let counts = ids.iter().flat_map(|it| it.1.iter().unique().cloned()).counts();
         let most = copies.len().div_ceil(originals.len()) * stranded.len();
-        for ((id, shared), copy) in ids.into_iter().zip(&copies) {
+        for ((id, shared), copy) in ids.iter().zip(&copies) {
             let is_telling = shared.iter().any(|word| counts[word] <= most);
             let is_sought =
                 (is_filled || !pairs.is_empty()) && sought.contains(&picked(copy, &pairs, 1));
-            found.extend((is_sought || (is_converted && is_telling)).then_some(id));
+            found.extend((is_sought || (is_converted && is_telling)).then(|| id.clone()));
+        }
+        // A trigger may have encoded or computed all that it took.
+        if is_inserted && pairs.is_empty() && found.is_empty() && lineage.is_archive(heir.table.id)
+        {
+            found.extend(ids.into_iter().map(|it| it.0));
         }
     }
     Ok(found)

@@ -99,7 +99,13 @@ impl<'a> Reference<'a> {
         );
         let former_parent = self.find_parent(&ids(parents), &vec!["?".into(); from.len()]);
         each_row(wanted, &all, |row| {
-            if row[0] != Value::Null && !reused.has(&parent.name, &[row[0].as_ref()]) {
+            // The undo itself may have made it the old row again.
+            let is_back = || {
+                parents.map_or(Ok(false), |it| it.is_as_found(wanted, &Id::Key(row[..1].to_vec())))
+            };
+            if row[0] != Value::Null
+                && (!reused.has(&parent.name, &[row[0].as_ref()]) || is_back()?)
+            {
                 return Ok(());
             }
             let (values, id) = row[1..].split_at(from.len());

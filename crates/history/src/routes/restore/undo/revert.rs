@@ -37,6 +37,8 @@ pub struct Tried {
     /// Unless this is empty, the copy is of no use.
     pub refused: Vec<(Id, String)>,
     pub reverted: u64,
+    /// Whether a client may have set one of those to the values that the upgrade had left.
+    pub reverts_saved: bool,
     /// The rows that the upgrade deleted, and that don't go back.
     pub stranded: Vec<Row>,
     /// The columns that the upgrade added and filled.
@@ -92,6 +94,7 @@ impl<'a> Reverting<'a> {
             let now = self.rows.now.find(current, &change.id)?;
             let Some((now, target)) = self.judge(&change, now, &mut tried) else { return Ok(()) };
             tried.reverted += 1;
+            tried.reverts_saved |= self.later.may_have_chosen(&change);
             let failure = match (&now, &target) {
                 (_, None) if self.is_looked_up => {
                     tried.doomed.push(change.id.clone());

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hasher};
 use tidewater_lake::StoredRow;
 use tidewater_model::schema::{Column, Table};
-use tidewater_model::{Result, Value};
+use tidewater_model::{ColumnId, Result, Value};
 use tidewater_schema::Effects;
 use tidewater_schema::sql::definition::is_constant;
 use tidewater_schema::sql::{quote, rowid_name, same_value};
@@ -215,6 +215,10 @@ impl<'a> UpgradedTable<'a> {
         &self.columns[place - 1]
     }
 
+    pub fn place_of(&self, column: ColumnId) -> Option<usize> {
+        Some(self.columns.iter().position(|it| it.id == column)? + 1)
+    }
+
     pub fn id_of(&self, row: &Row) -> Id {
         Id::new(&row[0], self.key.iter().map(|place| row[*place].clone()).collect())
     }
@@ -247,6 +251,15 @@ impl<'a> UpgradedTable<'a> {
     pub fn change_of(&self, id: Id) -> Result<Change> {
         let (old, new) = (self.old.1.find(self.old.0, &id)?, self.new.1.find(self.new.0, &id)?);
         Ok(Change { id, old, new })
+    }
+
+    /// Whether a file of today's shape has the row just as the upgrade found it.
+    pub fn is_as_found(&self, file: &Connection, id: &Id) -> Result<bool> {
+        if self.key.is_empty() {
+            return Ok(false);
+        }
+        let now = self.now.find(file, id)?.map(|row| self.without_added(row));
+        Ok(Part::Row.is_alike(self.old.1.find(self.old.0, id)?.as_ref(), now.as_ref()))
     }
 
     pub fn each_old(&self, take: impl FnMut(Row) -> Result<()>) -> Result<()> {

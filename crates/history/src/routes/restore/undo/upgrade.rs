@@ -1,8 +1,9 @@
 //! Finds the record that took a database to a version, and its rows on either side of that version.
 
-use super::wiped;
+use super::{replaced, wiped};
 use crate::copy::Copy;
 use crate::file::OpenFile;
+use crate::namesakes::Namesake;
 use crate::releases::Stop;
 use crate::routes::steps::fetch_written;
 use crate::{Shared, tables, wait};
@@ -21,13 +22,15 @@ pub struct Upgrade {
     pub after: Database,
 }
 
-/// The rows that one version's migration found and left. Only the `written` tables need be there.
+/// The rows that one version's migration found and left. Only the `written` and `replaced` tables
+/// need be there.
 pub struct Sides {
     pub found: Stop,
     pub left: Stop,
     pub written: BTreeSet<TableId>,
     /// Those of them that it [`wiped`], wholly or in part.
     pub wiped: BTreeSet<TableId>,
+    pub replaced: Vec<Namesake>,
 }
 
 impl Upgrade {
@@ -97,22 +100,24 @@ impl Upgrade {
         let ids = Vec::from_iter(tables::stored(Some(app), &self.after)?.iter().map(|it| it.id));
         let written = wait(fetch_written(shared, [&self.before, &self.after], &ids));
         let written = &BTreeSet::from_iter(written) | &wiped;
-        if written.is_empty() {
+        let replaced = replaced::by(app, self.version)?;
+        let read = &written | &replaced.iter().flat_map(|it| it.tables).collect();
+        if read.is_empty() {
             return Ok(None);
         }
         if ran.iter().any(|it| *it != self.version) {
-            return self.replay(shared, app, (&ran, &written), wiped).map(Some);
+            return self.replay(shared, app, (&ran, &written), (wiped, replaced)).map(Some);
         }
         let side = |state: &Database| {
             let mut copy = Copy::new(shared, Arc::new(state.clone()))?;
-            copy.load(shared, |_, table| !table.shadow && written.contains(&table.id))?;
+            copy.load(shared, |_, table| !table.shadow && read.contains(&table.id))?;
             stop(shared, app, &copy, state.version)
         };
         // The record's earlier versions changed no row, but what they added is not this one's.
         let last = Version(self.version.0 - 1);
         let columns = |version| {
             let mut all = tables::stored(Some(app), &Database { version, ..self.before.clone() })?;
-            all.retain(|it| written.contains(&it.id));
+            all.retain(|it| read.contains(&it.id));
             let ids = all.iter().flat_map(|table| table.columns.iter().map(|it| (table.id, it.id)));
             Ok::<_, Error>(BTreeSet::from_iter(ids))
         };
@@ -123,7 +128,7 @@ impl Upgrade {
                 self.reach((shared, app), &mut copy, last)?.0
             }
         };
-        Ok(Some(Sides { found, left: side(&self.after)?, written, wiped }))
+        Ok(Some(Sides { found, left: side(&self.after)?, written, wiped, replaced }))
     }
 
     /// A record has only the net changes of the migrations that `ran`, so those are run again apart.
@@ -132,7 +137,7 @@ impl Upgrade {
         shared: &Shared,
         app: &App,
         (ran, written): (&[Version], &BTreeSet<TableId>),
-        wiped: BTreeSet<TableId>,
+        (wiped, replaced): (BTreeSet<TableId>, Vec<Namesake>),
     ) -> Result<Sides> {
         for version in ran.iter().filter(|it| **it <= self.version && !app.draws_alike(**it)) {
             let effects = app.effects(*version)?;
@@ -143,7 +148,7 @@ impl Upgrade {
         let mut copy = Copy::new(shared, Arc::new(self.before.clone()))?;
         let (found, _) = self.reach((shared, app), &mut copy, Version(self.version.0 - 1))?;
         let (left, written) = self.reach((shared, app), &mut copy, self.version)?;
-        Ok(Sides { found, left, written: &written | &wiped, wiped })
+        Ok(Sides { found, left, written: &written | &wiped, wiped, replaced })
     }
 
     /// Takes a copy to a version. It gives the rows there, and the tables that were written on the way.

@@ -4,9 +4,10 @@
 use super::upgrade::Sides;
 use crate::namesakes::Namesake;
 use crate::releases::Stop;
+use crate::routes::json::is_keyed_by_rowid;
 use std::collections::BTreeSet;
 use tidewater_engine::App;
-use tidewater_model::schema::{Column, Table};
+use tidewater_model::schema::{Column, Schema, Table};
 use tidewater_model::{ColumnId, Result, TableId, Version};
 use tidewater_schema::sql::Tokens;
 use tidewater_schema::sql::affinity::Affinity;
@@ -23,16 +24,11 @@ pub fn by(app: &App, version: Version) -> Result<Vec<Namesake>> {
         !columns.is_empty()
     });
     let Some(old) = app.version(Version(version.0 - 1)) else { return Ok(all) };
-    let is_renamed = |name: &String| {
-        let kept = old.schema.table_named(name).and_then(|it| new.schema.table(it.id));
-        kept.is_some_and(|it| !it.name.eq_ignore_ascii_case(name))
-    };
     for Namesake { tables: [was, table], columns, .. } in &mut all {
         let count = columns.len();
         columns.retain(|&[from, to]| {
-            let from = old.schema.table(*was).and_then(|it| Definition::of(it, from));
-            let from = from.filter(|it| !it.references.iter().flatten().any(is_renamed));
-            let to = new.schema.table(*table).and_then(|it| Definition::of(it, to));
+            let from = Definition::of([&old.schema, &new.schema], *was, from);
+            let to = Definition::of([&new.schema; 2], *table, to);
             from.zip(to).is_some_and(|(from, to)| to.stands_for(&from))
         });
         // No row is to come back without some of its values.
@@ -43,7 +39,7 @@ pub fn by(app: &App, version: Version) -> Result<Vec<Namesake>> {
     Ok(all)
 }
 
-/// What a table says of a column's values. Each clause is a list of words.
+/// What a table says of a column's values. A limit is a list of words, and a reference one of names.
 struct Definition {
     affinity: Affinity,
     limits: BTreeSet<Vec<String>>,
@@ -51,7 +47,9 @@ struct Definition {
 }
 
 impl Definition {
-    fn of(table: &Table, id: ColumnId) -> Option<Self> {
+    /// In the first of two schemas.
+    fn of(schemas: [&Schema; 2], table: TableId, id: ColumnId) -> Option<Self> {
+        let table = schemas[0].table(table)?;
         let column = table.columns.iter().find(|it| it.id == id)?;
         let tokens = Tokens::new(&table.sql);
         let TableDefinition { columns, constraints, strict } = TableDefinition::new(&tokens);
@@ -61,16 +59,29 @@ impl Definition {
             text if text.starts_with('\'') => text.to_owned(),
             _ => tokens.name(at).to_ascii_lowercase(),
         };
-        let clauses = |kinds: &[ClauseKind]| {
-            let shared = constraints.iter().filter(|it| it.1.clone().any(is_named));
-            let all = own.clauses.iter().chain(shared).filter(|it| kinds.contains(&it.0));
-            BTreeSet::from_iter(all.map(|it| Vec::from_iter(it.1.clone().map(word))))
-        };
-        Some(Self {
-            affinity: Affinity::of(&column.declared_type, strict),
-            limits: clauses(&[ClauseKind::Check, ClauseKind::NotNull, ClauseKind::Unique]),
-            references: clauses(&[ClauseKind::ForeignKey]),
-        })
+        let is_id = is_keyed_by_rowid(table) && table.primary_key.contains(&id);
+        let (mut limits, mut references) = (BTreeSet::new(), BTreeSet::new());
+        let shared = constraints.iter().filter(|it| it.1.clone().any(is_named));
+        for (kind, span) in own.clauses.iter().chain(shared) {
+            match kind {
+                ClauseKind::NotNull | ClauseKind::Unique if is_id => {}
+                ClauseKind::Check | ClauseKind::NotNull | ClauseKind::Unique => {
+                    limits.insert(span.clone().map(word).collect());
+                }
+                ClauseKind::ForeignKey => {
+                    let parent = span.clone().find(|at| tokens.follows(*at, &["REFERENCES"]))?;
+                    let open = (span.start..parent).find(|at| tokens.is(*at, "("));
+                    let from = open.map_or(vec![column.name.clone()], |at| tokens.names_in(at));
+                    // It may have been named only as a parent's column.
+                    if from.iter().any(|it| it.eq_ignore_ascii_case(&column.name)) {
+                        let names = from.into_iter().chain(target(schemas, &tokens, parent)?);
+                        references.insert(names.map(|it| it.to_ascii_lowercase()).collect());
+                    }
+                }
+                _ => {}
+            }
+        }
+        Some(Self { affinity: Affinity::of(&column.declared_type, strict), limits, references })
     }
 
     /// Whether it takes all of the `old` one's values as they are, and refers to the same with them.
@@ -79,6 +90,25 @@ impl Definition {
             && self.limits.is_subset(&old.limits)
             && self.references == old.references
     }
+}
+
+/// The parent that a foreign key names `at` some place and its columns, by their names in the later
+/// schema. One that is gone keeps its name, unless a table that was there beside it has taken that.
+fn target([schema, later]: [&Schema; 2], tokens: &Tokens, at: usize) -> Option<Vec<String>> {
+    let parent = schema.table_named(&tokens.name(at))?;
+    let kept = later.table(parent.id).or_else(|| {
+        later.table_named(&parent.name).filter(|it| schema.table(it.id).is_none()).map(|_| parent)
+    })?;
+    let named = |name: &String| parent.columns.iter().find(|it| it.name.eq_ignore_ascii_case(name));
+    let ids = match tokens.is(at + 1, "(") {
+        true => {
+            tokens.names_in(at + 1).iter().map(|it| Some(named(it)?.id)).collect::<Option<_>>()?
+        }
+        false => parent.primary_key.clone(),
+    };
+    let name = |id: &ColumnId| kept.columns.iter().chain(&parent.columns).find(|it| it.id == *id);
+    let columns = ids.iter().map(|id| name(id).map(|it| it.name.clone()));
+    [Some(kept.name.clone())].into_iter().chain(columns).collect()
 }
 
 /// The table with rowids in whose place the upgrade made this one.
