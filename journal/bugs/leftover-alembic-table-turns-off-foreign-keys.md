@@ -11,3 +11,4 @@ one with other rows it is refused, as either guess could lose rows: it may be a 
 
 **Cost.** The drop reads both tables' keys. A rebuild that changes a key's text, as from `'007'` to 7, needs the pragma. A leftover
 copy that has every key is still taken for a rebuild, whose statements are the same.
+`loss_whole_leftover_of_alembic_lets_a_parent_be_dropped` shows that, and is marked to fail.

@@ -19,6 +19,7 @@ mod rows;
 mod search;
 mod since;
 mod stale;
+mod standalone;
 mod summary;
 mod table;
 

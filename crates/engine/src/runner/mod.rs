@@ -353,6 +353,9 @@ impl Runner<'_, '_> {
     /// Why SQLite's last call failed, in our words where the cause was ours.
     fn explain(&mut self, LastError { code, mut message, has_place }: LastError) -> SqlError {
         match code & 0xff {
+            ffi::SQLITE_ERROR => {
+                message = tidewater_schema::sql::as_for_its_writer(&message).into()
+            }
             ffi::SQLITE_TOOBIG => message = too_big(&message),
             // After these, SQLite may have dropped the schema that it had loaded.
             ffi::SQLITE_CORRUPT | ffi::SQLITE_SCHEMA => self.connection.tainted = true,

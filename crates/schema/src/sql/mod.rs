@@ -4,7 +4,7 @@ pub mod affinity;
 pub(crate) mod copy;
 pub mod definition;
 pub mod effort;
-pub(crate) mod insert;
+pub mod insert;
 pub(crate) mod stars;
 pub mod tokens;
 pub(crate) mod type_tests;
@@ -14,6 +14,7 @@ pub(crate) mod writes;
 pub(crate) use stars::results_of;
 pub use tokens::{Edits, Tokens};
 pub use values::without_values;
+pub use writes::as_for_its_writer;
 
 use std::collections::HashSet;
 
@@ -83,14 +84,14 @@ pub fn target(sql: &str) -> String {
 /// SQLite's own message, without the statement that `rusqlite` adds to it.
 pub fn cause(error: &rusqlite::Error) -> String {
     match error {
-        rusqlite::Error::SqlInputError { msg, .. } => msg.clone(),
+        rusqlite::Error::SqlInputError { msg, .. } => as_for_its_writer(msg).into(),
         _ if error.sqlite_error_code() == Some(rusqlite::ErrorCode::OperationInterrupted) => {
             "it runs for too long".into()
         }
         _ if error.sqlite_error_code() == Some(rusqlite::ErrorCode::OutOfMemory) => {
             "it is nested too deeply, or needs too much memory".into()
         }
-        other => other.to_string(),
+        other => as_for_its_writer(&other.to_string()).into(),
     }
 }
 

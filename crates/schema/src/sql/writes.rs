@@ -74,6 +74,11 @@ fn with_source(columns: usize) -> String {
     format!("WITH __tw_new({}) {BEFORE}", commas((0..columns).map(|at| format!("v{at}"))))
 }
 
+/// SQLite's message for a rewritten statement, without the name that its values were given.
+pub fn as_for_its_writer(message: &str) -> &str {
+    message.strip_prefix("table __tw_new has ").unwrap_or(message)
+}
+
 impl TableMappings {
     pub fn add(&mut self, table: &str, difference: TableMapping) {
         self.0.insert(table.to_ascii_lowercase(), difference);

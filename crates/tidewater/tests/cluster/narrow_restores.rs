@@ -169,3 +169,76 @@ fn a_preview_names_a_dropped_table_and_refuses_a_record_that_was_never_written()
     let refusal = restore(&client, "acme", json!({"at": "r180", "preview": true})).unwrap_err();
     assert!(refusal.code == "NOT_FOUND" && refusal.message.contains("no record 180"), "{refusal}");
 }
+
+const SEARCHED: &str = "CREATE TABLE jobs(id TEXT PRIMARY KEY, title, cost);
+    CREATE VIRTUAL TABLE search USING fts5(id UNINDEXED, title);
+    CREATE TRIGGER added AFTER INSERT ON jobs BEGIN INSERT INTO search VALUES (new.id, new.title); END;
+    CREATE TRIGGER removed AFTER DELETE ON jobs BEGIN DELETE FROM search WHERE id = old.id; END;
+    CREATE TRIGGER changed AFTER UPDATE ON jobs BEGIN
+      DELETE FROM search WHERE id = old.id; INSERT INTO search VALUES (new.id, new.title); END;
+    INSERT INTO jobs VALUES ('a', 'pump', 1), ('b', 'valve', 2), ('c', 'paint', 3)";
+const PLACED: &str = "CREATE TABLE jobs(id INTEGER PRIMARY KEY, x, cost);
+    CREATE VIRTUAL TABLE search USING rtree_i32(id, low, high);
+    CREATE TRIGGER added AFTER INSERT ON jobs BEGIN INSERT INTO search VALUES (new.id, new.x, new.x); END;
+    CREATE TRIGGER moved AFTER UPDATE OF x ON jobs BEGIN
+      UPDATE search SET low = new.x, high = new.x WHERE id = new.id; END;
+    INSERT INTO jobs VALUES (1, 10, 1), (2, 20, 2)";
+
+#[test]
+fn a_table_goes_back_only_after_an_index_that_its_triggers_would_have_changed() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    for (db, schema, write, is_refused) in [
+        ("deleted", SEARCHED, "DELETE FROM jobs WHERE id = 'b'", true),
+        ("inserted", SEARCHED, "INSERT INTO jobs VALUES ('d', 'roof', 4)", true),
+        ("edited", SEARCHED, "UPDATE jobs SET title = 'oops'", true),
+        ("dropped", SEARCHED, "DELETE FROM jobs WHERE id = 'a'; DROP TABLE jobs", true),
+        ("only-dropped", SEARCHED, "DROP TABLE jobs", false),
+        ("priced", SEARCHED, "UPDATE jobs SET cost = 0", false),
+        ("moved", PLACED, "UPDATE jobs SET x = 0", true),
+        ("unmoved", PLACED, "UPDATE jobs SET cost = 0", false),
+    ] {
+        let at = workspace(&client, db, schema, &[]);
+        let all =
+            || ["jobs", "search"].map(|it| client.sql(db, &format!("SELECT * FROM {it}")).unwrap());
+        let (before, put_back) =
+            (all(), |table| restore(&client, db, json!({"at": at, "table": table})));
+        client.script(db, write).unwrap();
+        if is_refused {
+            let refusal = put_back("jobs").expect_err(db);
+            assert!(refusal.message.contains("--table search"), "{db}: {refusal}");
+            put_back("search").unwrap();
+        }
+        put_back("jobs").unwrap();
+        assert_eq!(all(), before, "{db}");
+    }
+}
+
+#[test]
+fn deleted_rows_come_back_unless_an_edited_row_would_be_indexed_twice() {
+    let cluster = cluster(1);
+    let client = cluster.client();
+    for (db, write, is_refused) in [
+        ("plain", "INSERT INTO jobs VALUES ('d', 'roof', 4)", false),
+        ("edited", "UPDATE jobs SET title = 'boiler' WHERE id = 'a'", true),
+        ("priced", "UPDATE jobs SET cost = 0 WHERE id = 'a'", true),
+        ("last", "UPDATE jobs SET cost = 0 WHERE id = 'c'", false),
+    ] {
+        let at = workspace(&client, db, SEARCHED, &[write, "DELETE FROM jobs WHERE id = 'b'"]);
+        let mut body = json!({"at": at, "only_deleted": true});
+        if is_refused {
+            let refusal = restore(&client, db, body.clone()).expect_err(db);
+            assert!(refusal.message.contains("add --table jobs"), "{db}: {refusal}");
+            body["table"] = json!("jobs");
+        }
+        restore(&client, db, body).unwrap();
+        let found = |table| {
+            client.sql(db, &format!("SELECT count(*) FROM {table} WHERE id = 'b'")).unwrap()
+        };
+        assert_eq!(
+            ["jobs", "search"].map(found),
+            [1, u8::from(!is_refused)].map(|it| json!([[it]])),
+            "{db}"
+        );
+    }
+}
