@@ -10,6 +10,7 @@ cases! {
     promise_database_held_on_a_retired_version_still_serves,
     promise_database_that_a_pause_holds_on_a_withdrawn_release_can_be_repaired,
     promise_migration_generated_again_after_a_withdrawal_is_skipped,
+    promise_miscounted_values_name_an_internal_table,
     promise_pause_lifts_an_earlier_lock_and_retirement,
     promise_pause_of_a_later_release_unlocks_a_database,
     promise_pause_outlasts_the_withdrawal_of_a_later_version,
