@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{fmt, str::FromStr};
 use tidewater_catalog::{Row, Sql};
 use tidewater_model::follow::{Followed, Recall, reload};
-use tidewater_model::{Code, DbId, Error, Lsn, Result};
+use tidewater_model::{Code, DbId, Error, Lsn, Result, Timestamp};
 use tokio::time::timeout;
 
 /// In [`Recall::OwnSchema`], it asks for the record that deleted the database.
@@ -61,14 +61,25 @@ impl Namesake {
 
 impl Follower {
     /// Refuses a cursor that may be another database's, and settles the form of the events' ids.
-    pub async fn identify(&mut self, after: Option<Cursor>) -> Result<()> {
+    ///
+    /// A database's own token, which was made at `own_since`, gets plain ids. It vouches for any cursor
+    /// that the database had not yet passed by then.
+    pub async fn identify(
+        &mut self,
+        after: Option<Cursor>,
+        own_since: Option<Timestamp>,
+    ) -> Result<()> {
+        let is_vouched_for = match own_since {
+            Some(made) => self.check().await?.is_none_or(|next| next.record().time >= made),
+            None => false,
+        };
         let (live, name, db) = (&self.live, &*self.wanted.name, self.db());
         self.is_named_in_ids = match after {
             Some(Cursor { db: Some(other), .. }) if other != db => {
                 return Err(reload(format_args!("{name} is not database {other}")));
             }
             Some(Cursor { db: Some(_), .. }) => true,
-            Some(Cursor { lsn, .. }) if lsn > Lsn(0) => {
+            Some(Cursor { lsn, .. }) if lsn > Lsn(0) && !is_vouched_for => {
                 let namesakes = live.namesakes(name, db).await?;
                 for namesake in &namesakes {
                     if live.may_have_had(name, *namesake, lsn).await? {
@@ -78,8 +89,9 @@ impl Follower {
                         )));
                     }
                 }
-                !namesakes.is_empty()
+                own_since.is_none() && !namesakes.is_empty()
             }
+            _ if own_since.is_some() => false,
             // A plain id is never wrong to give, since it is checked when it comes back.
             _ => {
                 let namesakes = timeout(CATALOG_TIME, live.namesakes(name, db)).await;
