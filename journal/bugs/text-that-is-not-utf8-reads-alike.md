@@ -12,3 +12,22 @@
   first replaces a test that asserted U+FFFD and the marked one. `wrong_javascript_reads_texts_that_are_not_utf8_alike` is marked.
 - **The fix's tester** found that a write through a view counts no rows, and so got `BAD_REQUEST` though it had run. The code now goes by the
   statement's text (`wrong_python_write_to_a_view_gets_bad_request_but_is_applied`).
+
+## Lone surrogates, tried and thrown away
+
+A proxy sent each invalid byte as a lone surrogate, so `caf\xe9` became `caf\udce9`. Each client ran once with it and once without, over HTTP.
+
+| Client | Today | With surrogates |
+| --- | --- | --- |
+| `@libsql/client`, Drizzle, Prisma's adapter, the serverless driver, and Turso's remote writes | Read U+FFFD | Read distinct strings |
+| The native `libsql` for Node, and a `RETURNING` on a replica in Node or Python | Read U+FFFD | Can't parse the reply, even after a write |
+| Python's remote clients | Are refused | Are refused |
+| A JavaScript program that binds the string again | Stores U+FFFD | Gets `BAD_REQUEST` |
+| One that passes it to `encodeURIComponent` | Goes on | Throws |
+
+Node's `fetch` sends `Sec-Fetch-Mode`, so the second row could be spared. But that is a guess at a parser, misses WebSockets, and still stops the last two programs, which work today.
+
+## The command line
+
+That trial also showed that `tidewater sql` couldn't read such a value at all, and called the outcome unknown. Its parser took `base64` for a second `value`, as in 0.4.0.
+It now shows `CAST(x'…' AS TEXT)` (`stop_sql_command_cannot_read_text_that_is_not_utf8`).

@@ -21,7 +21,7 @@ impl ToSql for Value<&Cell<'_>> {
                 Uuid::parse_str(text)?.as_bytes().as_slice().to_sql(&Type::BYTEA, out)
             }
             Cell::Text(text) => text.to_sql_checked(kind, out),
-            Cell::Blob(_) => unreachable!("the benchmark has no blobs"),
+            Cell::Blob(_) | Cell::RawText(_) => unreachable!("the benchmark has no raw bytes"),
         }
     }
 

@@ -49,7 +49,10 @@ pub fn text(value: &Value) -> String {
             let bytes = base64::engine::general_purpose::STANDARD_NO_PAD.decode(encoded);
             let hex: String =
                 bytes.unwrap_or_default().iter().map(|b| format!("{b:02x}")).collect();
-            format!("x'{hex}'")
+            match value["type"] == "text" {
+                true => format!("CAST(x'{hex}' AS TEXT)"),
+                false => format!("x'{hex}'"),
+            }
         }
         infinite if infinite["real"].is_string() => text(&infinite["real"]),
         other => other.to_string(),

@@ -15,6 +15,8 @@ pub enum Cell<'a> {
     Text(Cow<'a, str>),
     /// In base64.
     Blob(Cow<'a, str>),
+    /// Text that isn't UTF-8, in base64.
+    RawText(Cow<'a, str>),
 }
 
 impl<'a> Cell<'a> {
@@ -40,12 +42,14 @@ impl<'a> Cell<'a> {
             Self::Integer(n) => json!(n),
             Self::Real(x) => crate::json::real(*x),
             Self::Text(text) => json!(text),
-            Self::Blob(base64) => {
-                let padding = "=".repeat(base64.len().next_multiple_of(4) - base64.len());
-                json!({"base64": format!("{base64}{padding}")})
-            }
+            Self::Blob(base64) => json!({"base64": padded(base64)}),
+            Self::RawText(base64) => json!({"type": "text", "base64": padded(base64)}),
         }
     }
+}
+
+fn padded(base64: &str) -> String {
+    format!("{base64}{}", "=".repeat(base64.len().next_multiple_of(4) - base64.len()))
 }
 
 impl Serialize for Cell<'_> {
@@ -55,7 +59,7 @@ impl Serialize for Cell<'_> {
             Self::Null => "null",
             Self::Integer(_) => "integer",
             Self::Real(_) => "float",
-            Self::Text(_) => "text",
+            Self::Text(_) | Self::RawText(_) => "text",
             Self::Blob(_) => "blob",
         };
         map.serialize_entry("type", kind)?;
@@ -64,7 +68,7 @@ impl Serialize for Cell<'_> {
             Self::Integer(n) => map.serialize_entry("value", &format_args!("{n}"))?,
             Self::Real(x) => map.serialize_entry("value", x)?,
             Self::Text(text) => map.serialize_entry("value", text)?,
-            Self::Blob(base64) => map.serialize_entry("base64", base64)?,
+            Self::Blob(base64) | Self::RawText(base64) => map.serialize_entry("base64", base64)?,
         }
         map.end()
     }
@@ -74,13 +78,15 @@ impl Serialize for Cell<'_> {
 #[derive(Deserialize)]
 struct Tagged<'a> {
     r#type: &'a str,
-    #[serde(borrow, alias = "base64")]
+    #[serde(borrow)]
     value: Option<&'a RawValue>,
+    #[serde(borrow)]
+    base64: Option<&'a RawValue>,
 }
 
 impl<'a> Tagged<'a> {
     fn cell(&self) -> Option<Cell<'a>> {
-        let Some(json) = self.value.map(RawValue::get) else {
+        let Some(json) = self.base64.or(self.value).map(RawValue::get) else {
             return (self.r#type == "null").then_some(Cell::Null);
         };
         let string = || match json.contains('\\') {
@@ -90,6 +96,7 @@ impl<'a> Tagged<'a> {
         match self.r#type {
             "integer" => string()?.parse().ok().map(Cell::Integer),
             "float" => json.parse().ok().map(Cell::Real),
+            "text" if self.base64.is_some() => string().map(Cell::RawText),
             "text" => string().map(Cell::Text),
             "blob" => string().map(Cell::Blob),
             _ => None,
