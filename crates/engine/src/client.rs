@@ -67,8 +67,11 @@ impl Client {
         }
     }
 
-    /// The reply that nobody hears.
+    /// A client hears this only if the node between them has called the request off.
     pub fn has_gone() -> Error {
-        Code::Unavailable.error("the request was dropped, as its client had gone: send it again")
+        Code::Unavailable.error(
+            "the request was dropped, as the node that passed it on is stopping or its client had \
+             gone: send it again",
+        )
     }
 }

@@ -59,6 +59,7 @@ with cluster("--lakes", 1) as c:
             [it for it in reply["result"]["step_errors"] if it] if "result" in reply else [reply]
         )
         outcome = errors[0]["code"] if errors else "success"
+        assert outcome != "UNAVAILABLE" or "is stopping" in errors[0]["message"], errors
     except (OSError, HTTPException):
         outcome = "no reply"
     took = time.monotonic() - began
