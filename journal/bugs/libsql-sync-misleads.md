@@ -19,4 +19,8 @@ of that sync. The client also reports a failed sync as the failure of the write 
 **Still open.** A sync that breaks off after exactly four transactions, and is followed within a second, still ends early.
 Its request is the same as the lost one.
 
+No other count or kind of reply mends that. The client stops only at a reply with no frames, and each request has only the generation and frame that its file has stored. So any request that ends one sync
+could, had it been lost, begin the next. To end a sync only when nothing is new serves both, but a busy database's sync then never ends, and nor does a replica's write, which syncs.
+Whether the request came on the last one's connection would tell them apart only with no balancer between, and the lake node would need a new field to hear of it.
+
 `wrong_sync_after_one_that_broke_at_its_fifth_request_brings_nothing` is marked.

@@ -18,3 +18,7 @@ A copy of the file is read-only until `VACUUM INTO` has made another.
 A tester judged the raw push a weaker test, so `promise_offline_write_of_an_old_replica_is_refused_by_name` has the real client send it. It needs 0.4.0.
 
 **Still open.** Python's `Connection.executescript` drops every error, this one too, and the client sends nothing of such a script. `loss_replicas_script_with_a_pragma_still_vanishes` is marked.
+
+**The pair.** One replica ran such a script and another ran none. Each then committed, synced, wrote a row and synced. Their requests were the same bytes, apart from batons, names and generations.
+So no reply can tell the first alone. The file is the server's only other means. If it is read-only, the script leaves no trace. If it is writable, as in 0.4.0, the same run failed at a later write's sync with
+`WalConflict`, after that write had been sent, and the file read rows that the home never had.

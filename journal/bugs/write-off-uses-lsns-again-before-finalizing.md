@@ -10,3 +10,17 @@
   takes, `Unseal` goes on from the seal, and an offer or a recovery first drops the sealed copy. That leaves `Fix::Reseeded`, which needs the whole group halted. A write-off would then stop every database of a
   sound group in another region, and leave them stopped if it broke off. That is worse than the bug, which is 0.4.0's own behaviour and ends with `cluster finalize`.
 - **Test:** The case `wrong_write_off_uses_lsns_again_before_an_update_is_finalized`, which is expected to fail.
+
+## Marked ids, tried and thrown away
+
+A proxy gave the resumed database's ids a leading zero, and refused any cursor past the seal that lacked one. That ran once, after a real write-off at cluster version 2, with the seal at 5.
+
+| Listener | Today | With marks |
+| --- | --- | --- |
+| Has the lost cursor 10 | Goes on wrongly | Is refused |
+| Sends back an id as it came | Goes on | Goes on |
+| Resumes by an event's `lsn`, or by `db watch --after` | Goes on | Is refused |
+| Reads, and listens after that position | Goes on | Is refused, three times of three |
+
+The last two follow the manual, and reloading doesn't help them. Nobody knows how far the lost target got, so the refusal has no upper end and would last for good.
+A node of 0.4.0 would also hand out unmarked ids, and check none.
