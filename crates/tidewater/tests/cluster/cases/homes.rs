@@ -11,6 +11,8 @@ cases! {
     promise_repeated_commit_is_told_that_its_logged_update_was_not_applied,
     promise_slow_read_that_looks_like_a_write_waits_for_a_transaction,
     promise_statement_after_a_read_only_transaction_is_refused fails with "the three statements got",
+    stop_chained_batches_and_scripts_shut_out_other_writers,
+    stop_chained_transactions_shut_out_other_writers,
     wrong_keyed_commit_that_was_applied_gets_conflict_when_repeated,
     wrong_leftover_alembic_table_turns_off_foreign_keys_for_a_drop,
     wrong_open_transaction_changes_a_backfill_that_a_preview_has_shown,
