@@ -16,9 +16,15 @@ CONDITIONS = [
     "hours IS NOT NULL",
     "hours IS NULL OR hours = 10",
     "hours IS NULL OR hours % 4 = 0",
+    "hours IS NULL OR hours IS NULL",
+    "hours IS NULL OR hours IN (10, NULL)",
+    "hours IS NULL OR hours = NULL",
+    "hours IS NULL AND note IS NOT NULL",
+    "hours IS NOT DISTINCT FROM NULL OR hours = 10",
     "hours IS NOT DISTINCT FROM NULL",
     "hours IS NOT DISTINCT FROM (SELECT max(hours) FROM own WHERE id = 1)",
 ]
+SOURCES = ["pg.jobs", "postgres_query('pg', 'SELECT id, hours, note FROM jobs')"]
 ORDERS = ["id", "hours, id", "hours NULLS FIRST, id", "note DESC NULLS FIRST, id"]
 
 with cluster() as c, duckdb_with("postgres_scanner") as duck:
@@ -29,10 +35,10 @@ with cluster() as c, duckdb_with("postgres_scanner") as duck:
     duck.execute(f"ATTACH '{postgres_url(c, 'field')}' AS pg (TYPE postgres, READ_ONLY)")
     duck.execute("CREATE TABLE own AS FROM pg.jobs")
     wrong = []
-    for is_text, condition, order in product([False, True], CONDITIONS, ORDERS):
+    for is_text, source, condition, order in product([False, True], SOURCES, CONDITIONS, ORDERS):
         duck.execute(f"SET pg_use_text_protocol = {is_text}")
         sql = f"SELECT id FROM {{}} WHERE {condition} ORDER BY {order} LIMIT 10"
-        got, wanted = (duck.execute(sql.format(it)).fetchall() for it in ["pg.jobs", "own"])
+        got, wanted = (duck.execute(sql.format(it)).fetchall() for it in [source, "own"])
         if got != wanted:
-            wrong.append(f"{sql} gives {got} for {wanted}, as text: {is_text}")
+            wrong.append(f"{sql.format(source)} gives {got} for {wanted}, as text: {is_text}")
     finish(not wrong, f"{len(wrong)} queries are wrong: {wrong[:3]}")

@@ -48,6 +48,7 @@ pub struct Connection {
     pub cursors: Mutex<Cursors>,
     pub described: Arc<Mutex<Described>>,
     pub generations: duckdb::Met,
+    pub signs: Mutex<duckdb::Signs>,
     /// What the catalogs last told it.
     catalogued: Mutex<Option<(Arc<Catalogued>, Arc<Sight>)>>,
     catalog: OnceLock<Result<PgCatalog>>,
@@ -117,6 +118,7 @@ impl Connection {
             statements,
             cursors,
             described,
+            signs: Mutex::default(),
             generations: duckdb::Met::default(),
             catalogued,
             catalog,
@@ -324,6 +326,12 @@ impl Connection {
             }
             None => {
                 let mut exact = statement.exact.clone()?;
+                let signs = *self.signs.lock();
+                match purpose {
+                    Purpose::DuckDb => signs.mend_copy(&mut exact.ast)?,
+                    Purpose::Simple => signs.mend_plain_query(&mut exact.ast, met.has_listed())?,
+                    Purpose::Query | Purpose::Parameters(_) => {}
+                }
                 let app = match purpose {
                     Purpose::Simple
                         if met.has_listed() && duckdb::is_text_scan(&app, &exact.ast) =>

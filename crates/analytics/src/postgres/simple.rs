@@ -43,6 +43,7 @@ impl Connection {
         if statements.is_empty() {
             return wire.feed(Message::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
+        self.signs.lock().note(sql);
         self.described.lock().has_attached |= super::duckdb::is_its_attach(sql);
         if super::duckdb::is_its_begin(sql) {
             self.described.lock().begin();

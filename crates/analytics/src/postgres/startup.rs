@@ -1,7 +1,7 @@
 //! Admits a client: TLS, then its token, then the settings that it asked for.
 
 use super::connection::{Connection, Login};
-use super::{failure, jdbc, settings};
+use super::{duckdb, failure, jdbc, settings};
 use crate::sql::AppAt;
 use async_trait::async_trait;
 use futures::{Sink, SinkExt};
@@ -58,6 +58,7 @@ impl StartupHandler for Connection {
         let (pid, secret) = RandomPidSecretKeyGenerator::default().generate(client);
         client.set_pid_and_secret_key(pid, secret.clone());
         let (cancel, _registered) = self.server.cancels.register(pid, secret);
+        *self.signs.lock() = duckdb::Signs::of_greeting(client.metadata());
         let is_jdbc = jdbc::is_its_greeting(client.metadata());
         let login = self.login.get_or_init(|| Login { app, token, is_jdbc, cancel, _registered });
         self.server.described.add(login, &self.described);

@@ -286,7 +286,7 @@ pub fn column_in(item: &SelectItem) -> Option<&str> {
     }
 }
 
-fn only_source(statement: &ast::Statement) -> Option<(&ast::Select, &TableFactor)> {
+pub fn only_source(statement: &ast::Statement) -> Option<(&ast::Select, &TableFactor)> {
     let ast::Statement::Query(query) = statement else { return None };
     let SetExpr::Select(select) = &*query.body else { return None };
     let [from] = &select.from[..] else { return None };

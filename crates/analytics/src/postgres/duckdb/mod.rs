@@ -9,10 +9,12 @@
 
 mod catalog;
 mod generations;
+mod hints;
 mod scan;
 
 pub use catalog::list;
 pub use generations::Met;
+pub use hints::Signs;
 pub use scan::{Protocol, adapt_scan, adapt_text_scan, is_text_scan};
 
 use crate::sql::AppAt;
