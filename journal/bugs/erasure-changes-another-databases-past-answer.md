@@ -6,5 +6,5 @@
   follow that type.
 - **Fix:** That part was undone, so such a query gets `ERASED`. The old type can't be found again, since it came from
   the erased rows.
-- **Cost and limits:** [The refusal through a view](erasure-refuses-other-databases-past.md) is open again.
+- **Cost and limits:** [The refusal through a view](erasure-refuses-other-databases-past.md) came back, and now begins with the purge.
 - **Tests:** `wrong_erasure_changes_another_databases_past_answer_through_a_view`.

@@ -62,6 +62,15 @@ impl Erased {
             }
         }
     }
+
+    /// Heeds no erasure after the view whose rows are all still in the lake. It must give a client no row.
+    async fn as_far_as_purged(self, lake: &Lake, view: View) -> Result<Self, Error> {
+        if self.are_left_out {
+            return Ok(self);
+        }
+        let purged_to = lake.last_seen_head().erasures.batch.to;
+        Ok(Self { to: self.to.min(purged_to.max(lake.erased_before(view.cut).await?)), ..self })
+    }
 }
 
 #[derive(Clone)]
@@ -208,7 +217,25 @@ impl LakeTable {
     }
 
     /// What computed columns of its live rows hold. It reads them all.
+    ///
+    /// A query of some databases keeps its answer only if it keeps its types. So this also reads those that were
+    /// erased after its moment, until their purge begins.
     pub async fn held_in(
+        &self,
+        columns: Vec<ColumnId>,
+        cores: usize,
+    ) -> Result<ClassesHeld, Error> {
+        let erased = self.erased.as_far_as_purged(&self.reader.lake, self.view).await?;
+        let held = Self { erased, ..self.clone() }.held_in_the_unerased(columns, cores).await;
+        if held.is_err() {
+            // The error may quote an erased row.
+            let scan = self.lake_scan(&[], &Bounds::default());
+            self.erased.check(&self.reader.lake, &scan, self.view).await?;
+        }
+        held
+    }
+
+    async fn held_in_the_unerased(
         &self,
         columns: Vec<ColumnId>,
         cores: usize,
