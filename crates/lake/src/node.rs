@@ -246,7 +246,11 @@ impl Lake {
                 Input::HeadPut(put.flatten())
             }
             Output::Load(shard) => {
-                Input::Loaded(shard, logged("load a shard", self.load(shard).await))
+                let loaded = logged("load a shard", self.load(shard).await);
+                if let Some(Checkpoint { databases, .. }) = &loaded {
+                    tracing::info!(%shard, databases = databases.len(), "ingesting a shard");
+                }
+                Input::Loaded(shard, loaded)
             }
             Output::Write { id, files } => {
                 Input::Written(id, logged("write a file", self.write(id, files).await))
@@ -294,7 +298,7 @@ impl Lake {
         self.net.call(to, Service::Lake, &Call::Offer(offer.into()), time).await.ok().flatten()
     }
 
-    async fn load(&self, shard: ShardId) -> Outcome<Checkpoint> {
+    pub(crate) async fn load(&self, shard: ShardId) -> Outcome<Checkpoint> {
         let head = self.objects.newest().await?;
         let (cut, mark) = (Cut::at(head.snapshot), head.shard(shard)?.mark);
         let target =
@@ -318,7 +322,6 @@ impl Lake {
             Ok(databases)
         });
         let databases: Vec<_> = reading.await?;
-        tracing::info!(%shard, databases = databases.len(), "ingesting a shard");
         Ok(Checkpoint { snapshot: head.snapshot, mark, databases, deleted })
     }
 
