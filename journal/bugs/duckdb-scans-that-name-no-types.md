@@ -12,6 +12,10 @@
 - **A bug that this made:** Another tester found a newly attached DuckDB refused for as long as an older one of its token stayed open. A connection that has sent the query of
   an `ATTACH` is its DuckDB's first, so older connections no longer count for it (`stop_new_duckdbs_prepared_query_is_refused_beside_an_older_duckdb`).
   A later connection doesn't say whose it is, and is still refused, since a misread value is silent (`stop_new_duckdbs_second_connection_is_refused_a_prepared_query`, marked to fail).
+- **Why that refusal stays:** Say that one DuckDB prepared the query before the change, and another attaches after it. A third connection then describes the query and copies it
+  in later transactions. If it is the new DuckDB's, the answer is right. If it is the old one's, which has prepared the same text under a second name, running the first name reads 1.5
+  as a huge integer. The requests are the same, so passing one passes both. The old bug gave that wrong value in silence. The refusal changes nothing, ends when the older DuckDB closes,
+  and spares an unprepared query or a token of its own.
 - **Open:** The check misses a connection that has closed or reached another node, and a query that runs both ways in one transaction, which sends what a recursion does
   (`wrong_duckdbs_prepared_query_is_misread_in_one_transaction`). A text scan on a connection
   that has not listed the tables still rounds (`wrong_duckdbs_text_scan_on_a_second_connection_rounds`). Such a connection sends the same whether its DuckDB attached
