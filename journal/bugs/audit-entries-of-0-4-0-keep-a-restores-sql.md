@@ -9,4 +9,5 @@
 - **Cost and limits:** Each start reads the restores' entries once. The lake's past of the catalog, which no read gives,
   has the old rows until retention ends.
 - **Tests:** `a_restores_sql_leaves_the_file_and_the_rest_of_its_entry_stays`, and
-  `leak_audit_entries_of_0_4_0_keep_a_restores_sql`, which needs that version's binary.
+  `leak_audit_entries_of_0_4_0_keep_a_restores_sql`, which needs that version's binary. So does
+  `leak_catalogs_past_keeps_a_restores_sql_of_0_4_0`, which shows the limit and is marked to fail.

@@ -3,6 +3,7 @@
 
 use crate::Control;
 use crate::databases::Entry;
+use crate::looks::UNSEEN;
 use futures::future::BoxFuture;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -196,6 +197,22 @@ impl Control {
 
     /// Those of the databases that have had a name, newest first.
     pub async fn erasures_of(&self, name: &str) -> Result<Vec<Value>> {
+        let is_complete = |erasure: &Value| erasure["complete"] == true;
+        let noted = self.noted_erasures_of(name).await?;
+        if !noted.iter().any(is_complete) {
+            return Ok(noted);
+        }
+        let has_looked = self.look_at_erasures().await;
+        let mut noted = self.noted_erasures_of(name).await?;
+        for unseen in noted.iter_mut().filter(|it| !has_looked && is_complete(it)) {
+            (unseen["complete"], unseen["completed_at"]) = (json!(false), Value::Null);
+            unseen["waits_for"] = json!(UNSEEN);
+        }
+        Ok(noted)
+    }
+
+    /// As of the last look.
+    async fn noted_erasures_of(&self, name: &str) -> Result<Vec<Value>> {
         check_name("database", name)?;
         let sql = Sql::new(
             "SELECT d.id, apps.name, at, left_lake, left_edges, EXISTS (
@@ -231,7 +248,7 @@ impl Control {
             return error;
         }
         let (plan, erasures) =
-            futures::join!(self.plan_erasure(name, None), self.erasures_of(name));
+            futures::join!(self.plan_erasure(name, None), self.noted_erasures_of(name));
         let plan = plan.ok().filter(|plan| {
             caller.only_app().is_none() || caller.check_app(plan.database.app.as_deref()).is_ok()
         });

@@ -26,6 +26,7 @@ mod layout;
 mod leases;
 mod links;
 mod loading;
+mod looks;
 mod losses;
 mod merge;
 mod moves;
@@ -91,6 +92,7 @@ struct Shared {
     read_lake: OnceLock<checkup::LakeReader>,
     head_version: OnceLock<finalize::HeadVersion>,
     spread_erasure: OnceLock<erasure::Spreader>,
+    erasure_looks: looks::Looks,
     readiness: ready::Readiness,
     shortages: shortages::Shortages,
     crashes: OnceLock<&'static [String]>,
@@ -121,6 +123,7 @@ impl Control {
             regions: Default::default(),
             head_version: OnceLock::new(),
             spread_erasure: OnceLock::new(),
+            erasure_looks: Default::default(),
         }));
         control.serve_creates(batches);
         control.serve_peers();

@@ -2,6 +2,7 @@
 
 use crate::Control;
 use crate::checkup::{Checkup, STORE_TIME};
+use crate::looks::{LOOKS_TIME, UNSEEN};
 use crate::settings::Profile;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ type Marks = Since<3, Vec<(GroupId, Timestamp)>>;
 enum PeerCall {
     Ping,
     Learn(Box<NodeConfig>),
-    /// Tells the driver that there is new work.
+    /// Tells the driver that there is new work. A lake node looks at the erasures, and has `troubles` if it can't.
     Nudge,
     WriteOff(Vec<GroupId>),
     Troubles,
@@ -81,6 +82,10 @@ impl Control {
                 let known = &mut *self.0.recent_marks.lock();
                 reply.recent_marks =
                     Some(marks.map(|all| all.into_iter().map(|it| raise(known, it)).collect()));
+            }
+            PeerCall::Nudge if self.net().my_config().role == Role::Lake => {
+                let has_looked = self.look_at_erasures_here().await;
+                reply.troubles.extend((!has_looked).then(|| UNSEEN.into()));
             }
             PeerCall::Nudge => self.0.driver.wake.notify_one(),
             PeerCall::Replace(nodes) => {
@@ -151,6 +156,13 @@ impl Control {
         let slowest = self.net().config().latency_ms.map_or(0, |(_, most)| most);
         let time = STORE_TIME + ANSWER_TIME + 5 * Duration::from_millis(slowest.into());
         Some(self.call_peer(node, PeerCall::CheckUp(peers.into()), time).await?.checkup)
+    }
+
+    /// A node of 0.4.0 takes no look, and says that it has.
+    pub(crate) async fn look_at_erasures_on(&self, lake: NodeId) -> bool {
+        self.answers(lake).await
+            && (self.call_peer(lake, PeerCall::Nudge, LOOKS_TIME + ANSWER_TIME).await)
+                .is_some_and(|reply| reply.troubles.is_empty())
     }
 
     pub(crate) async fn is_up(&self, node: &NodeConfig) -> bool {

@@ -5,7 +5,8 @@
 //! are gone, and a backup that has kept those has kept the old mark too.
 //!
 //! 0.4.0 wrote no marks, so nothing shows whether a backup has the files that it deleted. A bucket in which it ended
-//! a batch is cleared again after each reseed, and a mark of a second kind says when that was last done.
+//! a batch is cleared again after each reseed, and a mark of a second kind says when that was last done. A restore may
+//! need no reseed, so each new committer also searches such a bucket for old files.
 
 use futures::TryStreamExt;
 use object_store::{ObjectStoreExt, path::Path};
@@ -24,13 +25,17 @@ pub(crate) struct Marks {
     unmarked: BTreeSet<Timestamp>,
     /// The end of the lake's last jump when they were listed. Every restore of a bucket ends in one.
     listed_after: Option<SnapshotId>,
+    /// Whether the bucket has been searched for the files of unmarked batches since that jump.
+    is_searched: bool,
 }
 
 impl Marks {
     /// Finds out which there are, and adds that of `head`.
     async fn refresh(&mut self, lake: &Lake, head: &Head) -> Result<()> {
         let jump = head.lineage.as_ref().and_then(|it| Some(it.skipped.last()?.end));
-        if self.stored.is_empty() || self.listed_after != jump {
+        // A backup may also be copied over a bucket that is in use.
+        let has_cleared = head.erasures.cleared_to > SnapshotId(0);
+        if self.stored.is_empty() || self.listed_after != jump || has_cleared {
             let listed: Vec<_> =
                 lake.store().list(Some(&FOLDER.into())).try_collect().await.map_err(unstored)?;
             let stored = listed.iter().filter_map(|it| {
@@ -41,11 +46,11 @@ impl Marks {
                 let time = Timestamp(it.location.filename()?.strip_prefix(UNMARKED)?.parse().ok()?);
                 (path_of_unmarked(time) == it.location).then_some(time)
             });
-            *self =
-                Self { stored: stored.collect(), unmarked: unmarked.collect(), listed_after: jump };
+            (self.stored, self.unmarked) = (stored.collect(), unmarked.collect());
+            self.is_searched &= std::mem::replace(&mut self.listed_after, jump) == jump;
         }
         let current = head.erasures.cleared_to;
-        if self.stored.is_empty() && current > SnapshotId(0) {
+        if self.stored.is_empty() && has_cleared {
             put(lake, path_of_unmarked(head.erasures.batch.began)).await?;
             self.unmarked.insert(head.erasures.batch.began);
         }
@@ -53,6 +58,14 @@ impl Marks {
             put(lake, path_of(current)).await?;
             self.stored.insert(current);
         }
+        // A batch that is under way deletes them anyway.
+        let must_search =
+            !self.is_searched && !self.unmarked.is_empty() && !head.erasures.is_purging();
+        if must_search && lake.may_have_cleared_files(head).await? {
+            put(lake, path_of(SnapshotId(0))).await?;
+            self.stored.insert(SnapshotId(0));
+        }
+        self.is_searched = true;
         Ok(())
     }
 
@@ -73,6 +86,7 @@ impl Marks {
                 delete(lake, path_of_unmarked(time)).await?;
                 self.unmarked.remove(&time);
             }
+            lake.forget_clearing(head).await;
         }
         if self.unmarked.first().is_some_and(|time| *time < head.recovered_at()) {
             return Ok(SnapshotId(0));

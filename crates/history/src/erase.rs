@@ -9,7 +9,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tidewater_control::{Body, EdgePurge, Place, Segments};
 use tidewater_lake::Register;
 use tidewater_lake::manifest::ErasureBatch;
@@ -102,22 +102,32 @@ impl History {
     }
 
     pub(crate) async fn keep_erasing(self) {
-        let (net, mut edges, mut marks) = (self.0.control.router().net(), None, Marks::default());
+        let control = &self.0.control;
+        let (net, mut edges, mut marks) = (control.router().net(), None, Marks::default());
         loop {
+            let began = Instant::now();
             let tended = self.tend_erasures(&mut marks, &mut edges).await;
+            control.note_look_at_erasures(began, matches!(tended, Ok(true)));
             if let Err(error) = &tended
                 && net.erased().count() > 0
             {
                 tracing::warn!(%error, "erasures will be tended again");
                 tokio::time::sleep(8 * LOOK_TIME.0).await;
             }
-            let pause = tended.map(|()| net.config().lake.erase_time() / LOOKS);
+            let pause = tended.map(|_| net.config().lake.erase_time() / LOOKS);
             let pause = pause.unwrap_or(4 * LOOK_TIME.0);
-            tokio::time::sleep(pause.clamp(LOOK_TIME.0, LOOK_TIME.1)).await;
+            tokio::time::sleep(LOOK_TIME.0).await;
+            let rest = pause.clamp(LOOK_TIME.0, LOOK_TIME.1) - LOOK_TIME.0;
+            _ = tokio::time::timeout(rest, control.look_at_erasures_is_wanted()).await;
         }
     }
 
-    async fn tend_erasures(&self, marks: &mut Marks, edges: &mut Option<EdgePurge>) -> Result<()> {
+    /// Says whether this is the node that sees to them, and has any.
+    async fn tend_erasures(
+        &self,
+        marks: &mut Marks,
+        edges: &mut Option<EdgePurge>,
+    ) -> Result<bool> {
         let (control, lake) = (&self.0.control, &self.0.lake);
         let net = control.router().net();
         let head = lake.head().await;
@@ -134,18 +144,18 @@ impl History {
         if head.shards.is_empty() {
             return Err(Code::Unavailable.error("the lake has yet to be founded"));
         } else if head.committer != net.me() {
-            return Ok(());
+            return Ok(false);
         }
         let cleared_to = marks.clear(lake, &head).await;
         if head.erasures.recent.is_empty() {
-            return cleared_to.map(drop);
+            return cleared_to.map(|_| false);
         }
         let register = lake.erasures(&head).await?;
         self.remind_of_erasures(&register).await?;
         if let Ok(cleared_to) = cleared_to {
             self.note_what_left_the_lake(cleared_to, &register, true).await?;
         }
-        self.purge_edges(head.erasures.batch, &register, edges).await.and(cleared_to.map(drop))
+        self.purge_edges(head.erasures.batch, &register, edges).await.and(cleared_to.map(|_| true))
     }
 
     async fn purge_edges(

@@ -26,6 +26,8 @@ const ROUNDS: u32 = 2;
 /// A folder of the store with copies of rows, and whether an object there may be from before a snapshot.
 pub(crate) type Copies = (&'static str, fn(&Path, SnapshotId) -> bool);
 
+type Suspect = (ObjectId, Path);
+
 /// It is only in memory: a node that takes over starts again.
 #[derive(Default)]
 pub(super) struct Clearing {
@@ -41,7 +43,7 @@ enum Stage {
     Unlisted,
     /// Each of the lake's own may yet be committed. The others are [`Copies`].
     Listed {
-        own: Vec<(ObjectId, Path)>,
+        own: Vec<Suspect>,
         others: Vec<Path>,
         since: Timestamp,
     },
@@ -59,6 +61,10 @@ impl Lake {
 
     fn erasure_patience(&self) -> Duration {
         self.options.config.erase_time() / PATIENCE_DIVISOR
+    }
+
+    fn longest_grace(&self) -> Duration {
+        Duration::from_secs(self.options.in_force().grace_seconds).max(self.options.public_grace)
     }
 
     pub(super) async fn tend_erasures(&self) -> Outcome<()> {
@@ -110,6 +116,32 @@ impl Lake {
         Ok(!head.erasures.is_purging() && self.clear(head).await?)
     }
 
+    /// Whether the bucket may have a file that a batch deleted: one from before the last batch that `head` doesn't know.
+    /// It lists every file.
+    pub async fn may_have_cleared_files(&self, head: &Head) -> Result<bool> {
+        // A batch that cuts the grace short deletes files that `head` goes on listing as replaced.
+        let is_cut_short = self.erasure_patience() < self.longest_grace();
+        let graced_at = if is_cut_short { Timestamp(i64::MAX) } else { Timestamp(0) };
+        let (batch, mut known) = (head.erasures.batch, FxHashSet::default());
+        for shard in ShardId::all(head.founding_shards()) {
+            known.extend(self.pinned_parts(shard).await?);
+        }
+        for shard in head.shard_ids() {
+            known.extend(self.kept_at(graced_at, head, shard).await?);
+        }
+        let (own, copies) = self.list_suspects(batch).await?;
+        let is_back = |id: &ObjectId| id.born <= batch.began && !known.contains(id);
+        Ok(own.iter().any(|(id, _)| is_back(id)) || !copies.is_empty())
+    }
+
+    /// Has the next [`Lake::clear_again`] start afresh, unless a later batch has begun meanwhile.
+    pub async fn forget_clearing(&self, head: &Head) {
+        let mut clearing = self.compactor.clearing.lock().await;
+        if clearing.batch.0 == head.erasures.batch {
+            *clearing = Clearing::default();
+        }
+    }
+
     /// Says whether it is done.
     async fn clear(&self, head: &Head) -> Outcome<bool> {
         let (mut clearing, batch) = (self.compactor.clearing.lock().await, head.erasures.batch);
@@ -123,13 +155,15 @@ impl Lake {
         }
         while clearing.rounds < ROUNDS && !planted("keep-replaced-files") {
             clearing.stage = match &mut clearing.stage {
-                Stage::Unlisted => self.list_suspects(batch).await?,
+                Stage::Unlisted => {
+                    let (own, others) = self.list_suspects(batch).await?;
+                    Stage::Listed { own, others, since: self.now() }
+                }
                 Stage::Listed { own, others, since } => {
                     if !self.narrow_to_garbage(own, batch, *since).await? {
                         return Ok(false);
                     }
-                    let grace = Duration::from_secs(self.options.in_force().grace_seconds);
-                    let grace = grace.max(self.options.public_grace).min(self.erasure_patience());
+                    let grace = self.longest_grace().min(self.erasure_patience());
                     let garbage = own.drain(..).map(|it| it.1).chain(others.drain(..)).collect();
                     Stage::InGrace { garbage, until: self.now().plus(grace) }
                 }
@@ -150,7 +184,7 @@ impl Lake {
     }
 
     /// The bucket may be shared, so it takes only objects with exactly one of the lake's own names.
-    async fn list_suspects(&self, batch: ErasureBatch) -> Outcome<Stage> {
+    async fn list_suspects(&self, batch: ErasureBatch) -> Outcome<(Vec<Suspect>, Vec<Path>)> {
         let own = |path: Path| {
             let id = ObjectId::from_path(&path)?;
             let number = path.parts().nth(1)?.as_ref().parse().ok();
@@ -164,13 +198,13 @@ impl Lake {
             others = self.objects.list(folder).await?;
             others.retain(|path| is_older(path, batch.to));
         }
-        Ok(Stage::Listed { own, others, since: self.now() })
+        Ok((own, others))
     }
 
     /// Drops those that are in use, and so are clean. Says whether the rest can never be committed.
     async fn narrow_to_garbage(
         &self,
-        suspects: &mut Vec<(ObjectId, Path)>,
+        suspects: &mut Vec<Suspect>,
         batch: ErasureBatch,
         since: Timestamp,
     ) -> Outcome<bool> {
