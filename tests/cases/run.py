@@ -25,10 +25,10 @@ KITS = HERE / "kits"
 CI_LISTS = HERE.parents[1] / "crates/tidewater/tests/cluster/cases"
 # The open bugs among the cases that CI leaves out, each with the text that it must fail with.
 OPEN_BUGS = {
-    "store/stop_reshard_or_restart_beside_a_damaged_shared_file_stops_the_lake": "got NOT_YET",
+    "store/stop_restart_beside_a_damaged_shared_file_stops_the_lake": "got NOT_YET",
     "erasure/leak_damaged_file_of_several_other_databases_still_stops_all_erasures": "waited",
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
-    "erasure/leak_erasure_reads_as_complete_just_after_a_put_back": "complete: True",
+    "erasure/leak_catalogs_past_keeps_a_restores_sql_of_0_4_0": "the bucket has the literal",
     "erasure/leak_unfinalized_cluster_calls_an_erasure_complete_beside_a_put_back_region": (
         "complete: True"
     ),
@@ -42,6 +42,7 @@ OPEN_BUGS = {
     "recovery/wrong_snapshot_falls_if_its_only_witness_goes_with_the_store": "snapshot fell",
     "rollouts/wrong_withdrawal_of_a_stage_of_0_4_0_gives_used_ids_again": "invoice got 2",
     "store/stop_damaged_fresh_file_stops_all_iceberg_loads": "the load was refused: 503",
+    "store/stop_iceberg_refuses_a_kept_snapshot_until_the_reseed": "the load was refused: 503",
     "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",

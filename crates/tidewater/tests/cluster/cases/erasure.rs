@@ -2,6 +2,7 @@
 
 cases! {
     leak_audit_trail_keeps_a_restores_sql_past_an_erasure,
+    leak_backup_copied_into_a_bucket_in_use_brings_back_erased_bytes,
     leak_edge_outside_a_new_jurisdiction_keeps_rows_in_its_log,
     leak_edge_takes_a_revoked_admins_token_after_its_lease,
     leak_erasure_is_complete_beside_a_written_off_region_that_has_its_rows,
@@ -10,7 +11,9 @@ cases! {
     leak_erasure_misses_a_deleted_database_after_a_reseed_joins_a_backup,
     leak_erasure_misses_the_live_database_after_a_reseed_joins_a_backup,
     leak_erasure_reads_as_complete_between_a_put_back_and_its_purge,
+    leak_erasure_reads_as_complete_just_after_a_put_back,
     leak_erasure_stays_complete_when_a_written_off_region_returns_with_its_rows,
+    leak_error_of_a_view_quotes_an_erased_row,
     leak_export_under_way_is_answered_after_an_erasure,
     leak_fork_under_way_escapes_an_erasure,
     leak_lake_restored_from_a_later_backup_has_erased_bytes_again,
@@ -21,8 +24,9 @@ cases! {
     leak_write_off_leaves_a_jurisdiction_once_the_lost_region_is_unlisted,
     loss_erasing_again_as_advised_takes_a_new_database_of_the_name,
     loss_yes_after_a_preview_takes_a_new_database_of_the_name,
-    promise_erasure_refuses_another_databases_past_through_a_view fails with "gets ERASED",
+    promise_erasure_refuses_another_databases_past_through_a_view,
     promise_one_erasure_makes_a_put_back_stores_past_unreadable,
+    promise_purge_refuses_another_databases_past_through_a_view fails with "gets ERASED",
     promise_purge_that_cannot_list_its_files_does_not_say_so,
     promise_put_back_store_hides_an_erased_database_and_answers_for_the_others,
     stop_erased_database_stays_listed_and_keeps_its_name_after_a_restore,

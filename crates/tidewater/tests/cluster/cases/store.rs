@@ -3,6 +3,7 @@
 cases! {
     loss_lease_renewal_deletes_a_teams_own_objects,
     stop_lake_node_cannot_start_while_the_store_is_full,
+    stop_reshard_beside_a_damaged_shared_file_stops_the_lake,
     stop_restarted_cluster_reads_and_frees_nothing_in_a_full_store,
     wrong_damaged_shared_file_freezes_every_iceberg_table,
     wrong_new_committer_gives_a_lost_snapshots_id_to_another,
