@@ -8,3 +8,9 @@
 - **Test:** `wrong_drizzle_push_fills_a_new_column_with_its_own_name`, which failed before.
 - **The fix's tester** found that it stopped `migrate` on every new database, whose tables are empty. It now refuses only a copy of some row
   (`stop_drizzle_migrations_that_worked_fail_on_every_new_database`).
+
+## A prepared statement passed by the refusal
+
+An independent tester, which was a model, found that the refusal ran only when a statement was prepared. Since it had come to go by the table's rows, an empty database left the
+statement prepared for the next of its schema, and 20 of 60 tenants were spoilt. It now runs each time, which costs other statements one comparison of a prefix.
+The test is `loss_drizzles_copy_stores_a_name_after_an_empty_database_ran_it`.

@@ -12,6 +12,9 @@ use tidewater_model::{Code, DbId, GroupId, Result, Timestamp};
 const PAGE: usize = 10_000;
 /// How many databases go to one group before the emptiest is chosen again.
 const DEALT_TOGETHER: usize = 50;
+/// The time of the write-off of the group `?1`. Each call sets that anew until a fate has been noted,
+/// so calls that run at once share their fates only if each statement reads it.
+const ITS_TIME: &str = "(SELECT written_off FROM groups WHERE id = ?1)";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -75,24 +78,25 @@ impl Control {
         Ok(self.catalog().read(sql.bind(at), |row| (row.get(), row.get())).await?[0])
     }
 
+    /// Notes them for the write-off of the group `lost`.
     pub async fn note_losses(
         &self,
-        at: Timestamp,
+        lost: GroupId,
         fate: Fate,
         losses: &[(DbId, Timestamp)],
     ) -> Result<()> {
-        let sql = Sql::new(
+        let sql = Sql::new(format!(
             "INSERT INTO losses (written_off, db, fate, lost_after)
-             SELECT ?1, value->>0, ?2, value->>1 FROM json_each(?3) WHERE true
-             ON CONFLICT DO UPDATE SET fate = ?2, target = NULL WHERE fate = 'recovering'",
-        );
-        self.catalog().write([sql.bind(at).bind(fate).bind(json(&losses))]).await.map(drop)
+             SELECT {ITS_TIME}, value->>0, ?2, value->>1 FROM json_each(?3) WHERE true
+             ON CONFLICT DO UPDATE SET fate = ?2, target = NULL WHERE fate = 'recovering'"
+        ));
+        self.catalog().write([sql.bind(lost).bind(fate).bind(json(&losses))]).await.map(drop)
     }
 
-    /// Gives each database of `home` a group in one of `regions`, or the one that an earlier call gave it.
+    /// Gives each database of `home` a group in one of `regions`, or the one that another call gave it.
     pub async fn deal_losses(
         &self,
-        at: Timestamp,
+        lost: GroupId,
         losses: &[(DbId, Timestamp)],
         home: &str,
         regions: &[String],
@@ -108,18 +112,19 @@ impl Control {
             let group = targets.take(hand.len(), 0)?.group;
             dealt.extend(hand.iter().map(|(db, lost_after)| (db, lost_after, group)));
         }
-        let deal = Sql::new(
-            "INSERT INTO losses SELECT ?1, value->>0, 'recovering', value->>1, value->>2
+        let deal = Sql::new(format!(
+            "INSERT INTO losses SELECT {ITS_TIME}, value->>0, 'recovering', value->>1, value->>2
              FROM json_each(?2) WHERE true
              ON CONFLICT DO UPDATE SET target = excluded.target WHERE target ISNULL OR target IN (
-                SELECT id FROM groups WHERE state = 'retired' OR written_off NOTNULL)",
-        );
-        self.catalog().write([deal.bind(at).bind(json(&dealt))]).await?;
-        let chosen = Sql::new(
-            "SELECT db, target FROM json_each(?2) CROSS JOIN losses ON written_off = ?1 AND db = value->>0",
-        );
+                SELECT id FROM groups WHERE state = 'retired' OR written_off NOTNULL)"
+        ));
+        self.catalog().write([deal.bind(lost).bind(json(&dealt))]).await?;
+        let chosen = Sql::new(format!(
+            "SELECT db, target FROM json_each(?2)
+             CROSS JOIN losses ON written_off = {ITS_TIME} AND db = value->>0"
+        ));
         let chosen =
-            self.catalog().read(chosen.bind(at).bind(json(&dealt)), |row| (row.get(), row.get()));
+            self.catalog().read(chosen.bind(lost).bind(json(&dealt)), |row| (row.get(), row.get()));
         Ok(chosen.await?.into_iter().collect())
     }
 

@@ -10,7 +10,7 @@ use tidewater_catalog::{Sql, Timeouts, json};
 use tidewater_model::config::Role;
 use tidewater_model::home::{DatabaseInfo, GroupCall, GroupReply, GroupRoute, NodeCall, Verdict};
 use tidewater_model::planted::planted;
-use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result, Timestamp};
+use tidewater_model::{Code, DbId, Epoch, Error, GroupId, Result};
 
 const PAGE: usize = 1000;
 
@@ -78,9 +78,9 @@ impl Control {
         self.catalog().read(sql, |row| row.get()).await
     }
 
-    /// From now on no node that has heard sends them a request. Returns the write-off's time. Once
+    /// From now on no node that has heard sends them a request. Sets the write-off's time. Once
     /// a database's fate has been noted, that changes only if more groups have been lost since.
-    pub async fn fence_lost(&self, lost: &[GroupId]) -> Result<Timestamp> {
+    pub async fn fence_lost(&self, lost: &[GroupId]) -> Result<()> {
         let of_lost = |sql: &str| {
             let sql = format!(
                 "WITH lost AS (SELECT id, written_off FROM groups WHERE id IN (SELECT value FROM json_each(?))),
@@ -93,13 +93,11 @@ impl Control {
         let statements = [
             "UPDATE losses SET written_off = (SELECT * FROM now)
              WHERE written_off IN (SELECT written_off FROM lost) AND written_off NOT IN now",
-            "UPDATE groups SET written_off = (SELECT * FROM now) WHERE id IN (SELECT id FROM lost)
-             RETURNING written_off",
+            "UPDATE groups SET written_off = (SELECT * FROM now) WHERE id IN (SELECT id FROM lost)",
         ];
-        let [_, mut stamped] =
-            self.catalog().write(statements.map(|sql| of_lost(sql).bind(now))).await?;
+        self.catalog().write(statements.map(|sql| of_lost(sql).bind(now))).await?;
         self.spread_write_off(lost).await;
-        Ok(stamped[0].get())
+        Ok(())
     }
 
     /// 0.2.0 left no other sign of a write-off than a retired group whose members are all dead.

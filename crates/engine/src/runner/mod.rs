@@ -178,10 +178,7 @@ impl Runner<'_, '_> {
         let (key, mut statement) = match self.connection.statements.take(&call.sql) {
             Some((key, statement)) => (Some(key), statement),
             None => match self.prepare(&call.sql) {
-                Ok((statement, None)) => {
-                    self.refuse_name_as_text(&call.sql)?;
-                    (Statements::key(&call.sql, &statement), statement)
-                }
+                Ok((statement, None)) => (Statements::key(&call.sql, &statement), statement),
                 Ok((statement, Some(pragma))) => return self.pragma(statement, pragma, call),
                 Err(Failure::Statement(error)) if codes::is_plain(&error.code) => {
                     let alter = self.parsing(&call.sql, || AlterColumn::parse(&call.sql))?;
@@ -193,6 +190,8 @@ impl Runner<'_, '_> {
         if statement.kind == Kind::Ddl {
             return self.run_ddl(&mut statement, call);
         }
+        // This goes by the rows, and another database may have left the statement prepared.
+        self.refuse_name_as_text(&call.sql)?;
         let reloads = self.connection.reloads;
         let result = self.run(&mut statement, call);
         // One that has rolled back a change of schema still has that schema's columns.

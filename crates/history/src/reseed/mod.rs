@@ -591,8 +591,27 @@ impl Reseeding {
     }
 
     /// The databases that are alive in the lake, and that no group is known to hold.
-    fn homeless(&self) -> impl Iterator<Item = &Database> {
+    fn ownerless(&self) -> impl Iterator<Item = &Database> {
         self.in_lake.values().filter(|it| !it.is_deleted() && !self.owners.contains_key(&it.db))
+    }
+
+    /// Those of them that have not just moved to a dead group.
+    fn homeless(&self) -> impl Iterator<Item = &Database> {
+        self.ownerless().filter(|it| !self.has_moved_to_the_dead(it))
+    }
+
+    /// Such a group may only be cut off, and serve on. So its databases are a write-off's to recover.
+    fn is_dead(&self, group: GroupId) -> bool {
+        let is_gone = self.strays.contains(&group) || self.retired.contains(&group);
+        !self.routes.contains_key(&group) && !is_gone
+    }
+
+    /// Whether the lake has seen it arrive in a dead group, and the catalog has not.
+    fn has_moved_to_the_dead(&self, database: &Database) -> bool {
+        let is_behind = |it: &Listing| it.is_wanted() && it.epoch < database.position().epoch;
+        self.is_dead(database.group)
+            && self.is_wanted(database)
+            && self.listings.get(&database.db).is_some_and(is_behind)
     }
 
     /// Whether the catalog names this group for a database that is still to be rebuilt.
@@ -612,16 +631,19 @@ impl Reseeding {
         let homeless: Vec<_> =
             self.homeless().map(|it| it.db).filter(|db| !self.seen_to.contains(db)).collect();
         self.look_again(&[&homeless[..], &unheld].concat()).await?;
+        let moved = self.ownerless().filter(|it| self.has_moved_to_the_dead(it));
+        let moved = Vec::from_iter(moved.map(|it| (it.db, it.group, it.position().epoch)));
+        if !self.is_preview {
+            // A write-off finds them by the catalog, which may have lost their moves.
+            self.control().forget_lost(&[], &[], &moved).await?;
+        }
         if !self.is_preview && homeless.len() + unheld.len() > 0 {
             self.listings = self.control().listings().await?;
         }
         // A group that is in step ships the end of its own databases, and a write-off sees to those
         // of a group that is dead.
         let is_doubtful = |group| reseeded.contains(&group) || !self.routes.contains_key(&group);
-        let is_dead = |it: &Listing| {
-            let is_gone = self.strays.contains(&it.home) || self.retired.contains(&it.home);
-            it.is_wanted() && !self.routes.contains_key(&it.home) && !is_gone
-        };
+        let is_dead = |it: &Listing| it.is_wanted() && self.is_dead(it.home);
         let left = self.homeless().filter(|it| !self.seen_to.contains(&it.db));
         let left = left.filter(|it| !self.listings.get(&it.db).is_some_and(is_dead));
         let names = self.taken_names();

@@ -116,9 +116,9 @@ async fn write_off(
     control.fence_lost(lost).await?;
     history.0.lake.tell(lost, GroupNews::WriteOff).await?;
     outwait_leases(history, &running, is_switched_off).await?;
-    // This time is after every record that the lake has of them.
-    let at = control.fence_lost(lost).await?;
-    WriteOff { history, lost, at, recover_to }.run().await
+    // The write-off's time must be after every record that the lake has of them.
+    control.fence_lost(lost).await?;
+    WriteOff { history, lost, recover_to }.run().await
 }
 
 /// Those of the last call that added any to this write-off. An operator's word covers no others.
@@ -163,7 +163,6 @@ async fn outwait_leases(history: &History, lost: &[GroupId], are_others_off: boo
 struct WriteOff<'a> {
     history: &'a History,
     lost: &'a [GroupId],
-    at: Timestamp,
     recover_to: &'a [String],
 }
 
@@ -218,7 +217,7 @@ impl WriteOff<'_> {
         let verdicts = lake.give_back(source, sealed).await?;
         let back = verdicts.iter().filter(|it| it.given_back.is_some());
         let losses: Vec<_> = back.map(|it| (it.db, sealed_at[&it.db])).collect();
-        control.note_losses(self.at, Fate::Resumed, &losses).await?;
+        control.note_losses(self.lost[0], Fate::Resumed, &losses).await?;
         Ok(verdicts)
     }
 
@@ -263,7 +262,9 @@ impl WriteOff<'_> {
         }
         let mut targets = BTreeMap::new();
         for (region, losses) in by_region {
-            targets.extend(control.deal_losses(self.at, &losses, &region, self.recover_to).await?);
+            targets.extend(
+                control.deal_losses(self.lost[0], &losses, &region, self.recover_to).await?,
+            );
         }
         Ok(targets)
     }
@@ -338,7 +339,7 @@ impl WriteOff<'_> {
         let ended = candidates.iter().filter(|it| homes.iter().all(|home| home.0 != it.listing.db));
         let named = ended.clone().filter(|it| it.listing.is_wanted());
         let losses: Vec<_> = named.map(|it| (it.listing.db, it.lost_after)).collect();
-        control.note_losses(self.at, Fate::Ended, &losses).await?;
+        control.note_losses(self.lost[0], Fate::Ended, &losses).await?;
         let has_ended = |it: &Database| it.is_in(self.lost) || it.position() == doomed[&it.db];
         lake.end(&doomed.keys().copied().collect::<Vec<DbId>>(), has_ended).await?;
         control

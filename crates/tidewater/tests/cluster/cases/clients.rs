@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/clients`.
 
 cases! {
+    loss_drizzles_copy_stores_a_name_after_an_empty_database_ran_it,
     loss_alembic_rebuild_of_a_table_with_a_long_name_deletes_its_children,
     loss_pragma_with_a_comment_is_accepted_and_rows_cascade,
     loss_python_rebuild_cascades_though_foreign_keys_were_turned_off,
