@@ -22,5 +22,6 @@ every id would break programs that take ids for LSNs.
 **Not fixed.**
 
 - A client still counts twice against HAProxy's `maxconn`. One `bind` has one order of protocols, so a single frontend would bring back
-  either the browser's hang or Node's dropped replies. See `stop_balancer_takes_half_as_many_listeners`.
+  either the browser's hang or Node's dropped replies. See `stop_balancer_takes_half_as_many_listeners`, which 0.4.0 passes with its own configuration.
+  A `maxconn` in the shipped file would not mend it, since a client's four open files are what set the default.
 - A plain cursor still needs the catalog if the node had yet to learn of its database, and the lake if its name was reused.
