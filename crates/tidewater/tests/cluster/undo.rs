@@ -476,6 +476,37 @@ fn a_row_goes_back_once_the_release_that_gave_away_its_parents_id_is_undone() {
 }
 
 #[test]
+fn a_row_goes_back_to_a_table_that_was_remade_since_only_if_its_parent_is_there() {
+    let cluster = cluster(1);
+    let sites = "CREATE TABLE sites(id INTEGER PRIMARY KEY, name);";
+    let schema =
+        format!("{sites} CREATE TABLE jobs(id INTEGER PRIMARY KEY, site REFERENCES sites)");
+    let rows = "INSERT INTO sites VALUES (1, 'dock'); INSERT INTO jobs VALUES (7, 1)";
+    let remake = format!("DROP TABLE sites; {sites}");
+    let copy = format!(
+        "CREATE TABLE aside AS SELECT * FROM sites; {remake}
+         INSERT INTO sites SELECT * FROM aside; DROP TABLE aside"
+    );
+    for (name, releases, found) in [
+        ("twice", vec![&remake, &remake], json!([])),
+        ("copied", vec![&copy], json!([["dock"]])),
+        ("both", vec![&remake, &copy], json!([])),
+    ] {
+        let it = Workspace::new(&cluster, name, &schema, rows);
+        it.release("DELETE FROM jobs");
+        releases.into_iter().for_each(|sql| it.release(sql));
+        it.release("ALTER TABLE sites RENAME TO places");
+        it.write("INSERT INTO places(name) VALUES ('yard')");
+        it.undo(2);
+        assert_eq!(
+            it.read("SELECT name FROM jobs JOIN places ON places.id = site"),
+            found,
+            "{name}"
+        );
+    }
+}
+
+#[test]
 fn releases_are_undone_in_turn_but_for_what_a_client_wrote() {
     let cluster = cluster(1);
     let it = Workspace::new(&cluster, "acme", PRICES, &jobs(4));

@@ -177,7 +177,9 @@ impl<'a> Work<'a> {
             });
             let reused = (child && key.is_by_id()).then(|| {
                 let parent = key.parent.table;
-                let was = wiped::forerunner(sides, parent.id).unwrap_or(parent);
+                let was =
+                    replaced::since((app, sides), [upgrade.version, state.version], parent.id)?;
+                let was = was.or_else(|| wiped::forerunner(sides, parent.id)).unwrap_or(parent);
                 reused(source, [&upgrade.before, state], (app, &following), [was, parent])
             });
             let reused = reused.transpose()?.unwrap_or_default();
