@@ -230,6 +230,6 @@ No fix below was tried unless its row says so.
 | [A moved column in such a file](bugs/sync-client-never-sends-it.md#more-pairs) | It is **refuted** for the marked case. Version 2 is published after finalizing, so no file of 0.4.0 has it. The pair stands where both versions are older than the update. | Read | Nothing. [It was built](bugs/first-pull-since-0-4-0-moves-an-edit.md): `refuse_shifts` gets each table whose columns have moved since every version that 0.4.0 could have served, and that case holds. The pair has a marked case of its own. |
 | [A history that serves](bugs/serving-history-wins-without-the-lakes-word.md) | It **stands** that one log can't hold both histories. Setting one aside is a trade-off with no pair, and a change that was undone passed the test. | Read | Offer the databases in `parted/` as forks, so that their rows can be compared and copied back. |
 | [A write-off before finalizing](bugs/write-off-uses-lsns-again-before-finalizing.md) | It is **refuted** as a proof. The entry names fixes that have a price, and its pair assumes bare ids, which the server chooses. | Ran | Nothing. Ids with a leading zero were tried through a proxy. They stopped the lost cursor, but also every listener that resumes by an LSN, for good. |
-| [An undo after a store's reseed](bugs/leads-on-reseeds-and-erasures.md) | It is **unproven**. The pair needs the lost records to be gone from every member's log, which is not shown. Refusing every undo is also not the only fix. | Read | Across lost writes, leave and list only the rows that the release deleted, unless the operator asks for them. Or put them back with a warning. |
+| [An undo after a store's reseed](bugs/leads-on-reseeds-and-erasures.md) | It is **unproven**. The pair needs the lost records to be gone from every member's log, which is not shown. Refusing every undo is also not the only fix. | Read | Leaving and listing the rows that the release deleted was tried, and thrown away: it left them all after any lost write. They now go back with a note. Left to try are an option by which the operator asks for them, and reading the lost records from a member's log. |
 | [Text that isn't UTF-8](bugs/text-that-is-not-utf8-reads-alike.md), for JavaScript | It is **refuted**, since one reply can serve both programs. With `\udcfe` and `\udcff` in place of U+FFFD, `@libsql/client` 0.18.0 read two different strings over HTTP. | Ran | Nothing. Lone surrogates were tried through a proxy with each client. libSQL's native clients and replicas couldn't parse the reply, and JavaScript couldn't bind the string again. |
 | [SQLAlchemy's refused `COMMIT`](bugs/sqlalchemy-pools-a-connection-whose-commit-failed.md) | It **stands**. Two sessions with that fault, and one sound session, sent the same eight bodies apart from their batons. Headers and the lost reply were not compared. | Ran | Nothing is left for the server. The manual could give an event handler that discards the connection after a failed commit. |

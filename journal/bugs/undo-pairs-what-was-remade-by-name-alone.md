@@ -25,7 +25,7 @@ and has no new `CHECK`, `NOT NULL` or `UNIQUE`. A table is paired only if all it
 **A parent that a later release remade** still gave a row a stranger, in 0.4.0 too. The same tester found it
 (`wrong_undo_gives_a_row_a_stranger_in_a_table_that_a_later_release_remade`). The parent is now followed back through each remake, and its rows are compared by the columns
 that kept their names (`a_row_goes_back_to_a_table_that_was_remade_since_only_if_its_parent_is_there`). So the children of a row that such a release copied with other
-values are left and listed.
+values are left and listed. An own table goes by its name (`a_row_gets_no_stranger_in_an_own_table_that_was_remade_since`).
 
 **Still open, with no fix tried.** `stop_undo_keeps_damage_once_a_column_in_its_where_is_dropped` came with the earlier fix, and is marked to fail.
 `SET state = 'void' WHERE legacy = 1` is also how a flag is moved, and then the cell is its only copy. Leaving and listing the cell does less harm than

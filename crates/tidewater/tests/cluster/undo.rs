@@ -507,6 +507,23 @@ fn a_row_goes_back_to_a_table_that_was_remade_since_only_if_its_parent_is_there(
 }
 
 #[test]
+fn a_row_gets_no_stranger_in_an_own_table_that_was_remade_since() {
+    let cluster = cluster(1);
+    let vans =
+        "CREATE TABLE vans(id INTEGER PRIMARY KEY, name); INSERT INTO vans VALUES (1, 'red')";
+    let rows = format!(
+        "{}; {vans}, (2, 'blue'); CREATE TABLE trips(job REFERENCES jobs ON DELETE CASCADE, van REFERENCES vans);
+         INSERT INTO trips VALUES (1, 1), (1, 2)",
+        jobs(1)
+    );
+    let it = Workspace::new(&cluster, "acme", PRICES, &rows);
+    it.release("DELETE FROM jobs");
+    it.write(&format!("DROP TABLE vans; {vans}, (2, 'green')"));
+    assert_eq!(it.undo(2), json!([["trips", 2]]));
+    assert_eq!(it.read("SELECT name FROM trips JOIN vans ON id = van"), json!([["red"]]));
+}
+
+#[test]
 fn releases_are_undone_in_turn_but_for_what_a_client_wrote() {
     let cluster = cluster(1);
     let it = Workspace::new(&cluster, "acme", PRICES, &jobs(4));
