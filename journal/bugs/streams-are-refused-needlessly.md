@@ -25,3 +25,5 @@ every id would break programs that take ids for LSNs.
   either the browser's hang or Node's dropped replies. See `stop_balancer_takes_half_as_many_listeners`, which 0.4.0 passes with its own configuration.
   A `maxconn` in the shipped file would not mend it, since a client's four open files are what set the default.
 - A plain cursor still needs the catalog if the node had yet to learn of its database, and the lake if its name was reused.
+- A node that knows nothing of a name, and can't reach the catalog, gives an admin's or an app's token plain ids. If the name was reused, they are refused at the next resumption, and the listener reloads once.
+  Naming the database when in doubt was weighed and not built. It would give such ids under names that were never reused, where programs of 0.4.0 take them for LSNs. `promise_listener_is_refused_the_id_that_it_was_given` is marked.

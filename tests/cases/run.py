@@ -44,6 +44,7 @@ OPEN_BUGS = {
     "store/stop_damaged_fresh_file_stops_all_iceberg_loads": "the load was refused: 503",
     "store/stop_iceberg_refuses_a_kept_snapshot_until_the_reseed": "the load was refused: 503",
     "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",
+    "streams/promise_listener_is_refused_the_id_that_it_was_given": "PAST_RETENTION",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
     "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",
     "sync/loss_first_pull_after_the_update_moves_an_edit_between_two_older_versions": "555",
