@@ -225,8 +225,8 @@ No fix below was tried unless its row says so.
 | Argument | Verdict | Basis | Left to try |
 | --- | --- | --- | --- |
 | [KB28](bugs/iceberg-join-at-two-snapshots.md), for readers other than DuckDB | It **stands**, if both programs read the files of `a` before they load `b`. The pair has not been recorded. | Read | No whole fix was found. |
-| [A temporary table after a pull](bugs/sync-client-never-sends-it.md#more-pairs) | It is **unproven**. The pair holds only for today's triggers, and the entry passes over a note of every write for its cost. | Read | Measure that note. One note for each table and transaction would catch some cases for less. |
-| [A keyless row of a file of 0.4.0](bugs/sync-client-never-sends-it.md#more-pairs) | It is **unproven** for the marked case, which is not the pair. There the office inserts after finalizing, so a file with a revision of 0.4.0 can't have that row. | Read | Have that first pull refuse to replay a change to a keyless row that was inserted since finalizing. The file then needs a way to go on. |
+| [A temporary table after a pull](bugs/sync-client-never-sends-it.md#more-pairs) | It is **unproven**. The pair holds only for today's triggers, and the entry passes over a note of every write for its cost. | Read | Nothing. [The note was measured](bugs/sync-client-never-sends-it.md#two-attempts): a push grew by 59%, and writes took about twice as long. It was not kept, as sound writes can lack a note too. |
+| [A keyless row of a file of 0.4.0](bugs/sync-client-never-sends-it.md#more-pairs) | It is **unproven** for the marked case, which is not the pair. There the office inserts after finalizing, so a file with a revision of 0.4.0 can't have that row. | Read | Record each keyless table's last rowid at finalizing, which is a new stored fact. [Refusing the pull alone](bugs/sync-client-never-sends-it.md#two-attempts) is no fix: in a run, pushing first deleted the same row. |
 | [A moved column in such a file](bugs/sync-client-never-sends-it.md#more-pairs) | It is **refuted** for the marked case. Version 2 is published after finalizing, so no file of 0.4.0 has it. The pair stands where both versions are older than the update. | Read | Nothing. [It was built](bugs/first-pull-since-0-4-0-moves-an-edit.md): `refuse_shifts` gets each table whose columns have moved since every version that 0.4.0 could have served, and that case holds. The pair has a marked case of its own. |
 | [A history that serves](bugs/serving-history-wins-without-the-lakes-word.md) | It **stands** that one log can't hold both histories. Setting one aside is a trade-off with no pair, and a change that was undone passed the test. | Read | Offer the databases in `parted/` as forks, so that their rows can be compared and copied back. |
 | [A write-off before finalizing](bugs/write-off-uses-lsns-again-before-finalizing.md) | It is **refuted** as a proof. The entry names fixes that have a price, and its pair assumes bare ids, which the server chooses. | Ran | Nothing. Ids with a leading zero were tried through a proxy. They stopped the lost cursor, but also every listener that resumes by an LSN, for good. |

@@ -36,4 +36,12 @@ and go through an empty table too. The test is `stop_app_aborts_after_its_change
 An independent tester, which was a model, found that this aborted both clients if it failed at a later row. The trigger that deletes displaced rows now works through an empty table too, in an app's tables.
 That costs one more table and trigger for each that has a unique key. The test is `stop_app_aborts_after_its_update_or_replace_fails`.
 
-**Still open,** by reading. An own table keeps the former trigger, as the second would outlast a `DROP TABLE` and fail the client's `ALTER TABLE`.
+An own table kept the former trigger, as the second would outlast a `DROP TABLE` and fail the client's `ALTER TABLE`. A run showed that there even a plain `UPDATE` that broke a unique key
+aborted the app, after about ten failures in one transaction. The trigger wrote its probe of the policy before the update failed.
+
+**Fix.** The probe goes through one empty table that names no other. A second trigger deletes, and runs only under `REPLACE`.
+
+**Test.** `stop_app_aborts_after_its_updates_of_an_own_table_break_a_key`.
+
+**Still open.** That second trigger aborts the app if an `UPDATE OR REPLACE` fails at a later row. `stop_app_aborts_after_its_update_or_replace_of_an_own_table_fails` is marked.
+It is not undone, as without it one that succeeds fails every later push.

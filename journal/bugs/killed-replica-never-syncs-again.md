@@ -18,3 +18,15 @@
 
 An independent tester, which was a model, found that retries at one revision counted once, and that another replica's follow-up hid the first. Each download now counts.
 The test is `stop_killed_replica_never_syncs_while_its_home_is_quiet`. By reading, a replica that syncs more often than each second at that revision still hides them, until the home takes a write or it pauses.
+
+## Slow downloads pushed each other out
+
+An independent tester, which was a model, found that 16 replicas on slow links never ended their first sync, where 0.4.0 took 27 s. Running downloads count as given up, and so start
+generations. Only four were kept, so each replica's had gone when it finished.
+
+**Fix.** A copy keeps up to 256 generations, while they have few stops between them. A slow replica so ends in its own, wherever later ones are sent.
+
+**Test.** `stop_replicas_on_slow_links_never_finish_their_first_sync`, and `slow_downloads_that_overlap_each_end_in_their_own_generation` in CI.
+
+**Still open.** A replica that asks for the same frames as two slow downloads still downloads everything. A reply that waits in buffers can't be told from one that was given up.
+The rule stays, as a replica that never syncs again is worse. `slow_third_replica_downloads_everything_beside_two_on_slow_links` is marked.

@@ -12,5 +12,15 @@
 
 **Test.** `stop_push_in_small_batches_is_taken_for_a_backup_after_push_again` and `loss_push_in_small_batches_lands_in_another_column`.
 
-**Still open.** A file that has never said its version, at a URL that names none, gives no reason to keep it. `loss_first_push_in_small_batches_to_a_bare_url_lands_in_another_column` is marked.
-Keeping every origin would mend that, but make a write of the first idle push after each pull. That was not tried.
+## A file that has never said its version
+
+The same tester found that such a file wrote another column with a version in its URL too, and that it pushed its rows into a new database of its old one's name.
+
+**Fix.** The trail also keeps a lone origin that is the first to tell the file's version, or is of another database. The check of the database now reads it.
+
+**Cost.** One idle push of each file takes a record, if the file has pulled changes and never pushed any.
+
+**Test.** `loss_first_push_in_small_batches_to_a_bare_url_lands_in_another_column`, `loss_push_in_small_batches_with_a_version_still_lands_in_another_column` and
+`leak_file_that_pushes_in_small_batches_enters_a_new_database_of_its_name`.
+
+**What failed.** Keeping it before any pull made a new file's idle push write, which a test forbids. It isn't needed there, since no commit yet follows the origin.

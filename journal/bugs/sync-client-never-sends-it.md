@@ -59,3 +59,24 @@ Nobody else has checked these yet.
 - The replay skips the `CREATE TABLE` of a name that exists, so no trigger sees it. Only a note of every ordinary write could tell the rows apart, which would double each push.
 - 0.4.0 did not record which pull was whose. Refusing each change by rowid was tried, and stranded files that were right.
 - A revision of 0.4.0 is a copy's random id and a count, and the copy went with its node's restart. Failing the pull wherever any version has moved a column would stop every app that pulls before it pushes, though its files never changed version.
+
+## Two attempts
+
+**A note of every write,** to tell a temporary table's rows. A trigger that took the shortest such note was made in each client's file. The client then inserted 5,000 rows of three columns, and pushed.
+These are the ranges of three alternating runs, with a test build on a busy machine.
+
+| | Without | With the note |
+| --- | --- | --- |
+| The push's size | 2.08 MB | 3.32 MB |
+| The inserts, in JavaScript | 0.08 to 0.25 s | 0.25 to 0.29 s |
+| The inserts, in Python | 0.05 to 0.08 s | 0.12 to 0.17 s |
+| The push, in JavaScript | 0.70 to 1.00 s | 1.11 to 1.49 s |
+| The push, in Python | 0.42 to 0.63 s | 0.64 to 0.70 s |
+
+So a push of such rows would reach its limit a third sooner, and some that fit today would fail for good. The check was not built, since by reading it refuses sound pushes.
+A row has no note if it was written in a table that the phone made since its last pull, or in a file of 0.4.0. After the replay, such a row looks just like a temporary table's.
+One note for each transaction has the same fault.
+
+**A keyless row of a file of 0.4.0.** A refused pull must leave a way on, and the only one is to push first. So the marked case was run with no pull. Both clients' pushes deleted the office's row, with no error.
+The push must therefore be refused too, and only for a rowid above any that the file can have pulled. Nothing records each table's last rowid at finalizing. The first rowid that the home gave the file's own rows won't do: the office's row lies below it,
+as does every row that the file has pulled.

@@ -140,7 +140,8 @@ impl Cursor {
     }
 
     /// Makes a batch that has only its origin into one that moves no cursor. Further batches may follow, so
-    /// the trail of a `writable` database keeps an origin that it wants, or whose version is not the `url`'s.
+    /// the trail of a `writable` database keeps an origin that it wants, that first tells the file's
+    /// version, or that is not of this database and the `url`'s version.
     pub fn trim_if_idle(
         &self,
         request: &mut SqlRequest,
@@ -155,12 +156,18 @@ impl Cursor {
 
     fn keep_origin(&self, db: DbId, stored: &Stored, url: Option<Version>) -> Option<[Step; 2]> {
         let (origin, mut trail) = (self.origin.as_ref()?, stored.trail(db));
-        let matters = trail.wants_origin || url.is_some() && origin.version != url;
+        let known = trail.file.version().or(trail.file.former_version);
+        // Before any pull, an origin comes alone only if nothing follows.
+        let is_news = origin.db != db || known.is_none() && origin.version.is_some();
+        let matters = trail.wants_origin
+            || is_news && self.generation > 0
+            || url.is_some() && origin.version != url;
         let is_new = trail.lone_origin.as_ref().is_none_or(|it| it.0 < self.generation);
         (matters && is_new).then(|| {
             // Only a batch that has claimed its file may tie it to this database.
             trail.db = stored.parsed_trail().map_or(db, |it| it.db);
             trail.lone_origin = Some((self.generation, origin.clone()));
+            trail.file.former_version = known.or(origin.version);
             self.store(&trail, stored, if self.is_first(stored) { ASKED } else { "" })
         })
     }
@@ -197,13 +204,14 @@ impl Cursor {
     /// The catalog keeps the tie, as it must outlast the database.
     /// A fork or an import that has the file's cursor takes its pushes too.
     pub async fn claim(&self, router: &Router, db: DbId, stored: &Stored) -> Result<()> {
-        let is_tied = stored.parsed_trail().is_some_and(|it| it.db == db && it.file.is_finalized);
+        let trail = stored.parsed_trail();
+        let is_tied = trail.as_ref().is_some_and(|it| it.db == db && it.file.is_finalized);
         if is_tied || crate::may_roll_back(router) {
             return Ok(());
         }
-        if let Some(origin) =
-            self.origin.as_ref().filter(|it| it.db != db && stored.cursor.is_none())
-        {
+        let lone = trail.as_ref().and_then(|it| it.lone_origin_of(self.generation));
+        let origin = self.origin.as_ref().or(lone);
+        if let Some(origin) = origin.filter(|it| it.db != db && stored.cursor.is_none()) {
             let is_fork = Sql::new(
                 "WITH RECURSIVE made(id) AS (SELECT ? UNION SELECT copy FROM forks, made WHERE source = id)
                  SELECT 1 FROM made WHERE id = ?",

@@ -10,8 +10,10 @@ use std::time::{Duration, Instant};
 use tidewater_catalog::{Router, Sql};
 use tidewater_model::{Code, DbId, Result};
 
-/// A client that is in none of a copy's last few generations downloads it again.
+/// A client that is in none of a copy's kept generations downloads it again. These many are always kept.
 const KEPT: usize = 4;
+/// Slow downloads look given up, and start generations. So up to this many are kept, with this many stops.
+const MOST_KEPT: (usize, usize) = (256, 4096);
 /// A client empties its log only between generations. So one ends at twice the file's pages and this.
 const SPARE_FRAMES: u32 = 512;
 /// A client makes a request for each generation that it skips.
@@ -60,8 +62,9 @@ impl Generations {
     pub fn add(&mut self, generation: u32) {
         self.prolonged_to = 0;
         self.all.insert(generation, HashMap::new());
-        if self.all.len() > KEPT {
-            self.all.pop_first();
+        let mut stops: usize = self.all.values().map(HashMap::len).sum();
+        while self.all.len() > KEPT && (self.all.len() > MOST_KEPT.0 || stops > MOST_KEPT.1) {
+            stops -= self.all.pop_first().map_or(0, |it| it.1.len());
         }
     }
 
@@ -175,6 +178,28 @@ mod tests {
     struct Client {
         place: (u32, u32),
         holds: Option<Revision>,
+    }
+
+    #[test]
+    fn slow_downloads_that_overlap_each_end_in_their_own_generation() {
+        let (mut generations, start) = (Generations::default(), Instant::now());
+        let revision = Revision { copy: 1, writes: 0 };
+        let since = |from: Option<Revision>| {
+            let pages = (0..if from.is_some() { 0 } else { 6 }).collect();
+            Delta { revision, lsn: Default::default(), page_count: 6, pages }
+        };
+        generations.add(1);
+        let begun = Vec::from_iter((0..40).map(|client| {
+            loop {
+                let (last, now) = (generations.last().unwrap(), start + CLAIM_TIME * client);
+                match generations.next((last, 1), now, since) {
+                    Next::Send(_) => break last,
+                    _ => generations.add(last + 1),
+                }
+            }
+        }));
+        assert!(begun[39] as usize > KEPT);
+        assert!(begun.into_iter().all(|generation| generations.knows((generation, 7))));
     }
 
     #[test]

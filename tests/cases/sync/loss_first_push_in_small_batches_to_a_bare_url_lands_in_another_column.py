@@ -1,6 +1,6 @@
 """With `pushOperationsThreshold` and no version in its URL, a file's first push can write a column that took a name.
 
-Y1. Cause: the note of its version comes in a batch of its own, and the home knows of no reason to keep that.
+Y1. Cause: the note of its version came in a batch of its own, and the home did not keep that.
 
 With --control, the client has no threshold.
 """

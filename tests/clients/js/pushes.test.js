@@ -139,6 +139,33 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
       assert.deepEqual(rows, ["a 5", "b 6"]);
     });
 
+    test("with no primary key, an update obeys a constraint that replaces", async (t) => {
+      const table = "(who UNIQUE ON CONFLICT REPLACE, n)";
+      const { push } = await start(t, table, "('a', 1), ('b', 2), ('c', 3), ('d', 4)");
+      const rows = await push(
+        "UPDATE t SET n = 5 WHERE who = 'd'",
+        "UPDATE OR IGNORE t SET who = 'd' WHERE who = 'c'",
+        "UPDATE t SET who = 'b' WHERE who = 'a'",
+      );
+      assert.deepEqual(rows, ["b 1", "c 3", "d 5"]);
+    });
+
+    test("only an UPDATE OR REPLACE displaces a row of an own table", async (t) => {
+      const startOwn = starting(client, pulls, withOwnTables);
+      const table = "(id INTEGER PRIMARY KEY, n UNIQUE, m UNIQUE)";
+      const { push, refuses } = await startOwn(
+        t,
+        table,
+        "(1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4)",
+      );
+      await refuses("UPDATE t SET n = 4 WHERE id = 1", /UNIQUE constraint failed: t.n/);
+      const rows = await push(
+        "UPDATE OR IGNORE t SET n = 4 WHERE id = 1",
+        "UPDATE OR REPLACE t SET n = 2, m = 3 WHERE id = 1",
+      );
+      assert.deepEqual(rows, ["1 2 3", "4 4 4"]);
+    });
+
     test("a change of key keeps the row's later columns", async (t) => {
       const table = "(job INTEGER, who TEXT, role TEXT, PRIMARY KEY (who, job))";
       const { db, push } = await start(t, table, "(1, 'a', 'x'), (2, 'b', 'y'), (3, 'b', 'z')");
@@ -258,10 +285,7 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
       const tables = `(a, b); CREATE TABLE "A Log" ("A Line"); INSERT INTO "A Log" VALUES (1), (2);
         CREATE TABLE "My Jobs" (Id TEXT PRIMARY KEY, State); INSERT INTO "My Jobs" VALUES ('a', 1), ('b', 1)`;
       const { db, push } = await starting(client, pulls, withOwnTables)(t, tables, "(1, 1)");
-      await push(
-        'DELETE FROM "A Log" WHERE "A Line" = 1',
-        'UPDATE "A Log" SET "A Line" = 3',
-      );
+      await push('DELETE FROM "A Log" WHERE "A Line" = 1', 'UPDATE "A Log" SET "A Line" = 3');
       await push('UPDATE "My Jobs" SET id = upper(id), state = 2');
       const rows = await db.sql(
         'SELECT id || state || "A Line" FROM "My Jobs", "A Log" ORDER BY 1',
@@ -357,6 +381,11 @@ for (const client of WRITING_OFFLINE) {
       const { push } = await startOwn(t, tables, "(1, 'k', 2)");
       const rows = await push("ALTER TABLE t DROP COLUMN n", "UPDATE t SET id = 'l', m = 3");
       assert.deepEqual(rows, ["l 3"]);
+    });
+
+    test("expected to fail: a column of a unique key is renamed", async (t) => {
+      const { push } = await startOwn(t, "(id INTEGER PRIMARY KEY, a UNIQUE)", "(1, 2)");
+      await assert.rejects(push("ALTER TABLE t RENAME COLUMN a TO b"), /tw_sync_/, GONE);
     });
 
     test("expected to fail: a column of a table with no key is dropped", async (t) => {

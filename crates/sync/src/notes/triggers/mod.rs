@@ -5,7 +5,7 @@ mod nulls;
 mod rows;
 mod unnoted;
 
-use super::layout::{Layout, rows};
+use super::layout::{Layout, UniqueKey, rows};
 use super::upserts::{COLUMNS_PER_NOTE, digest_of_names};
 use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, TWICE, any, looked_up, unsynced};
 use crate::Shape;
@@ -35,6 +35,9 @@ const CLASHING: &str = "turso_tw_sync_clashing";
 /// The same for the note of a row's update, just after a clash, and for that of a column which it sets.
 const UPDATING: &str = "turso_tw_sync_updating";
 const SETTING: &str = "turso_tw_sync_setting";
+/// The same for [`probe_policy`], with each of its defaults.
+const PROBING: &str = "turso_tw_sync_probing";
+const PROBING_DEFAULT: &str = "turso_tw_sync_probing_default";
 /// For each table with no primary key, the least rowid that the client has given out since its pull.
 const OWN_ROWS: &str = "turso_tw_sync_own_rows";
 /// Such a trigger outlasts its table, and the client then names it as it refuses an `ALTER TABLE`.
@@ -43,6 +46,8 @@ const REPLAY: &str = "replay (sync between DROP TABLE and ALTER TABLE)";
 const CHANGES: &str =
     "turso_cdc(change_id, change_time, change_txn_id, change_type, table_name, id, after)";
 const BLANK: &str = "0, 0, 1, 'sqlite_gap', 0, x'0200'";
+/// The table that it names.
+const GAP: &str = "sqlite_gap";
 /// Those in that list that are not commits.
 const RECORDS: &str = "FROM turso_cdc WHERE change_type != 2";
 /// It ends a `WHERE`. Without a range, Turso 0.8 sorts the whole list in a correlated subquery.
@@ -70,6 +75,9 @@ pub fn add_to_copy(copy: &Connection, shape: &Shape) -> Result<()> {
         Fate::Sets as u8
     ))?;
     copy.execute_batch(&(take_clashes() + &take_upserts()))?;
+    for (name, default) in [(PROBING, "IGNORE"), (PROBING_DEFAULT, "REPLACE")] {
+        copy.execute_batch(&relay(name, "blank", &probe_policy(default)))?;
+    }
     tables.iter().try_for_each(|table| add_to_table(copy, shape, table))?;
     super::pulls::add_to_copy(copy)?;
     copy.execute_batch(&(nulls::add_to_copy() + &unnoted::add_to_copy()))?;
@@ -105,7 +113,8 @@ fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> {
     let finite = if is_of_app { table.refuse_infinity() } else { String::new() };
     let remade = if shape.has_followers(name) { table.refuse_remaking() } else { String::new() };
     // The last to be made runs first.
-    let scripts = [table.note_clashes(), by_key, table.delete_displaced(is_of_app), finite, remade];
+    let displaced = table.delete_displaced_by_default() + &table.delete_displaced(is_of_app);
+    let scripts = [table.note_clashes(), by_key, displaced, finite, remade];
     copy.execute_batch(&(scripts.concat() + &table.record_renamings()))
 }
 
@@ -161,14 +170,21 @@ impl Table<'_> {
         let key = |read: &dyn Fn(String) -> String| {
             commas(self.key().map(read).chain(repeat("NULL".into())).take(NOTED_KEY_COLUMNS))
         };
-        if self.layout.unique_keys.is_empty() {
+        let Layout { unique_keys, computed_clashes, .. } = &self.layout;
+        // With no primary key, a push is refused for a delete that no note explains.
+        let replaces =
+            |key| self.layout.primary_key.is_empty() && self.layout.replacing_keys.contains(key);
+        let plain = clash_tests(unique_keys, |it| of_row("new", it));
+        let plain = plain.zip(unique_keys.iter().map(replaces));
+        let tests =
+            Vec::from_iter(plain.chain(computed_clashes.iter().map(|it| (it.clone(), false))));
+        if tests.is_empty() {
             return String::new();
         }
-        let tests = || self.clash_tests("r.", |it| of_row("new", it));
-        let when = exists(tests().map(|it| format!("FROM {table} r WHERE {it}")));
-        let clashes = tests().map(|test| {
-            let read = |it: String| looked_up(&format!("{it} FROM {table} r WHERE {test}"), "");
-            format!("SELECT {}, {}", read(name.clone()), key(&read))
+        let when = exists(tests.iter().map(|it| format!("FROM {table} WHERE {}", it.0)));
+        let clashes = tests.iter().map(|(test, replaces)| {
+            let read = |it: String| looked_up(&format!("{it} FROM {table} WHERE {test}"), "");
+            format!("SELECT {}, {}, {}", read(name.clone()), key(&read), u8::from(*replaces))
         });
         let body =
             format!("INSERT INTO {CLASHING} {}", Vec::from_iter(clashes).join(" UNION ALL "));
@@ -220,7 +236,8 @@ impl Table<'_> {
 
     /// An insert may clash with another row for each unique key, and then update any of them.
     fn is_open_clash(&self, key: &str) -> String {
-        let notes = self.layout.unique_keys.len().min(MOST_UNIQUE_KEYS);
+        let Layout { unique_keys, computed_clashes, .. } = &self.layout;
+        let notes = (unique_keys.len() + computed_clashes.len()).min(MOST_UNIQUE_KEYS);
         let is_among = any((0..notes).map(|it| self.is_of_old_row(key, it)));
         if notes == 1 {
             return is_among;
@@ -235,32 +252,24 @@ impl Table<'_> {
         format!("(SELECT * FROM {LAST_CLASH}{skip}) IS ({open} || {name} || old.{key})")
     }
 
-    /// For each unique key, whether the row with this prefix has in it what `other` gives for each column.
-    fn clash_tests(
-        &self,
-        row: &str,
-        other: impl Fn(&str) -> String + Copy,
-    ) -> impl Iterator<Item = String> {
-        let test = move |(name, collation): &(String, String)| match collation.as_str() {
-            "BINARY" => format!("{row}{} = {}", quote(name), other(name)),
-            _ => format!("{row}{} = {} COLLATE {collation}", quote(name), other(name)),
-        };
-        self.layout
-            .unique_keys
-            .iter()
-            .map(move |key| Vec::from_iter(key.iter().map(test)).join(" AND "))
-    }
-
     /// For each unique key, a `FROM` with the other row that has an update's new values in it.
     fn rows_in_the_way(&self, value: fn(&str, &str) -> String) -> impl Iterator<Item = String> {
-        let tests = |row: &'static str| self.clash_tests("", move |it| value(row, it));
+        self.rows_in_the_way_of(&self.layout.unique_keys, value)
+    }
+
+    fn rows_in_the_way_of(
+        &self,
+        keys: &[UniqueKey],
+        value: fn(&str, &str) -> String,
+    ) -> impl Iterator<Item = String> {
+        let tests = |row: &'static str| clash_tests(keys, move |it| value(row, it));
         tests("new").zip(tests("old")).map(|(test, is_old)| {
             format!("FROM {} WHERE {test} AND ({is_old}) IS NOT 1", self.quoted)
         })
     }
 
     /// The client records nothing of the rows that an `UPDATE OR REPLACE` displaces, so this deletes
-    /// them first. A trigger's insert inherits that policy, and only under it does the second one count.
+    /// them first.
     fn delete_displaced(&self, is_of_app: bool) -> String {
         let Self { name, quoted: table, layout, .. } = self;
         let columns = BTreeSet::from_iter(layout.unique_keys.iter().flatten().map(|it| &*it.0));
@@ -268,29 +277,50 @@ impl Table<'_> {
             return String::new();
         }
         let event = format!("BEFORE UPDATE OF {}", commas(columns.iter().map(|it| quote(it))));
-        let when = exists(self.rows_in_the_way(of_row));
-        let body = |value| {
-            let rows = self.rows_in_the_way(value);
-            let deletes = rows.map(|it| format!("; DELETE {it} AND last_insert_rowid() > 0"));
-            format!(
-                "{gap}; INSERT INTO {CLASHES}(name) VALUES (NULL); \
-                 INSERT OR IGNORE INTO {CLASHES}(rowid) VALUES (last_insert_rowid()); \
-                 INSERT INTO {CHANGES} SELECT NULL, {BLANK} WHERE changes(){}",
-                String::from_iter(deletes),
-                gap = gap(),
-            )
-        };
-        // A relay would outlast a table that the client drops, and then fail its `ALTER TABLE`.
+        // A relay that named a table would outlast it if the client drops it, and fail its `ALTER TABLE`.
         if !is_of_app {
-            return self.trigger("displace", &event, table, &when, &body(of_row));
+            return self.probe_and_displace(PROBING, &event, "1", &layout.unique_keys);
         }
+        let when = exists(self.rows_in_the_way(of_row));
         let pairs = |value: fn(&str, &str) -> String| {
             commas(columns.iter().flat_map(|it| [value("old", it), value("new", it)]))
         };
         let displacing = format!("{PREFIX}displacing_{name}");
         let insert = format!("INSERT INTO {} VALUES ({})", quote(&displacing), pairs(of_row));
-        relay(&displacing, &pairs(noted), &body(|row, it| format!("new.{}", noted(row, it))))
+        let rows = self.rows_in_the_way(|row, it| format!("new.{}", noted(row, it)));
+        let deletes = rows.map(|it| format!("; DELETE {it} AND last_insert_rowid() > 0"));
+        let body = probe_policy("IGNORE") + &String::from_iter(deletes);
+        relay(&displacing, &pairs(noted), &body)
             + &self.trigger("displace", &event, table, &when, &insert)
+    }
+
+    /// The same for a constraint's own `ON CONFLICT REPLACE`. With no primary key, an update that meets a
+    /// row in its way would take no note.
+    fn delete_displaced_by_default(&self) -> String {
+        let Layout { primary_key, replacing_keys, .. } = &self.layout;
+        if replacing_keys.is_empty() || !primary_key.is_empty() {
+            return String::new();
+        }
+        // An update that follows a replayed note is passed over.
+        let is_fresh = format!("NOT {}", follows_replayed(FIRST_ROW));
+        self.probe_and_displace(PROBING_DEFAULT, "BEFORE UPDATE", &is_fresh, replacing_keys)
+    }
+
+    /// The deletes have a trigger to themselves, which doesn't run for an update that a key will fail.
+    fn probe_and_displace(
+        &self,
+        probe: &str,
+        event: &str,
+        when: &str,
+        keys: &[UniqueKey],
+    ) -> String {
+        let rows = || self.rows_in_the_way_of(keys, of_row);
+        let when = format!("{when} AND {}", exists(rows()));
+        let replaces = format!("{when} AND {} IS '{GAP}'", last_record());
+        let deletes = Vec::from_iter(rows().map(|it| format!("DELETE {it}"))).join("; ");
+        let insert = format!("INSERT INTO {probe} VALUES (NULL)");
+        self.trigger(&format!("after {probe}"), event, &self.quoted, &replaces, &deletes)
+            + &self.trigger(probe, event, &self.quoted, &when, &insert)
     }
 
     /// The client can't read its own record of such an update, even if the value stays, and never syncs
@@ -333,6 +363,18 @@ impl Table<'_> {
     }
 }
 
+/// For each key, whether a row has in it what `other` gives for each column.
+fn clash_tests(
+    keys: &[UniqueKey],
+    other: impl Fn(&str) -> String + Copy,
+) -> impl Iterator<Item = String> {
+    let test = move |(name, collation): &(String, String)| match collation.as_str() {
+        "BINARY" => format!("{} = {}", quote(name), other(name)),
+        _ => format!("{} = {} COLLATE {collation}", quote(name), other(name)),
+    };
+    keys.iter().map(move |key| Vec::from_iter(key.iter().map(test)).join(" AND "))
+}
+
 /// A table that stays empty, and an insert into which runs `body`.
 ///
 /// Turso 0.7 keeps a trigger's cursors open unless it ends with `RAISE(IGNORE)`. If the statement then
@@ -342,6 +384,17 @@ fn relay(name: &str, columns: &str, body: &str) -> String {
     format!(
         "CREATE TABLE {table}({columns});
          CREATE TRIGGER {trigger} BEFORE INSERT ON {table} BEGIN {body}; SELECT RAISE(IGNORE); END;"
+    )
+}
+
+/// It ends with a blank change under a policy of `REPLACE`, and else with a note. A trigger's insert
+/// inherits its statement's policy, or else has the `default`.
+fn probe_policy(default: &str) -> String {
+    format!(
+        "{}; INSERT INTO {CLASHES}(name) VALUES (NULL); \
+         INSERT OR {default} INTO {CLASHES}(rowid) VALUES (last_insert_rowid()); \
+         INSERT INTO {CHANGES} SELECT NULL, {BLANK} WHERE changes()",
+        gap()
     )
 }
 
@@ -372,14 +425,15 @@ fn take_clashes() -> String {
     // A trigger's insert inherits a policy of `REPLACE`, and only under it does the second one count.
     let note = take_notes(&format!(
         "{}; INSERT OR IGNORE INTO {CHANGES} VALUES (last_insert_rowid(), {BLANK}); \
-         INSERT INTO {CLASHES} VALUES (new.name, {}, CASE WHEN changes() THEN {} ELSE {} END)",
+         INSERT INTO {CLASHES} \
+         VALUES (new.name, {}, CASE WHEN changes() OR new.replaces THEN {} ELSE {} END)",
         blank_change("NULL"),
         key("new."),
         Fate::Replaced as u8,
         Fate::Open as u8
     ));
     let body = format!("SELECT RAISE(IGNORE) WHERE new.name IS NULL; {note}");
-    relay(CLASHING, &format!("name, {}", key("")), &body)
+    relay(CLASHING, &format!("name, {}, replaces", key("")), &body)
 }
 
 fn take_notes(inserts: &str) -> String {
@@ -424,7 +478,12 @@ fn exists(rows: impl Iterator<Item = String>) -> String {
 }
 
 fn follows_clash() -> String {
-    format!("{} IS '{CLASHES}'", looked_up(&format!("table_name {RECORDS}"), LAST))
+    format!("{} IS '{CLASHES}'", last_record())
+}
+
+/// The table of the client's last record.
+fn last_record() -> String {
+    looked_up(&format!("table_name {RECORDS}"), LAST)
 }
 
 fn follows_replayed(first_note: i64) -> String {
