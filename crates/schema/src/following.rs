@@ -115,26 +115,30 @@ pub fn recomputed<'a>(
     })
 }
 
-/// Whether a virtual column of `reader` is [`recomputed`], or one of its views may be.
+/// Whether a virtual column of `reader` is [`recomputed`] or has taken another's place, or one of its views may be.
 pub fn has_other_formulas(home: &AppVersion, reader: &AppVersion) -> bool {
     reader.schema.tables.iter().any(|table| {
         let Some(other) = home.schema.table(table.id).filter(|it| *it != table) else {
             return false;
         };
+        let is_replacing = |ours: &Column| replaced_by_generated([other, table], ours).is_some();
         let differs = |ours: &Column| match other.columns.iter().find(|it| it.id == ours.id) {
             Some(theirs) => recipe(other, theirs) != recipe(table, ours),
-            None => replaced_by_stored(other, ours).is_some(),
+            None => is_replacing(ours),
         };
+        let is_remade =
+            |ours: &Column| ours.generated == Some(Generated::Virtual) && is_replacing(ours);
         let mut views = reader.schema.objects.iter().filter(|it| it.kind == ObjectKind::View);
         recomputed(home, table, &Vec::from_iter(&table.columns)).is_some()
+            || table.columns.iter().any(is_remade)
             || views.any(|it| mentions(&it.sql, &table.name)) && table.columns.iter().any(differs)
     })
 }
 
-/// The column of `old` whose name a later version has given to a new stored column.
-pub fn replaced_by_stored<'a>(old: &'a Table, new: &Column) -> Option<&'a Column> {
-    let is_new = old.columns.iter().all(|it| it.id != new.id);
-    former(old, new).filter(|_| is_new && new.generated == Some(Generated::Stored))
+/// The column of `old` that a `later` version has dropped, and whose name it has given to a new generated column.
+pub fn replaced_by_generated<'a>([old, later]: [&'a Table; 2], new: &Column) -> Option<&'a Column> {
+    let lacks = |table: &Table, column: &Column| table.columns.iter().all(|it| it.id != column.id);
+    former(old, new).filter(|was| new.generated.is_some() && lacks(old, new) && lacks(later, was))
 }
 
 pub fn is_same_key(one: &[ColumnId], other: &[ColumnId]) -> bool {

@@ -15,7 +15,7 @@ use tidewater_lake::layout::{Envelope, Shred};
 use tidewater_lake::{AddedDefault, App, Scan};
 use tidewater_model::schema::{AppVersion, Generated, Table};
 use tidewater_model::{Code, ColumnId, TableId, ValueRef, Version, limits};
-use tidewater_schema::following::replaced_by_stored;
+use tidewater_schema::following::replaced_by_generated;
 use tidewater_schema::sql::definition::{ClauseKind, TableDefinition};
 use tidewater_schema::sql::{Tokens, cause, commas, mentions, quote, rowid_name};
 use tidewater_schema::{
@@ -181,9 +181,10 @@ impl Copied {
         let mut hidden = hidden_columns([version, &app.version], table, was_strict && is_strict)?;
         let is_behind = version.version < app.version.version;
         for column in table.columns.iter().filter(|_| is_behind) {
-            let old = replaced_by_stored(home, column);
+            let old = replaced_by_generated([home, table], column);
             let old = old.and_then(|old| hidden.iter().find(|it| it.0.id == old.id));
-            generating.extend(old.map(|it| (column.id, format!("AS ({}) STORED", quote(&it.1)))));
+            let kind = if column.generated == Some(Generated::Stored) { "STORED" } else { "" };
+            generating.extend(old.map(|it| (column.id, format!("AS ({}) {kind}", quote(&it.1)))));
         }
         hidden.retain(|_| !generating.is_empty());
         let tokens = Tokens::new(&table.sql);
@@ -215,12 +216,13 @@ impl Copied {
             }
         }
         stored.sort_by_key(|it| it.0);
-        let mut types = retyped_columns(version, table)?;
         // A database that is behind knows nothing of later retypes.
+        let mut types = retyped_columns(version, if is_behind { home } else { table })?;
         for column in &table.columns {
             let own = home.columns.iter().find(|it| it.id == column.id);
             let own = own.filter(|it| is_behind || it.generated.is_some());
-            let own = own.or_else(|| replaced_by_stored(home, column).filter(|_| is_behind));
+            let own =
+                own.or_else(|| replaced_by_generated([home, table], column).filter(|_| is_behind));
             let (source, strict) = own.map_or((column, was_strict), |it| (it, is_strict));
             // Outside a STRICT table, ANY would convert text to numbers.
             let is_untyped = strict && source.declared_type.eq_ignore_ascii_case("ANY");
