@@ -160,17 +160,25 @@ impl Router {
         Ok(home)
     }
 
-    /// A group that was away during a release takes the new version for one that doesn't exist.
-    pub(crate) async fn explain(&self, db: DbId, call: &GroupCall, error: Error) -> Error {
+    /// Corrects the `NOT_FOUND` of a home that the catalog still names. A written-off group says that
+    /// of all its databases, and one that was away during a release says it of the new version.
+    pub(crate) async fn explain(&self, home: &Home, call: &GroupCall, error: Error) -> Error {
+        let db = home.db;
+        if error.code != Code::NotFound || error == absent() {
+            return self.unless_lost(db, error).await;
+        }
+        let sql = Sql::new("SELECT 1 FROM groups WHERE id = ? AND written_off NOTNULL");
+        match self.catalog().read(sql.bind(home.group()), |_| ()).await {
+            Ok(fenced) if fenced.is_empty() => {}
+            Ok(_) => return Code::Unavailable.error(error.message),
+            Err(failure) => return failure,
+        }
         let version = match call {
             GroupCall::Sql { request, .. } => request.version,
             GroupCall::Follow(Follow::Stand { version, .. }) => *version,
             _ => None,
         };
-        let Some(version) = version.filter(|_| error.code == Code::NotFound && error != absent())
-        else {
-            return self.unless_lost(db, error).await;
-        };
+        let Some(version) = version else { return error };
         let sql = Sql::new(
             "SELECT 1 FROM databases d JOIN apps ON apps.id = d.app
              WHERE d.id = ? AND ? BETWEEN 1 AND apps.newest",

@@ -192,9 +192,7 @@ impl Router {
                     let found = Box::pin(self.find_fresh(name)).await;
                     let found = found.map_err(|error| attempts.fail(error))?;
                     if found.db == home.db && [first, home.group()].contains(&found.group()) {
-                        return Err(
-                            attempts.fail(Box::pin(self.explain(home.db, call, error)).await)
-                        );
+                        return Err(attempts.fail(Box::pin(self.explain(home, call, error)).await));
                     }
                     found
                 }
@@ -289,7 +287,7 @@ impl Router {
                 _ => (self.0.ask_region.submit(name.into()).await?, not_home()),
             };
             let Some(found) = found.filter(|_| !fresh) else {
-                return Err(self.explain(home.db, call, error).await);
+                return Err(self.explain(home, call, error).await);
             };
             self.0.names.insert(name.into(), found.clone());
             redirect(name, expect, found, home, call)?;

@@ -99,6 +99,8 @@ impl Transactions {
             return Ok(None);
         };
         self.last = key;
+        // Several stages and holds of one snapshot may each add their updates to this record.
+        while self.next_if(|place| place == RECORD)?.is_some() {}
         let (name, mut record): (_, Record) = decode(&bytes)?;
         let own_schema = self.next_if(|place| place == OWN_SCHEMA)?;
         record.own_schema = own_schema.map(|it| decode(&it.1)).transpose()?;

@@ -4,7 +4,7 @@
 use super::super::{Home, Waiter};
 use crate::entry::{Effect, Item};
 use crate::home::stages::called_off;
-use crate::leader::{Delivery, Due, Ready, Shipper};
+use crate::leader::{Delivery, Due, NextTry, Ready, Shipper};
 use crate::pages::{Fault, View, WholePages};
 use rand::Rng;
 use std::{ops::Range, time::Duration};
@@ -230,7 +230,10 @@ impl Home<'_> {
                 let upgrade = home.running();
                 if home.is_called_off(upgrade.db, upgrade.to) {
                     ready.discard(home.env, &mut home.leader.log);
-                    return home.abandon_rewrite(&called_off().message);
+                    home.abandon_rewrite(&called_off().message);
+                    // The next try is of other versions, so there is nothing to rest from.
+                    let now = home.env.now.steady;
+                    return home.leader.rewrites.wait(upgrade.db, now, NextTry::Run);
                 }
                 let ticket = home.log_ready(ready);
                 home.after(ticket, Waiter::Then(Box::new(|home, ()| home.swapped())));

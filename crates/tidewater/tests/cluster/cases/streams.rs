@@ -1,6 +1,7 @@
 //! The cases in `tests/cases/streams`.
 
 cases! {
+    loss_apps_stream_repeats_a_cursor_and_a_resumed_consumer_skips_rows,
     loss_apps_stream_skips_writes_that_a_withdrawal_brings_back,
     promise_every_feed_ends_equal_or_refused_after_random_releases,
     promise_feed_goes_on_once_it_has_loaded_again_around_a_stage,
