@@ -18,3 +18,13 @@ records which new column stands for which old one. A table that was made anew wi
 **Tests.** `loss_undo_deletes_rows_that_came_from_a_dropped_table`, `loss_undo_skips_an_own_table_that_was_rebuilt`,
 `wrong_undo_overlooks_damage_to_a_column_that_was_moved_since`, `wrong_undo_is_silent_about_a_column_that_a_rebuild_wiped`,
 `stop_undo_fails_once_an_added_column_was_dropped` and `what_was_wiped_goes_back_and_what_came_from_a_dropped_column_stays`.
+
+**Planted bugs.** Five tests in `undo.rs` had never been seen to fail. Each did with one part switched off.
+
+| Test | Switched off |
+| --- | --- |
+| `a_copy_stays_if_it_was_converted_or_merged_or_its_table_is_undone_alone` | Knowing a copy by its words |
+| `what_was_wiped_goes_back_and_what_came_from_a_dropped_column_stays` | Pairing a wiped column with its forerunner |
+| `a_remade_column_gets_the_old_values_only_if_it_is_defined_alike` | Comparing their definitions |
+| `an_index_over_a_join_finds_its_parents_for_as_long_as_it_needs_them` | Putting parents first |
+| `a_row_goes_back_once_the_release_that_gave_away_its_parents_id_is_undone` | Finding the ids that a later release gave away |
