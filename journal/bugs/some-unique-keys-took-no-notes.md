@@ -23,4 +23,4 @@ Each has a marked test.
 | --- | --- | --- |
 | `UPDATE OR REPLACE` that displaces a row by such an index fails every push | The same | A trigger's new values have neither affinity nor collation, so a filter could choose a wrong row to delete |
 | A phone can't rename a column of a key | It can, if it pulls before it pushes | Those subqueries would have to run in a trigger's body, at every insert. Without them an upsert deletes children, which is worse |
-| `UPDATE OR REPLACE` that sets a NULL in a `NOT NULL DEFAULT` column fails every push, or with no key is lost in a pull | It works | The client seems to record the NULL once a table has any `BEFORE UPDATE` trigger. The home can't tell that from an older version's NULL, which must be refused. Without those triggers, far commoner writes are lost |
+| `UPDATE OR REPLACE` that sets a NULL in an own table's `NOT NULL DEFAULT` column fails every push, or with no key is lost in a pull | It works | The client seems to record the NULL once a table has any `BEFORE UPDATE` trigger. The home can't tell that from an older version's NULL, which must be refused. Without those triggers, far commoner writes are lost. An app's table now refuses that update at once, which `pushes.test.js` tests. In an own table, that trigger was tried and kept the phone from renaming the column |

@@ -1,8 +1,8 @@
 """An upsert that sets a text key fails every later push, or from Python after a pull silently deletes the row's children.
 
 Y1. It is the usual upsert of all columns: a new row with a random id meets an old one by its unique email.
-Likely cause: the client records the upsert as an insert under the new key, and `change_key` in
-crates/sync/src/notes/keys.rs pairs a note only with an update. Python's replay makes it a delete and an insert.
+Cause: the client records the upsert as an insert under the new key, and its note was paired only with an update.
+Python's replay makes it a delete and an insert.
 
 With --control, the upsert leaves the id alone.
 """

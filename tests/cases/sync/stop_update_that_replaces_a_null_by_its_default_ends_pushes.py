@@ -1,6 +1,6 @@
-"""`UPDATE OR REPLACE` that sets a `NOT NULL DEFAULT` column to NULL fails every later push and pull.
+"""`UPDATE OR REPLACE` that sets a `NOT NULL DEFAULT` column of an own table to NULL fails every later push.
 
-Y1 and Y2. It works on 0.4.0, where the home gets the default. In a table with no key, a pull drops the update silently.
+Y1 and Y2. An app's table refuses it at once. It works on 0.4.0, where the home gets the default. With no key, a pull drops it.
 Likely cause: once a table has `BEFORE UPDATE` triggers, as every copy now has, the client records the update's values
 before it puts in the default. The notes of a table with no key have the NULL too.
 
@@ -15,13 +15,14 @@ TABLE = "CREATE TABLE log(line); CREATE TABLE jobs(id INTEGER {}, state NOT NULL
 
 with cluster() as c:
     failed: list[str] = []
-    for app, key in ("keyed", "PRIMARY KEY"), ("keyless", ""):
-        c.publish(app, 1, TABLE.format(key))
+    for kind, key in ("keyed", "PRIMARY KEY"), ("keyless", ""):
         for name, client in ("js", TURSO_JS), ("python", TURSO_PYTHON):
-            db = f"{app}-{name}"
-            c.create(db, app)
+            db = f"{kind}-{name}"
+            c.create(db)
+            for statement in TABLE.format(key).split(";"):
+                c.rows(db, statement)
             c.rows(db, "INSERT INTO jobs VALUES (1, 'done')")
-            phone = Phone(c, client, f"{db}/schema/1", db)
+            phone = Phone(c, client, db, db)
             phone.sql(UPDATE)
             assert phone.sql("SELECT state FROM jobs") == [["open"]]
             c.rows(db, "INSERT INTO log VALUES (1)")

@@ -363,6 +363,32 @@ for (const client of WRITING_OFFLINE) {
       await assert.rejects(push("DELETE FROM t WHERE n = 2"), /several rows of t .* NULL/);
     });
 
+    test("an upsert that sets a key keeps the row's other columns, or makes it again", async (t) => {
+      const table = "(id TEXT PRIMARY KEY, mail UNIQUE, n, m)";
+      const { db, push } = await start(t, table, "('a', 1, 0, 0), ('b', 2, 0, 0), ('c', 3, 0, 0)");
+      await db.sql("UPDATE t SET m = 7");
+      await db.sql("DELETE FROM t WHERE id = 'c'");
+      const rows = await push(
+        "INSERT INTO t VALUES ('w', 4, 0, 0), ('x', 1, 5, 0), ('y', 2, 5, 0), ('z', 3, 5, 0) " +
+          "ON CONFLICT (mail) DO UPDATE SET id = excluded.id, n = excluded.n",
+        "UPDATE t SET id = 'a' WHERE id = 'w'",
+        "INSERT INTO t VALUES ('v', 5, 0, 0)",
+        "UPDATE OR REPLACE t SET id = 'v' WHERE id = 'y'",
+      );
+      assert.deepEqual(rows, ["a 4 0 0", "v 2 5 7", "x 1 5 7", "z 3 5 0"]);
+    });
+
+    test("an update that would take a default for a NULL fails at once, and later ones sync", async (t) => {
+      for (const key of ["PRIMARY KEY", ""]) {
+        const table = `(id INTEGER ${key}, a NOT NULL DEFAULT 7, b NOT NULL DEFAULT 8)`;
+        const { push, refuses } = await starting(client, 1)(t, table, "(1, 1, 1), (2, 1, 1)");
+        await refuses("UPDATE OR REPLACE t SET a = NULL", /set its default instead/);
+        await refuses("UPDATE t SET a = NULL", /NOT NULL/);
+        const others = ["UPDATE OR IGNORE t SET a = NULL", "UPDATE OR REPLACE t SET b = 2"];
+        assert.deepEqual(await push(...others), ["1 1 2", "2 1 2"]);
+      }
+    });
+
     test("an own table's columns are renamed and dropped", async (t) => {
       const { db, phone, home, push } = await startOwn(
         t,

@@ -1,7 +1,7 @@
 //! Has a pushed change find its row where the primary key changes, or holds a NULL.
 
 use super::changes::{Changes, noted_assignments, noted_changes, refusal, row_name};
-use super::{KEYS, NEW, OLD, Pulled, UNSURE, all, is_exactly};
+use super::{KEYS, NEW, OLD, Pulled, UNSURE, all, is_exactly, is_note};
 use crate::pushed::{Form, Verb};
 use std::cell::LazyCell;
 use std::collections::{BTreeSet, HashMap};
@@ -36,6 +36,66 @@ pub fn mend(changes: &mut Changes<'_>) {
             earlier.extend(sought_by_new_key(changes, at).map(|row| (row, at)));
         }
     }
+}
+
+/// An upsert that changes a key is sent as an insert under the new one, before its note. A replay puts a
+/// delete of the old one first. No other insert comes just before a change to its key, which would clash.
+///
+/// The update takes the insert's place, and the insert the note's, in case the home has lost the row.
+pub fn mend_upserts(changes: &mut Changes<'_>) {
+    let mut inserts = HashMap::new();
+    for at in changes.places() {
+        match changes.form(at) {
+            Some(note) if is_note(&note) => _ = update_first(changes, at, &note, &mut inserts),
+            Some(form) if form.verb == Verb::Insert => {
+                inserts.insert(row_name(&form.table, &form.key_in(changes.args(at))), at);
+            }
+            _ => inserts = HashMap::new(),
+        }
+    }
+}
+
+fn update_first(
+    changes: &mut Changes<'_>,
+    at: usize,
+    note: &Form,
+    inserts: &mut HashMap<String, usize>,
+) -> Option<()> {
+    let table = note.table.strip_prefix(KEYS).filter(|_| note.verb == Verb::Insert)?;
+    let [old, new] = noted_keys(note, changes.args(at))?;
+    let place = inserts.remove(&row_name(table, &new))?;
+    let insert = changes.form(place)?;
+    // An own table's note doesn't say which other columns have changed. Keys with a NULL never clash.
+    (sets_just_noted(&insert, note) && !new.contains(&Value::Null)).then_some(())?;
+    let before = place.saturating_sub(1);
+    if changes.such(before, Verb::Delete, table).is_some() && changes.key(before)? == old {
+        changes.take(before);
+    }
+    let args = changes.take(at);
+    let row = changes.put(place, noted_update(note, table, &args, &old), args);
+    let plain = Form { key: Vec::new(), ..Form::clone(&insert) }.to_insert();
+    let key = commas(insert.key.iter().map(|it| quote(it)));
+    changes.put(at, format!("{plain} ON CONFLICT({key}) DO NOTHING"), row);
+    Some(())
+}
+
+/// The key's columns in a note, each with the number of its old value's argument.
+fn noted_key(note: &Form) -> impl Iterator<Item = (&str, usize)> {
+    note.columns.iter().zip(1..).filter_map(|(it, n)| Some((it.strip_prefix(OLD)?, n)))
+}
+
+/// The old key and the new.
+fn noted_keys(note: &Form, args: &[Value]) -> Option<[Vec<Value>; 2]> {
+    let old = noted_key(note).map(|(_, n)| args[n - 1].clone()).collect();
+    Some([old, noted_key(note).map(|(_, n)| args.get(n).cloned()).collect::<Option<_>>()?])
+}
+
+/// SQL that makes a note's changes, from the note's own arguments.
+fn noted_update(note: &Form, table: &str, args: &[Value], old: &[Value]) -> String {
+    let (sets, test) =
+        (commas(noted_assignments(note, args)), has_key(table, noted_key(note), old));
+    // A statement must name its last argument.
+    format!("UPDATE {} SET {sets} WHERE {test} AND ?{1} IS ?{1}", quote(table), args.len())
 }
 
 /// A note has the former name of a column that the client has renamed, and no change sets that.
@@ -82,7 +142,7 @@ pub fn extra_updates(steps: &[Step], forms: &[Option<Rc<Form>>]) -> BTreeSet<usi
     extra
 }
 
-/// Whether an update sets all of a note's columns, and no others.
+/// Whether a change sets all of a note's columns, and no others.
 fn sets_just_noted(update: &Form, note: &Form) -> bool {
     2 * update.columns.len() == note.columns.len()
         && update.columns.iter().all(|it| note.columns.contains(&format!("{NEW}{it}")))
@@ -103,9 +163,7 @@ fn change_key(
     is_replayed: bool,
 ) -> Option<()> {
     let args = changes.take(at);
-    let key = note.columns.iter().zip(1..).filter_map(|(it, n)| Some((it.strip_prefix(OLD)?, n)));
-    let old = Vec::from_iter(key.clone().map(|(_, n)| args[n - 1].clone()));
-    let new = key.clone().map(|(_, n)| args.get(n).cloned()).collect::<Option<Vec<_>>>()?;
+    let [old, new] = noted_keys(note, &args)?;
     // A later client sends a sound update for a record of 0.7, and the note may lack its other columns.
     let is_sound = changes.such(at + 1, Verb::Update, table).is_some_and(|it| it.matches_null);
     if is_sound && changes.key(at + 1).as_ref() == Some(&old) {
@@ -132,11 +190,7 @@ fn change_key(
             changes.args_mut(update)[place] = value;
         }
     } else {
-        let (sets, test) = (commas(noted_assignments(note, &args)), has_key(table, key, &old));
-        // A statement must name its last argument.
-        let sql =
-            format!("UPDATE {} SET {sets} WHERE {test} AND ?{1} IS ?{1}", quote(table), args.len());
-        changes.put(update.unwrap_or(at), sql, args);
+        changes.put(update.unwrap_or(at), noted_update(note, table, &args, &old), args);
     }
     Some(())
 }

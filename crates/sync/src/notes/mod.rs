@@ -135,6 +135,7 @@ pub fn mend(steps: &mut [Step], file: &Pusher) -> Vec<(usize, Statement)> {
         start += changes.places().end + 1;
         changes.take_extra_updates();
         let departed = departures::Departed::new(&file.departures, &changes);
+        keys::mend_upserts(&mut changes);
         replaces::mend(&mut changes);
         keys::mend(&mut changes);
         keyless::mend(&mut changes, &departed, placed);

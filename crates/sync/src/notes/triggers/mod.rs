@@ -5,7 +5,7 @@ mod nulls;
 mod rows;
 mod unnoted;
 
-use super::layout::{Layout, UniqueKey, rows};
+use super::layout::{Column, Layout, UniqueKey, rows};
 use super::upserts::{COLUMNS_PER_NOTE, digest_of_names};
 use super::{CLASHES, Fate, NOTED_KEY_COLUMNS, Origin, PREFIX, TWICE, any, looked_up, unsynced};
 use crate::Shape;
@@ -110,11 +110,15 @@ fn add_to_table(copy: &Connection, shape: &Shape, name: &str) -> Result<()> {
         [key] if table.layout.key_is_rowid => table.refuse_setting(key),
         _ => table.note_keys(is_of_app) + &table.refuse_lossy_replays(),
     };
-    let finite = if is_of_app { table.refuse_infinity() } else { String::new() };
+    let values = if is_of_app {
+        table.refuse_infinity() + &table.refuse_defaulting()
+    } else {
+        String::new()
+    };
     let remade = if shape.has_followers(name) { table.refuse_remaking() } else { String::new() };
     // The last to be made runs first.
     let displaced = table.delete_displaced_by_default() + &table.delete_displaced(is_of_app);
-    let scripts = [table.note_clashes(), by_key, displaced, finite, remade];
+    let scripts = [table.note_clashes(), by_key, displaced, values, remade];
     copy.execute_batch(&(scripts.concat() + &table.record_renamings()))
 }
 
@@ -336,6 +340,26 @@ impl Table<'_> {
         ));
         let event = format!("BEFORE UPDATE OF {column}");
         self.trigger("key", &event, &self.quoted, &when, &refusal)
+    }
+
+    /// `UPDATE OR REPLACE` stores the default for such a NULL, but beside any of these triggers the client
+    /// records the NULL.
+    fn refuse_defaulting(&self) -> String {
+        let columns = self.layout.columns.iter().zip(0..);
+        let columns = columns.filter(|(it, _)| it.is_required && it.default.is_some());
+        String::from_iter(columns.map(|(Column { name, .. }, place)| {
+            let refusal = refusal(&format!(
+                "an UPDATE OR REPLACE that sets {}.{name} to NULL: set its default instead",
+                self.name
+            ));
+            let body = format!(
+                "INSERT INTO {PROBING} VALUES (NULL); {refusal} WHERE {} IS '{GAP}'",
+                last_record()
+            );
+            let event = format!("BEFORE UPDATE OF {}", quote(name));
+            let when = format!("new.{} IS NULL", quote(name));
+            self.trigger(&format!("default {place}"), &event, &self.quoted, &when, &body)
+        }))
     }
 
     /// The client sends either infinity as JSON's `null`.
