@@ -294,6 +294,10 @@ impl Home<'_> {
 
     fn run_upgrade(&mut self, upgrade: SlowUpgrade, mut view: View, share: Option<Share>) {
         let SlowUpgrade { db, to, memory_bytes, .. } = upgrade;
+        // A pause may have come since its last try, or while it waited for its turn.
+        if to > self.begin_work(db).newest && self.is_called_off(db, to) {
+            return self.upgrade_later(upgrade, super::stages::called_off());
+        }
         let (setting, place, began) =
             (self.setting(db), self.next_place(db, true), self.begin_work(db));
         let allowance = Allowance { memory_bytes, ..self.allowance_of(db) };
