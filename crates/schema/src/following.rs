@@ -76,10 +76,13 @@ pub struct NewNames<'a> {
 
 impl<'a> NewNames<'a> {
     pub fn since(then: &AppVersion, table: &'a Table, columns: &[&'a Column]) -> Option<Self> {
-        let (old, mut columns) = (then.schema.table_named(&table.name), columns.to_vec());
-        let known = old.map_or(&[][..], |it| &it.columns);
+        let namesake = then.schema.table_named(&table.name);
+        let is_of_table = namesake.is_none() && !columns.is_empty();
+        // A table that is renamed keeps its columns' names.
+        let known = namesake.or(then.schema.table(table.id)).map_or(&[][..], |it| &it.columns);
+        let mut columns = columns.to_vec();
         columns.retain(|new| known.iter().all(|it| !it.name.eq_ignore_ascii_case(&new.name)));
-        (!columns.is_empty()).then_some(Self { table, columns, is_of_table: old.is_none() })
+        (is_of_table || !columns.is_empty()).then_some(Self { table, columns, is_of_table })
     }
 
     pub fn reused_from(&self, earlier: &AppVersion) -> Option<Difference<'a>> {
