@@ -8,6 +8,7 @@ use crate::group::canvass;
 use crate::{Home, Router, Row, Sql, Timeouts, json};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tidewater_model::config::Role;
 use tidewater_model::follow::Follow;
@@ -38,6 +39,18 @@ impl Router {
             Some(home) => Ok(home.db),
             None => Ok(Box::pin(self.find(name)).await?.db),
         }
+    }
+
+    pub(crate) fn remember(&self, name: &str, home: Home) {
+        if self.0.newest_met.fetch_max(home.db.0, Ordering::Relaxed) < home.db.0 {
+            self.0.met_newer.notify_one();
+        }
+        self.0.names.insert(name.into(), home);
+    }
+
+    /// Waits until this node has looked up a database with a higher id than any before. It is for one caller.
+    pub async fn meets_newer_database(&self) {
+        self.0.met_newer.notified().await;
     }
 
     pub fn forget(&self, name: &str) {
@@ -124,7 +137,7 @@ impl Router {
         let Some(home) = self.find_nearby(name).await? else {
             return self.find_fresh(name).await;
         };
-        self.0.names.insert(name.into(), home.clone());
+        self.remember(name, home.clone());
         Ok(home)
     }
 
@@ -138,7 +151,7 @@ impl Router {
     pub(crate) async fn find_elsewhere(&self, name: &str, lost: GroupId) -> Result<Home> {
         match self.0.ask_region.submit(name.into()).await? {
             Some(home) if home.group() != lost => {
-                self.0.names.insert(name.into(), home.clone());
+                self.remember(name, home.clone());
                 Ok(home)
             }
             _ => self.find_fresh(name).await,
@@ -156,7 +169,7 @@ impl Router {
             self.forget(name);
             return Err(no_such_database(name));
         };
-        self.0.names.insert(name.into(), home.clone());
+        self.remember(name, home.clone());
         Ok(home)
     }
 

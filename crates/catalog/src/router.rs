@@ -12,13 +12,15 @@ use crate::names::no_such_database;
 use crate::repeatable::shows_key_is_stored;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tidewater_model::follow::Follow;
 use tidewater_model::home::{GroupCall, GroupReply, GroupRoute, LocalGroups, Refusal, absent};
 use tidewater_model::sql::{SqlReply, SqlRequest};
 use tidewater_model::{Code, DbId, Epoch, Error, GroupId, NodeId, Result};
 use tidewater_net::{CallError, Net, Service};
+use tokio::sync::Notify;
 
 /// At about 100 bytes each. Past it, the least used are looked up again when next asked for.
 const CACHED_NAMES: usize = 500_000;
@@ -40,6 +42,9 @@ pub(crate) struct Shared {
     pub ask_catalog: Batcher<String, Option<Home>>,
     /// When the catalog last failed to give a prompt answer.
     pub catalog_missed: RwLock<Option<Instant>>,
+    /// The highest id that a name has led to.
+    pub newest_met: AtomicU64,
+    pub met_newer: Notify,
 }
 
 /// A database, and the group that it was last known to be in.
@@ -85,7 +90,7 @@ impl Router {
         let (ask_region, region_batches) = batcher();
         let (ask_catalog, catalog_batches) = batcher();
         let names = quick_cache::sync::Cache::new(CACHED_NAMES);
-        let (groups, catalog_missed) = Default::default();
+        let (groups, catalog_missed, newest_met, met_newer) = Default::default();
         let router = Self(Arc::new(Shared {
             net,
             local,
@@ -94,6 +99,8 @@ impl Router {
             ask_region,
             ask_catalog,
             catalog_missed,
+            newest_met,
+            met_newer,
         }));
         router.serve_lookups(region_batches, catalog_batches);
         router.group(GroupId::CATALOG, &router.net().config().catalog);
@@ -183,7 +190,7 @@ impl Router {
             let found = match self.follow_moves(attempts, home, call).await {
                 Ok(replied) => {
                     if home.group() != first {
-                        self.0.names.insert(name.into(), home.clone());
+                        self.remember(name, home.clone());
                     }
                     return Ok(replied);
                 }
@@ -289,7 +296,7 @@ impl Router {
             let Some(found) = found.filter(|_| !fresh) else {
                 return Err(self.explain(home, call, error).await);
             };
-            self.0.names.insert(name.into(), found.clone());
+            self.remember(name, found.clone());
             redirect(name, expect, found, home, call)?;
             fresh = true;
         }

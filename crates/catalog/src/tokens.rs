@@ -57,7 +57,7 @@ impl Router {
             unreachable!("it is answered with terms")
         };
         if home.group() != first {
-            self.0.names.insert(name.into(), home);
+            self.remember(name, home);
         }
         Ok(terms)
     }

@@ -3,6 +3,7 @@
 use crate::{Cursor, Follower, Outlet, Pace, RowChange, Transaction};
 use bytes::Bytes;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::time::Duration;
 use tidewater_model::changes::{Key, Op};
 use tidewater_model::record::Record;
@@ -38,15 +39,30 @@ impl Follower {
     }
 
     async fn send_events(mut self, outlet: &mut Outlet) -> Result<Infallible> {
-        let start = self.id_of(self.cursor()).to_string();
-        outlet.raw(RETRY).raw("\nid: ").raw(&start).end_event().await?;
+        self.send_cursor(outlet).await?;
+        let mut plain_ids_end = pin!(self.plain_ids_end());
         loop {
             let before = self.version;
-            let transaction = outlet.while_waiting(self.next()).await?;
+            let next = tokio::select! {
+                biased;
+                () = &mut plain_ids_end, if !self.is_named_in_ids => None,
+                next = outlet.while_waiting(self.next()) => Some(next?),
+            };
+            let Some(transaction) = next else {
+                self.is_named_in_ids = true;
+                self.send_cursor(outlet).await?;
+                continue;
+            };
             outlet.while_waiting(self.check_release(&transaction, before)).await?;
             let id = self.id_of(transaction.record().lsn);
             Box::pin(send_unless_revoked(outlet, id, &transaction)).await?;
         }
+    }
+
+    /// An id with no data, which a listener keeps though it hears no event.
+    async fn send_cursor(&self, outlet: &mut Outlet) -> Result<()> {
+        let id = self.id_of(self.cursor()).to_string();
+        outlet.raw(RETRY).raw("\nid: ").raw(&id).end_event().await
     }
 }
 

@@ -8,8 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tidewater_catalog::Sql;
 use tidewater_model::{DbId, Result};
+use tokio::time::{sleep, timeout};
 
-const SURVEY_TIME: Duration = Duration::from_secs(1);
+pub(crate) const SURVEY_TIME: Duration = Duration::from_secs(1);
+/// After a survey that a new database has brought forward.
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
 const NEXT_DATABASES: &str =
     "SELECT id, name, state FROM databases WHERE id > ? ORDER BY id LIMIT 2000";
 
@@ -38,8 +41,11 @@ impl Live {
         let (live, mut after) = (self.clone(), DbId(0));
         self.0.runtime.spawn(async move {
             loop {
-                tokio::time::sleep(SURVEY_TIME).await;
+                let is_early = timeout(SURVEY_TIME, live.0.router.meets_newer_database()).await;
                 after = live.survey_after(after).await.unwrap_or(after);
+                if is_early.is_ok() {
+                    sleep(LEAST_PAUSE).await;
+                }
             }
         });
         self

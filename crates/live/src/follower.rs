@@ -47,6 +47,7 @@ pub struct Follower {
     /// The database's version as of the cursor, once it is known.
     pub(crate) version: Option<Version>,
     pub(crate) is_named_in_ids: bool,
+    pub(crate) has_own_token: bool,
     /// The last withdrawn version that is known not to have taken the wanted one with it.
     outlasted: Option<Version>,
 }
@@ -66,6 +67,7 @@ impl Live {
             own_schema: (cursor == Lsn(0)).then(Arc::default),
             version: (cursor == last).then_some(standing.version),
             is_named_in_ids: false,
+            has_own_token: false,
             outlasted: None,
             page: None,
             wanted,
@@ -143,8 +145,22 @@ impl Follower {
             return Ok(known.clone());
         }
         let find = || self.live.own_schema(&self.wanted.name, &self.home, self.cursor);
-        let found = Box::pin(patiently(find)).await?;
+        let found = Box::pin(patiently(find)).await;
+        let found = self.checked(found).await?;
         Ok(self.own_schema.insert(found).clone())
+    }
+
+    /// Lets a home's `NOT_FOUND` stand only if the catalog agrees, since one that is written off says it too.
+    async fn checked<T>(&mut self, reply: Result<T>) -> Result<T> {
+        match reply {
+            Err(error) if error.code == Code::NotFound => {
+                let asked = (self.home.group(), self.standing.position.epoch);
+                let epoch = Box::pin(self.refresh()).await?.position.epoch;
+                let has_moved = asked != (self.home.group(), epoch);
+                Err(if has_moved { Code::Unavailable.error(error.message) } else { error })
+            }
+            reply => reply,
+        }
     }
 
     async fn peek(&mut self) -> Result<Transaction> {
@@ -227,10 +243,14 @@ impl Follower {
         if stored > self.standing.newest.0 {
             Box::pin(self.refresh()).await?;
         }
-        let (live, home, digest) = (&self.live, &self.home, self.standing.newest.1);
-        let schema =
-            |version| Box::pin(patiently(move || live.schema(home, (app, version, digest))));
-        Ok((schema(self.wanted.version.unwrap_or(stored)).await?, schema(stored).await?))
+        let wanted = self.wanted.version.unwrap_or(stored);
+        Ok((self.schema(app, wanted).await?, self.schema(app, stored).await?))
+    }
+
+    async fn schema(&mut self, app: AppId, version: Version) -> Result<Arc<Schema>> {
+        let key = (app, version, self.standing.newest.1);
+        let found = Box::pin(patiently(|| self.live.schema(&self.home, key))).await;
+        self.checked(found).await
     }
 }
 

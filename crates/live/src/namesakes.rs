@@ -3,6 +3,7 @@
 //! An event's id is its LSN. Once a name has been used again, it says whose that is too. Nodes that
 //! speak only cluster version 2 refuse such ids, so namesakes count from version 3 on.
 
+use crate::first_names::SURVEY_TIME;
 use crate::follower::patiently;
 use crate::{Follower, Live};
 use std::sync::atomic::Ordering;
@@ -11,7 +12,7 @@ use std::{fmt, str::FromStr};
 use tidewater_catalog::{Row, Sql};
 use tidewater_model::follow::{Followed, Recall, reload};
 use tidewater_model::{Code, DbId, Error, Lsn, Result, Timestamp};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// In [`Recall::OwnSchema`], it asks for the record that deleted the database.
 pub const LAST_RECORD: Lsn = Lsn(i64::MAX as u64);
@@ -73,6 +74,7 @@ impl Follower {
             Some(made) => self.check().await?.is_none_or(|next| next.record().time >= made),
             None => false,
         };
+        self.has_own_token = own_since.is_some();
         let (live, name, db) = (&self.live, &*self.wanted.name, self.db());
         self.is_named_in_ids = match after {
             Some(Cursor { db: Some(other), .. }) if other != db => {
@@ -99,6 +101,22 @@ impl Follower {
             }
         };
         Ok(())
+    }
+
+    /// Ends once plain ids turn out not to do, because the catalog is back or an update is finalized.
+    pub(crate) fn plain_ids_end(&self) -> impl Future<Output = ()> + use<> {
+        let (live, db, has_own_token) = (self.live.clone(), self.db(), self.has_own_token);
+        async move {
+            while !has_own_token && !live.0.first_names.contains(db) {
+                if live.0.counts_namesakes.load(Ordering::Relaxed)
+                    && live.0.surveyed_namesakes.get(&db).is_some()
+                {
+                    return;
+                }
+                sleep(SURVEY_TIME).await;
+            }
+            std::future::pending().await
+        }
     }
 
     pub(crate) fn id_of(&self, lsn: Lsn) -> Cursor {

@@ -6,8 +6,10 @@ import json
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
-from http.client import HTTPConnection, HTTPException
+from contextlib import suppress
+from http.client import HTTPConnection, HTTPException, HTTPResponse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -48,6 +50,16 @@ def events(
         return
     finally:
         connection.close()
+
+
+def ids(stream: HTTPResponse, seconds: float = 30) -> Iterator[str]:
+    """Each id, even one that comes with no event, until the stream has none for so long."""
+    deadline = time.monotonic() + seconds
+    with suppress(TimeoutError):
+        while time.monotonic() < deadline and (line := stream.readline()):
+            if line.startswith(b"id: "):
+                yield line[4:].decode().strip()
+                deadline = time.monotonic() + seconds
 
 
 class Mirror:
