@@ -46,6 +46,8 @@ OPEN_BUGS = {
     "store/stop_shorter_retention_cannot_free_a_store_that_takes_no_put": "the bucket still has",
     "streams/promise_listener_is_refused_the_id_that_it_was_given": "PAST_RETENTION",
     "streams/stop_balancer_takes_half_as_many_listeners": "of 2100 listeners were served",
+    "streams/stop_listener_cannot_resume_at_an_edge_that_restarted_while_cut_off": "UNAVAILABLE",
+    "streams/stop_plain_lsn_is_refused_for_good_once_a_namesake_is_written_off": "status 410",
     "sync/loss_finalized_cluster_still_changes_another_row_of_a_table_with_no_key": "no error",
     "sync/loss_first_pull_after_the_update_moves_an_edit_between_two_older_versions": "555",
     "sync/loss_upsert_of_an_old_file_still_deletes_children": "['unfinalized', 'keyless']",

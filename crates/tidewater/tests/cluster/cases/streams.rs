@@ -3,6 +3,7 @@
 cases! {
     loss_apps_stream_repeats_a_cursor_and_a_resumed_consumer_skips_rows,
     loss_apps_stream_skips_writes_that_a_withdrawal_brings_back,
+    promise_apps_stream_ends_at_a_plain_rename_of_a_table,
     promise_every_feed_ends_equal_or_refused_after_random_releases,
     promise_feed_goes_on_once_it_has_loaded_again_around_a_stage,
     promise_feeds_agree_with_the_table_while_releases_are_held_back,
@@ -20,6 +21,7 @@ cases! {
     stop_unfinalized_cluster_gives_ids_that_old_nodes_refuse,
     stop_unread_stream_holds_up_other_clients_of_the_balancer,
     stop_updates_after_a_failed_upgrade_end_the_apps_stream,
+    wrong_apps_stream_goes_on_at_a_rename_that_reuses_a_name,
     wrong_apps_stream_keeps_old_values_of_a_replaced_column,
     wrong_apps_stream_lacks_an_upgrades_updates_after_a_reseed,
     wrong_apps_stream_loses_a_table_across_a_withdrawn_rename,
