@@ -184,6 +184,16 @@ impl Control {
         Some(self.layout_unless_waiting().await.ok()?.groups.remove(&group)?.route)
     }
 
+    pub async fn listed_routes(&self) -> Result<Vec<GroupRoute>> {
+        Ok(self.layout().await?.groups.into_values().map(|it| it.route).collect())
+    }
+
+    /// The databases whose moves the catalog has not seen end, with their targets and epochs.
+    pub async fn unfinished_moves(&self) -> Result<Vec<(DbId, (GroupId, Epoch))>> {
+        let sql = Sql::new("SELECT db, target, epoch FROM moves ORDER BY epoch");
+        self.catalog().read(sql, |row| (row.get(), (row.get(), row.get()))).await
+    }
+
     pub async fn status_of(&self, group: GroupId) -> Result<GroupStatus> {
         Ok(self.group_status(group, Timeouts::COMMIT).await?.status)
     }

@@ -254,6 +254,10 @@ fn refusal(group: GroupId, rift: Rift) -> Error {
 fn is_about_the_group(call: &GroupCall) -> bool {
     matches!(
         call,
-        GroupCall::Status | GroupCall::SetMembers(..) | GroupCall::List { .. } | GroupCall::Mend(_)
+        GroupCall::Status
+            | GroupCall::SetMembers(..)
+            | GroupCall::List { .. }
+            | GroupCall::SealedFor(_)
+            | GroupCall::Mend(_)
     )
 }

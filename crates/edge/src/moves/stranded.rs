@@ -16,7 +16,8 @@ impl Home<'_> {
             let route = state.databases[*db].sealed_for;
             route.is_some_and(|route| targets.contains(&state.route(route).group))
         };
-        self.leader.moves.leaving.keys().filter(is_stranded).copied().collect()
+        // A group that has stopped takes up no moves, so this goes by its state alone.
+        state.databases.keys().filter(is_stranded).copied().collect()
     }
 
     /// Logs what the verdicts call for. Returns whether all of that has been applied.

@@ -388,7 +388,7 @@ impl Reseeding {
         route: &GroupRoute,
         mut differing: Vec<DatabaseInfo>,
     ) -> Result<()> {
-        let (group, mut head) = (route.group, None);
+        let (group, mut head, mut sealed) = (route.group, None, BTreeMap::new());
         if self.is_preview {
             for info in differing.split_off(differing.len().min(self.most_counted)) {
                 self.note(Action::Reseed, group, Some(&info), self.in_lake.get(&info.db));
@@ -397,6 +397,7 @@ impl Reseeding {
             // Until the group stopped, its databases went on taking releases.
             if group != GroupId::CATALOG {
                 self.give_the_lake_versions().await?;
+                sealed = self.sealed_for_the_dead(group).await?;
             }
             self.open_losses(&[group]).await?;
             head = Some(self.lake.head().await?);
@@ -426,7 +427,14 @@ impl Reseeding {
             if !records.is_empty() {
                 self.lake.add_records(&records).await?;
                 let fixes = records.iter().map(|record| Fix::Reseeded(record.db, record.link()));
-                self.control().mend(group, Mend::Fix(fixes.collect())).await?;
+                let (mut fixes, mut left) = (Vec::from_iter(fixes), Vec::new());
+                // That ends a seal. So those go to the dead, and a write-off recovers these rows.
+                for (it, to) in records.iter().filter_map(|it| Some((it, sealed.get(&it.db)?))) {
+                    fixes.push(Fix::Drop(it.db, Some((to.clone(), it.epoch.next()))));
+                    left.push((it.db, to.group, it.epoch.next()));
+                }
+                self.control().forget_lost(&[], &[], &left).await?;
+                self.control().mend(group, Mend::Fix(fixes)).await?;
                 // The catalog may know of a later move, which is lost, and which only this outranks.
                 let homes = records.iter().filter(|it| it.db != DbId::CATALOG);
                 let homes: Vec<_> = homes.map(|it| (it.db, group, it.epoch)).collect();

@@ -11,6 +11,7 @@
 pub mod afresh;
 mod buffers;
 mod clashes;
+mod dead;
 mod deletes;
 mod group;
 pub mod home;
@@ -472,6 +473,7 @@ impl Reseeding {
             listings => listings?,
         };
         holdings.iter().for_each(|(route, held)| self.note_outranked(route.group, held));
+        self.list_with_the_dead().await?;
         if relearn {
             self.list_the_lakes_deleted().await?;
             let deleted = self.listings.values().filter(|it| it.is_wanted()).filter_map(|it| {
@@ -595,23 +597,9 @@ impl Reseeding {
         self.in_lake.values().filter(|it| !it.is_deleted() && !self.owners.contains_key(&it.db))
     }
 
-    /// Those of them that have not just moved to a dead group.
+    /// Those of them that are not left to a write-off.
     fn homeless(&self) -> impl Iterator<Item = &Database> {
-        self.ownerless().filter(|it| !self.has_moved_to_the_dead(it))
-    }
-
-    /// Such a group may only be cut off, and serve on. So its databases are a write-off's to recover.
-    fn is_dead(&self, group: GroupId) -> bool {
-        let is_gone = self.strays.contains(&group) || self.retired.contains(&group);
-        !self.routes.contains_key(&group) && !is_gone
-    }
-
-    /// Whether the lake has seen it arrive in a dead group, and the catalog has not.
-    fn has_moved_to_the_dead(&self, database: &Database) -> bool {
-        let is_behind = |it: &Listing| it.is_wanted() && it.epoch < database.position().epoch;
-        self.is_dead(database.group)
-            && self.is_wanted(database)
-            && self.listings.get(&database.db).is_some_and(is_behind)
+        self.ownerless().filter(|it| !self.is_with_the_dead(it))
     }
 
     /// Whether the catalog names this group for a database that is still to be rebuilt.
@@ -631,12 +619,6 @@ impl Reseeding {
         let homeless: Vec<_> =
             self.homeless().map(|it| it.db).filter(|db| !self.seen_to.contains(db)).collect();
         self.look_again(&[&homeless[..], &unheld].concat()).await?;
-        let moved = self.ownerless().filter(|it| self.has_moved_to_the_dead(it));
-        let moved = Vec::from_iter(moved.map(|it| (it.db, it.group, it.position().epoch)));
-        if !self.is_preview {
-            // A write-off finds them by the catalog, which may have lost their moves.
-            self.control().forget_lost(&[], &[], &moved).await?;
-        }
         if !self.is_preview && homeless.len() + unheld.len() > 0 {
             self.listings = self.control().listings().await?;
         }
