@@ -19,7 +19,6 @@ mod rows;
 mod search;
 mod since;
 mod stale;
-mod standalone;
 mod summary;
 mod table;
 

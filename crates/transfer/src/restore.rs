@@ -67,8 +67,7 @@ impl Restore<'_> {
         }
         summary.tables.retain(|table| table.changed() + table.left_out > 0);
         self.keep_counters_ahead(&then, sink)?;
-        self.mend_indexes([&now, &then], &summary, sink)?;
-        self.check_standalone([&now, &then], &summary).map(|()| summary)
+        self.mend_indexes([&now, &then], &summary, sink).map(|()| summary)
     }
 
     /// Whether a table's rows go back. A full-text index over a table goes back with it.

@@ -1,7 +1,6 @@
 """A narrow restore leaves an index out of step, if triggers keep it and it has no `content` table.
 
 Promise: C5. Each kind of index is restored in each narrow way, and must then list the rows that are there.
-That holds after a refusal too.
 """
 
 from harness import Rows, cluster, finish
@@ -60,7 +59,7 @@ with cluster() as c:
         shop.write(db, "INSERT INTO jobs VALUES ('e', 'roof job', 5)")
         shop.write(db, "INSERT INTO sites VALUES ('s', 'mill')")
         done = c.cli("db", "restore", db, before, *options)
-        assert done.returncode == 0 or "keep the index" in done.stderr, done.stderr
+        assert done.returncode == 0, done.stderr
         for index, source in PAIRS.items():
             has, wanted = (c.rows(db, f"SELECT {it} ORDER BY 1") for it in (index, source))
             if has != wanted:

@@ -1,12 +1,11 @@
 """`--table` leaves a shared index out of step, if the table has been altered or dropped since.
 
-Promise: C5. A refusal passes if it leaves the index as it was.
+Promise: C5.
 """
 
 from harness import Rows, cluster, finish
 from rollouts_kit import Shop, moment
 
-READ: str = "SELECT id FROM search ORDER BY 1"
 WAYS: dict[str, list[str]] = {
     "altered": ["INSERT INTO jobs VALUES ('c')", "ALTER TABLE jobs RENAME id TO code"],
     "dropped": ["DROP TABLE jobs"],
@@ -15,7 +14,6 @@ WAYS: dict[str, list[str]] = {
 with cluster() as c:
     shop = Shop(c, "CREATE TABLE unused(x);", *WAYS)
     found: list[Rows] = []
-    wanted: list[Rows] = []
     for db, damage in WAYS.items():
         shop.write(db, "CREATE VIRTUAL TABLE search USING fts5(id)")
         for table in ("jobs", "sites"):
@@ -30,9 +28,7 @@ with cluster() as c:
         shop.write(db, "INSERT INTO jobs VALUES ('a'), ('b')")
         before = moment()
         shop.write(db, "DELETE FROM jobs WHERE id = 'a'", "INSERT INTO sites VALUES ('s')", *damage)
-        had: Rows = c.rows(db, READ)
         done = c.cli("db", "restore", db, before, "--table", "jobs")
-        assert done.returncode == 0 or "keep the index" in done.stderr, done.stderr
-        found.append(c.rows(db, READ))
-        wanted.append(had if done.returncode else [["a"], ["b"], ["s"]])
-finish(found == wanted, f"the indexes have {found}")
+        assert done.returncode == 0, done.stderr
+        found.append(c.rows(db, "SELECT id FROM search ORDER BY 1"))
+finish(found == [[["a"], ["b"], ["s"]]] * 2, f"the indexes have {found}")

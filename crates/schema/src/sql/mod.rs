@@ -4,7 +4,7 @@ pub mod affinity;
 pub(crate) mod copy;
 pub mod definition;
 pub mod effort;
-pub mod insert;
+pub(crate) mod insert;
 pub(crate) mod stars;
 pub mod tokens;
 pub(crate) mod type_tests;

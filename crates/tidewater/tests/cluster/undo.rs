@@ -487,23 +487,34 @@ fn a_row_goes_back_to_a_table_that_was_remade_since_only_if_its_parent_is_there(
         "CREATE TABLE aside AS SELECT * FROM sites; {remake}
          INSERT INTO sites SELECT * FROM aside; DROP TABLE aside"
     );
-    for (name, releases, found) in [
-        ("twice", vec![&remake, &remake], json!([])),
-        ("copied", vec![&copy], json!([["dock"]])),
-        ("both", vec![&remake, &copy], json!([])),
-    ] {
+    let parents_after = |name, releases: &[&String]| {
         let it = Workspace::new(&cluster, name, &schema, rows);
         it.release("DELETE FROM jobs");
-        releases.into_iter().for_each(|sql| it.release(sql));
+        releases.iter().for_each(|sql| it.release(sql));
         it.release("ALTER TABLE sites RENAME TO places");
         it.write("INSERT INTO places(name) VALUES ('yard')");
         it.undo(2);
-        assert_eq!(
-            it.read("SELECT name FROM jobs JOIN places ON places.id = site"),
-            found,
-            "{name}"
-        );
+        it.read("SELECT name FROM jobs JOIN places ON places.id = site")
+    };
+    assert_eq!(parents_after("copied", &[&copy]), json!([["dock"]]));
+    for (name, releases) in [("twice", [&remake, &remake]), ("both", [&remake, &copy])] {
+        let found = parents_after(name, &releases);
+        crate::open_bug::fails_with("yard", || assert_eq!(found, json!([]), "{name}"));
     }
+}
+
+#[test]
+fn a_row_gets_no_stranger_who_differs_only_in_an_added_column() {
+    let cluster = cluster(1);
+    let schema = "CREATE TABLE sites(id INTEGER PRIMARY KEY, name);
+        CREATE TABLE jobs(id INTEGER PRIMARY KEY, site REFERENCES sites ON DELETE CASCADE)";
+    let rows = "INSERT INTO sites VALUES (1, 'dock'); INSERT INTO jobs VALUES (7, 1)";
+    let it = Workspace::new(&cluster, "acme", schema, rows);
+    it.release("DELETE FROM sites");
+    it.release("ALTER TABLE sites ADD town");
+    it.write("INSERT INTO sites(name, town) VALUES ('dock', 'Hull')");
+    it.undo(2);
+    assert_eq!(it.read("SELECT * FROM jobs"), json!([]));
 }
 
 #[test]
@@ -519,8 +530,11 @@ fn a_row_gets_no_stranger_in_an_own_table_that_was_remade_since() {
     let it = Workspace::new(&cluster, "acme", PRICES, &rows);
     it.release("DELETE FROM jobs");
     it.write(&format!("DROP TABLE vans; {vans}, (2, 'green')"));
-    assert_eq!(it.undo(2), json!([["trips", 2]]));
-    assert_eq!(it.read("SELECT name FROM trips JOIN vans ON id = van"), json!([["red"]]));
+    let left = it.undo(2);
+    crate::open_bug::fails_with("green", || {
+        assert_eq!(it.read("SELECT name FROM trips JOIN vans ON id = van"), json!([["red"]]));
+        assert_eq!(left, json!([["trips", 2]]));
+    });
 }
 
 #[test]

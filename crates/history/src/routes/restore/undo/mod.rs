@@ -177,8 +177,7 @@ impl<'a> Work<'a> {
             });
             let reused = (child && key.is_by_id()).then(|| {
                 let parent = key.parent.table;
-                let was = replaced::since((app, sides), [upgrade.version, state.version], parent)?;
-                let was = was.or_else(|| wiped::forerunner(sides, parent.id)).unwrap_or(parent);
+                let was = wiped::forerunner(sides, parent.id).unwrap_or(parent);
                 reused(source, [&upgrade.before, state], (app, &following), [was, parent])
             });
             let reused = reused.transpose()?.unwrap_or_default();

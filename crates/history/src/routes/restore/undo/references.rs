@@ -101,7 +101,8 @@ impl<'a> Reference<'a> {
         each_row(wanted, &all, |row| {
             // The undo itself may have made it the old row again.
             let is_back = || {
-                parents.map_or(Ok(false), |it| it.is_as_found(wanted, &Id::Key(row[..1].to_vec())))
+                let id = Id::Key(row[..1].to_vec());
+                parents.map_or(Ok(false), |it| it.is_put_back([current, wanted], &id))
             };
             if row[0] != Value::Null
                 && (!reused.has(&parent.name, &[row[0].as_ref()]) || is_back()?)

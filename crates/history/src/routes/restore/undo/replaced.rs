@@ -8,7 +8,6 @@ use crate::namesakes::Namesake;
 use crate::releases::Stop;
 use std::collections::HashMap;
 use tidewater_engine::App;
-use tidewater_model::schema::Table;
 use tidewater_model::{ColumnId, Result, TableId, Value, Version};
 
 /// Those whose forerunners the version doesn't keep under another name.
@@ -21,27 +20,6 @@ pub fn by(app: &App, version: Version) -> Result<Vec<Namesake>> {
         !columns.is_empty()
     });
     Ok(all)
-}
-
-/// The table with rowids that the upgrade found, if a later version or a client has made this one
-/// in its place.
-pub fn since<'a>(
-    (app, sides): (&App, &'a Sides),
-    [undone, today]: [Version; 2],
-    now: &Table,
-) -> Result<Option<&'a Table>> {
-    let (table, found) = (now.id, &sides.found.tables);
-    let mut id = table;
-    if !table.belongs_to_app() && found.iter().all(|it| it.id != table) {
-        id = found.iter().find(|it| it.name.eq_ignore_ascii_case(&now.name)).map_or(id, |it| it.id);
-    }
-    for version in (undone.0..=today.0).rev().map(Version) {
-        if version > undone || id != table {
-            let namesakes = Namesake::all_in(app, Version(undone.0 - 1), version)?;
-            id = namesakes.iter().find(|it| it.tables[1] == id).map_or(id, |it| it.tables[0]);
-        }
-    }
-    Ok(found.iter().find(|it| it.id == id && id != table && !it.without_rowid))
 }
 
 fn rows_in(stop: &Stop, table: TableId) -> Result<Option<UpgradedTable<'_>>> {

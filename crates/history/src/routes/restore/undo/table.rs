@@ -253,13 +253,16 @@ impl<'a> UpgradedTable<'a> {
         Ok(Change { id, old, new })
     }
 
-    /// Whether a file of today's shape has the row just as the upgrade found it.
-    pub fn is_as_found(&self, file: &Connection, id: &Id) -> Result<bool> {
-        if self.key.is_empty() {
+    /// Whether the undo has written the row, and left only the values that the upgrade found in it.
+    /// An added column may still hold another row's.
+    pub fn is_put_back(&self, [current, wanted]: [&Connection; 2], id: &Id) -> Result<bool> {
+        if self.key.is_empty() || !self.old.1.lacking.is_empty() {
             return Ok(false);
         }
-        let now = self.now.find(file, id)?.map(|row| self.without_added(row));
-        Ok(Part::Row.is_alike(self.old.1.find(self.old.0, id)?.as_ref(), now.as_ref()))
+        let (old, now) = (self.old.1.find(self.old.0, id)?, self.now.find(current, id)?);
+        let row = self.now.find(wanted, id)?;
+        let is_alike = |other: Option<Row>| Part::Row.is_alike(row.as_ref(), other.as_ref());
+        Ok(is_alike(old) && !is_alike(now))
     }
 
     pub fn each_old(&self, take: impl FnMut(Row) -> Result<()>) -> Result<()> {
