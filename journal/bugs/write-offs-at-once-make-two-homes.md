@@ -6,3 +6,9 @@
 - **Fix:** Each statement that notes or reads a target takes the time from the catalog. Both calls then send a database to one group, which takes it once.
 - **Test:** `loss_write_off_that_runs_twice_at_once_makes_two_homes`. It waits for leases, so CI leaves it out.
 - **What failed:** The first fix refused the call whose time was old. That was safe, but one of two right commands failed.
+
+## With a second region
+
+The fix's tester tried seven offsets between the calls, with writers, and found no second home. But if the second call added a region, both reported "0 databases" in 4 of 7 clusters, as 0.4.0 does.
+The first call gave only its own groups a new time, and the report reads the newest. A call now dates all the groups of the unfinished write-off.
+The test is `wrong_write_offs_of_two_regions_at_once_report_no_losses`.

@@ -80,10 +80,12 @@ impl Control {
 
     /// From now on no node that has heard sends them a request. Sets the write-off's time. Once
     /// a database's fate has been noted, that changes only if more groups have been lost since.
+    /// Groups that another call has added meanwhile keep the same time.
     pub async fn fence_lost(&self, lost: &[GroupId]) -> Result<()> {
         let of_lost = |sql: &str| {
             let sql = format!(
-                "WITH lost AS (SELECT id, written_off FROM groups WHERE id IN (SELECT value FROM json_each(?))),
+                "WITH lost AS (SELECT id, written_off FROM groups WHERE id IN (SELECT value FROM json_each(?))
+                        OR written_off NOTNULL AND state != 'retired'),
                     now AS MATERIALIZED (SELECT max(coalesce((SELECT written_off FROM losses
                         WHERE losses.written_off = lost.written_off LIMIT 1), ?)) FROM lost) {sql}"
             );
