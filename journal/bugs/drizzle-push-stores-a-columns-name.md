@@ -14,3 +14,9 @@
 An independent tester, which was a model, found that the refusal ran only when a statement was prepared. Since it had come to go by the table's rows, an empty database left the
 statement prepared for the next of its schema, and 20 of 60 tenants were spoilt. It now runs each time, which costs other statements one comparison of a prefix.
 The test is `loss_drizzles_copy_stores_a_name_after_an_empty_database_ran_it`.
+
+## A comment hid the copy
+
+An independent tester, which was a model, split a migration file at its semicolons. Each statement then starts with the tool's `--> statement-breakpoint`, and the refusal, which compared text, missed the copy.
+It now compares tokens, so comments, white space and the case of keywords don't count. That costs other statements one search for the new table's prefix.
+The test is `loss_drizzles_copy_after_its_breakpoint_comment_stores_a_name`, which failed before.
