@@ -11,14 +11,13 @@
 - **Tests:** `loss_python_script_rolls_back_earlier_writes_and_commit_succeeds`, which failed before, and
   `test_a_rollback_succeeds_after_a_script_has_ended_the_transaction`, which guards against the fix's side effect.
 
-## A second script
+## A second script (open)
 
-The fix's tester found that if the next write was a script too, it committed alone, and `commit()` then succeeded.
+The fix's tester found that if the next write is a script too, it commits alone, and `commit()` then succeeds. Any script's reply clears the client's mark,
+so an empty one hides the loss too, as does a second that fails before its `COMMIT`.
 
-- **Fix:** While the client's URL says that it is astray, a script that would only have joined its transaction is refused, and the client stays astray. So a cursor's script raises, and
-  after a connection's, which hides the error, `commit()` does.
-- **A wrong guess:** that an app which sends only scripts would lose them all by this. It does, but so it does on a file, where they stay in a transaction that nobody commits.
-- **Still open:** A script with `BEGIN`, `COMMIT`, `ROLLBACK` or `RELEASE`, or one that the client closes its stream with, runs as before. On a file it may have ended the transaction, so refusing it
-  could drop every later script in silence. Nothing is refused where the client gets no such URL, as before an update is finalized. `loss_python_script_that_commits_after_a_failed_one_keeps_half` is marked.
-- **Tests:** `loss_python_script_after_a_failed_one_hides_the_lost_transaction` and `test_no_script_commits_alone_after_one_has_ended_the_transaction`. An older test asserted that such a script commits alone, which
-  breaks T2. `test_a_script_that_would_join_such_a_script_is_not_dropped_in_silence` replaces it.
+- **Tried and undone:** While the client's URL said that it was astray, a script that would only have joined its transaction was refused, and the client stayed astray. But the mark is also set after
+  `ON CONFLICT ROLLBACK`, where SQLite is in autocommit and commits later scripts. A connection's `executescript` hides every error, so each of those was dropped in silence.
+- **Not built:** Keeping the mark across an empty script. That mends one input of many, and by a mark that can be wrong.
+- **Tests:** `loss_python_script_after_a_failed_one_hides_the_lost_transaction`, `loss_python_script_that_commits_after_a_failed_one_keeps_half` and `loss_python_script_of_comments_hides_the_lost_transaction` are marked.
+  `loss_python_scripts_are_dropped_after_a_conflict_has_ended_the_transaction` failed with the attempt, and holds without it.

@@ -13,15 +13,16 @@
 ## With a database's own token
 
 The first fix spared such a token, as it fits only one database. But a listener that is refused gets the new database's token, and may keep its cursor.
+All tokens now go by the same rules, and pay the same cost (`wrong_listener_with_a_new_databases_token_resumes_from_its_namesakes_cursor`).
 Until an update is finalized ids stay plain, since [nodes of 0.4.0 refuse the others](listener-cannot-resume-at-an-old-node.md).
 
-**Giving all tokens the same rules was a regression,** which an independent tester found. 0.4.0's manual says that an id is the LSN, and that under a reused name one should listen with
-the database's own token. A program that read its rows and listened after that position was refused each time, until the database had passed its namesake's end.
+**That cost is new since 0.4.0, and still open.** An independent tester, which was a model, found it. 0.4.0's manual says that an id is the LSN, and that under a reused name one should listen with
+the database's own token. A program that reads its rows and listens after that position is refused each time, until the database has passed its namesake's end.
+The error gives the id that would be taken. `stop_own_tokens_position_is_refused_under_a_reused_name` is marked.
 
-- **Fix:** An own token gets plain ids again, and vouches for any cursor whose next record is no older than the token. Only an older cursor is checked against the namesakes.
-  Without `--history` such a cursor is `FORBIDDEN` anyway, so those tokens are served just as in 0.4.0.
-- **Cost:** With `--history`, a plain cursor from before the token gets `PAST_RETENTION` if a namesake reached it. Reloading once ends that, and the error gives the id that would be taken.
-- **Still open, by a pair:** The new database passes record N after its token was made. One listener heard its N with that token, and another has N from the deleted database.
-  Both send that token and `N`. F1 wants the first served, and the second refused. Only a new database whose LSNs start past its namesakes' would tell them apart, and that changes what is stored.
-- **Tests:** `stop_own_tokens_position_is_refused_under_a_reused_name` failed before. `wrong_listener_with_a_new_databases_token_resumes_from_its_namesakes_cursor` now makes its token after the writes.
-  As it stood it was the second run of the pair, and is kept as `wrong_listener_keeps_a_namesakes_cursor_under_an_older_token`, which is marked.
+- **Tried and undone:** An own token got plain ids, and vouched for any cursor whose next record was no older than the token. A listener that renewed its token, or caught up with `--history`,
+  was then refused the very id that it had been given. And a namesake's cursor led on into the new database with no error, if that had passed it after the token was made.
+- **Why it wasn't narrowed:** Giving the longer ids and still vouching mends only the first. The second is a pair: the new database passes record N after its token was made. One listener read at its N,
+  and another has N from the deleted database. Both send that token and `N`, and F1 wants the first served and the second refused. We refuse both, as an error is better than another database's changes.
+  Only a new database whose LSNs start past its namesakes' would tell them apart, and that changes what is stored.
+- **Tests:** `stop_own_tokens_listener_is_refused_the_id_that_it_was_given` and `wrong_listener_keeps_a_namesakes_cursor_under_an_older_token` failed with that attempt, and hold without it.

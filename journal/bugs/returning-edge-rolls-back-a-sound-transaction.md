@@ -9,3 +9,9 @@
 - **Tests:** `a_leader_that_could_stay_gives_a_group_back_when_its_work_ends_or_after_a_minute` is seeded. `stop_returning_edge_rolls_back_a_sound_transaction` shows it on real processes, and CI leaves it out since it rests on timing. The case that failed is unchanged.
 - **Wrong guesses:** We first blamed the catalog's balancing, which has no part in it. Having `tidewater dev` wait for the usual leaders would have hidden it from the tests, and left it for users.
   The new case's control once failed too, on the old build. The third member had probably won, and handed over to the second.
+
+## Transactions back to back (open)
+
+An independent tester, which was a model, ran transactions of 20 s with no pause between them. The leader missed the gaps, and rolled one back once its minute was over. The client was told, and nothing was lost.
+The likely cause is that `put_off` only samples whether work is unfinished, and holds back no new transaction. No fix was tried: holding them back for up to a minute would stall the group's other databases.
+`stop_returning_edge_rolls_back_one_of_back_to_back_transactions` is marked. It rests on timing, so CI leaves it out.

@@ -33,7 +33,7 @@ every id would break programs that take ids for LSNs.
 - A release that both renames a table and gives a dropped column's name to a new one with a default still ends an app's stream, though the updates would do.
 
 The rest is what telling namesakes apart costs. **It was not undone, because the old bug was worse:** a listener applied another database's changes to its rows, with no error.
-Each of these is an error that the manual tells a listener how to handle, and none meets a database's own token without `--history`.
+Each of these is an error that the manual tells a listener how to handle.
 
 - A plain cursor needs the catalog if the node has yet to learn of its database, as after a restart, and the lake if its name was reused. The node can't tell that run from one
   in which another region had the name before. A mend needs the home to store whether its name is new, or edges to ask each other, and both change a format.

@@ -12,14 +12,17 @@ use crate::in_vain::InVain;
 use crate::mark::{Mark, drivers_sql, has_drivers_fields, is_drivers_batch, may_need_mark};
 use crate::read::{self, RequestKind, malformed, required};
 use crate::salvage::salvage;
-use crate::standing::{NEVER_OPEN, Outline, Results, Sent, Standing};
+use crate::standing::{Outline, Results, Sent, Standing};
 use crate::stray;
 use crate::write::{self, Encode};
 use serde::Deserialize;
 use std::io::{self, Write};
 use std::mem::take;
-use tidewater_model::sql::{Command, Output, Session, SqlError, SqlRequest};
+use tidewater_model::sql::{Command, Output, Session, SqlError, SqlRequest, TransactionId};
 use tidewater_model::{Code, DbId, Error, Result, Timestamp};
+
+/// An id begins with its epoch, and no database reaches this one.
+const NEVER_OPEN: TransactionId = TransactionId(u128::MAX);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
@@ -238,17 +241,6 @@ impl Exchange {
     pub fn refuse_stray_cursor(&self, request: &SqlRequest) -> Option<Results> {
         (self.is_astray() && self.endpoint == Endpoint::Cursor && stray::needs_begin(request))
             .then(|| vec![Ok(Output::Batch(vec![Some(Err(stray::rolled_back().into()))]))])
-    }
-
-    /// The results for a script that must not run either. Its error may be hidden, so its client stays
-    /// astray, and its `commit()` fails too.
-    pub fn refuse_stray_script(&self, request: &SqlRequest) -> Option<Results> {
-        let [Command::Batch(steps), _] = &request.commands[..] else { return None };
-        (self.is_astray() && stray::is_joining_script(request)).then(|| {
-            let mut results = vec![None; steps.len()];
-            results[0] = Some(Err(stray::rolled_back().into()));
-            vec![Ok(Output::Batch(results)), Ok(Output::Autocommit(false))]
-        })
     }
 
     /// Marks the URL of a client that these results lead astray, and clears it once they set it right.

@@ -11,7 +11,7 @@ use tidewater_schema::sql::Tokens;
 
 const NAME: &str = "foreign_keys";
 /// A longer text is no such statement, and isn't searched.
-pub(crate) const LONGEST_BYTES: usize = 64 << 10;
+const LONGEST_BYTES: usize = 64 << 10;
 
 /// What a request ends with, that is in vain if its stream then closes.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -7,7 +7,6 @@
 //! [`SqlReply`]: tidewater_model::sql::SqlReply
 
 mod baton;
-mod chain;
 mod commands;
 mod cursor;
 mod ending;
@@ -24,7 +23,6 @@ mod unreadable;
 mod write;
 
 pub use baton::Batons;
-pub use chain::SecondHalf;
 pub use ending::Ending;
 pub use in_vain::{InVain, starts_with_any};
 pub use mark::Mark;

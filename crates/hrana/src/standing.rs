@@ -13,9 +13,6 @@ use tidewater_model::{Code, Error, Result};
 
 pub(crate) type Results = Vec<Result<Output, SqlError>>;
 
-/// An id begins with its epoch, and no database reaches this one.
-pub(crate) const NEVER_OPEN: TransactionId = TransactionId(u128::MAX);
-
 /// A stream's session, and what has become of the transaction that it names.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Standing {

@@ -8,7 +8,7 @@
 
 use crate::in_vain::starts_with_any;
 use crate::standing::Results;
-use tidewater_model::sql::{Command, Output, SqlRequest, Statement};
+use tidewater_model::sql::{Command, Output, SqlRequest};
 use tidewater_model::{Code, Error};
 
 /// The results for such a request, which must not be run. `client` is its name for itself.
@@ -30,20 +30,6 @@ pub fn refuse_stray(client: &[u8], request: &SqlRequest) -> Option<Results> {
     is_stray.then(|| {
         vec![Ok(Output::Batch(vec![Some(Err(rolled_back().into()))])), Ok(Output::Autocommit(true))]
     })
-}
-
-/// For a client that is known to be astray: whether this is a script that would merely have joined its
-/// transaction. The client closes its stream with one that it expects to leave none open.
-pub(crate) fn is_joining_script(request: &SqlRequest) -> bool {
-    let [Command::Batch(steps), Command::GetAutocommit] = &request.commands[..] else {
-        return false;
-    };
-    let controls = ["BEGIN", "COMMIT", "END", "ROLLBACK", "RELEASE"];
-    let joins = |it: &Statement| !it.want_rows && !starts_with_any(&it.sql, &controls);
-    request.session.transaction.is_none()
-        && !request.close
-        && !steps.is_empty()
-        && steps.iter().all(|step| joins(&step.statement))
 }
 
 pub(crate) fn is_python(client: &[u8]) -> bool {

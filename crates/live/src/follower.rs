@@ -47,7 +47,6 @@ pub struct Follower {
     /// The database's version as of the cursor, once it is known.
     pub(crate) version: Option<Version>,
     pub(crate) is_named_in_ids: bool,
-    pub(crate) has_own_token: bool,
     /// The last withdrawn version that is known not to have taken the wanted one with it.
     outlasted: Option<Version>,
 }
@@ -67,7 +66,6 @@ impl Live {
             own_schema: (cursor == Lsn(0)).then(Arc::default),
             version: (cursor == last).then_some(standing.version),
             is_named_in_ids: false,
-            has_own_token: false,
             outlasted: None,
             page: None,
             wanted,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{fmt, str::FromStr};
 use tidewater_catalog::{Row, Sql};
 use tidewater_model::follow::{Followed, Recall, reload};
-use tidewater_model::{Code, DbId, Error, Lsn, Result, Timestamp};
+use tidewater_model::{Code, DbId, Error, Lsn, Result};
 use tokio::time::{sleep, timeout};
 
 /// In [`Recall::OwnSchema`], it asks for the record that deleted the database.
@@ -62,26 +62,14 @@ impl Namesake {
 
 impl Follower {
     /// Refuses a cursor that may be another database's, and settles the form of the events' ids.
-    ///
-    /// A database's own token, which was made at `own_since`, gets plain ids. It vouches for any cursor
-    /// that the database had not yet passed by then.
-    pub async fn identify(
-        &mut self,
-        after: Option<Cursor>,
-        own_since: Option<Timestamp>,
-    ) -> Result<()> {
-        let is_vouched_for = match own_since {
-            Some(made) => self.check().await?.is_none_or(|next| next.record().time >= made),
-            None => false,
-        };
-        self.has_own_token = own_since.is_some();
+    pub async fn identify(&mut self, after: Option<Cursor>) -> Result<()> {
         let (live, name, db) = (&self.live, &*self.wanted.name, self.db());
         self.is_named_in_ids = match after {
             Some(Cursor { db: Some(other), .. }) if other != db => {
                 return Err(reload(format_args!("{name} is not database {other}")));
             }
             Some(Cursor { db: Some(_), .. }) => true,
-            Some(Cursor { lsn, .. }) if lsn > Lsn(0) && !is_vouched_for => {
+            Some(Cursor { lsn, .. }) if lsn > Lsn(0) => {
                 let namesakes = live.namesakes(name, db).await?;
                 for namesake in &namesakes {
                     if live.may_have_had(name, *namesake, lsn).await? {
@@ -91,9 +79,8 @@ impl Follower {
                         )));
                     }
                 }
-                own_since.is_none() && !namesakes.is_empty()
+                !namesakes.is_empty()
             }
-            _ if own_since.is_some() => false,
             // A plain id is never wrong to give, since it is checked when it comes back.
             _ => {
                 let namesakes = timeout(CATALOG_TIME, live.namesakes(name, db)).await;
@@ -105,9 +92,9 @@ impl Follower {
 
     /// Ends once plain ids turn out not to do, because the catalog is back or an update is finalized.
     pub(crate) fn plain_ids_end(&self) -> impl Future<Output = ()> + use<> {
-        let (live, db, has_own_token) = (self.live.clone(), self.db(), self.has_own_token);
+        let (live, db) = (self.live.clone(), self.db());
         async move {
-            while !has_own_token && !live.0.first_names.contains(db) {
+            while !live.0.first_names.contains(db) {
                 if live.0.counts_namesakes.load(Ordering::Relaxed)
                     && live.0.surveyed_namesakes.get(&db).is_some()
                 {

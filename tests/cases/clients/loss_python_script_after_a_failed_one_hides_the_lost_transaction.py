@@ -1,7 +1,7 @@
 """After a failed Python script has rolled back earlier writes, a second script hides that, and commit() succeeds with half.
 
-Promise: P1, T2; apps.md: "The connection's next write or `commit()` fails to say so". The second script must not
-commit alone and clear the `is_astray` mark. The same client on a file
+Promise: P1, T2; apps.md: "The connection's next write or `commit()` fails to say so". Cause: hrana/src/stray.rs refuses a stray
+statement but lets a script through. It commits alone, and its reply clears the `is_astray` mark. The same client on a file
 keeps both rows. A failure of the write or of commit() passes. The control sends the second write with execute().
 """
 

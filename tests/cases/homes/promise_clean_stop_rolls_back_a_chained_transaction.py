@@ -7,8 +7,9 @@ newest transaction is rolled back, and its COMMIT gets CONFLICT. Nothing that wa
 Promise: X2, a clean stop "fails no write", whose limit is "a transaction that outlasts 5 s".
 docs/operations.md: "new interactive transactions wait for the next leader".
 
-Cause: a home runs a request in one piece, so the handover never finds the group idle unless
-crates/hrana/src/chain.rs sends it in halves.
+Cause: `run_inline` in crates/edge/src/home/sql.rs holds back a new transaction by
+`is_winding_down`. `resume_locked` and `resume_snapshot` in home/transactions.rs let a request begin
+anew, so the handover never finds the group idle, and `LAST_WIND_DOWN` cuts off whichever is open.
 
 With --control, each COMMIT has a request of its own.
 """

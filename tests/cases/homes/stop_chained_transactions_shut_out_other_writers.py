@@ -7,7 +7,8 @@ than the 60 s for which any transaction may last.
 Promises: L10, by which a transaction holds a database for at most 60 s, and R2 as the other client sees
 it. SQLite on a file is not fair either, so this is a weak breach.
 
-Cause: a home runs a request in one piece, so crates/hrana/src/chain.rs has to send it in halves.
+Cause: `resume_locked` in crates/edge/src/home/transactions.rs restarts the transaction's clock when
+`has_begun_anew`, but the lock is not offered to the queue in between.
 
 With --control, each COMMIT has a request of its own.
 """

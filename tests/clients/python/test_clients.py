@@ -184,14 +184,8 @@ def test_scripts_after_such_a_script_still_run(db: Database) -> None:
     assert db.connect().execute("SELECT a FROM t").fetchall() == [(2,), (3,)]
 
 
-def test_a_script_that_would_join_such_a_script_is_not_dropped_in_silence(db: Database) -> None:
-    connection = with_open_savepoint(db)
-    with pytest.raises(ValueError, match="leaves a savepoint open"):
-        connection.cursor().executescript("INSERT INTO t VALUES (1);")
-    connection.executescript("INSERT INTO t VALUES (1);")
-    with pytest.raises(ValueError, match="no transaction is active"):
-        connection.commit()
-    connection.executescript("INSERT INTO t VALUES (2);")
+def test_a_script_of_one_statement_after_such_a_script_still_runs(db: Database) -> None:
+    with_open_savepoint(db).executescript("INSERT INTO t VALUES (2);")
     assert db.connect().execute("SELECT a FROM t").fetchall() == [(2,)]
 
 
@@ -329,23 +323,6 @@ def test_a_write_that_returns_text_that_is_not_utf8_says_that_it_ran(db: Databas
         connection.execute("INSERT INTO notes VALUES (CAST(x'ff' AS TEXT)) RETURNING *").fetchall()
     connection.commit()
     assert db.connect().execute("SELECT hex(body) FROM notes").fetchall() == [("FF",)]
-
-
-def test_no_script_commits_alone_after_one_has_ended_the_transaction(db: Database) -> None:
-    connection = db.connect()
-    connection.execute("CREATE TABLE notes(body TEXT)")
-    for is_committed in (True, False):
-        connection.execute("INSERT INTO notes VALUES ('undone')")
-        connection.executescript("DELETE FROM missing; COMMIT;")
-        for _ in range(2):
-            connection.executescript("INSERT INTO notes VALUES ('stray'); SELECT 1;")
-        if is_committed:
-            with pytest.raises(ValueError, match="transaction"):
-                connection.commit()
-        else:
-            connection.rollback()
-        connection.executescript("INSERT INTO notes VALUES ('kept');")
-    assert db.connect().execute("SELECT * FROM notes").fetchall() == [("kept",)] * 2
 
 
 def test_a_rollback_succeeds_after_a_script_has_ended_the_transaction(db: Database) -> None:

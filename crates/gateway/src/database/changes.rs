@@ -78,7 +78,7 @@ impl Databases {
         if has_missed_start {
             return Err(reload("the stream could not begin when it was opened"));
         }
-        follower.identify(cursor, rights.db.map(|_| grant.issued_at)).await?;
+        follower.identify(cursor).await?;
         let position = follower.standing().position;
         let mut pieces = follower.into_events().await?;
         if let Some(after) = after.filter(|after| *after < position.lsn) {

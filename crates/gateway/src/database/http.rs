@@ -92,9 +92,6 @@ impl Call<'_> {
         }
         self.rights.db = self.rights.db.or(exchange.database());
 
-        if let Some(results) = exchange.refuse_stray_script(&request) {
-            return Ok(self.reply(databases, exchange, results));
-        }
         let stray = headers.client.and_then(|client| refuse_stray(client, &request));
         if let Some(results) = stray.or_else(|| exchange.refuse_stray_cursor(&request)) {
             self.steer_stray(databases, headers, &mut exchange, &results);

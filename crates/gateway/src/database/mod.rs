@@ -33,7 +33,7 @@ use std::time::Instant;
 use target::{Resource, SyncPath, Target};
 use tidewater_auth::{Authority, Grant};
 use tidewater_catalog::{Forward, Router};
-use tidewater_hrana::{Batons, SecondHalf};
+use tidewater_hrana::Batons;
 use tidewater_live::Live;
 use tidewater_model::config::Role;
 use tidewater_model::sql::{Access, SqlReply, SqlRequest};
@@ -182,30 +182,18 @@ impl Databases {
         target: &Target<'_>,
         rights: &Rights,
         forward: Forward,
-        mut request: SqlRequest,
+        request: SqlRequest,
     ) -> Result<Answer> {
-        let second_half = SecondHalf::split_off(&mut request);
         let second_try = rollback::on_empty_transaction(&request);
-        let mut answer =
-            match (self.send(admitted, target, rights, forward, request).await, second_try) {
-                (Err(error), Some(request)) if error.code == Code::Conflict => {
-                    let mut answer =
-                        Box::pin(self.send(admitted, target, rights, forward, request)).await?;
-                    drop(answer.reply.results.remove(0));
-                    answer
-                }
-                (answer, _) => answer?,
-            };
-        if let Some(second_half) = second_half {
-            let db = answer.db.or(rights.db);
-            let rights = &Rights { db, reader: rights.reader.clone(), ..*rights };
-            // It is too late to have the client ask another node.
-            let send = |request| async move {
-                Ok(self.send(admitted, target, rights, Forward::Allowed, request).await?.reply)
-            };
-            Box::pin(second_half.follow(&mut answer.reply, send)).await;
+        match (self.send(admitted, target, rights, forward, request).await, second_try) {
+            (Err(error), Some(request)) if error.code == Code::Conflict => {
+                let mut answer =
+                    Box::pin(self.send(admitted, target, rights, forward, request)).await?;
+                drop(answer.reply.results.remove(0));
+                Ok(answer)
+            }
+            (answer, _) => answer,
         }
-        Ok(answer)
     }
 
     /// No row leaves until the read is on record.

@@ -1,14 +1,17 @@
 //! The cases in `tests/cases/clients`.
 
 cases! {
+    loss_drizzles_copy_after_its_breakpoint_comment_stores_a_name,
     loss_drizzles_copy_stores_a_name_after_an_empty_database_ran_it,
     loss_alembic_rebuild_of_a_table_with_a_long_name_deletes_its_children,
     loss_pragma_with_a_comment_is_accepted_and_rows_cascade,
     loss_python_rebuild_cascades_though_foreign_keys_were_turned_off,
     loss_python_savepoint_is_accepted_and_lost,
-    loss_python_script_after_a_failed_one_hides_the_lost_transaction,
+    loss_python_script_after_a_failed_one_hides_the_lost_transaction fails with "kept ['credit']",
+    loss_python_script_of_comments_hides_the_lost_transaction fails with "kept ['credit']",
     loss_python_script_rolls_back_earlier_writes_and_commit_succeeds,
     loss_python_script_that_commits_after_a_failed_one_keeps_half fails with "kept ['credit']",
+    loss_python_scripts_are_dropped_after_a_conflict_has_ended_the_transaction,
     promise_alter_column_is_a_syntax_error_from_python,
     promise_http_stream_refuses_everything_after_a_failed_commit,
     promise_keyed_repeat_is_told_that_a_healthy_group_has_no_leader,
