@@ -15,5 +15,9 @@
 - **A wrong guess:** That `postgres_query` was safe. It got the same hint if the `ORDER BY` stood outside it.
 - **Cost:** With an `application_name`, such a query is refused even where there were enough NULLs to fill its `LIMIT`.
 - **Open:** A text scan on a connection that has neither attached nor listed the tables. It sends a `BEGIN` and a query that Knex might send too, meaning only the NULLs.
+  A later tester, also a model, showed that this covers every text scan of `postgres_scan_pushdown`.
+- **Tried for that, and thrown away:** Taking DuckDB's query of one table's columns as a sign too. It changed nothing. A log of its messages shows that it closes that
+  connection, and sends only the `BEGIN` and the scan on a new one.
 - **Tests:** `wrong_duckdb_loses_rows_with_nulls_first_and_a_limit`, `wrong_duckdb_of_an_unknown_version_loses_rows_with_nulls_first` and
-  `wrong_postgres_client_loses_a_bracketed_is_null`. `wrong_duckdbs_text_scan_on_a_second_connection_loses_rows` is marked to fail.
+  `wrong_postgres_client_loses_a_bracketed_is_null`. `wrong_duckdbs_text_scan_on_a_second_connection_loses_rows` and
+  `wrong_duckdbs_text_scan_with_no_attach_loses_rows` are marked to fail.

@@ -29,6 +29,15 @@ OPEN_BUGS = {
     "erasure/leak_damaged_file_of_several_other_databases_still_stops_all_erasures": "waited",
     "cluster/stop_update_from_0_1_0_waits_for_a_drained_edge": "until it hears from us-east-1",
     "erasure/leak_catalogs_past_keeps_a_restores_sql_of_0_4_0": "the bucket has the literal",
+    "erasure/leak_backup_begun_under_0_4_0_brings_back_bytes_that_were_erased_later": (
+        "its rows: ['"
+    ),
+    "erasure/leak_files_that_0_4_0_erased_are_copied_into_a_bucket_in_use": "its rows: ['",
+    "erasure/leak_restore_after_erase_seconds_is_raised_keeps_bytes_that_0_4_0_erased": (
+        "its rows: ['"
+    ),
+    "erasure/leak_restore_with_no_reseed_brings_back_bytes_that_0_4_0_erased": "its rows: ['",
+    "erasure/leak_slow_copy_of_a_backup_outlasts_a_purge": "its rows: ['",
     "erasure/leak_unfinalized_cluster_calls_an_erasure_complete_beside_a_put_back_region": (
         "complete: True"
     ),

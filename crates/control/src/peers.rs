@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::config::{NodeConfig, Role};
-use tidewater_model::updates::{ClusterVersion, Since};
+use tidewater_model::updates::{ClusterVersion, NodeVersion, Since, TIDEWATER};
 use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_net::Service;
 
@@ -158,9 +158,12 @@ impl Control {
         Some(self.call_peer(node, PeerCall::CheckUp(peers.into()), time).await?.checkup)
     }
 
-    /// A node of 0.4.0 takes no look, and says that it has.
+    /// A node of 0.4.0 isn't asked: it takes no look, and answers as if it had.
     pub(crate) async fn look_at_erasures_on(&self, lake: NodeId) -> bool {
-        self.answers(lake).await
+        // This very build takes one, even where it stands in for an older.
+        let takes_looks =
+            |it: NodeVersion| it.speaks.newest >= ClusterVersion(3) || it.tidewater == TIDEWATER;
+        self.profile_of(lake).await.map(|it| it.version).is_some_and(takes_looks)
             && (self.call_peer(lake, PeerCall::Nudge, LOOKS_TIME + ANSWER_TIME).await)
                 .is_some_and(|reply| reply.troubles.is_empty())
     }

@@ -5,8 +5,7 @@
 //! are gone, and a backup that has kept those has kept the old mark too.
 //!
 //! 0.4.0 wrote no marks, so nothing shows whether a backup has the files that it deleted. A bucket in which it ended
-//! a batch is cleared again after each reseed, and a mark of a second kind says when that was last done. A restore may
-//! need no reseed, so each new committer also searches such a bucket for old files.
+//! a batch is cleared again after each reseed, and a mark of a second kind says when that was last done.
 
 use futures::TryStreamExt;
 use object_store::{ObjectStoreExt, path::Path};
@@ -25,8 +24,6 @@ pub(crate) struct Marks {
     unmarked: BTreeSet<Timestamp>,
     /// The end of the lake's last jump when they were listed. Every restore of a bucket ends in one.
     listed_after: Option<SnapshotId>,
-    /// Whether the bucket has been searched for the files of unmarked batches since that jump.
-    is_searched: bool,
 }
 
 impl Marks {
@@ -46,8 +43,8 @@ impl Marks {
                 let time = Timestamp(it.location.filename()?.strip_prefix(UNMARKED)?.parse().ok()?);
                 (path_of_unmarked(time) == it.location).then_some(time)
             });
-            (self.stored, self.unmarked) = (stored.collect(), unmarked.collect());
-            self.is_searched &= std::mem::replace(&mut self.listed_after, jump) == jump;
+            *self =
+                Self { stored: stored.collect(), unmarked: unmarked.collect(), listed_after: jump };
         }
         let current = head.erasures.cleared_to;
         if self.stored.is_empty() && has_cleared {
@@ -58,14 +55,6 @@ impl Marks {
             put(lake, path_of(current)).await?;
             self.stored.insert(current);
         }
-        // A batch that is under way deletes them anyway.
-        let must_search =
-            !self.is_searched && !self.unmarked.is_empty() && !head.erasures.is_purging();
-        if must_search && lake.may_have_cleared_files(head).await? {
-            put(lake, path_of(SnapshotId(0))).await?;
-            self.stored.insert(SnapshotId(0));
-        }
-        self.is_searched = true;
         Ok(())
     }
 

@@ -35,6 +35,10 @@ pub(super) struct Clearing {
     batch: (ErasureBatch, Timestamp),
     rounds: u32,
     stage: Stage,
+    /// When the youngest object of the first listing was born. A batch's old files are no younger.
+    youngest: Option<Timestamp>,
+    /// The objects of the last listing that were in use, and so are clean.
+    spared: FxHashSet<Path>,
 }
 
 #[derive(Default)]
@@ -61,10 +65,6 @@ impl Lake {
 
     fn erasure_patience(&self) -> Duration {
         self.options.config.erase_time() / PATIENCE_DIVISOR
-    }
-
-    fn longest_grace(&self) -> Duration {
-        Duration::from_secs(self.options.in_force().grace_seconds).max(self.options.public_grace)
     }
 
     pub(super) async fn tend_erasures(&self) -> Outcome<()> {
@@ -111,27 +111,24 @@ impl Lake {
     }
 
     /// For a bucket that may have the last batch's old files again. It is repeated until it says that they are
-    /// gone, which it does at once on the node that has just deleted them.
+    /// gone. On the node that has just deleted them, that takes only a listing, unless some have come back.
     pub async fn clear_again(&self, head: &Head) -> Result<bool> {
-        Ok(!head.erasures.is_purging() && self.clear(head).await?)
-    }
-
-    /// Whether the bucket may have a file that a batch deleted: one from before the last batch that `head` doesn't know.
-    /// It lists every file.
-    pub async fn may_have_cleared_files(&self, head: &Head) -> Result<bool> {
-        // A batch that cuts the grace short deletes files that `head` goes on listing as replaced.
-        let is_cut_short = self.erasure_patience() < self.longest_grace();
-        let graced_at = if is_cut_short { Timestamp(i64::MAX) } else { Timestamp(0) };
-        let (batch, mut known) = (head.erasures.batch, FxHashSet::default());
-        for shard in ShardId::all(head.founding_shards()) {
-            known.extend(self.pinned_parts(shard).await?);
+        if head.erasures.is_purging() || !self.clear(head).await? {
+            return Ok(false);
         }
-        for shard in head.shard_ids() {
-            known.extend(self.kept_at(graced_at, head, shard).await?);
+        let mut clearing = self.compactor.clearing.lock().await;
+        if clearing.batch != (head.erasures.batch, head.recovered_at()) {
+            return Ok(false);
         }
-        let (own, copies) = self.list_suspects(batch).await?;
-        let is_back = |id: &ObjectId| id.born <= batch.began && !known.contains(id);
-        Ok(own.iter().any(|(id, _)| is_back(id)) || !copies.is_empty())
+        let is_back = |(id, path): &Suspect| {
+            Some(id.born) <= clearing.youngest && !clearing.spared.contains(path)
+        };
+        let is_clear = !self.list_own().await?.iter().any(is_back);
+        if !is_clear {
+            // No job reads what has come back, so one round is enough.
+            clearing.rounds = ROUNDS - 1;
+        }
+        Ok(is_clear)
     }
 
     /// Has the next [`Lake::clear_again`] start afresh, unless a later batch has begun meanwhile.
@@ -153,17 +150,23 @@ impl Lake {
             }
             *clearing = Clearing { batch: (batch, head.recovered_at()), ..Clearing::default() };
         }
+        let clearing = &mut *clearing;
         while clearing.rounds < ROUNDS && !planted("keep-replaced-files") {
             clearing.stage = match &mut clearing.stage {
                 Stage::Unlisted => {
-                    let (own, others) = self.list_suspects(batch).await?;
+                    let (own, others) = (self.list_own().await?, self.list_copies(batch).await?);
+                    let births = own.iter().map(|(id, _)| id.born);
+                    clearing.youngest.get_or_insert(births.fold(batch.began, Timestamp::max));
+                    clearing.spared = own.iter().map(|(_, path)| path.clone()).collect();
                     Stage::Listed { own, others, since: self.now() }
                 }
                 Stage::Listed { own, others, since } => {
                     if !self.narrow_to_garbage(own, batch, *since).await? {
                         return Ok(false);
                     }
-                    let grace = self.longest_grace().min(self.erasure_patience());
+                    let grace = Duration::from_secs(self.options.in_force().grace_seconds);
+                    let grace = grace.max(self.options.public_grace).min(self.erasure_patience());
+                    own.iter().for_each(|(_, path)| _ = clearing.spared.remove(path));
                     let garbage = own.drain(..).map(|it| it.1).chain(others.drain(..)).collect();
                     Stage::InGrace { garbage, until: self.now().plus(grace) }
                 }
@@ -184,7 +187,7 @@ impl Lake {
     }
 
     /// The bucket may be shared, so it takes only objects with exactly one of the lake's own names.
-    async fn list_suspects(&self, batch: ErasureBatch) -> Outcome<(Vec<Suspect>, Vec<Path>)> {
+    async fn list_own(&self) -> Outcome<Vec<Suspect>> {
         let own = |path: Path| {
             let id = ObjectId::from_path(&path)?;
             let number = path.parts().nth(1)?.as_ref().parse().ok();
@@ -192,13 +195,16 @@ impl Lake {
             let shard = number.map(|number| ShardId { number, ..ShardId::WHOLE });
             (named.path(shard, Kind::Parquet) == path).then_some((id, path))
         };
-        let own = self.objects.list(SHARDS_FOLDER).await?.into_iter().filter_map(own).collect();
+        Ok(self.objects.list(SHARDS_FOLDER).await?.into_iter().filter_map(own).collect())
+    }
+
+    async fn list_copies(&self, batch: ErasureBatch) -> Outcome<Vec<Path>> {
         let mut others = Vec::new();
         if let Some((folder, is_older)) = self.compactor.copies.get() {
             others = self.objects.list(folder).await?;
             others.retain(|path| is_older(path, batch.to));
         }
-        Ok((own, others))
+        Ok(others)
     }
 
     /// Drops those that are in use, and so are clean. Says whether the rest can never be committed.

@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tidewater_model::planted::planted;
-use tidewater_model::{Code, ShardId, SnapshotId, Timestamp};
+use tidewater_model::{Code, ShardId, SnapshotId};
 
 /// The horizon moves in steps of a hundredth of the retention, and at most this.
 const HORIZON_STEP: Duration = Duration::from_secs(60);
@@ -176,16 +176,7 @@ impl Lake {
 
     /// What a shard uses, or has replaced and is still in its grace.
     async fn kept_by(&self, head: &Head, shard: ShardId) -> Outcome<FxHashSet<ObjectId>> {
-        self.kept_at(self.options.now(), head, shard).await
-    }
-
-    pub(super) async fn kept_at(
-        &self,
-        now: Timestamp,
-        head: &Head,
-        shard: ShardId,
-    ) -> Outcome<FxHashSet<ObjectId>> {
-        let mut kept = self.used_in_shard(head, shard).await?;
+        let (now, mut kept) = (self.options.now(), self.used_in_shard(head, shard).await?);
         let mut graced = self.manifest(head, shard).await?.replaced.clone();
         graced.retain(|object| now < object.due);
         let listed = self.listed_in(shard, &graced).await?;

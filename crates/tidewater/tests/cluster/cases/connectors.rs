@@ -84,6 +84,7 @@ cases! {
     wrong_duckdbs_text_protocol_rounds_a_new_fraction,
     wrong_duckdbs_text_scan_on_a_second_connection_loses_rows fails with "the text scan gave",
     wrong_duckdbs_text_scan_on_a_second_connection_rounds fails with "reads 1.5 as 2",
+    wrong_duckdbs_text_scan_with_no_attach_loses_rows fails with "it gave [(1,)]",
     wrong_feed_bounded_by_time_keeps_rows_of_a_replaced_table,
     wrong_feed_keeps_rows_of_a_table_made_again,
     wrong_feed_keeps_values_of_a_column_added_again,
