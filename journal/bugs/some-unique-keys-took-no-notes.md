@@ -17,7 +17,7 @@ Turso doesn't tell a trigger of an explicit `OR ABORT`, so in the third case tha
 
 ## Still open
 
-Each has a marked test.
+Each has a marked test. So do [four more that these notes brought](notes-of-clashes-abort-slow-and-refuse.md).
 
 | Bug | On 0.4.0 | Why it stays |
 | --- | --- | --- |

@@ -15,6 +15,9 @@ It then inserts the row only if it lacks it.
 
 **Still open in own tables,** whose notes have only the key. To set all other columns would undo other writers' changes in silence. `loss_upsert_that_sets_an_own_tables_key_deletes_children_or_ends_pushes` is marked.
 
+**Still open in small batches,** as another independent tester, also a model, found. With `pushOperationsThreshold: 1`, it fails every push in an app's table too. Probably a batch ends between the insert and its note,
+so that `mend_upserts` doesn't see the pair. No fix has been tried. `stop_upsert_that_sets_a_text_key_still_ends_a_batching_files_pushes` is marked.
+
 ## An upsert in a table that the phone has made
 
 The same tester found that this deletes children too, if a pull comes before its push. The table has no triggers until that pull. It is **still open**, with the marked case `loss_upsert_in_a_phones_new_table_deletes_children`.
