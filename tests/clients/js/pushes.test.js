@@ -35,32 +35,37 @@ const starting =
     await db.sql(`INSERT INTO t VALUES ${rows}`);
     const path = newPath();
     let phone = await phoneOf(t, client, db.at(1), path);
-    /** JavaScript's client can't replay a change of key in an own table. */
-    const pushFirst = async (/** @type {Error} */ error) => {
-      const isAsked = /would lose a change to a primary key.*push first/.test(error.message);
-      if (!isAsked || make !== withOwnTables || client === "pyturso") throw error;
+    const pull = () => phone.sql("pull");
+    /** Opening the file again pushes it. */
+    const failToPull = async () => {
+      await assert.rejects(pull(), /would lose a change to a primary key.*push first/);
       await phone.close();
       phone = await phoneOf(t, client, db.at(1), path);
     };
     const all = "SELECT * FROM t ORDER BY 1, 2";
     const home = async () => (await db.sql(all)).map((row) => row.join(" ").trim());
-    const push = async (/** @type {string[]} */ ...statements) => {
+    /** @type {(statements: string[], firstPull: () => Promise<unknown>) => Promise<string[]>} */
+    const pushAfter = async (statements, firstPull) => {
       for (const sql of statements) await phone.sql(sql);
-      for (let pull = 0; pull < pulls; pull++) {
+      for (let done = 0; done < pulls; done++) {
         await db.sql("INSERT INTO ticks VALUES (NULL)");
-        await phone.sql("pull").catch(pushFirst);
+        await (done ? pull() : firstPull());
       }
       await phone.sync();
       assert.deepEqual(await phone.sql(all), await db.at(1).sql(all));
       assert.deepEqual(await phone.sql("PRAGMA integrity_check"), [["ok"]]);
       return home();
     };
+    const push = (/** @type {string[]} */ ...statements) => pushAfter(statements, pull);
+    /** JavaScript's client can't replay a change of key in an own table, and must say so. */
+    const pushOwnKey = (/** @type {string[]} */ ...statements) =>
+      pushAfter(statements, client === "pyturso" ? pull : failToPull);
     /** @type {(sql: string, why: RegExp) => Promise<void>} */
     const refuses = async (sql, why) => {
       await assert.rejects(phone.sql(sql), why);
       await phone.sql("SELECT 1"); // Python then ends its transaction.
     };
-    return { db, phone, home, push, refuses };
+    return { db, phone, home, push, pushOwnKey, refuses };
   };
 
 for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
@@ -284,9 +289,10 @@ for (const [client, pulls] of WRITING_OFFLINE.flatMap((it) =>
     test("own tables' names may have capitals and spaces", async (t) => {
       const tables = `(a, b); CREATE TABLE "A Log" ("A Line"); INSERT INTO "A Log" VALUES (1), (2);
         CREATE TABLE "My Jobs" (Id TEXT PRIMARY KEY, State); INSERT INTO "My Jobs" VALUES ('a', 1), ('b', 1)`;
-      const { db, push } = await starting(client, pulls, withOwnTables)(t, tables, "(1, 1)");
+      const startOwn = starting(client, pulls, withOwnTables);
+      const { db, push, pushOwnKey } = await startOwn(t, tables, "(1, 1)");
       await push('DELETE FROM "A Log" WHERE "A Line" = 1', 'UPDATE "A Log" SET "A Line" = 3');
-      await push('UPDATE "My Jobs" SET id = upper(id), state = 2');
+      await pushOwnKey('UPDATE "My Jobs" SET id = upper(id), state = 2');
       const rows = await db.sql(
         'SELECT id || state || "A Line" FROM "My Jobs", "A Log" ORDER BY 1',
       );
@@ -474,14 +480,15 @@ for (const client of WRITING_OFFLINE) {
 
     test("pulls replay the renaming of columns", async (t) => {
       const tables = `${NULLABLE}; CREATE INDEX by_n ON t (n); CREATE TABLE "A log" (Line)`;
-      const { db, push } = await starting(client, 2, withOwnTables)(t, tables, "(1, 'k')");
+      const startPulling = starting(client, 2, withOwnTables);
+      const { db, push, pushOwnKey } = await startPulling(t, tables, "(1, 'k')");
       await push(
         "ALTER TABLE t RENAME COLUMN n TO m",
         'ALTER TABLE "A log" RENAME COLUMN line TO words',
         "ALTER TABLE t RENAME COLUMN m TO o",
         "UPDATE t SET o = 3",
       );
-      await push("ALTER TABLE t RENAME COLUMN o TO p", "UPDATE t SET p = 2, id = 'l'");
+      await pushOwnKey("ALTER TABLE t RENAME COLUMN o TO p", "UPDATE t SET p = 2, id = 'l'");
       assert.deepEqual(await db.sql("SELECT p, id FROM t"), [[2, "l"]]);
       assert.deepEqual(await db.sql('SELECT words FROM "A log"'), []);
     });
