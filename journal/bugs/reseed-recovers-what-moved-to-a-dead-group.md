@@ -13,7 +13,15 @@
 
 In each case the catalog is pointed at the dead group, so that the write-off finds the database.
 
-- **Cost:** Such a database is down until the write-off, as the group's others are. A write-off that deletes them deletes it too, where it might have gone back to its source.
+- **Cost:** Such a database is down until the write-off, as the group's others are.
 - **Tests:** They rest on timing, so CI leaves them out. The first is skipped if the cut catches no move, as in about half of its runs on a busy machine.
 - **Wrong guesses:** When one to three databases still had two homes, we took them for the fourth kind, and wrote that fix. They were of the third: a stopped group listed no sealed databases, since it went by the moves that its leader had taken up.
   So the fourth kind was found by reading, and no run is known to have met it.
+
+## What the fix broke
+
+Its tester found two regressions, and both were mended. Nobody has tried those mends independently.
+
+- A preview has no route to an emptied group, so it took that for dead, and listed none of its databases. The test is `wrong_reseeds_preview_lists_no_database_of_an_emptied_region`.
+- A write-off with no `--recover-to` deleted the sealed databases that the reseed had left to it. We had noted that as a cost, but the manual promises that they go back to their source. The write-off now rebuilds them
+  there. If it dies between its two steps for one of them, a repeat takes that for any other lost database. The test is `loss_write_off_deletes_sealed_databases_that_a_reseed_took_from_their_live_home`.

@@ -184,8 +184,11 @@ impl Control {
         Some(self.layout_unless_waiting().await.ok()?.groups.remove(&group)?.route)
     }
 
-    pub async fn listed_routes(&self) -> Result<Vec<GroupRoute>> {
-        Ok(self.layout().await?.groups.into_values().map(|it| it.route).collect())
+    /// The groups of whose members a majority has been declared dead.
+    pub async fn mostly_dead(&self) -> Result<Vec<GroupRoute>> {
+        let layout = self.layout().await?;
+        let routes = layout.groups.values().map(|it| &it.route);
+        Ok(routes.filter(|it| layout.are_mostly_dead(&it.members)).cloned().collect())
     }
 
     /// The databases whose moves the catalog has not seen end, with their targets and epochs.

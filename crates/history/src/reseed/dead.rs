@@ -12,7 +12,7 @@ use tidewater_model::{DbId, GroupId, Result};
 impl Reseeding {
     pub(super) fn is_dead(&self, group: GroupId) -> bool {
         let is_gone = self.strays.contains(&group) || self.retired.contains(&group);
-        !self.routes.contains_key(&group) && !is_gone
+        !self.routes.contains_key(&group) && !self.emptied.contains(&group) && !is_gone
     }
 
     /// Whether the last home that the lake or the catalog knows of is a dead group.
@@ -58,7 +58,7 @@ impl Reseeding {
         group: GroupId,
     ) -> Result<BTreeMap<DbId, GroupRoute>> {
         let (control, mut sealed) = (self.control(), BTreeMap::new());
-        for target in control.listed_routes().await?.iter().filter(|it| self.is_dead(it.group)) {
+        for target in control.mostly_dead().await?.iter().filter(|it| self.is_dead(it.group)) {
             let found = control.sealed_in(group, vec![target.group]).await?;
             sealed.extend(found.iter().map(|it| (it.db, target.clone())));
         }

@@ -122,6 +122,8 @@ struct Reseeding {
     deleted: BTreeSet<DbId>,
     /// The lake's groups that neither the catalog nor any edge has.
     strays: Vec<GroupId>,
+    /// The groups that are gone from all their members' disks. A preview has no route to them.
+    emptied: BTreeSet<GroupId>,
     /// The groups that have been emptied for good, and take no database. Some are still in `routes`.
     retired: BTreeSet<GroupId>,
     /// The databases that have been rebuilt, or may have been, and where.
@@ -191,6 +193,7 @@ async fn reseed(
         seen_to: BTreeSet::new(),
         deleted: BTreeSet::new(),
         strays: Vec::new(),
+        emptied: BTreeSet::new(),
         retired: BTreeSet::new(),
         recovered: BTreeMap::new(),
         waiting: Vec::new(),
@@ -242,6 +245,7 @@ async fn reseed(
         emptied.iter().map(|it| json!({"id": it.group, "region": it.region, "cause": cause})),
     );
     let emptied: BTreeSet<_> = emptied.iter().map(|it| it.group).collect();
+    run.emptied = emptied.clone();
     if !troubled.is_empty() {
         // Once they are founded again, only this tells a later reseed that they were emptied.
         run.open_losses(&Vec::from_iter(emptied.iter().copied())).await?;

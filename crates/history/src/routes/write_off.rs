@@ -173,6 +173,8 @@ struct Candidate {
     /// It did not get away.
     is_lost: bool,
     lost_after: Timestamp,
+    /// The live group that had sealed it, if a reseed has since left it to this write-off.
+    source: Option<GroupId>,
 }
 
 impl WriteOff<'_> {
@@ -186,7 +188,7 @@ impl WriteOff<'_> {
         for page in self.candidates().await?.chunks(PAGE) {
             let is_recovered = |it: &&Candidate| {
                 let is_whole = |it: &Database| !it.is_deleted() && it.first_lsn.is_some();
-                !self.recover_to.is_empty()
+                (!self.recover_to.is_empty() || it.source.is_some())
                     && it.is_lost
                     && it.listing.is_wanted()
                     && it.database.as_ref().is_none_or(is_whole)
@@ -239,20 +241,34 @@ impl WriteOff<'_> {
             let has_moved_in = |it: &Database| {
                 self.lost.contains(&listing.home) && it.position().epoch < listing.epoch
             };
+            let left_by_a_reseed = database.as_ref().and_then(|it| {
+                let Event::Reseed(reseed) = &it.last.event else { return None };
+                let is_live = complete.contains_key(&it.group) && !self.lost.contains(&it.group);
+                (is_live && has_moved_in(it) && it.position().epoch.next() == listing.epoch)
+                    .then_some((it.group, reseed.lost_after))
+            });
+            let (source, sealed_after) = left_by_a_reseed.unzip();
             Candidate {
                 is_lost: database.as_ref().is_none_or(|it| it.is_in(self.lost) || has_moved_in(it)),
                 listing,
-                lost_after: database.as_ref().map(held).unwrap_or_default(),
+                lost_after: sealed_after.or(database.as_ref().map(held)).unwrap_or_default(),
                 database,
+                source,
             }
         };
         Ok(listings.into_iter().map(candidate).collect())
     }
 
-    /// Gives each a group that the region which it was lost in allows.
+    /// Gives each its source again, or else a group that the region which it was lost in allows.
     async fn deal(&self, candidates: &[&Candidate]) -> Result<BTreeMap<DbId, GroupId>> {
         let (control, mut by_region) = (&self.history.0.control, BTreeMap::<_, Vec<_>>::new());
-        for Candidate { listing, database, lost_after, .. } in candidates {
+        let (mut targets, mut resumed) = (BTreeMap::new(), Vec::new());
+        for Candidate { listing, database, lost_after, source, .. } in candidates {
+            if let Some(source) = source {
+                targets.insert(listing.db, *source);
+                resumed.push((listing.db, *lost_after));
+                continue;
+            }
             let held = database.as_ref().filter(|_| !self.lost.contains(&listing.home));
             let region = held.map(|it| it.region.clone()).or(control.region_of(listing.home));
             by_region
@@ -260,7 +276,7 @@ impl WriteOff<'_> {
                 .or_default()
                 .push((listing.db, *lost_after));
         }
-        let mut targets = BTreeMap::new();
+        control.note_losses(self.lost[0], Fate::Resumed, &resumed).await?;
         for (region, losses) in by_region {
             targets.extend(
                 control.deal_losses(self.lost[0], &losses, &region, self.recover_to).await?,
