@@ -69,13 +69,28 @@ page caches of 256 KiB to 1 MiB, read-only transactions among writes, changes of
 | The same | Replay | 1 to 8, 10, 11 | A new checker that replays on stock SQLite: small caches, read-only transactions, changes of key, full buffers, narrow links | None, once a mistake of its feed's consumer was mended. Leases that ran out had only six checks |
 | The same | Replay | 9 | Links of 8 Mbit/s, saturated | No wrong data, but 98 elections and 15 unknown outcomes with no other fault |
 | The same | The drills `spanning-region-lost` and `zone-lost` | 202702 | | None |
+| `5e210718` | First | 202712, 310911 to 310913 | All phases, with `bulk-load` apart | None. The last three had 979,000 requests |
+| The same | Together | 202711, 310901 to 310905 | Each setting of its README | **F1** in every run, by [a plain LSN under a reused name](bugs/listener-resumes-in-a-namesake.md). **F4** in two, by [a repeated cursor](bugs/apps-stream-repeats-a-cursor.md). There were false alarms as above. With disasters 17 checks broke. Five databases were traced, all to F1's refusal, and the rest were not |
+| The same | Together, mended more strictly | 310941 to 310945 | Many releases, disasters, latency | None in three. One had a false alarm of ST2. One had the repeated cursor, a stream that ended at a plain rename, and a put-back that its model didn't recognize |
+| The same | Replay | 310932, 310933 | Leases that run out, emptied edges, stages | None. Seed 310931 gave no verdict, by a wrong flag |
+| The same | The drills `spanning-region-lost` and `zone-lost` | 310921, 310922 | | None |
 
 [Each promise's judge](judges.md) is listed apart.
 
 `scripts/test-update` took a release build of 0.4.0 to a test build of `d365cd76`, back, and forward again, and finalized. Every promise held, with 46,825
-acknowledged writes. It held again with `1307b89f`.
+acknowledged writes. It held again with `1307b89f` and `5e210718`.
 
 A whole run of CI at `3697e420`, beside builds and testers, failed 1 of 2,655 tests: [the simulation's list of paths](bugs/simulation-misses-a-path-by-chance.md).
 
 An independent reader judged the mended copy of Together somewhat weaker than the original. It excuses a wrong refusal just after a reload, doesn't check deletions
-in a stream's gaps, and never stages or withdraws a `WITHOUT ROWID` release. That is not mended yet.
+in a stream's gaps, and never stages or withdraws a `WITHOUT ROWID` release. A later tester agreed, and made the stricter copy.
+
+## The cases that CI leaves out
+
+All 222 ran at `994939ad` or `f681a4e2`, two to four at a time on a busy machine, with test builds of this and the five earlier versions. 198 held, and 22 failed as their open bugs should.
+`stop_listener_cannot_resume_in_a_cut_off_region` failed by a race that this round had made, which was then narrowed. `stop_damaged_fresh_file_stops_all_iceberg_loads`, an open bug, broke in its set-up.
+
+## SQL under the sanitizers
+
+An independent tester, which was a model, sent 155,542 generated statements and 124 of its own to a cluster whose SQLite had assertions and sanitizers. Nothing was reported.
+That build needs the feature `tidewater-sqlite/checked`, and jemalloc must not replace `malloc`.

@@ -1,6 +1,7 @@
 # Each promise's judge
 
-An independent tester, which was a model, made this list at `1307b89f`. Of 193 promises, 86 have a judge in a record, 91 only a test, and 16 none.
+An independent tester, which was a model, made this list at `1307b89f`. Of 193 promises, 86 had a judge in a record, 91 only a test, and 16 none.
+Thirteen of those have since got a case, mostly from that tester's trials. CI leaves twelve of them out, and they have never been seen to fail. L5 and L6 are too large for one machine, and only the crates' golden bytes judge G7.
 
 "Check", "together" and "replay" are [the recorded checks](checking-the-promises.md). `module::name` is in `crates/tidewater/tests/cluster`, and paths are
 under `tests/`. The tester read these tests, long ones in part, and did not run them. Most promises have several clauses, and the notes give the
@@ -25,7 +26,7 @@ gaps that it saw. Unit tests and the simulation don't count. "By hand" means tha
 | H6 | together |  |
 | H7 | `damaged_store::damaged_objects_are_refused_to_every_reader_and_named_until_they_are_put_right` |  |
 | H8 | together |  |
-| H9 | **none** | By hand: **broken**, see FINDS.md |
+| H9 | `cases/store/loss_lease_renewal_deletes_a_teams_own_objects.py` | Only the notes of leases |
 | H10 | together |  |
 | H11 | together |  |
 | H12 | together |  |
@@ -35,7 +36,7 @@ gaps that it saw. Unit tests and the simulation don't count. "By hand" means tha
 | H16 | together |  |
 | H17 | `cases/recovery/wrong_sound_object_is_called_damaged_after_one_bad_download.py`, `cases/recovery/loss_upload_damaged_on_its_way_is_confirmed.py` | Scrubbing: none, by hand. It held |
 | H18 | `cases/load/promise_unanswered_puts_stop_writes_beside_an_empty_buffer.py` | Not the exit without conditional puts |
-| H19 | **none** | By hand: the grace held across a kill. The ten-minute sweep was not tried |
+| H19 | `cases/store/promise_replaced_files_outstay_or_miss_their_grace.py` | Not the sweep of crashed writers' files |
 | H20 | together |  |
 | H21 | together |  |
 | H22 | together |  |
@@ -66,13 +67,13 @@ gaps that it saw. Unit tests and the simulation don't count. "By hand" means tha
 | V11 | `mending::one_repair_runs_once_on_each_database_whose_upgrade_failed` |  |
 | V12 | `cases/cluster/wrong_lock_succeeds_while_a_region_lacks_it.py` |  |
 | V13 | `cases/schemas/stop_own_view_is_ruined_by_a_rename.py` | Renames |
-| V14 | **none** | By hand: a create after 2,000 releases held. The millisecond was not tried |
+| V14 | `cases/schemas/stop_create_fails_after_thousands_of_releases.py` | Not the millisecond |
 | N1 | check, together |  |
 | N2 | check, together |  |
 | M1 | check, together |  |
 | M2 | check |  |
 | M3 | together, `nodes::an_added_node_takes_its_share_and_a_drained_one_can_be_switched_off` |  |
-| M4 | **none** | By hand: 5,000 tiny homes in 2 s, with no latency |
+| M4 | `cases/load/promise_evacuation_moves_under_5000_homes_a_minute.py` | Tiny homes, with no latency |
 | M5 | `evacuation::an_evacuation_outlives_its_driver_and_its_caller` |  |
 | M6 | `nodes::an_added_node_takes_its_share_and_a_drained_one_can_be_switched_off` |  |
 | C1 | check, together |  |
@@ -106,7 +107,7 @@ gaps that it saw. Unit tests and the simulation don't count. "By hand" means tha
 | A3 | check |  |
 | A4 | `tokens::a_retired_key_voids_its_tokens_and_no_token_is_ever_logged`, `live::tokens::an_idle_stream_ends_when_its_token_expires_or_is_revoked` |  |
 | A5 | `tokens::a_retired_key_voids_its_tokens_and_no_token_is_ever_logged`, `front_door::bad_requests_get_their_errors_and_change_nothing` | Logs and origins |
-| A6 | **none** | By hand: held for `ATTACH`, `VACUUM INTO` and extensions |
+| A6 | `cases/access/leak_sql_reaches_beyond_its_database.py` |  |
 | U1 | check |  |
 | U2 | `top::top_names_the_busiest_and_the_slowest_and_no_value` | `top` only |
 | A7 | `tokens::an_app_s_token_opens_creates_and_makes_tokens_for_that_app_alone` | Not `--manage` |
@@ -123,9 +124,9 @@ gaps that it saw. Unit tests and the simulation don't count. "By hand" means tha
 | L5 | **none** | Too large to try |
 | L6 | **none** | Too large to try |
 | L7 | `cases/load/stop_past_reads_fill_lake_memory.py` | Memory only |
-| L8 | **none** | By hand: held, at 536 MiB |
+| L8 | `cases/load/promise_edge_keeps_too_much_log_for_a_member_that_is_away.py` | One small database |
 | L9 | `cases/load/promise_flood_of_a_few_databases_shuts_out_the_rest.py` | Not equal shares |
-| L10 | **none** | By hand: rows, replies, a transaction's size and its 60 s held. 10 GiB was not tried |
+| L10 | `cases/engine/promise_limits_differ_from_the_manuals.py` | Not the 10 GiB |
 | L11 | `main_job::the_benchmark_reports_its_figures_with_nothing_wrong` | Its answers only. The published figures: none |
 | S1 | check |  |
 | S2 | check |  |
@@ -152,21 +153,21 @@ gaps that it saw. Unit tests and the simulation don't count. "By hand" means tha
 | W6 | `leases::a_token_whose_revocation_missed_some_nodes_reads_nothing_there_after_their_lease` |  |
 | W7 | together |  |
 | CT1 | `cases/cluster/wrong_transaction_commits_under_a_clock_known_to_be_wrong.py` |  |
-| CT2 | **none** | By hand: 300 commits were dated before their replies, on one clock |
+| CT2 | `cases/cluster/wrong_reply_shows_a_commit_before_its_time.py` | On one clock |
 | CT3 | `cases/cluster/wrong_read_at_a_time_has_later_write_without_earlier.py` |  |
 | CT4 | `cases/cluster/wrong_edge_with_wrong_clock_leads_beside_dead_member.py` | Not the warning |
 | CT5 | `cases/cluster/loss_one_regions_fast_clocks_expire_history.py` | Expiry only |
 | CU1 | `cases/load/stop_copy_never_ends_under_writes.py`, `cases/overload/promise_copy_over_a_narrow_link_sends_each_page_many_times.py` | Not "only the pages that differ" |
-| CU2 | **none** | By hand: unclear. 313 MiB of segments stayed 15 s after the last write, perhaps awaiting a checkpoint |
+| CU2 | `cases/load/promise_edge_keeps_too_much_log_for_a_member_that_is_away.py` | The 313 MiB that the tester saw were 256 and what no checkpoint had yet covered |
 | CU3 | `leases::edges_that_restart_one_by_one_while_cut_off_serve_under_their_peers_leases`, `nodes::an_added_node_takes_its_share_and_a_drained_one_can_be_switched_off` | Readiness and share, not the second's wait |
 | Z1 | `cases/cluster/stop_groups_die_with_one_zone.py` |  |
 | Z2 | `cases/cluster/stop_two_machines_stop_sign_ins_everywhere.py` |  |
-| Z3 | **none** | Not tried |
+| Z3 | `cases/cluster/promise_spanning_group_takes_members_from_far_regions.py` |  |
 | D1 | `cases/cluster/stop_edge_whose_disk_hangs_is_never_replaced.py` |  |
-| D2 | **none** | By hand: held for failed reads of packs. A log's end was not tried |
-| D3 | **none** | By hand: a failed sync stopped the node, which then rejoined |
+| D2 | `cases/replicas/promise_unreadable_pages_are_not_served_by_the_peers.py` | Not a log's end |
+| D3 | `cases/replicas/promise_edge_goes_on_after_its_log_failed_to_sync.py` |  |
 | D4 | `cases/recovery/stop_page_lost_on_two_members_is_never_mended_or_reported.py` |  |
-| D5 | **none** | By hand: a drain beside two damaged members lost nothing |
+| D5 | `cases/replicas/loss_drain_takes_away_the_only_sound_copy.py` |  |
 | D6 | `cases/load/stop_reads_hang_when_two_disks_are_full.py` |  |
 | ST1 | together |  |
 | ST2 | together |  |
