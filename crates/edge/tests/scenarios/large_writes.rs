@@ -96,7 +96,22 @@ fn a_large_write_whose_leader_steps_down_is_answered() {
     let leader = fleet.leader(A);
     let write = send_large_write(&mut fleet, LARGE);
     until_parts_are_sent(&mut fleet);
-    fleet.lead_from(A, route(A).members.into_iter().find(|node| *node != leader).unwrap());
+    // A leader that is still wanted would finish the write first.
+    let others = route(A).members.into_iter().filter(|node| *node != leader);
+    fleet.call(A, GroupCall::SetMembers(others.collect(), None)).unwrap();
+    fleet.until("the leader changes", |fleet| fleet.leader(A) != leader);
     assert_eq!(code(&fleet.reply(write)), Some(Code::OutcomeUnknown));
+    fleet.call(A, GroupCall::SetMembers(route(A).members, None)).unwrap();
     assert!(!is_applied(&mut fleet, LARGE));
+}
+
+#[test]
+fn a_leader_that_could_stay_finishes_a_large_write_before_it_hands_over() {
+    let (mut fleet, _) = large();
+    let leader = fleet.leader(A);
+    let write = send_large_write(&mut fleet, LARGE);
+    until_parts_are_sent(&mut fleet);
+    fleet.lead_from(A, route(A).members.into_iter().find(|node| *node != leader).unwrap());
+    rows(&sql_reply(fleet.reply(write))).unwrap();
+    assert!(is_applied(&mut fleet, LARGE));
 }
