@@ -39,3 +39,15 @@ alternately on a 32-core EPYC. No answer was wrong, and neither build kept the l
 | The worst second's p99, ms | 15.6, 34.0, 27.4 | 32.8, 37.1, 108.5 |
 
 The cost in CPU is within the spread of the runs. The worst second was worse in each pair, for a cause that wasn't sought.
+
+The same again with `76e1aed4`, which has the code of 0.4.1. No answer was wrong, and neither build kept the limit.
+
+| Runs in order | 0.4.0 | 0.4.1 |
+| --- | --- | --- |
+| Loading, s | 24.8, 24.7, 24.4 | 24.2, 25.4, 23.5 |
+| Writes for each core-second | 421, 423, 423 | 435, 422, 411 |
+| Write p99, ms | 12.0, 12.4, 12.2 | 11.1, 12.3, 14.5 |
+| Read p99, ms | 9.9, 10.2, 10.0 | 9.0, 10.0, 11.0 |
+| The worst second's p99, ms | 17.9, 31.9, 17.0 | 13.3, 19.3, 69.1 |
+
+No cost shows beyond the spread of the runs. The worst second was better in two pairs, and four times as bad in the third.

@@ -8,7 +8,8 @@
 - **Cost:** A group that is never without an open transaction, and has one of over 2 s, goes back to its usual leader a minute later.
 - **Tests:** `a_leader_that_could_stay_gives_a_group_back_when_its_work_ends_or_after_a_minute` is seeded. `stop_returning_edge_rolls_back_a_sound_transaction` shows it on real processes, and CI leaves it out since it rests on timing. The case that failed is unchanged.
 - **A replaced test:** `a_large_write_whose_leader_steps_down_is_answered` made its leader go by preferring another member, so its write now finished. It takes the leader out of the group instead, and asserts the same.
-  Its old steps are `a_leader_that_could_stay_finishes_a_large_write_before_it_hands_over`.
+  Its old steps are `a_leader_that_could_stay_finishes_a_large_write_before_it_hands_over`. An independent reader, which was a model, found it as strict but for two things.
+  The answer could have come with the removal, which it now rules out, and the old leader may be copied afresh before the members are compared.
 - **Wrong guesses:** We first blamed the catalog's balancing, which has no part in it. Having `tidewater dev` wait for the usual leaders would have hidden it from the tests, and left it for users.
   The new case's control once failed too, on the old build. The third member had probably won, and handed over to the second.
 

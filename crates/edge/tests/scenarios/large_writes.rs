@@ -100,6 +100,7 @@ fn a_large_write_whose_leader_steps_down_is_answered() {
     let others = route(A).members.into_iter().filter(|node| *node != leader);
     fleet.call(A, GroupCall::SetMembers(others.collect(), None)).unwrap();
     fleet.until("the leader changes", |fleet| fleet.leader(A) != leader);
+    assert!(fleet.is_answered(write));
     assert_eq!(code(&fleet.reply(write)), Some(Code::OutcomeUnknown));
     fleet.call(A, GroupCall::SetMembers(route(A).members, None)).unwrap();
     assert!(!is_applied(&mut fleet, LARGE));
