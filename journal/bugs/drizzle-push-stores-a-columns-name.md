@@ -20,3 +20,8 @@ The test is `loss_drizzles_copy_stores_a_name_after_an_empty_database_ran_it`.
 An independent tester, which was a model, split a migration file at its semicolons. Each statement then starts with the tool's `--> statement-breakpoint`, and the refusal, which compared text, missed the copy.
 It now compares tokens, so comments, white space and the case of keywords don't count. That costs other statements one search for the new table's prefix.
 The test is `loss_drizzles_copy_after_its_breakpoint_comment_stores_a_name`, which failed before.
+
+## A copy with a join was refused
+
+Going by tokens, the refusal took in a hand-written copy whose new column came from a joined table. An independent tester, which was a model, found that. The statement must now end at the old table's name, as the tool's does.
+Nobody has tried this independently. The test is `stop_hand_written_copy_with_a_join_is_refused`.

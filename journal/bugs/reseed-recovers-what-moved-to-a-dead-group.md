@@ -20,8 +20,12 @@ In each case the catalog is pointed at the dead group, so that the write-off fin
 
 ## What the fix broke
 
-Its tester found two regressions, and both were mended. Nobody has tried those mends independently.
+Its tester found two regressions, and both were mended.
 
 - A preview has no route to an emptied group, so it took that for dead, and listed none of its databases. The test is `wrong_reseeds_preview_lists_no_database_of_an_emptied_region`.
 - A write-off with no `--recover-to` deleted the sealed databases that the reseed had left to it. We had noted that as a cost, but the manual promises that they go back to their source. The write-off now rebuilds them
-  there. If it dies between its two steps for one of them, a repeat takes that for any other lost database. The test is `loss_write_off_deletes_sealed_databases_that_a_reseed_took_from_their_live_home`.
+  there. The test is `loss_write_off_deletes_sealed_databases_that_a_reseed_took_from_their_live_home`.
+- We left a gap in that mend as too rare, and the next tester hit it. The write-off first skipped such a database's LSNs, which hid the reseed's record from a repeat, and that deleted it. It now skips none for these, as the reseed has,
+  by a million for each second since the lake's last record. Nobody has tried this independently. The test is `loss_repeated_write_off_deletes_what_it_calls_resumed`.
+
+That tester's lead was not run: if a store is put back to just after an earlier reseed, a database that has since moved to the lost group would also go back to its former home.

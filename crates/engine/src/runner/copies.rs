@@ -39,7 +39,7 @@ impl Runner<'_, '_> {
 
 /// The old table and the list of columns, if this is the tool's copy.
 fn copied<'s>(tokens: &Tokens<'s>) -> Option<(&'s str, Range<usize>)> {
-    let mut at = tokens.statements().first()?.start;
+    let Range { start: mut at, end } = tokens.statements().first()?.clone();
     if !tokens.eat(&mut at, &["INSERT", "INTO"]) || !tokens.is(at + 1, "(") {
         return None;
     }
@@ -49,6 +49,7 @@ fn copied<'s>(tokens: &Tokens<'s>) -> Option<(&'s str, Range<usize>)> {
     let is_copy = tokens.is(select, "SELECT")
         && columns.clone().zip(select + 1..).all(|(a, b)| tokens.word(a) == tokens.word(b))
         && tokens.is(from, "FROM")
-        && tokens.word(from + 1) == format!("`{table}`");
+        && tokens.word(from + 1) == format!("`{table}`")
+        && from + 2 == end;
     is_copy.then_some((table, columns))
 }

@@ -292,21 +292,24 @@ impl WriteOff<'_> {
         }
         let control = &self.history.0.control;
         let targets = self.deal(candidates).await?;
-        let (mut recoveries, mut homes) = (Vec::new(), Vec::new());
+        let (mut recoveries, mut resumed, mut homes) = (Vec::new(), Vec::new(), Vec::new());
         let mut unrecovered = Unrecovered::default();
         let mut started = self.start_again(candidates, &mut unrecovered).await?;
-        for Candidate { listing, database, .. } in candidates {
+        for Candidate { listing, database, source, .. } in candidates {
             let Some(database) = database.clone().or(started.remove(&listing.db)) else { continue };
             let target = targets[&listing.db];
             let epoch = database.position().epoch.max(listing.epoch).outranking();
             let tokens_revoked_before = listing.tokens_revoked_before;
             homes.push((listing.db, target, epoch));
-            recoveries.push(Recovery { database, target, epoch, tokens_revoked_before });
+            let list = if source.is_some() { &mut resumed } else { &mut recoveries };
+            list.push(Recovery { database, target, epoch, tokens_revoked_before });
         }
         // A repeat must find each in a lost group, even if the lake never saw it arrive there.
         let home =
             |it: &Database| *self.lost.iter().find(|id| **id == it.group).unwrap_or(&self.lost[0]);
         skip_lost_records(&self.history.0.lake, &mut recoveries, true, home).await?;
+        // The reseed's record has skipped for these, and a repeat knows them by it.
+        recoveries.append(&mut resumed);
         unrecovered.append(self.history.recover(recoveries).await?);
         homes.retain(|home| !unrecovered.has(home.0));
         control.forget_lost(self.lost, &[], &homes).await.map(|()| unrecovered)

@@ -20,6 +20,7 @@ cases! {
     promise_write_during_a_create_is_told_to_reseed,
     promise_write_to_a_short_lived_database_is_told_to_reseed,
     stop_drizzle_migrations_that_worked_fail_on_every_new_database,
+    stop_hand_written_copy_with_a_join_is_refused,
     stop_plain_hrana_batch_is_taken_for_the_serverless_driver,
     stop_python_connection_is_tied_to_an_evacuated_region,
     stop_retry_module_hangs_on_a_stalled_edge,
