@@ -74,11 +74,15 @@ page caches of 256 KiB to 1 MiB, read-only transactions among writes, changes of
 | The same | Together, mended more strictly | 310941 to 310945 | Many releases, disasters, latency | None in three. One had a false alarm of ST2. One had the repeated cursor, a stream that ended at a plain rename, and a put-back that its model didn't recognize |
 | The same | Replay | 310932, 310933 | Leases that run out, emptied edges, stages | None. Seed 310931 gave no verdict, by a wrong flag |
 | The same | The drills `spanning-region-lost` and `zone-lost` | 310921, 310922 | | None |
+| `94ec4b3d` | First | 912702 | Eight phases | None, in 409,493 requests and 110 faults. Seed 912703 was cut short by its tester's timeout, and gave no verdict |
+| The same | Together, and its stricter copy | 912701 | | **F1's refusal** again, 507 times, which the checks count against E2, F3, H8 and H11. The original also had the false alarms above. No loss or wrong answer was found |
+
+Two small mends came after those runs, of a repeated write-off and of drizzle-kit's copy.
 
 [Each promise's judge](judges.md) is listed apart.
 
 `scripts/test-update` took a release build of 0.4.0 to a test build of `d365cd76`, back, and forward again, and finalized. Every promise held, with 46,825
-acknowledged writes. It held again with `1307b89f` and `5e210718`.
+acknowledged writes. It held again with `1307b89f` and `5e210718`, and with a release build of 0.4.1. That was installed from a local git URL and from its archive, and both ran the demo outside the checkout.
 
 A whole run of CI at `3697e420`, beside builds and testers, failed 1 of 2,655 tests: [the simulation's list of paths](bugs/simulation-misses-a-path-by-chance.md).
 
@@ -89,6 +93,7 @@ in a stream's gaps, and never stages or withdraws a `WITHOUT ROWID` release. A l
 
 All 222 ran at `994939ad` or `f681a4e2`, two to four at a time on a busy machine, with test builds of this and the five earlier versions. 198 held, and 22 failed as their open bugs should.
 `stop_listener_cannot_resume_in_a_cut_off_region` failed by a race that this round had made, which was then narrowed. `stop_damaged_fresh_file_stops_all_iceberg_loads`, an open bug, broke in its set-up.
+On a release build of 0.4.1 the first held, and the second failed as it should.
 
 ## SQL under the sanitizers
 
