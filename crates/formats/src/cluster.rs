@@ -5,7 +5,7 @@
 //!
 //! 1. If the last line of [`VERSIONS`] has come out, add a line.
 //! 2. Wrap the new part in [`Since`]: `#[serde(default, skip_serializing_if = "Option::is_none")] field:
-//!    Option<Since<3, T>>`, or `Variant(Since<3, T>)`. The golden bytes fail if you forget.
+//!    Option<Since<4, T>>`, or `Variant(Since<4, T>)`. The golden bytes fail if you forget.
 //! 3. Make it with the version of whatever holds it: a group's `State`, `Head`, a `Migration`, or else
 //!    `Control::cluster_version`.
 //!
@@ -25,6 +25,8 @@ pub const VERSIONS: &[(ClusterVersion, &str)] = &[
     (ClusterVersion(2), "0.4.0"),
     // The facts that 0.4.1's fixes record.
     (ClusterVersion(3), "0.4.1"),
+    // Sync at the home, declared types for analysts, and LSNs that are never reused under a name.
+    (ClusterVersion(4), "0.5.0"),
 ];
 
 /// The version of Tidewater.
