@@ -23,6 +23,10 @@ pub struct Rollout {
     /// The version to withdraw, once all later ones have been withdrawn
     #[arg(long, value_name = "VERSION", conflicts_with_all = ["to", "pause"])]
     release: Option<u32>,
+    /// Withdraw a release that moved data into this table, or TABLE.COLUMN, although that drops what
+    /// clients have written there. Repeat it for each name
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["to", "pause"])]
+    abandon_writes: Vec<String>,
 }
 
 /// Reads `5%` or `acme,bolt`, or both with a comma between them.
@@ -45,11 +49,14 @@ pub fn stage(text: &str) -> Result<Value, String> {
 
 impl Rollout {
     pub fn run(self, remote: &Remote) -> Result<()> {
-        let other = match self.release {
+        let mut other = match self.release {
             _ if self.pause => json!({"pause": true}),
             Some(version) => json!({"withdraw": true, "version": version}),
             None => json!({"withdraw": true}),
         };
+        if !self.abandon_writes.is_empty() {
+            other["abandon_writes"] = json!(self.abandon_writes);
+        }
         let reply =
             remote.post(&format!("/v1/apps/{}/rollout", self.app), self.to.unwrap_or(other))?;
         remote.show(&reply, |reply| match list(&reply["groups_behind"]) {

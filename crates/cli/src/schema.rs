@@ -43,6 +43,10 @@ pub struct Publish {
     /// Stop serving clients of versions below N
     #[arg(long, value_name = "N")]
     pub retire_before: Option<u32>,
+    /// Let a migration move data out of this table, or TABLE.COLUMN, although older clients' later
+    /// writes to it won't reach the copy. Repeat it for each name
+    #[arg(long, value_name = "NAME")]
+    pub abandon_writes: Vec<String>,
     /// Give the new version only to these databases, or to a share such as 5%. See `schema rollout`
     #[arg(long, value_name = "DB,DB | PERCENT%", value_parser = stage)]
     #[arg(conflicts_with_all = ["lock", "unlock", "retire_before"])]
@@ -166,7 +170,7 @@ impl Publish {
     }
 
     pub fn body(&self, migration: &Migration, had: u32, is_last: bool) -> Value {
-        json!({
+        let mut body = json!({
             "sql": migration.sql,
             "stage": self.stage.as_ref().filter(|_| is_last),
             "locked": (is_last && (self.lock || self.unlock)).then_some(self.lock),
@@ -174,7 +178,11 @@ impl Publish {
             "retire_before": self.retire_before.filter(|_| migration.version > had || is_last).map(|before| {
                 if is_last { before } else { before.min(migration.version) }
             }),
-        })
+        });
+        if migration.version > had && !self.abandon_writes.is_empty() {
+            body["abandon_writes"] = json!(self.abandon_writes);
+        }
+        body
     }
 }
 

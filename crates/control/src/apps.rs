@@ -46,6 +46,8 @@ pub(crate) struct Publication {
     pub sql: String,
     pub locked: Option<bool>,
     pub retire_before: Option<Version>,
+    #[serde(default)]
+    pub abandon_writes: Vec<String>,
     pub stage: Option<WantedStage>,
 }
 
@@ -189,7 +191,7 @@ impl Control {
             )));
         }
         check_may_follow(&app.versions, &publication)?;
-        let Publication { sql, locked, retire_before, stage } = publication;
+        let Publication { sql, locked, retire_before, abandon_writes, stage } = publication;
         let last = app.versions.last();
         if let Some(before) = retire_before.filter(|r| last.is_some_and(|v| *r > v.oldest_live)) {
             self.check_nothing_is_stuck(name, app.id, app.versions.first_standing(before)).await?;
@@ -202,6 +204,7 @@ impl Control {
             sql,
             locked,
             retire_before,
+            abandon_writes,
             published_at,
             secret: rand::random(),
             cluster_version,

@@ -76,14 +76,17 @@ pub(crate) struct Steering {
     withdraw: bool,
     /// The release to withdraw. A request that is repeated must not take back a second one.
     version: Option<Version>,
+    /// The copies whose writes a withdrawal may drop.
+    #[serde(default)]
+    abandon_writes: Vec<String>,
 }
 
 impl Control {
     pub(crate) async fn steer(&self, name: &str, steering: Steering) -> Result<Release> {
-        let Steering { databases, percent, pause, withdraw, version } = steering;
+        let Steering { databases, percent, pause, withdraw, version, abandon_writes } = steering;
         let widens = databases.is_some() || percent.is_some();
         if [widens, pause, withdraw].into_iter().filter(|it| *it).count() != 1
-            || version.is_some() && !withdraw
+            || (version.is_some() || !abandon_writes.is_empty()) && !withdraw
         {
             let message = r#"send one of {"percent": N}, {"pause": true} and {"withdraw": true}"#;
             return Err(Code::BadRequest.error(message));
@@ -94,7 +97,7 @@ impl Control {
             let mut app = self.app(name).await?;
             let last = app.versions.last().cloned().ok_or_else(|| no_such_app(name))?;
             let release = if withdraw {
-                self.withdraw(&mut app, last, version).await?
+                self.withdraw(&mut app, last, version, abandon_writes.clone()).await?
             } else if pause {
                 let paused = Rollout { halt: Some(Halt::Paused), ..rollout_of(&last)? };
                 self.change_rollout(app, paused).await?
@@ -149,7 +152,8 @@ impl Control {
         let last = newest(&made).clone();
         let stage = Some(self.stage(&last.app_name, app, wanted).await?);
         let (tried, changed_at) = (made.clone(), last.published_at);
-        if let Err(why) = workers::run(Priority::Client, move || withdraw(&tried, changed_at)).await
+        if let Err(why) =
+            workers::run(Priority::Client, move || withdraw(&tried, changed_at, &[])).await
         {
             return Err(Code::BadRequest.error(format!(
                 "version {} can't be staged, since it couldn't be withdrawn: {why}. Publish that \
@@ -212,6 +216,7 @@ impl Control {
         app: &mut App,
         last: Arc<StoredVersion>,
         release: Option<Version>,
+        abandon_writes: Vec<String>,
     ) -> Result<Option<Release>> {
         let release = release.unwrap_or_else(|| app.versions.last_release());
         if app.versions.is_withdrawn(release) {
@@ -233,7 +238,7 @@ impl Control {
         }
         self.check_unpublished(&last.app_name, last.version.next()).await?;
         let (earlier, time) = (app.versions.clone(), self.time_to_publish(app).await?);
-        let withdraw = move || Engine::new().withdraw(&earlier, time);
+        let withdraw = move || Engine::new().withdraw(&earlier, time, &abandon_writes);
         let mut made = workers::run(Priority::Client, withdraw).await?;
         let pause = Rollout { changed_at: time, halt: Some(Halt::Paused), ..Rollout::default() };
         made.set_rollout(stays_paused.then(|| pause.into()));

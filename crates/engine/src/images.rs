@@ -45,9 +45,14 @@ impl Engine {
     }
 
     /// The app with a further version, which withdraws its newest release that stands.
-    pub fn withdraw(&self, earlier: &App, published_at: Timestamp) -> Result<App> {
+    pub fn withdraw(
+        &self,
+        earlier: &App,
+        published_at: Timestamp,
+        abandon_writes: &[String],
+    ) -> Result<App> {
         let release = earlier.last_standing_release();
-        let mut app = withdraw(earlier, published_at).map_err(|why| {
+        let mut app = withdraw(earlier, published_at, abandon_writes).map_err(|why| {
             Code::Conflict.error(format!("version {release} can't be withdrawn: {why}"))
         })?;
         if let Some(before) = app.image(app.last_standing(earlier.newest())) {

@@ -5,7 +5,7 @@
 use crate::counterparts::{Counterparts, rowid_of, shared_key};
 use crate::file::OpenFile;
 use crate::moves::swaps::Swap;
-use crate::moves::{Move, Shortfall};
+use crate::moves::{Shortfall, moves_between, shortfalls};
 use crate::namesakes::{Namesake, indexes_to_fill, name_in};
 use crate::rehearsals::Rehearsal;
 use crate::replays::{Doubts, Upgrades};
@@ -167,9 +167,11 @@ impl Carried {
                     .map_err(failed)?;
             stops.extend(dropped.keys());
             stops.extend(app.path(version, to).filter(|it| !Swap::all_in(app, *it, to).is_empty()));
-            let moves = Move::all_between(app, [version, to], &made_again)?;
+            let moves = moves_between(app, [version, to], &made_again)?;
             stops.extend(moves.iter().map(|it| it.dropped_in));
-            let start = |it: &Move| *stops.range(..it.copied_in).last().unwrap_or(&version);
+            let start = |it: &tidewater_schema::Move| {
+                *stops.range(..it.copied_in).last().unwrap_or(&version)
+            };
             let moves = Vec::from_iter(moves.into_iter().map(|it| (start(&it), it)));
             let app = app.without_changes_to_rows(without, past.position().lsn)?;
             let stored =
@@ -266,7 +268,7 @@ impl Carried {
                 release.dropped = dropped.remove(&stop).unwrap_or_default();
                 for (start, moved) in moves.iter().filter(|(_, it)| it.dropped_in == stop) {
                     if misfit.is_none() {
-                        release.note_shortfalls(moved.shortfalls([&earlier[start], &after])?);
+                        release.note_shortfalls(shortfalls(moved, [&earlier[start], &after])?);
                     }
                 }
                 earlier.retain(|version, _| {

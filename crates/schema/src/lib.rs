@@ -16,6 +16,7 @@ pub mod following;
 mod formulas;
 mod keys;
 mod lens;
+mod moves;
 mod names;
 mod own;
 mod passing;
@@ -43,6 +44,7 @@ pub use describe::{COUNTERS, OwnSchema, from_sqlite, making_counters, sequence_t
 pub use effects::{Access, Effects, Flow, GivenRowids, Lineage, Tables, Touch, rehearse};
 pub use keys::{DroppedKey, Fate, Fates, LooseKey};
 pub use lens::{Captured, CapturedColumn, Lens};
+pub use moves::Move;
 pub use names::HIDDEN;
 pub use own::own_views_for;
 pub use plan::published_under;

@@ -48,7 +48,7 @@ static VERSIONS: LazyLock<Vec<Arc<StoredVersion>>> = LazyLock::new(|| {
         );
         app = publish(&app, sql);
         if it != RELEASED {
-            app = Engine::new().withdraw(&app, START).expect("it drops nothing");
+            app = Engine::new().withdraw(&app, START, &[]).expect("it drops nothing");
         }
     }
     app.stored_from(Version(1)).cloned().collect()

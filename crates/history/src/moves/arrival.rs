@@ -4,7 +4,6 @@
 //! converted, if a column that may be computed from it, and is no other's, has gained as many values, and
 //! as many different ones. If no column is left that could have taken them, it was simply dropped.
 
-use super::Move;
 use super::values::{Keyed, Spread, Values, can_be_solved, quotes_all};
 use crate::releases::{Stop, owner_name};
 use crate::routes::json::is_keyed_by_rowid;
@@ -12,6 +11,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{ColumnId, Result, TableId};
+use tidewater_schema::Move;
 
 /// Some values of a dropped column are not in a table that has a place for them.
 pub struct Shortfall<'a> {
@@ -36,12 +36,13 @@ struct Search<'a> {
     after: &'a Stop,
 }
 
-impl Move {
-    /// Takes the rows from before the copy, and those from after the drop.
-    pub fn shortfalls<'a>(&'a self, [before, after]: [&'a Stop; 2]) -> Result<Vec<Shortfall<'a>>> {
-        let old = before.tables.iter().find(|it| it.id == self.flow.table);
-        old.map_or(Ok(Vec::new()), |old| Search { moved: self, old, before, after }.run())
-    }
+/// Takes the rows from before the copy, and those from after the drop.
+pub fn shortfalls<'a>(
+    moved: &'a Move,
+    [before, after]: [&'a Stop; 2],
+) -> Result<Vec<Shortfall<'a>>> {
+    let old = before.tables.iter().find(|it| it.id == moved.flow.table);
+    old.map_or(Ok(Vec::new()), |old| Search { moved, old, before, after }.run())
 }
 
 fn stored(table: &Table) -> impl Iterator<Item = &Column> {

@@ -1,80 +1,22 @@
-//! Tables and columns that releases copy elsewhere, and then drop.
-//!
-//! No id or name ties the copy to the original. So the releases' records say which tables the values
-//! may have gone to, and the rows say whether they [arrived](arrival).
+//! Checks that the values of a [`Move`] have [arrived](arrival) in the tables that they were copied to.
 
 mod arrival;
 pub mod swaps;
 mod values;
 
-pub use arrival::Shortfall;
+pub use arrival::{Shortfall, shortfalls};
 
 use crate::namesakes::Namesake;
-use crate::tables;
 use tidewater_engine::App;
-use tidewater_model::schema::{Schema, Table};
-use tidewater_model::{Result, Version};
-use tidewater_schema::{Flow, Lineage};
+use tidewater_model::{ColumnId, Result, TableId, Version};
+use tidewater_schema::Move;
 
-pub struct Move {
-    /// The first release that copies the values, and the one that drops them.
-    pub copied_in: Version,
-    pub dropped_in: Version,
-    /// Where they may be, as `dropped_in` has those tables.
-    heirs: Vec<Table>,
-    flow: Flow,
-    lineage: Lineage,
-}
-
-impl Move {
-    /// What is made again under its name is left out, as it is compared with its namesake.
-    pub fn all_between(
-        app: &App,
-        [from, to]: [Version; 2],
-        namesakes: &[&Namesake],
-    ) -> Result<Vec<Self>> {
-        let mut moves = Vec::new();
-        for [last, new] in app.steps(from, to) {
-            let (dropped_in, last, new) = (new.version, &last.schema, &new.schema);
-            let visible = last.tables.iter().filter(|it| tables::is_visible(it));
-            for mut flow in visible.filter_map(|it| dropped_part(it, new, namesakes)) {
-                let mut copied_in = None;
-                for version in app.changing_rows(from).filter(|it| *it <= dropped_in) {
-                    let before = app.version(Version(version.0 - 1));
-                    let before = before.filter(|it| it.schema.table(flow.table).is_some());
-                    let Some(before) = before else { continue };
-                    let lineage = Lineage::of(app, flow.table, [version; 2])?;
-                    flow.follow(&*app.effects(version)?, &before.schema, &lineage);
-                    let has_begun = !(flow.inserts.is_empty() && flow.updates.is_empty());
-                    copied_in = copied_in.or(has_begun.then_some(version));
-                }
-                let is_heir = |it: &&Table| tables::is_visible(it) && flow.reaches(it.id);
-                let heirs = Vec::from_iter(new.tables.iter().filter(is_heir).cloned());
-                if let Some(copied_in) = copied_in.filter(|_| !heirs.is_empty()) {
-                    let lineage = Lineage::of(app, flow.table, [copied_in, dropped_in])?;
-                    moves.push(Self { copied_in, dropped_in, heirs, flow, lineage });
-                }
-            }
-        }
-        Ok(moves)
-    }
-}
-
-/// The table, or those of its columns, that `new` lacks.
-fn dropped_part(table: &Table, new: &Schema, namesakes: &[&Namesake]) -> Option<Flow> {
-    let made_again = || namesakes.iter().filter(|it| it.tables[0] == table.id);
-    let kept = new.table(table.id);
-    if kept.is_none() && made_again().all(|it| it.tables[1] == table.id) {
-        return Some(Flow { table: table.id, ..Flow::default() });
-    }
-    let mut columns = Vec::from_iter(table.columns.iter().map(|it| it.id));
-    columns.retain(|id| {
-        !kept.is_some_and(|kept| kept.columns.iter().any(|it| it.id == *id))
-            && !made_again().flat_map(|it| &it.columns).any(|it| it[0] == *id)
-    });
-    (!columns.is_empty()).then(|| Flow {
-        table: table.id,
-        columns: Some(columns),
-        ..Flow::default()
+/// What is made again under its name is left out, as it is compared with its namesake.
+pub fn moves_between(app: &App, span: [Version; 2], namesakes: &[&Namesake]) -> Result<Vec<Move>> {
+    Move::all_between(app, span, &|table: TableId, column: Option<ColumnId>| {
+        namesakes.iter().filter(|it| it.tables[0] == table).any(|it| match column {
+            None => it.tables[1] != table,
+            Some(column) => it.columns.iter().any(|pair| pair[0] == column),
+        })
     })
 }

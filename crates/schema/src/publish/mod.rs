@@ -58,6 +58,8 @@ pub struct Migration {
     pub locked: Option<bool>,
     /// Retires every version below this one.
     pub retire_before: Option<Version>,
+    /// Tables, or columns as `table.column`, whose older clients' writes need not reach a copy.
+    pub abandon_writes: Vec<String>,
     pub published_at: Timestamp,
     /// Keys the random numbers that it draws. Use a fresh, unguessable one each time.
     pub secret: [u8; 32],

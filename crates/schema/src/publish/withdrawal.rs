@@ -21,7 +21,11 @@ use tidewater_model::versions::withdrawing;
 use tidewater_model::{Timestamp, Version};
 
 /// The app with one more version, which has the schema of the one before that release.
-pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> {
+pub fn withdraw(
+    earlier: &App,
+    published_at: Timestamp,
+    abandon_writes: &[String],
+) -> Result<App, Mistake> {
     let release = earlier.last_standing_release();
     // If later ones have been withdrawn, this has the release's schema, and stores what they left.
     let last = earlier.version(earlier.newest()).filter(|_| release > Version(1));
@@ -36,6 +40,7 @@ pub fn withdraw(earlier: &App, published_at: Timestamp) -> Result<App, Mistake> 
         // A lock that a pause has kept from some databases goes with its version.
         locked: earlier.rollout().is_none_or(|it| !it.holds_back()).then_some(last.locked),
         retire_before: Some(last.oldest_live.min(release)),
+        abandon_writes: abandon_writes.to_vec(),
         published_at,
         // It runs no statement that could draw from this.
         secret: [0; 32],

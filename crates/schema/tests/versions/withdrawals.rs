@@ -8,7 +8,7 @@ use tidewater_schema::{App, Migration, publish, withdraw};
 
 impl Fleet {
     fn withdraw(&mut self) {
-        self.app = withdraw(&self.app, Timestamp::default()).unwrap();
+        self.app = withdraw(&self.app, Timestamp::default(), &[]).unwrap();
     }
 
     fn pause(&mut self) {
