@@ -17,18 +17,23 @@ use tidewater_model::{Code, Result, Value};
 /// How much of a database goes back.
 #[derive(Clone, Debug, Default)]
 pub struct Scope {
-    pub table: Option<String>,
+    /// All tables go back if this is empty.
+    pub tables: Vec<String>,
     /// Rows that are there now stay as they are.
     pub only_deleted: bool,
 }
 
 impl Scope {
     pub fn is_everything(&self) -> bool {
-        self.table.is_none() && !self.only_deleted
+        self.tables.is_empty() && !self.only_deleted
     }
 
     pub fn has(&self, table: &str) -> bool {
-        self.table.as_ref().is_none_or(|only| only.eq_ignore_ascii_case(table))
+        self.tables.is_empty() || self.names(table)
+    }
+
+    pub fn names(&self, table: &str) -> bool {
+        self.tables.iter().any(|it| it.eq_ignore_ascii_case(table))
     }
 }
 
@@ -47,7 +52,7 @@ impl Restore<'_> {
     /// The statements belong in one transaction: the states between them may break foreign keys.
     pub fn plan(&self, sink: Sink<'_>) -> Result<Summary> {
         let (now, then) = (restorable(self.current)?, restorable(self.wanted)?);
-        if let Some(table) = &self.scope.table {
+        for table in &self.scope.tables {
             let is_it = |it: &Object| it.is_users_table() && it.name.eq_ignore_ascii_case(table);
             if !then.iter().any(is_it) {
                 return Err(Code::NotFound.error(format!(
@@ -78,7 +83,7 @@ impl Restore<'_> {
         };
         object.has_rows()
             && object.name != SEQUENCES
-            && (self.scope.has(object.owner()) || self.scope.table.as_ref().is_some_and(is_index))
+            && (self.scope.has(object.owner()) || self.scope.tables.iter().any(is_index))
     }
 
     fn mend_indexes(&self, both: [&[Object]; 2], summary: &Summary, sink: Sink<'_>) -> Result<()> {

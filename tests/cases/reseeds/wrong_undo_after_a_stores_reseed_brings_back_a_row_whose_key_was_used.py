@@ -28,6 +28,10 @@ with started({"us-east": 3}) as s:
     reseed(s)
     s.settle()
     rollout(s, withdraw=True)
-    print(s.must("db", "restore", "acme", "--undo-upgrade", 2))
+    code, said = s.cli("db", "restore", "acme", "--undo-upgrade", 2)
     rows = s.rows("acme", READ)
+    if code != 0:
+        assert "--accept reseed" in said, said
+        s.must("db", "restore", "acme", "--undo-upgrade", 2, "--accept", "reseed")
+        assert s.rows("acme", READ) == [[1, 750], [2, 20], [3, 990]]
     finish(rows == [[1, 750], [3, 990]], f"the undo left {rows}")

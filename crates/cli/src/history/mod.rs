@@ -42,9 +42,12 @@ pub enum Command {
         /// Say what would change, and change nothing
         #[arg(long, visible_alias = "dry-run")]
         preview: bool,
-        /// Put back only this table
+        /// Put back only this table. May be repeated
         #[arg(long)]
-        table: Option<String>,
+        table: Vec<String>,
+        /// Go ahead in spite of this doubt, which a preview or a refusal has named. May be repeated
+        #[arg(long, value_name = "DOUBT")]
+        accept: Vec<String>,
         /// Bring back only deleted rows, and leave every other row as it is
         #[arg(long)]
         only_deleted: bool,
@@ -108,32 +111,34 @@ pub fn run(command: Command, remote: &Remote) -> Result<()> {
             copy::export(remote, &source, &file, written_off)
         }
         Command::Restore {
-            db, app, undo_upgrade: Some(version), preview, table, limit, ..
-        } => {
-            let body = json!({"undo_upgrade": version, "preview": preview, "table": table, "limit": limit});
-            match app {
-                Some(app) => undo::all(remote, &app, &body),
-                None => undo::one(remote, &db.context("name a database")?, &body),
-            }
-        }
-        Command::Restore {
             db,
             moment,
+            undo_upgrade,
+            app,
             preview,
             table,
+            accept,
             only_deleted,
             without_release,
             with_release,
             limit,
-            ..
         } => {
-            let (db, moment) = db.zip(moment).context("name a database and a moment")?;
-            let body = json!({
-                "at": at(Some(&moment))?, "preview": preview, "table": table, "only_deleted": only_deleted,
-                "without_releases": without_release, "with_releases": with_release, "limit": limit,
+            let mut body = json!({
+                "preview": preview, "table": Some(&table).filter(|it| !it.is_empty()), "limit": limit,
+                "accept": accept, "only_deleted": only_deleted,
+                "without_releases": without_release, "with_releases": with_release,
             });
+            if let Some(version) = undo_upgrade {
+                body["undo_upgrade"] = json!(version);
+                return match app {
+                    Some(app) => undo::all(remote, &app, &body),
+                    None => undo::one(remote, &db.context("name a database")?, &body),
+                };
+            }
+            let (db, moment) = db.zip(moment).context("name a database and a moment")?;
+            body["at"] = json!(at(Some(&moment))?);
             let reply = remote.post(&format!("/v1/history/{db}/restore"), body)?;
-            remote.show(&reply, |reply| report::restore(&db, reply, table.as_deref(), only_deleted))
+            remote.show(&reply, |reply| report::restore(&db, reply, &table, only_deleted))
         }
         Command::Diff { db, from, to, table, limit } => {
             let (from, to) = (at(Some(&from))?, at(to.as_deref())?);

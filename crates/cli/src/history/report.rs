@@ -74,7 +74,15 @@ pub fn written(changes: &Value) -> Option<String> {
     }
 }
 
-pub fn restore(db: &str, reply: &Value, only: Option<&str>, only_deleted: bool) -> String {
+/// A line for each of a restore's doubts.
+pub fn doubts(reply: &Value) -> impl Iterator<Item = String> {
+    list(&reply["doubts"]).iter().map(|doubt| {
+        let state = if doubt["accepted"] == true { "Accepted" } else { "Needs --accept" };
+        format!("{state} {}: {}.", table::text(&doubt["name"]), table::text(&doubt["reason"]))
+    })
+}
+
+pub fn restore(db: &str, reply: &Value, only: &[String], only_deleted: bool) -> String {
     let mut lines: Vec<_> = list(&reply["schema"]).iter().map(table::text).collect();
     lines.extend(list(&reply["columns"]).iter().map(|line| table::text(line) + "."));
     for changes in list(&reply["tables"]) {
@@ -89,20 +97,20 @@ pub fn restore(db: &str, reply: &Value, only: Option<&str>, only_deleted: bool) 
             )
         }));
     }
-    lines.extend(releases(reply));
+    lines.extend(releases(reply).into_iter().chain(doubts(reply)));
     lines.push(if reply["lsn"].is_null() {
         format!("That was a preview: {db} is unchanged.")
     } else if reply["applied"] == true {
         let before = table::text(&reply["current"]["moment"]);
         let is_plain = |name: &str| name.chars().all(|sign| sign.is_alphanumeric() || sign == '_');
-        let narrow = only.map_or(String::new(), |name| match is_plain(name) {
+        let narrow = String::from_iter(only.iter().map(|name| match is_plain(name) {
             true => format!(" --table {name}"),
             false => format!(" --table '{}'", name.replace('\'', r"'\''")),
-        });
+        }));
         format!("Restored {db}. To undo that, and what is written after it: tidewater db restore {db} {before}{narrow}")
     } else if list(&reply["tables"]).iter().any(|it| it["left_out"].is_u64()) {
         format!("None of the deleted rows can be put back, so {db} is unchanged.")
-    } else if only.is_none() && !only_deleted && list(&reply["releases"]).is_empty() {
+    } else if only.is_empty() && !only_deleted && list(&reply["releases"]).is_empty() {
         format!("{db} is already as it was then.")
     } else {
         format!("There was nothing to put back, so {db} is unchanged.")

@@ -4,7 +4,8 @@
 //! | --- | --- |
 //! | `preview` | Say what would change, and change nothing |
 //! | `limit` | List up to this many rows of each table, as a [diff](super::diff) does. `after` is what is written |
-//! | `table`, `only_deleted` | Put back just that table, or just the rows that have been deleted |
+//! | `table`, `only_deleted` | Put back just a table or a list of tables, or just the rows that have been deleted |
+//! | `accept` | The names of the [doubts] in spite of which it is to go ahead |
 //! | `without_releases` | Leave out what these releases did to rows |
 //! | `with_releases` | Take the rows through these, though they lose values or differ |
 //! | `if_lsn` | A preview's `current.lsn`. It is a `CONFLICT` if the database has been written to since |
@@ -21,6 +22,7 @@
 //! `releases` has `{"version", "loses", "differs", "left_out", "tables"}` for each that changes the rows
 //! on their way. It `differs` if it gives them other values than it gave at the home. One of its
 //! tables `lacks` the dropped columns whose values didn't all arrive there.
+//! `doubts` has `{"name", "table", "reason", "accepted"}` for each doubt.
 //! `lsn` and `moment` are the database's afterwards, and null in a preview.
 //!
 //! An undo takes no option about deleted rows or releases. `restored` is then the state before the
@@ -34,6 +36,7 @@
 
 pub mod control;
 mod copies;
+mod doubts;
 mod files;
 mod refills;
 mod rekeyed;
@@ -50,6 +53,7 @@ use crate::{History, Shared, items, side_by_side, wait};
 use axum::Json;
 use axum::extract::State;
 use control::StopOnDrop;
+use doubts::Doubt;
 use files::{Files, Source, for_each_changed};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -79,7 +83,9 @@ pub(super) struct Options {
     #[serde(default)]
     preview: bool,
     limit: Option<usize>,
-    table: Option<String>,
+    table: Option<Tables>,
+    #[serde(default)]
+    accept: Vec<String>,
     #[serde(default)]
     only_deleted: bool,
     #[serde(default)]
@@ -90,11 +96,25 @@ pub(super) struct Options {
     id: Option<String>,
 }
 
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a table's name, or a list of names")]
+enum Tables {
+    One(String),
+    Many(Vec<String>),
+}
+
 pub(super) async fn post(
     State(history): State<History>,
     Segments(name): Segments<String>,
     Body(options): Body<Options>,
 ) -> Result<Json<Value>> {
+    doubts::check_names(&options.accept)?;
+    let tables = match &options.table {
+        None => Vec::new(),
+        Some(Tables::One(name)) => vec![name.clone()],
+        Some(Tables::Many(names)) if !names.is_empty() => names.clone(),
+        Some(_) => return Err(Code::BadRequest.error("`table` must name at least one table")),
+    };
     let id = options.id.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let running = match options.preview {
         true => Default::default(),
@@ -118,12 +138,13 @@ pub(super) async fn post(
         let read = control.router().sql(&name, Some(past.db), read, Forward::Allowed).await?;
         let restore = move |shared: &Shared| {
             let without_releases = &options.without_releases;
-            let scope = &Scope { table: options.table.clone(), only_deleted: options.only_deleted };
+            let scope = &Scope { tables, only_deleted: options.only_deleted };
             let listed = options.limit.unwrap_or(LEFT_ROWS).min(super::diff::MOST_ROWS);
             let undo = upgrade.as_ref().map(|upgrade| Undo { upgrade, listed });
             let source =
                 Source { shared, past: &past, without_releases, running: &running, scope, undo };
-            let job = Job { source, options: &options, scope, id: &id, unsure: Mutex::default() };
+            let (unsure, doubts) = Default::default();
+            let job = Job { source, options: &options, scope, id: &id, unsure, doubts };
             job.run(read.reply.position.lsn).map_err(|error| match error.code {
                 Code::TooLarge => too_large(&past, &error),
                 _ => error,
@@ -202,6 +223,8 @@ struct Job<'a> {
     id: &'a str,
     /// The attempts whose commit went unanswered.
     unsure: Mutex<Vec<Attempt>>,
+    /// Those of the latest plan.
+    doubts: Mutex<Vec<Doubt>>,
 }
 
 /// A plan, and the state that it replaces.
@@ -250,6 +273,7 @@ impl Job<'_> {
             "columns": summary.columns,
             "tables": Vec::from_iter(summary.tables.iter().map(|it| reply::table(it, is_listed))),
             "releases": files.releases,
+            "doubts": *self.doubts.lock(),
             "applied": lsn.is_some_and(|lsn| lsn != current.position().lsn),
             "lsn": lsn,
             "moment": lsn.map(|lsn| json::moment(past, lsn)),
@@ -270,7 +294,7 @@ impl Job<'_> {
         let (current, wanted) = (&files.current.connection, &files.wanted.connection);
         let listed = self.options.limit.unwrap_or(0).min(super::diff::MOST_ROWS);
         // An undo has kept to its scope in the wanted file.
-        let everything = const { &Scope { table: None, only_deleted: false } };
+        let everything = const { &Scope { tables: Vec::new(), only_deleted: false } };
         let scope = if files.undone.is_some() { everything } else { self.scope };
         Restore { current, wanted, scope, only, since, listed }
     }
@@ -278,7 +302,10 @@ impl Job<'_> {
     fn plan(&self, files: &Files, only: Option<&Keys>, sink: Sink<'_>) -> Result<Summary> {
         let since = since(self.source, files)?;
         let mut sink = |statement| self.source.running.check().and_then(|()| sink(statement));
-        self.restore(files, only, &since).plan(&mut sink)
+        let summary = self.restore(files, only, &since).plan(&mut sink)?;
+        let doubts = files.undone.as_ref().map_or(Vec::new(), |it| it.doubts.clone());
+        *self.doubts.lock() = doubts::mark_accepted(doubts, &self.options.accept);
+        Ok(summary)
     }
 
     /// Starts again if the home loses the transaction, as it does in an election. Every attempt
@@ -483,7 +510,7 @@ impl Job<'_> {
                 && !self.options.with_releases.contains(&release.version)
         };
         match Vec::from_iter(files.releases.iter().filter(blocks).map(|it| it.version))[..] {
-            [] => Ok(()),
+            [] => doubts::check(self.source.past, &self.doubts.lock()),
             ref blocking => Err(reply::in_the_way(self.source.past, blocking, &files.releases)),
         }
     }
@@ -518,8 +545,9 @@ impl Job<'_> {
         }
         let effect = match self.scope {
             Scope { only_deleted: true, .. } => "undoes only what those writes deleted",
-            Scope { table: Some(_), .. } => "undoes those writes too, in that table",
-            _ => "undoes those writes too",
+            scope if scope.is_everything() => "undoes those writes too",
+            Scope { tables, .. } if tables.len() == 1 => "undoes those writes too, in that table",
+            _ => "undoes those writes too, in those tables",
         };
         Err(Code::Conflict.error(format!(
             "{} has been written to since the preview: preview it again, or restore it anyway, \

@@ -103,7 +103,7 @@ pub fn never_upgraded(current: &Database, is_preview: bool) -> Value {
     json!({
         "restored": null, "upgraded": null, "current": json::state(current),
         "schema": [], "columns": [], "tables": [], "releases": [], "left": [], "notes": [],
-        "applied": false, "lsn": lsn, "moment": lsn.map(|lsn| json::moment(current, lsn)),
+        "doubts": [],        "applied": false, "lsn": lsn, "moment": lsn.map(|lsn| json::moment(current, lsn)),
     })
 }
 

@@ -15,5 +15,5 @@ cases! {
     wrong_read_at_a_time_during_a_reseed_gives_a_moved_databases_old_rows,
     wrong_replay_after_a_recovery_has_another_clock_than_the_home,
     wrong_undo_after_a_reseed_takes_the_upgrade_of_the_lost_history,
-    wrong_undo_after_a_stores_reseed_brings_back_a_row_whose_key_was_used fails with "[2, 20]",
+    wrong_undo_after_a_stores_reseed_brings_back_a_row_whose_key_was_used,
 }

@@ -20,6 +20,7 @@ mod wiped;
 
 pub use upgrade::Upgrade;
 
+use super::doubts::Doubt;
 use super::files::Source;
 use super::refills::Refills;
 use super::reuse::records_of;
@@ -65,6 +66,7 @@ pub struct Undo<'a> {
 #[derive(Default)]
 pub struct Findings {
     pub left: Vec<Left>,
+    pub doubts: Vec<Doubt>,
     /// Sentences.
     pub notes: Vec<String>,
     /// The tables that it depends on.
@@ -87,8 +89,8 @@ impl Undo<'_> {
         let mut copy = Copy::new(shared, Arc::new(state.clone()))?;
         let (empty, stored) =
             (OpenFile::new(shared, &copy.store)?, tables::stored(Some(app), state)?);
-        if !stored.iter().any(|it| source.scope.has(&it.name)) {
-            let table = source.scope.table.as_deref().unwrap_or_default();
+        let is_stored = |name: &&String| stored.iter().any(|it| it.name.eq_ignore_ascii_case(name));
+        if let Some(table) = source.scope.tables.iter().find(|it| !is_stored(it)) {
             return Err(Code::NotFound.error(format!("{} has no table {table}", state.name)));
         }
         let Some(sides) = self.upgrade.sides(shared, app)? else {
@@ -101,9 +103,10 @@ impl Undo<'_> {
         let current = OpenFile::new(shared, &copy.store)?;
         let (wanted, tried) = work.revert(&copy, &current.connection)?;
         let notes = work.notes(&sides, &stored, &tried)?;
+        let doubts = work.doubts(&tried)?;
         let mut left = work.left(tried)?;
         left.extend(work.left_in_dropped(&sides, &stored, self.listed)?);
-        Ok(([current, wanted], Findings { left, notes, read }))
+        Ok(([current, wanted], Findings { left, doubts, notes, read }))
     }
 }
 
@@ -367,9 +370,18 @@ impl<'a> Work<'a> {
         Ok(wait(try_join_all(written))?.contains(&true))
     }
 
-    fn crosses_a_reseed(&self) -> Result<bool> {
-        let span = [&self.upgrade.after, self.state];
-        Ok(!records_of(self.source.shared, span, |it| matches!(it, Event::Reseed(_)))?.is_empty())
+    fn doubts(&self, tried: &[Tried]) -> Result<Vec<Doubt>> {
+        let (span, version) = ([&self.upgrade.after, self.state], self.upgrade.version);
+        let reseeds = records_of(self.source.shared, span, |it| matches!(it, Event::Reseed(_)))?;
+        let written = self.tables.iter().zip(tried).filter(|it| it.1.reverted > 0);
+        let doubt = |name: &String| {
+            let reason = format!(
+                "A reseed since version {version} hides some writes, so a row of {name} goes back \
+                 even if those changed it and changed it back, or used its key"
+            );
+            Doubt::new("reseed", name, reason)
+        };
+        Ok(written.filter(|_| !reseeds.is_empty()).map(|it| doubt(&it.0.rows.table.name)).collect())
     }
 
     fn notes(&self, sides: &Sides, stored: &[Table], tried: &[Tried]) -> Result<Vec<String>> {
@@ -406,12 +418,6 @@ impl<'a> Work<'a> {
                 }
             }
         }
-        if tried.iter().any(|it| it.reverted > 0) && self.crosses_a_reseed()? {
-            notes.push(format!(
-                "A reseed since version {version} shows only the outcome of the writes that it stands \
-                 for. A row goes back even if those changed it and changed it back, or used its key"
-            ));
-        }
         notes.retain(|note| !note.contains(HIDDEN));
         notes.dedup();
         Ok(notes)
@@ -430,7 +436,7 @@ fn reused(
         refilling.extend(app.effects(version)?.refills(table.id).then_some(version));
     }
     if !refilling.is_empty() {
-        let scope = &Scope { table: Some(table.name.clone()), ..Scope::default() };
+        let scope = &Scope { tables: vec![table.name.clone()], ..Scope::default() };
         let upgrades = Upgrades::between(source.shared, span, scope)?;
         refills = Refills::find(Source { scope, ..source }, span[1], &upgrades, &refilling)?;
     }
