@@ -12,7 +12,7 @@ special cases are gone: the flag that was set from outside, and the check for a 
 
 **Cost.** A takeover takes one more commit before records flow, and adds a range to `head` for good.
 
-**Still open.** Until that commit, another node still calls the store's older snapshot the newest, so the newest id can fall for a few seconds:
+**What was left,** until [the newest snapshot was confirmed](../newest-snapshot.md). Before that commit, another node called the store's older snapshot the newest, so the newest id could fall for a few seconds:
 `wrong_snapshot_falls_if_its_only_witness_goes_with_the_store`. Only the dead node and the store knew of the later one.
 
 **Tried and thrown away.** A query of the present also asked the committer that `head` names what it had heard, and waited for a takeover if that node was silent. After a committer was

@@ -22,7 +22,7 @@ use tidewater_net::{Net, Service};
 use tokio::time::Instant;
 
 /// A running node reads `head` every second. A longer gap than this is a stall or an outage.
-const LONGEST_GAP: Duration = Duration::from_secs(3);
+pub(crate) const LONGEST_GAP: Duration = Duration::from_secs(3);
 const ANSWER_TIME: Duration = Duration::from_secs(1);
 
 /// One lake node's answer to another.
@@ -31,6 +31,24 @@ pub(crate) struct Word {
     pub heard: Heard,
     is_sure: bool,
     has_run_on: bool,
+}
+
+impl Word {
+    /// Whether the committer that `head` names stands behind it, if this is that node's answer.
+    pub fn confirms(&self, head: &Head) -> bool {
+        self.is_sure && self.has_run_on && self.heard.snapshot >= head.snapshot
+    }
+}
+
+/// How far this node has come as the committer. See [`crate::newest`].
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Reign {
+    /// Another node may have given out ids that this one has not heard of, so its next commit must jump.
+    #[default]
+    Unbegun,
+    /// Its ids have jumped to this snapshot, and the other nodes may not know that yet.
+    Since(SnapshotId),
+    Known,
 }
 
 pub(crate) struct Canvass {
@@ -48,7 +66,10 @@ struct Knowledge {
     first_seen: Option<SnapshotId>,
     /// Whether ids have jumped, or have had no need to, since this node started.
     has_run_on: bool,
+    /// Whether a commit has failed here since the newest snapshot that this node has seen.
     has_failed_to_commit: bool,
+    last_seen: SnapshotId,
+    reign: Reign,
 }
 
 impl Knowledge {
@@ -75,10 +96,13 @@ impl Canvass {
         if head.lineage.is_some() {
             known.has_run_on |= head.snapshot > *known.first_seen.get_or_insert(head.snapshot);
         }
+        known.has_failed_to_commit &= head.snapshot <= known.last_seen;
+        known.last_seen = head.snapshot.max(known.last_seen);
     }
 
     pub fn committed(&self) {
-        self.knowledge.lock().has_run_on = true;
+        let mut known = self.knowledge.lock();
+        (known.has_run_on, known.has_failed_to_commit) = (true, false);
     }
 
     pub fn failed_to_commit(&self) {
@@ -89,9 +113,31 @@ impl Canvass {
         self.knowledge.lock().has_run_on
     }
 
-    pub fn word(&self, heard: Heard) -> Word {
+    pub fn has_failed_to_commit(&self) -> bool {
+        self.knowledge.lock().has_failed_to_commit
+    }
+
+    pub fn reign(&self) -> Reign {
+        self.knowledge.lock().reign
+    }
+
+    pub fn set_reign(&self, reign: Reign) {
+        self.knowledge.lock().reign = reign;
+    }
+
+    /// It does nothing if the reign that began with this snapshot has ended meanwhile.
+    pub fn establish_reign(&self, first: SnapshotId) {
+        let mut known = self.knowledge.lock();
+        if known.reign == Reign::Since(first) {
+            known.reign = Reign::Known;
+        }
+    }
+
+    /// The node that `head` names as the committer has run on only once its reign is known.
+    pub fn word(&self, heard: Heard, is_committer: bool) -> Word {
         let known = self.knowledge.lock();
-        Word { heard, is_sure: known.is_sure(), has_run_on: known.has_run_on }
+        let is_settled = !is_committer || known.reign == Reign::Known || known.has_failed_to_commit;
+        Word { heard, is_sure: known.is_sure(), has_run_on: known.has_run_on && is_settled }
     }
 
     /// Raises `heard` to what others know, if this node may have missed some of it. Fails if it still
@@ -105,12 +151,15 @@ impl Canvass {
         let mut last = self.last.lock().await;
         if last.is_none_or(|began| began <= asked) {
             *last = Some(Instant::now());
-            let (mut words, mut by_edges) =
-                futures::join!(self.ask_lake_nodes(), ask_edges(&self.net));
+            let was_sure = is_sure();
+            let (words, mut by_edges) = futures::join!(self.ask_lake_nodes(), ask_edges(&self.net));
             let (mut known, mut heard) = (self.knowledge.lock(), heard.lock());
+            // A silent node may have taken over in the time that this one has missed.
+            if !was_sure && words.iter().any(Option::is_none) {
+                known.reign = Reign::Unbegun;
+            }
             by_edges.has_run_on &= known.has_failed_to_commit;
-            words.push(by_edges);
-            for word in words {
+            for word in words.into_iter().flatten().chain([by_edges]) {
                 *heard = word.heard.max(*heard);
                 known.sure_at = word.is_sure.then(now).or(known.sure_at);
                 known.has_run_on |= word.is_sure && word.has_run_on;
@@ -124,13 +173,19 @@ impl Canvass {
         })
     }
 
-    async fn ask_lake_nodes(&self) -> Vec<Word> {
-        let (net, config) = (&self.net, self.net.config());
-        let ask = async |node: NodeId| {
-            net.call(node, Service::Lake, &Call::Word, answer_time(net, node)).await.ok()
-        };
-        let others = config.with_role(Role::Lake).map(|it| it.id).filter(|id| *id != net.me());
-        join_all(others.map(ask).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    pub async fn ask(&self, node: NodeId) -> Option<Word> {
+        self.net.call(node, Service::Lake, &Call::Word, answer_time(&self.net, node)).await.ok()
+    }
+
+    pub async fn have_all_heard_of(&self, snapshot: SnapshotId) -> bool {
+        let has_heard = |word: Option<Word>| word.is_some_and(|it| it.heard.snapshot >= snapshot);
+        self.ask_lake_nodes().await.into_iter().all(has_heard)
+    }
+
+    async fn ask_lake_nodes(&self) -> Vec<Option<Word>> {
+        let (me, config) = (self.net.me(), self.net.config());
+        let others = config.with_role(Role::Lake).map(|it| it.id).filter(|id| *id != me);
+        join_all(others.map(|node| self.ask(node)).collect::<Vec<_>>()).await
     }
 }
 

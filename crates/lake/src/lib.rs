@@ -20,6 +20,7 @@ pub mod layout;
 mod leases;
 pub mod manifest;
 mod needed;
+mod newest;
 mod node;
 mod objects;
 mod options;

@@ -1,6 +1,6 @@
 //! The shell around [`protocol::Node`]: it feeds it calls and time, and does its I/O.
 
-use crate::canvass::{Canvass, ask_edges};
+use crate::canvass::{Canvass, Reign, ask_edges};
 use crate::files::{Columns, bundle, encode_fresh, log};
 use crate::idle::Idle;
 use crate::inherited::Held;
@@ -77,6 +77,9 @@ pub(crate) async fn run(lake: Lake, mut calls: mpsc::Receiver<Incoming>) {
             _ = ticks.tick() => Input::Tick,
         };
         node.stands_aside = lake.stands_aside.load(Relaxed);
+        if lake.objects.canvass.as_ref().is_some_and(|it| it.reign() == Reign::Unbegun) {
+            node.owe_a_jump();
+        }
         let is_read = matches!(input, Input::Head(_));
         let now = Now { wall: lake.options.now(), elapsed: started.elapsed() };
         node.step(input, now, &mut out);
@@ -181,8 +184,10 @@ impl Lake {
                 Some(Input::Offer(call.responder, *offer))
             }
             Call::Word => {
-                let heard = self.objects.latest().heard().max(*self.objects.heard.lock());
-                call.reply(&self.objects.canvass.as_ref()?.word(heard));
+                let head = self.objects.latest();
+                let heard = head.heard().max(*self.objects.heard.lock());
+                let is_committer = head.committer == self.net.me();
+                call.reply(&self.objects.canvass.as_ref()?.word(heard, is_committer));
                 None
             }
             Call::Wake => {
@@ -231,9 +236,13 @@ impl Lake {
             }
             Output::PutHead(commit) => {
                 let (began, head) = (Instant::now(), commit.state.head.clone());
+                let is_first = head.has_jumped() || head.snapshot == SnapshotId(1);
+                let new_reign = self.objects.canvass.as_ref().filter(|_| is_first);
+                new_reign.inspect(|canvass| canvass.set_reign(Reign::Unbegun));
                 let put = logged("commit", self.objects.commit(commit).await);
                 match put {
                     Some(Some(_)) => {
+                        new_reign.inspect(|canvass| self.begin_reign(canvass, head.snapshot));
                         metrics::histogram!("tidewater_lake_commit_seconds")
                             .record(began.elapsed());
                         metrics::gauge!("tidewater_lake_snapshot").set(head.snapshot.0 as f64);

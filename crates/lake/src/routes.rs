@@ -17,6 +17,7 @@ impl Lake {
 }
 
 async fn status(State(lake): State<Lake>) -> Result<Json<Status>> {
+    lake.confirmed_head().await?;
     lake.status().await.map(Json)
 }
 

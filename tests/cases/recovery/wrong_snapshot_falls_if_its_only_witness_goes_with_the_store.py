@@ -1,7 +1,7 @@
 """The newest snapshot's id falls, if the store goes back a moment and the committer dies."""
 
 # The other lake nodes must miss a commit. They rightly refuse if they have been away for 3 s, so
-# a try that was too slow for that is made again.
+# a try that was too slow for that is made again. On a slow machine all may be, and then it shows nothing.
 
 import signal
 import time

@@ -26,7 +26,7 @@ pub(super) struct Committer<Caller> {
     me: NodeId,
     cluster: ClusterId,
     shards: u32,
-    has_committed: bool,
+    pub has_committed: bool,
     /// The cluster has had a lake, and nobody knows how far its ids went.
     pub replaces_a_lake: bool,
     /// The `head` to build on, while this node is the committer. No tag means an empty lake.

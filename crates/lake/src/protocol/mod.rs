@@ -199,6 +199,11 @@ impl<Caller> Node<Caller> {
         self.store_check.hear(heard);
     }
 
+    /// Makes the ids jump in this node's next commit, as they do in its first.
+    pub fn owe_a_jump(&mut self) {
+        self.committer.has_committed = false;
+    }
+
     pub fn step(&mut self, input: Input<Caller>, now: Now, out: &mut Vec<Output<Caller>>) {
         let earlier = out.len();
         match input {

@@ -39,7 +39,10 @@ impl Lake {
             };
             view_of(&self.objects, &head, snapshot).await
         };
-        self.once_complete(moment, resolve).await
+        match moment {
+            Some(_) => self.once_complete(moment, resolve).await,
+            None => self.resolve_from(self.confirmed_head().await?, None, resolve).await,
+        }
     }
 
     /// Its snapshot is the first in which that time was complete, which never changes.
@@ -81,6 +84,15 @@ impl Lake {
                 newest => newest?,
             };
         }
+        self.resolve_from(head, moment, resolve).await
+    }
+
+    async fn resolve_from<T, Resolve: Future<Output = Outcome<T>>>(
+        &self,
+        mut head: Arc<Head>,
+        moment: Option<Moment>,
+        resolve: impl Fn(Arc<Head>) -> Resolve,
+    ) -> Result<T> {
         let hopeless = match moment {
             Some(Moment::Time(time)) => time > self.options.now().plus(self.options.patience),
             // Any snapshot whose number has been given out is in the newest `head`.
@@ -134,7 +146,7 @@ impl Lake {
         let resolve = |head: Arc<Head>| async move {
             view_of(&self.objects, &head, head.shredded_snapshot()).await
         };
-        self.once_complete(None, resolve).await
+        self.resolve_from(self.confirmed_head().await?, None, resolve).await
     }
 
     /// The error for its readers, if the newest shredded snapshot lacks rows that have long been in the lake.
@@ -234,7 +246,7 @@ impl Lake {
             .collect())
     }
 
-    /// Reads `head`, so that no node ever reports an older snapshot than another has.
+    /// Reads `head`. It doesn't wait for a committer, so that it can report on a lake that has none.
     pub async fn status(&self) -> Result<Status> {
         let head = self.objects.newest().await?;
         let (totals, slowest) = (head.totals(), self.slowest_group(&head).await);
