@@ -89,6 +89,10 @@ pub struct Grant {
     pub expires_at: Option<Timestamp>,
 }
 
+/// Marks a request whose token may have been revoked for longer than a lease, without this node's knowledge.
+#[derive(Clone, Copy)]
+pub struct MayBeRevoked;
+
 impl Grant {
     /// Every caller of a cluster that needs no tokens.
     pub const UNCHECKED: Self = Self {

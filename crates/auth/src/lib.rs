@@ -12,7 +12,7 @@ mod proof;
 mod revoked;
 
 pub use authority::Authority;
-pub use grant::{Grant, Scope};
+pub use grant::{Grant, MayBeRevoked, Scope};
 pub use id::TokenId;
 pub use keys::{baton_key, generate_keys, retire_old_keys, rotate_keys};
 pub use life::Life;

@@ -15,7 +15,8 @@ use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tidewater_auth::Grant;
+use tidewater_auth::{Grant, MayBeRevoked};
+use tidewater_model::lease::NEEDS_KEYS;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{Code, Error, Result, Version, limits};
 
@@ -116,8 +117,13 @@ struct Vouch {
 
 async fn vouch(
     State(control): State<Control>,
+    may_be_revoked: Option<Extension<MayBeRevoked>>,
     Body(Vouch { region, proof }): Body<Vouch>,
 ) -> Reply {
+    if may_be_revoked.is_some() && proof.is_none() {
+        let message = format!("this edge has no lease and vouched for nothing, {NEEDS_KEYS}");
+        return Err(Code::Forbidden.error(message));
+    }
     reply(control.vouch(region, proof.as_deref()).await)
 }
 

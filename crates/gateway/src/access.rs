@@ -66,10 +66,24 @@ pub fn is_for_lake(path: &str) -> bool {
         || path.strip_suffix("/erase").is_some_and(is_database)
 }
 
-/// Whether an edge takes a token for this route only while it has a lease. The exceptions show and mend
-/// that lack, or go to a lake node, which checks the token for itself.
-pub fn needs_lease(path: &str) -> bool {
-    !["/metrics", "/v1/status", "/v1/cluster/vouch"].contains(&path) && !is_for_lake(path)
+/// What an edge asks of a token while it has no lease, and so can't tell which are revoked.
+pub enum WithoutLease {
+    Refused,
+    /// The token must be younger than a lease, and then so is any revocation of it. These routes show the lack.
+    NewToken,
+    /// The route also takes a proof that the caller has the cluster's keys. It mends the lack.
+    NewTokenOrProof,
+    /// A lake node checks the token for itself.
+    PassedOn,
+}
+
+pub fn without_lease(path: &str) -> WithoutLease {
+    match path {
+        "/metrics" | "/v1/status" => WithoutLease::NewToken,
+        "/v1/cluster/vouch" => WithoutLease::NewTokenOrProof,
+        _ if is_for_lake(path) => WithoutLease::PassedOn,
+        _ => WithoutLease::Refused,
+    }
 }
 
 /// An app's changes.

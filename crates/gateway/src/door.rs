@@ -1,5 +1,6 @@
 //! Decides who answers a request. None of its body is kept until its token is checked.
 
+use crate::access::WithoutLease;
 use crate::admission::{Admission, NO_DATABASE};
 use crate::audit::{Audit, Audited};
 use crate::body::{RequestBody, STALL_TIME};
@@ -16,11 +17,11 @@ use futures::{StreamExt, stream};
 use hyper::{Method, Request};
 use std::io;
 use std::sync::Arc;
-use tidewater_auth::Authority;
+use tidewater_auth::{Authority, MayBeRevoked};
 use tidewater_catalog::Router;
 use tidewater_model::config::Role;
 use tidewater_model::limits::REQUEST_BYTES;
-use tidewater_model::{Code, Result};
+use tidewater_model::{Code, Result, Timestamp};
 use tidewater_net::Net;
 use tokio::sync::oneshot;
 use tower::ServiceExt;
@@ -28,6 +29,7 @@ use tower_http::timeout::TimeoutBody;
 
 pub struct Door {
     is_dev: bool,
+    lease: std::time::Duration,
     authority: Authority,
     audit: Audit,
     admission: Arc<Admission>,
@@ -52,6 +54,7 @@ impl Door {
         let is_edge = net.my_config().role == Role::Edge;
         Ok(Self {
             is_dev: net.config().dev.is_some(),
+            lease: net.config().lease,
             databases: Arc::new(Databases::new(
                 router,
                 authority.clone(),
@@ -137,7 +140,8 @@ impl Door {
         }
         Err(Code::Unavailable.error(
             "this edge has reached neither the lake nor the catalog within its lease, so it can't \
-             tell which tokens are revoked: use another node",
+             tell which tokens are revoked: use another node. For its status or metrics, sign a new \
+             token with `tidewater token create --admin --keys FOLDER`",
         ))
     }
 
@@ -151,9 +155,19 @@ impl Door {
         if let Some(check) = need {
             let grant = self.authority.verify(access::token(uri.path(), request.headers()))?;
             check(&grant)?;
-            if access::needs_lease(uri.path()) && self.authority.lacks_edge_lease() {
-                self.wait_for_lease().await?;
-                self.authority.verify(access::token(uri.path(), request.headers()))?;
+            if self.authority.lacks_edge_lease() {
+                let is_new = Timestamp::now().since(grant.issued_at) < self.lease;
+                match access::without_lease(uri.path()) {
+                    WithoutLease::PassedOn => {}
+                    WithoutLease::NewToken | WithoutLease::NewTokenOrProof if is_new => {}
+                    WithoutLease::NewTokenOrProof => {
+                        _ = request.extensions_mut().insert(MayBeRevoked)
+                    }
+                    WithoutLease::NewToken | WithoutLease::Refused => {
+                        self.wait_for_lease().await?;
+                        self.authority.verify(access::token(uri.path(), request.headers()))?;
+                    }
+                }
             }
             request.extensions_mut().insert(grant);
             _turn = Some(self.admission.admit_call()?);
