@@ -18,7 +18,7 @@ use tidewater_schema::following::tells_row;
 pub struct Keys {
     /// A restated row counts as an insert, since it leaves no key.
     made: HashSet<(Version, TableId, Op)>,
-    /// The databases that made those of them that are updates or deletes.
+    /// The databases that made them.
     writers: HashMap<(Version, TableId), BTreeSet<DbId>>,
     /// The upgrades that changed a table's older rows, which had the key of the record before.
     upgrades: HashMap<TableId, BTreeSet<(Version, DbId, Lsn)>>,
@@ -29,9 +29,7 @@ impl Keys {
         if let Finding::Change(change) = what {
             let op = if row.is_restated() { Op::Insert } else { change.op };
             self.made.insert((row.version, change.table, op));
-            if op != Op::Insert {
-                self.writers.entry((row.version, change.table)).or_default().insert(*db);
-            }
+            self.writers.entry((row.version, change.table)).or_default().insert(*db);
             if row.cause == Some(Cause::Upgrade) && op != Op::Insert {
                 self.upgrades.entry(change.table).or_default().insert((row.version, *db, row.lsn));
             }
@@ -49,9 +47,7 @@ impl Keys {
                 return Ok(true);
             }
             let stored = lake.version(app.app, version).await?;
-            let is_told =
-                |it| tells_row(table, it, op) || (op == Op::Insert && has_key_of(table, it));
-            Ok(stored.schema.table(table.id).is_none_or(is_told))
+            Ok(stored.schema.table(table.id).is_none_or(|it| tells_row(table, it, op)))
         };
         let mut untold = HashMap::<_, BTreeSet<_>>::new();
         for (version, table, op) in self.made {
@@ -59,7 +55,9 @@ impl Keys {
             if tells(table, version, op).await? {
                 continue;
             }
-            if !tells(table, version, Op::Insert).await? {
+            let stored = lake.version(app.app, version).await?;
+            let has_key = |it| tells_row(table, it, Op::Insert) || has_key_of(table, it);
+            if !stored.schema.table(table.id).is_none_or(has_key) {
                 return Err(refusal(table, version));
             }
             for db in &self.writers[&(version, table.id)] {
@@ -99,8 +97,7 @@ impl Keys {
     }
 }
 
-/// Whether a whole row has values for the followed key. Another row may share them, but loading the table
-/// again would give just those same rows. A later delete of either is still refused.
+/// Whether a whole row has values for the followed key. Another row may share them.
 fn has_key_of(followed: &Table, stored: &Table) -> bool {
     let key = &followed.primary_key;
     !key.is_empty() && key.iter().all(|id| stored.columns.iter().any(|it| it.id == *id))

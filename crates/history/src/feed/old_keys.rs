@@ -9,7 +9,7 @@ use tidewater_model::changes::{Key, Op, Row};
 use tidewater_model::schema::{Column, Table};
 use tidewater_model::{DbId, Lsn, Moment, Result, TableId, ValueRef, Version};
 
-/// If one window changes more older rows of a database's table, its consumer loads the tables again.
+/// If one window changes more rows of a database's table, its consumer loads the tables again.
 const MOST_ROWS: usize = 100_000;
 
 /// A change's record, and its place in that.
@@ -21,7 +21,7 @@ type Identity = (Option<i64>, Vec<u8>);
 pub type OldKeys = HashMap<Place, Fields>;
 
 /// Those of the deletes, and the updates that changed the key of `table`, which a database made under
-/// `versions`. `None` if one isn't known, or if to delete by it would take another row too.
+/// `versions`. `None` if one isn't known, or if any of its changes is of a key that another row shares.
 pub async fn find(
     lake: &Lake,
     window: Window,
@@ -35,8 +35,14 @@ pub async fn find(
     let mut key = table.columns.clone();
     key.retain(|it| table.primary_key.contains(&it.id));
     let search = Search { lake, from, to, table: table.id, key };
-    let Some(old) = search.old_keys(versions).await? else { return Ok(None) };
-    Ok((old.is_empty() || search.are_unshared(&old).await?).then_some(old))
+    let Some(Touched { old, new }) = search.touched(versions).await? else { return Ok(None) };
+    Ok(search.are_unshared(&old, &new).await?.then_some(old))
+}
+
+/// The followed keys that changes took rows from, and those that they wrote rows under.
+struct Touched {
+    old: OldKeys,
+    new: HashMap<Place, Fields>,
 }
 
 struct Search<'a> {
@@ -48,7 +54,8 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    async fn old_keys(&self, versions: &BTreeSet<Version>) -> Result<Option<OldKeys>> {
+    async fn touched(&self, versions: &BTreeSet<Version>) -> Result<Option<Touched>> {
+        let mut written = HashMap::new();
         let (mut found, mut of_older_rows) = (OldKeys::new(), HashMap::new());
         let mut note = |place: Place, new: Option<Fields>, old: Fields| {
             found.extend((new.as_ref() != Some(&old)).then_some((place, old)));
@@ -58,10 +65,16 @@ impl Search<'_> {
         while let Some(rows) = changes.try_next().await? {
             for row in rows {
                 let before = last.replace(row.clone()).filter(|it| it.key() == row.key());
-                if row.op == Op::Insert || !versions.contains(&row.version) {
+                if !versions.contains(&row.version) {
                     continue;
                 }
                 let (place, new) = ((row.lsn, row.sequence), self.key_of(&row));
+                written.extend(new.clone().map(|key| (place, key)));
+                if written.len() > MOST_ROWS {
+                    return Ok(None);
+                } else if row.op == Op::Insert {
+                    continue;
+                }
                 let held = match before.map(|it| self.key_of(&it)) {
                     _ if row.op == Op::Update && new.is_none() => return Ok(None),
                     Some(None) => return Ok(None),
@@ -93,12 +106,16 @@ impl Search<'_> {
                 }
             }
         }
-        Ok(of_older_rows.is_empty().then_some(found))
+        Ok(of_older_rows.is_empty().then_some(Touched { old: found, new: written }))
     }
 
-    /// Whether no other row had each of these keys as its row left it.
-    async fn are_unshared(&self, old: &OldKeys) -> Result<bool> {
-        let sought: HashSet<_> = old.values().filter(|it| !self.has_null(it)).collect();
+    /// Whether no other row had each of these keys as its row left it or was written under it.
+    async fn are_unshared(&self, old: &OldKeys, new: &HashMap<Place, Fields>) -> Result<bool> {
+        let keys = old.values().chain(new.values());
+        let sought: HashSet<_> = keys.filter(|it| !self.has_null(it)).collect();
+        if sought.is_empty() {
+            return Ok(true);
+        }
         let sought_in = |row: &StoredRow| sought.get(&self.key_of(row)?).copied();
         let (mut holders, mut steps) = (HashMap::new(), Vec::new());
         let older = self.from.iter().map(|it| (self.lake.rows(it, self.table), true));
@@ -122,7 +139,8 @@ impl Search<'_> {
         Ok(steps.into_iter().all(|(place, step, key)| {
             let rows = rows_with.entry(key).or_default();
             *rows += step;
-            *rows == 0 || step > 0 || !place.is_some_and(|it| old.contains_key(&it))
+            let (alone, changes) = if step > 0 { (1, new) } else { (0, old) };
+            *rows == alone || !place.is_some_and(|it| changes.contains_key(&it))
         }))
     }
 
