@@ -34,7 +34,8 @@ impl Loader {
     /// Only each key's last change is made. It may clash with another row on a unique value, but
     /// then that row is out of date, and its own turn is still to come. A whole table loses no row.
     pub fn write(&mut self, connection: &Connection, room: &mut usize) -> Result<bool> {
-        let (columns, sql) = written_columns(connection, &self.table)?;
+        let (columns, sql) = written_columns(connection, &self.table, false)?;
+        let (all_columns, all_sql) = written_columns(connection, &self.table, true)?;
         // Only a release can have left a value stale.
         let mut formulas = None;
         if self.table.id.belongs_to_app() && columns.iter().any(|it| it.generated.is_some()) {
@@ -49,24 +50,33 @@ impl Loader {
             return Ok(true);
         }
         let on_conflict = if self.are_changes { "REPLACE" } else { "ABORT" };
-        let mut insert = connection.prepare(&sql.insert(1, on_conflict)).map_err(failed)?;
+        let mut computing = connection.prepare(&sql.insert(1, on_conflict)).map_err(failed)?;
+        let mut copying = None;
+        if all_columns.len() > columns.len() {
+            copying = Some(connection.prepare(&all_sql.insert(1, on_conflict)).map_err(failed)?);
+        }
         let mut delete = connection.prepare(&sql.delete()).map_err(failed)?;
         while *room > 0 {
             let Some(row) = self.rows.next().transpose()? else { return Ok(true) };
             if matches!(self.rows.peek(), Some(Ok(next)) if next.key() == row.key()) {
                 continue;
             }
-            let stored = if row.op == Op::Delete { Vec::new() } else { row.values(&columns) };
-            let mended =
-                formulas.as_ref().filter(|_| !stored.is_empty()).and_then(|it| it.mend(&stored));
+            // A row has a cause if 0.4.0 or later wrote it, and then the lake has each stored value as
+            // the home computed it. Today's SQLite might compute another, once a fault has been mended.
+            let (insert, columns, formulas) = match &mut copying {
+                Some(copying) if row.cause.is_some() => (copying, &all_columns, None),
+                _ => (&mut computing, &columns, formulas.as_ref()),
+            };
+            let stored = if row.op == Op::Delete { Vec::new() } else { row.values(columns) };
+            let mended = formulas.filter(|_| !stored.is_empty()).and_then(|it| it.mend(&stored));
             let stored =
                 mended.as_ref().map_or(stored, |it| it.iter().map(Value::as_ref).collect());
             let (statement, values) = match (row.op, row.key()) {
                 (Op::Delete, key) => (&mut delete, key_values(key)),
-                _ if self.table.without_rowid => (&mut insert, stored),
+                _ if self.table.without_rowid => (insert, stored),
                 // The table is an older version's, and has lost its rowids since.
-                (_, Key::Primary(_)) => (&mut insert, [vec![ValueRef::Null], stored].concat()),
-                (_, key) => (&mut insert, [key_values(key), stored].concat()),
+                (_, Key::Primary(_)) => (insert, [vec![ValueRef::Null], stored].concat()),
+                (_, key) => (insert, [key_values(key), stored].concat()),
             };
             *room = room.saturating_sub(cost(&values));
             let mut run =
@@ -84,12 +94,21 @@ impl Loader {
 }
 
 /// The columns that take the lake's values. SQLite works out the other generated ones again.
-fn written_columns(connection: &Connection, table: &Table) -> Result<(Vec<Column>, TableSql)> {
-    let copied = match table.columns.iter().any(|it| it.generated == Some(Generated::Stored)) {
+fn written_columns(
+    connection: &Connection,
+    table: &Table,
+    with_all_stored: bool,
+) -> Result<(Vec<Column>, TableSql)> {
+    let is_stored = |column: &Column| column.generated == Some(Generated::Stored);
+    let copied = match !with_all_stored && table.columns.iter().any(is_stored) {
         true => copied_columns(connection, &table.name)?,
         false => Vec::new(),
     };
-    let is_written = |column: &Column| column.generated.is_none() || copied.contains(&column.name);
+    let is_written = |column: &Column| {
+        column.generated.is_none()
+            || (with_all_stored && is_stored(column))
+            || copied.contains(&column.name)
+    };
     let (columns, others): (Vec<_>, Vec<_>) = table.columns.iter().cloned().partition(is_written);
     let place = |id| columns.iter().position(|column| column.id == id);
     let key = table.primary_key.iter().copied().filter_map(place).collect();

@@ -141,13 +141,13 @@ fn a_moment_that_a_later_constraint_rejects_can_be_forked_into_its_app() {
 }
 
 #[test]
-fn a_copy_keeps_what_like_gave_and_computes_other_stored_values_again() {
+fn the_past_keeps_each_stored_value_and_a_copy_keeps_what_like_gave() {
     let cluster = cluster(1);
     let client = cluster.client();
     let table = "CREATE TABLE t(code, matches AS (code LIKE 'a%'), small AS (matches) STORED,
         size AS (length(code)) STORED)";
     client.publish("field", 1, table).unwrap();
-    // As a case-sensitive session and a stale lake of an earlier version of Tidewater have left it.
+    // As a case-sensitive session, and a fault of SQLite that has been mended since, have left it.
     let import = begin_import(&client, "acme");
     assert_eq!(
         add(&client, &import, 1, "INSERT INTO t(code, small, size) VALUES ('ABC', 0, 9)"),
@@ -155,10 +155,11 @@ fn a_copy_keeps_what_like_gave_and_computes_other_stored_values_again() {
     );
     client.patiently(|client| client.put(&import, json!({}))).unwrap();
 
-    let (read, kept) = ("SELECT small, size FROM t", json!([[0, 3]]));
-    assert_eq!(rows_at(&client, "acme", &now(), read), kept);
+    let read = "SELECT small, size FROM t";
+    assert_eq!(client.sql("acme", read).unwrap(), json!([[0, 9]]));
+    assert_eq!(rows_at(&client, "acme", &now(), read), json!([[0, 9]]));
     printed(&cluster, &["db", "create", "copy", "--region", REGIONS[0], "--from", "acme"]);
-    assert_eq!(client.sql("copy", read).unwrap(), kept);
+    assert_eq!(client.sql("copy", read).unwrap(), json!([[0, 3]]));
     for write in ["INSERT INTO t VALUES ('b')", "UPDATE t SET code = 'b'", "DELETE FROM t"] {
         let script = format!("PRAGMA case_sensitive_like = ON; {write}");
         assert!(client.script("acme", &script).unwrap_err().message.contains("uses LIKE"));
