@@ -53,6 +53,12 @@ impl Control {
         }
     }
 
+    /// Follows a reseed of the group. A mark that fast clocks dated would otherwise stop it at its next restart.
+    pub async fn give_up_later_marks(&self, group: GroupId, reseeded_at: Timestamp) -> Result<()> {
+        let sql = Sql::new("DELETE FROM marks WHERE id = ? AND mark > ?");
+        self.catalog().write([sql.bind(group).bind(reseeded_at)]).await.map(drop)
+    }
+
     /// The catalog's own mark must not queue behind the others, which wait for the catalog.
     pub(crate) async fn read_marks(self) {
         let (is_catalog, is_home) = (|id| id == GroupId::CATALOG, |id| id != GroupId::CATALOG);
@@ -83,7 +89,7 @@ impl Control {
         let none = groups.iter().map(|group| (*group, Timestamp(0))).collect();
         let (recent, marks) = futures::join!(self.share_recent_marks(none), self.marks_of(groups));
         // The second call may end a group's wait.
-        for call in recent.map(NodeCall::RecentMarks).into_iter().chain([NodeCall::Marks(marks?)]) {
+        for call in [NodeCall::RecentMarks(recent), NodeCall::Marks(marks?)] {
             self.call_node(self.net().me(), &call, Timeouts::COMMIT).await?;
         }
         Ok(())
@@ -133,9 +139,10 @@ impl Control {
         let marks: Vec<_> =
             trusted.filter_map(|it| it.sender).map(|it| (it.group, it.mark)).collect();
         let news: Vec<_> = marks.iter().filter(|mark| !left.contains(mark)).copied().collect();
-        if news.is_empty() || self.share_recent_marks(news).await.is_some() {
-            *left = marks;
+        if !news.is_empty() {
+            self.share_recent_marks(news).await;
         }
+        *left = marks;
     }
 
     async fn leave_marks(&self, left: &mut Vec<(GroupId, Timestamp)>) -> Result<()> {

@@ -91,10 +91,15 @@ impl Rifts {
 
     fn seek_witness(&mut self, env: &mut Env, replica: &Replica, log: &mut Log) {
         let (group, state) = (replica.id, &replica.state);
-        // A leader has applied all that was committed. But a reseed may have given up a mark that
-        // fast clocks dated, and doesn't move the group's time past it.
-        let has_all_marks =
-            !env.raft.is_vouched(group) && state.lineage.reseeded_at == Timestamp(0);
+        // A leader has applied all that was committed. But a reseed may have given up a mark that fast
+        // clocks dated. It takes that out of the catalog, so only a mark that was read since then counts.
+        // The catalog's own marks are in every node's memory, and stay there.
+        let reseeded_at = state.lineage.reseeded_at;
+        let is_read_since = |(arrived, _): &(_, _)| {
+            group != GroupId::CATALOG && env.since(*arrived) < env.now.wall.since(reseeded_at)
+        };
+        let has_all_marks = !env.raft.is_vouched(group)
+            && (reseeded_at == Timestamp(0) || env.marks.get(&group).is_some_and(is_read_since));
         if let Some(mark) = self.vouching.new_mark(env, group)
             && (state.lineage.sender(group, state.time, state.retired).has_lost(mark)
                 || has_all_marks && mark > state.time)

@@ -768,8 +768,5 @@ fn a_group_that_lacks_writes_which_fast_clocks_dated_stops_on_the_catalogs_word_
 fn a_reseeded_group_that_lacks_writes_which_fast_clocks_dated_stops_too() {
     let mut fleet = fleet();
     reseed(&mut fleet);
-    let is_served = is_served_without_a_write_that_fast_clocks_dated(&mut fleet);
-    crate::open_bug::fails_with("old rows were served", || {
-        assert!(!is_served, "old rows were served");
-    });
+    assert!(!is_served_without_a_write_that_fast_clocks_dated(&mut fleet));
 }

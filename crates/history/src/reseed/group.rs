@@ -533,6 +533,9 @@ impl Reseeding {
         let stubs = self.stubs_for(group);
         let time = stubs.iter().map(|(_, stub)| stub.last.time).fold(time, Ord::max);
         let rejoin = Rejoin { heard: head.heard(), time, kept: kept.into_iter().collect(), stubs };
+        if group != GroupId::CATALOG {
+            self.control().give_up_later_marks(group, time).await?;
+        }
         self.control().mend(group, Mend::Rejoin(rejoin)).await?;
         for _ in 0..WAITING.1 {
             let status = self.control().status_of(group).await?;
