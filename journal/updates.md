@@ -60,3 +60,20 @@ but exited before the reason was in their logs. An edge now gives its log time f
 
 Nothing in a bucket makes it exit. A false cluster id in its folder would, but its message then tells the operator to empty the folder. So the other
 nodes recognise its greeting, and `status` names it. From 0.4.0 on, a lake node exits at its start if `head` is newer than it knows.
+
+## Serving only two versions
+
+0.4.1 served cluster versions 1 to 3. Below 3, each fix that needed a new fact fell back to 0.4.0's bug in silence. Five known bugs were of that kind,
+such as an erasure that was called complete, and a write-off that used LSNs again.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse each such action with "finalize first" | It adds a branch to every one, for a state that lasts minutes |
+| Finalize to 3 unasked, and serve nothing until that is done | Finalizing needs every node and group. A cluster with a lost region could then neither finalize nor write the region off |
+| **Talk to no node that lacks version 3, and so take it for granted** | Nothing has to be waited for. The fallbacks are deleted |
+
+`Since::always` makes a value of a version up to 3, and fails to compile for a later one. A group's log and `head` still say 1 or 2 until the driver raises them, as it does after a put-back.
+One use stays tied to the log: a replica notes a newly failed upgrade while it *applies* an entry, so all members must switch at the same one.
+
+My first plan bound an old folder to version 3 as soon as it was opened. But greetings carry that number, and a 0.4.0 that hears it exits. An operator who followed the usual steps would have
+stopped the whole cluster with the first restart. So a node with an old folder names no version, asks every other node, and exits unchanged if an old one answers.

@@ -4,7 +4,7 @@
 
 use crate::{Router, Sql, Timeouts};
 use tidewater_model::home::{GroupCall, NewDatabase};
-use tidewater_model::updates::ClusterVersion;
+use tidewater_model::updates::{ClusterVersion, OLDEST_SERVED};
 use tidewater_model::{Code, DbId, GroupId, Result};
 
 /// Entry N takes the catalog from format N to format N + 1. Those that have come out never change. A later
@@ -25,9 +25,9 @@ fn version_of(step: &str) -> ClusterVersion {
     number.map(|it| ClusterVersion(it.parse().expect("a number"))).unwrap_or_default()
 }
 
-/// Makes the catalog, or converts one of 0.3.1 or earlier. A new one gets `first_rows`, and starts at the
-/// `founding` version. Any number of nodes may do this at once: all but one fail, and succeed when they
-/// try again.
+/// Makes the catalog, or converts one from before [`OLDEST_SERVED`]. A new one gets `first_rows`, and starts
+/// at the `founding` version. Any number of nodes may do this at once: all but one fail, and succeed when
+/// they try again.
 pub async fn prepare(
     router: &Router,
     first_rows: Vec<Sql>,
@@ -43,14 +43,15 @@ pub async fn prepare(
         .call_group(GroupId::CATALOG, GroupCall::Create(vec![database]), Timeouts::COMMIT)
         .await?;
     let format = stored_format(router).await?;
-    let version = if format == 0 { founding.await } else { ClusterVersion::default() };
+    let version = if format == 0 { founding.await } else { OLDEST_SERVED };
     let mut statements = steps_after(format, version)?;
     if statements.is_empty() {
         return Ok(());
     }
     if format == 0 {
-        statements.extend(first_rows.into_iter().chain([raise(version)]));
+        statements.extend(first_rows);
     }
+    statements.push(raise(version));
     router.catalog().write_all(statements).await.map(drop)
 }
 

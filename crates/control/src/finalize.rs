@@ -11,7 +11,7 @@ use std::time::Duration;
 use tidewater_catalog::{Sql, Timeouts, tables};
 use tidewater_model::config::Role;
 use tidewater_model::home::GroupCall;
-use tidewater_model::updates::{ClusterVersion, Listed, NodeVersion, Seen, Step};
+use tidewater_model::updates::{ClusterVersion, Listed, NodeVersion, OLDEST_SERVED, Seen, Step};
 use tidewater_model::{Code, GroupId, NodeId, Result};
 use tokio::time::{Instant, sleep};
 
@@ -49,7 +49,7 @@ impl Control {
 
     /// What any node may be sent, and the catalog may hold.
     pub async fn cluster_version(&self) -> Result<ClusterVersion> {
-        Ok(self.listed_version(Timeouts::COMMIT).await?.in_force)
+        Ok(self.listed_version(Timeouts::COMMIT).await?.in_force.max(OLDEST_SERVED))
     }
 
     pub(crate) async fn listed_version(&self, timeouts: Timeouts) -> Result<Listed> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tidewater_model::config::{NodeConfig, Role};
-use tidewater_model::updates::{ClusterVersion, NodeVersion, Since, TIDEWATER};
+use tidewater_model::updates::{ClusterVersion, Since};
 use tidewater_model::{GroupId, NodeId, Timestamp};
 use tidewater_net::Service;
 
@@ -158,12 +158,8 @@ impl Control {
         Some(self.call_peer(node, PeerCall::CheckUp(peers.into()), time).await?.checkup)
     }
 
-    /// A node of 0.4.0 isn't asked: it takes no look, and answers as if it had.
     pub(crate) async fn look_at_erasures_on(&self, lake: NodeId) -> bool {
-        // This very build takes one, even where it stands in for an older.
-        let takes_looks =
-            |it: NodeVersion| it.speaks.newest >= ClusterVersion(3) || it.tidewater == TIDEWATER;
-        self.profile_of(lake).await.map(|it| it.version).is_some_and(takes_looks)
+        self.answers(lake).await
             && (self.call_peer(lake, PeerCall::Nudge, LOOKS_TIME + ANSWER_TIME).await)
                 .is_some_and(|reply| reply.troubles.is_empty())
     }
@@ -208,11 +204,8 @@ impl Control {
 
     /// Leaves marks with the catalog's members, and the catalog's own with every edge. Returns the latest
     /// that any has of those groups.
-    pub(crate) async fn share_recent_marks(
-        &self,
-        marks: Vec<(GroupId, Timestamp)>,
-    ) -> Option<Marks> {
-        let marks = Since::new(self.net().own_version().bound_to?, marks)?;
+    pub(crate) async fn share_recent_marks(&self, marks: Vec<(GroupId, Timestamp)>) -> Marks {
+        let marks = Marks::always(marks);
         let keepers = match marks.iter().any(|it| it.0 == GroupId::CATALOG) {
             true => self.net().config().with_role(Role::Edge).map(|edge| edge.id).collect(),
             false => self.net().catalog_voters(),
@@ -225,7 +218,7 @@ impl Control {
         for known in replies.into_iter().flatten().filter_map(|it| it.recent_marks) {
             known.iter().for_each(|mark| _ = raise(&mut latest, *mark));
         }
-        Some(marks.map(|_| latest.into_iter().collect()))
+        Marks::always(latest.into_iter().collect())
     }
 
     /// Opens connections that will soon be needed: a first call costs three more round trips.
@@ -248,14 +241,11 @@ impl Control {
         }
     }
 
-    /// Only this node's own are known until the cluster is seen to be at version 3.
-    pub(crate) async fn shortages_of(&self, node: NodeId, version: ClusterVersion) -> Vec<String> {
+    pub(crate) async fn shortages_of(&self, node: NodeId) -> Vec<String> {
         if node == self.net().me() {
             return self.0.shortages.look();
         }
-        let Some(call) = Since::new(version, ()).map(PeerCall::Shortages) else {
-            return Vec::new();
-        };
+        let call = PeerCall::Shortages(Since::always(()));
         self.call_peer(node, call, ANSWER_TIME).await.unwrap_or_default().troubles
     }
 

@@ -108,7 +108,7 @@ impl Control {
             databases: databases.iter().copied().chain(left.iter().map(|it| it.0)).collect(),
             deleted_by: purge.began,
             is_urgent: self.net().config().lake.erase_time() < URGENT_TIME,
-            is_open: Since::new(self.cluster_version().await?, !databases.is_empty()),
+            is_open: Some(Since::always(!databases.is_empty())),
         });
         let asks = edges.iter().map(|edge| self.call_node(edge.id, &call, Timeouts::STATUS));
         let replies = join_all(Vec::from_iter(asks)).await;

@@ -6,28 +6,18 @@ use crate::counting::Reports;
 use crate::rollout::statuses;
 use std::collections::BTreeMap;
 use tidewater_catalog::{Sql, Timeouts, json};
-use tidewater_model::updates::ClusterVersion;
 use tidewater_model::versions::StoredVersion;
 use tidewater_model::{AppId, GroupId, Result, Version};
 
 impl Control {
-    async fn has_release_notes(&self) -> Result<bool> {
-        Ok(self.cluster_version().await? >= ClusterVersion(3))
-    }
-
     /// The first name stays.
     pub(crate) async fn note_file(&self, version: &StoredVersion, file: &str) -> Result<()> {
-        if self.has_release_notes().await? {
-            let note = Sql::new("INSERT OR IGNORE INTO version_files VALUES (?, ?, ?)");
-            self.catalog().write([note.bind(version.app).bind(version.version).bind(file)]).await?;
-        }
+        let note = Sql::new("INSERT OR IGNORE INTO version_files VALUES (?, ?, ?)");
+        self.catalog().write([note.bind(version.app).bind(version.version).bind(file)]).await?;
         Ok(())
     }
 
     pub(crate) async fn files_of(&self, app: AppId) -> Result<BTreeMap<Version, String>> {
-        if !self.has_release_notes().await? {
-            return Ok(BTreeMap::new());
-        }
         let files = Sql::new("SELECT version, file FROM version_files WHERE app = ?").bind(app);
         Ok(self.catalog().read(files, |row| (row.get(), row.get())).await?.into_iter().collect())
     }
@@ -37,7 +27,7 @@ impl Control {
         let counts = Vec::from_iter(apps.iter().flat_map(|it| {
             it.rows_changed.iter().map(|(version, rows)| (it.app, *version, *rows))
         }));
-        if !counts.is_empty() && self.has_release_notes().await? {
+        if !counts.is_empty() {
             let note = Sql::new(
                 "REPLACE INTO upgraded_rows SELECT value ->> 0, value ->> 1, ?, value ->> 2
                  FROM json_each(?)",
@@ -56,16 +46,14 @@ impl Control {
         let mut counts = Vec::from_iter(
             statuses(reports).filter_map(|it| it.rows_changed.get(&version).copied()),
         );
-        if self.has_release_notes().await? {
-            let answered =
-                Vec::from_iter(reports.iter().filter(|it| it.1.is_some()).map(|it| it.0.group));
-            let noted = Sql::new(
-                "SELECT changed FROM upgraded_rows WHERE app = ? AND version = ?
+        let answered =
+            Vec::from_iter(reports.iter().filter(|it| it.1.is_some()).map(|it| it.0.group));
+        let noted = Sql::new(
+            "SELECT changed FROM upgraded_rows WHERE app = ? AND version = ?
                  AND home NOT IN (SELECT value FROM json_each(?))",
-            );
-            let noted = noted.bind(app).bind(version).bind(json(&answered));
-            counts.extend(self.catalog().read(noted, |row| row.get::<u64>()).await?);
-        }
+        );
+        let noted = noted.bind(app).bind(version).bind(json(&answered));
+        counts.extend(self.catalog().read(noted, |row| row.get::<u64>()).await?);
         Ok(counts.into_iter().sum())
     }
 }

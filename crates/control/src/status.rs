@@ -141,9 +141,7 @@ impl Control {
             peers.iter().map(async |id| Some((*id, self.checkup_of(*id, &peers).await?)));
         let checkups = join_all(checkups.collect::<Vec<_>>());
         let versions = self.versions_of(config.nodes.iter().map(|node| node.id).collect());
-        let in_force = listed.as_ref().map(|it| it.in_force).unwrap_or_default();
-        let shortages =
-            join_all(Vec::from_iter(peers.iter().map(|id| self.shortages_of(*id, in_force))));
+        let shortages = join_all(Vec::from_iter(peers.iter().map(|id| self.shortages_of(*id))));
         let (survey, mut up, troubles, checkups, versions, shortages) = futures::join!(
             survey,
             self.nodes_up(&config),

@@ -25,7 +25,7 @@ use tidewater_model::home::{Electorates, GroupCall, GroupView, LocalGroups, Node
 use tidewater_model::lineage::Rift;
 use tidewater_model::memory::MEMORY;
 use tidewater_model::shipping::Receipt;
-use tidewater_model::updates::{ClusterVersion, Since};
+use tidewater_model::updates::Since;
 use tidewater_model::{DbId, GroupId, NodeId, Timestamp};
 use tidewater_replication::{Disk, Event, LogWriter, Now, Raft, Unfit};
 
@@ -479,10 +479,6 @@ impl Core {
         });
     }
 
-    pub(crate) fn cluster_version(&self) -> ClusterVersion {
-        self.groups.values().map(|it| it.replica.state.cluster_version).max().unwrap_or_default()
-    }
-
     fn status(&self) -> NodeStatus {
         let waiting = |group: &GroupId| {
             let nodes = self.env.raft.status(*group)?.waiting_for;
@@ -513,7 +509,7 @@ impl Core {
         };
         let has_shipped = self.groups.values().filter_map(Group::leader).any(|it| it.has_shipped());
         NodeStatus {
-            has_shipped: Since::new(self.cluster_version(), has_shipped),
+            has_shipped: Some(Since::always(has_shipped)),
             electorates: self.groups.keys().filter_map(electorates).collect(),
             left: self.env.raft.left().map(|(group, at)| (group, (at.term, at.index))).collect(),
             unvouched: unvouched.collect(),
@@ -528,7 +524,7 @@ impl Core {
             disk_free_bytes: self.env.room.disk_free,
             has_hung_disk: self.env.raft.unfit() == Some(Unfit::HungDisk),
             residue: self.residue(),
-            parted: Since::new(self.cluster_version(), self.parted.clone()),
+            parted: Some(Since::always(self.parted.clone())),
             heard: heard.max().unwrap_or_default(),
             lease: self.lease_left().zip(self.env.config.lease),
             ..NodeStatus::default()

@@ -29,6 +29,10 @@ pub const VERSIONS: &[(ClusterVersion, &str)] = &[
     (ClusterVersion(4), "0.5.0"),
 ];
 
+/// The oldest cluster version that this build serves. A cluster that is older must stop all its nodes, and has
+/// this version from the moment that they start again, whatever its stored data says.
+pub const OLDEST_SERVED: ClusterVersion = ClusterVersion(3);
+
 /// The version of Tidewater.
 pub const TIDEWATER: &str = env!("CARGO_PKG_VERSION");
 
@@ -36,6 +40,7 @@ pub const TIDEWATER: &str = env!("CARGO_PKG_VERSION");
 #[serde(transparent)]
 pub struct ClusterVersion(pub u32);
 
+/// Stored data that names no version is of the first.
 impl Default for ClusterVersion {
     fn default() -> Self {
         VERSIONS[0].0
@@ -57,14 +62,13 @@ pub struct Spoken {
 
 static OURS: LazyLock<Spoken> = LazyLock::new(|| {
     let pretended = std::env::var("TIDEWATER_SPEAKS").ok().filter(|_| cfg!(debug_assertions));
-    pretended.map_or(Spoken::BUILT, |text| Spoken::parse(&text).expect("a range, such as 1-2"))
+    pretended.map_or(Spoken::BUILT, |text| Spoken::parse(&text).expect("a range, such as 3-4"))
 });
 
 impl Spoken {
-    /// It goes back to the first, which is that of every cluster from 0.3.1 or earlier.
-    pub const BUILT: Self = Self { oldest: VERSIONS[0].0, newest: VERSIONS[VERSIONS.len() - 1].0 };
+    pub const BUILT: Self = Self { oldest: OLDEST_SERVED, newest: VERSIONS[VERSIONS.len() - 1].0 };
 
-    /// With `TIDEWATER_SPEAKS=1-1`, a build with debug assertions stands in for another, so that tests
+    /// With `TIDEWATER_SPEAKS=3-3`, a build with debug assertions stands in for another, so that tests
     /// need no second one. It then panics at anything newer. See journal/updates.md.
     pub fn ours() -> Self {
         *OURS
@@ -114,6 +118,12 @@ impl<const V: u32, T> Since<V, T> {
     /// `None` until the cluster has been finalized at `V`.
     pub fn new(in_force: ClusterVersion, value: T) -> Option<Self> {
         (in_force.0 >= V).then_some(Self(value))
+    }
+
+    /// For a version that every cluster has.
+    pub fn always(value: T) -> Self {
+        const { assert!(V <= OLDEST_SERVED.0) };
+        Self(value)
     }
 
     pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Since<V, U> {

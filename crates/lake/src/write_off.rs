@@ -68,7 +68,6 @@ impl Lake {
             let group = source.group;
             return Err(Code::NotYet.error(format!("group {group} has yet to ship a seal")));
         }
-        let version = self.head().await?.version;
         let verdict = |it: &Database| {
             let (seal, before) = (seals[&it.db], Lsn(it.position().lsn.0 - 1));
             let is_back = matches!(it.last.event, Event::Adopt { .. })
@@ -77,7 +76,7 @@ impl Lake {
                 db: it.db,
                 sealed_in: seal.epoch,
                 given_back: is_back.then_some(it.last.time),
-                skipped_to: Since::new(version, before).filter(|_| is_back && before > seal.lsn),
+                skipped_to: (is_back && before > seal.lsn).then(|| Since::always(before)),
             }
         };
         Ok(found.iter().map(verdict).collect())

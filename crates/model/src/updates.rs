@@ -8,7 +8,7 @@ use crate::planted::planted;
 use crate::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-pub use tidewater_formats::cluster::{ClusterVersion, Since, Spoken, TIDEWATER};
+pub use tidewater_formats::cluster::{ClusterVersion, OLDEST_SERVED, Since, Spoken, TIDEWATER};
 
 /// What a node says of its versions, in every greeting.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,7 +95,7 @@ impl Seen {
     pub fn founding_version(&self) -> ClusterVersion {
         let nodes = self.nodes.values().flatten();
         let had = nodes.clone().filter_map(|node| node.bound_to).max();
-        had.or(nodes.map(|node| node.speaks.newest).min()).unwrap_or_default()
+        had.or(nodes.map(|node| node.speaks.newest).min()).unwrap_or(OLDEST_SERVED)
     }
 
     fn nodes_without(&self, has: impl Fn(&NodeVersion) -> bool) -> Vec<NodeId> {

@@ -2,15 +2,19 @@
 //!
 //! The version only rises, and nodes tell it to each other in every greeting. Each notes it in its folder,
 //! so that a build which doesn't speak it stops before it opens anything else.
+//!
+//! A folder from before [`OLDEST_SERVED`] is raised to that version as its node starts, unless a node of that
+//! time is still running. Until then the node names no version, since the older nodes would stop on hearing it.
 
 use crate::{CallError, FileKind, Net, Service, write_file};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{io, path::Path, time::Duration};
 use tidewater_formats::stored::BINDING;
 use tidewater_model::NodeId;
-use tidewater_model::updates::{ClusterVersion, NodeVersion, Spoken, TIDEWATER};
+use tidewater_model::updates::{ClusterVersion, NodeVersion, OLDEST_SERVED, Spoken, TIDEWATER};
 use tidewater_threads::workers::{self, Priority};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -39,6 +43,13 @@ impl Binding {
             || "the version of Tidewater that the other nodes run".into(),
             |tidewater| format!("Tidewater {tidewater}"),
         );
+        if *version < OLDEST_SERVED {
+            return Err(io::Error::other(format!(
+                "another node is running at cluster version {version}, and Tidewater \
+                 {TIDEWATER} can replace nodes one at a time only from version {OLDEST_SERVED}. Stop \
+                 every node of the cluster, and then start them all with this version"
+            )));
+        }
         let (age, then) = match *version > ours.newest {
             true => ("old", "An update that has been finalized can't be rolled back"),
             false => ("new", "Then update to each later version in turn, and finalize each"),
@@ -55,6 +66,8 @@ pub(crate) struct Versions {
     known: watch::Sender<Option<Binding>>,
     /// The one in its folder.
     noted: watch::Sender<Option<ClusterVersion>>,
+    /// Whether the folder was last used at a version that this build converts.
+    has_old_folder: bool,
     /// When each node that is too old to exchange versions last dialled.
     outdated: Mutex<BTreeMap<NodeId, Instant>>,
 }
@@ -65,9 +78,13 @@ impl Versions {
     pub fn recall(folder: &Path) -> io::Result<Self> {
         let bytes = std::fs::read(folder.join(FILE)).unwrap_or_default();
         let binding = BINDING.open::<Binding>(&bytes).ok();
+        let has_old_folder = Spoken::ours().oldest == OLDEST_SERVED
+            && binding.as_ref().is_some_and(|it| it.version < OLDEST_SERVED);
+        let binding = binding.filter(|_| !has_old_folder);
         binding.iter().try_for_each(Binding::check)?;
         let noted = watch::Sender::new(binding.as_ref().map(|it| it.version));
-        Ok(Self { known: watch::Sender::new(binding), noted, outdated: Mutex::default() })
+        let known = watch::Sender::new(binding);
+        Ok(Self { known, noted, has_old_folder, outdated: Mutex::default() })
     }
 
     fn learn(&self, new: Binding) {
@@ -95,7 +112,24 @@ impl Net {
 
     /// Takes the word of the catalog or of `head`.
     pub fn learn_cluster_version(&self, version: ClusterVersion) {
-        self.0.versions.learn(Binding { version, spoken_by: None });
+        self.0.versions.learn(Binding { version: version.max(OLDEST_SERVED), spoken_by: None });
+    }
+
+    /// Binds a folder from before [`OLDEST_SERVED`] to that version, so that the builds of its time can't open what
+    /// this one goes on to write. It fails, and changes nothing, if one of those is running on another node.
+    pub async fn convert_old_folder(&self) -> io::Result<()> {
+        if self.0.versions.has_old_folder {
+            let config = self.config();
+            join_all(config.nodes.iter().map(|node| self.ask_version(node.id, None))).await;
+            self.check_version()?;
+            self.learn_cluster_version(OLDEST_SERVED);
+            let mut noted = self.0.versions.noted.subscribe();
+            tokio::select! {
+                _ = noted.wait_for(Option::is_some) => {}
+                misfit = self.until_misfit() => misfit?,
+            }
+        }
+        Ok(())
     }
 
     /// Fails, with what to install, if this build doesn't speak the version that the node has heard of.

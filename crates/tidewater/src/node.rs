@@ -84,6 +84,7 @@ pub fn run(command: NodeCommand) -> Result<()> {
 }
 
 async fn start(net: Net, threads: &Threads) -> Result<Option<Running>> {
+    net.convert_old_folder().await?;
     if net.my_config().role == Role::Store {
         tidewater_store::serve(&net)?;
         return Ok(None);

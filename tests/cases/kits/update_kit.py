@@ -45,9 +45,11 @@ def front(s: Site, *doors: str) -> Cluster:
 
 
 def roll(s: Site, binary: Path) -> None:
-    """Restarts one node at a time with this binary."""
+    """Restarts the nodes with this binary: one at a time, or all at once from before cluster version 3."""
+    names = s.named("lake") + s.named("edge") + s.named("store")
+    can_roll = s.manage("GET", "cluster")["version"] >= 3
     s.binary = binary
-    for name in s.named("lake") + s.named("edge") + s.named("store"):
-        s.stop(name)
-        s.start(name)
+    for turn in [[name] for name in names] if can_roll else [names]:
+        s.stop(*turn)
+        s.start(*turn)
         s.settle()

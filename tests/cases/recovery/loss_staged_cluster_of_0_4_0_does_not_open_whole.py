@@ -1,4 +1,4 @@
-"""A stage, a withdrawal, an erasure, a resharding or a phone's cursor of 0.4.0 is lost in an update."""
+"""A stage, a withdrawal, an erasure or a resharding of 0.4.0 is lost in an update."""
 
 # With --write, and TIDEWATER naming a build of 0.4.0, this writes its fixture.
 
@@ -74,12 +74,8 @@ def answer(c: Cluster, path: str) -> object:
 
 def check(c: Cluster) -> None:
     moment = json.loads((c.folder / "moment.json").read_text())
-    late = [[1, "late"], [2, "changed since"], [3, "unpushed"]]
+    late = [[1, "late"], [2, "changed since"]]
     c.rows("late", "SELECT 1")
-    phone = Phone(c, TURSO_JS, "late/schema/1")
-    phone.sync()
-    assert phone.sql("SELECT * FROM jobs") == late
-    phone.close()
     expected = {
         "late": late,
         "late/schema/4": "NOT_YET",
@@ -91,7 +87,7 @@ def check(c: Cluster) -> None:
     if (got := {path: answer(c, path) for path in expected}) != expected:
         finish(False, f"expected {expected}, got {got}")
     counts = c.lake("field", "SELECT _db, count(*) FROM jobs GROUP BY 1 ORDER BY 1")
-    assert counts == [["early", 2], ["late", 3]], counts
+    assert counts == [["early", 2], ["late", 2]], counts
     assert (verified := c.cli("db", "verify", "--all")).returncode == 0, verified
 
 

@@ -1,6 +1,6 @@
 """Rebuilding an unfinalized cluster from its backup raises its version unasked, so it can't be rolled back.
 
-G4 and G5: only `cluster finalize` switches on new formats. A debug build first stands in for one of version 2.
+G4 and G5: only `cluster finalize` switches on new formats. A debug build first stands in for one of version 3.
 
 Cause: `Seen::founding_version` in crates/model/src/updates.rs takes the newest version that the empty edges speak, if
 no lake node has told them that of `head`. `Seen::reached` then carries that to the lake.
@@ -13,13 +13,13 @@ from operator_kit import CONTROL, JOBS, site
 from operators_kit import quiet, reseed
 
 with site({"us-east": 3}) as s:
-    s.environment = {"TIDEWATER_SPEAKS": "1-2"}
+    s.environment = {"TIDEWATER_SPEAKS": "3-3"}
     s.start()
     s.settle()
     s.publish(1, JOBS)
     s.create("acme")
     quiet(s)
-    assert s.manage("GET", "cluster")["version"] == 2
+    assert s.manage("GET", "cluster")["version"] == 3
     backup = s.back_up()
 
     s.destroy()
@@ -34,4 +34,4 @@ with site({"us-east": 3}) as s:
     reseed(s)
     s.settle()
     version = s.manage("GET", "cluster")["version"]
-    finish(version == 2, f"nobody finalized, and the cluster is at version {version}")
+    finish(version == 3, f"nobody finalized, and the cluster is at version {version}")

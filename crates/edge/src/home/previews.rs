@@ -89,9 +89,8 @@ impl Home<'_> {
     /// Records that a version is shown, and gives the proposal that the reply must wait for.
     fn note_shown(&mut self, db: DbId, version: Version) -> Ticket {
         if self.latest(db).previewed.0 < version {
-            let logged = Since::new(self.replica.state.cluster_version, (db, version))
-                .map(|shown| self.log(&Item::Previewed(shown)));
-            self.latest(db).previewed = (version, logged.unwrap_or_default());
+            let logged = self.log(&Item::Previewed(Since::always((db, version))));
+            self.latest(db).previewed = (version, logged);
         }
         self.latest(db).previewed.1
     }

@@ -118,7 +118,7 @@ impl Core {
     pub(crate) fn residue(&self) -> Option<Since<3, Residue>> {
         let Purging { finished, started_empty, ref logged, .. } = self.purging;
         let purged_to = Some(finished).filter(|it| !started_empty || it.0 > 0);
-        Since::new(self.cluster_version(), Residue { purged_to, logged: logged.clone() })
+        Some(Since::always(Residue { purged_to, logged: logged.clone() }))
     }
 
     /// Comes before a group is closed. If it is another region's, this edge may be outside its jurisdiction.

@@ -7,7 +7,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidewater_lake::{Database, Lake, manifest::Head};
 use tidewater_model::home::DatabaseInfo;
 use tidewater_model::record::{Cause, Event, Record, Reseed};
-use tidewater_model::updates::Since;
 use tidewater_model::{Epoch, GroupId, Lsn, Result, Timestamp};
 
 /// Far more than one database can commit.
@@ -49,14 +48,13 @@ pub(crate) async fn skip_lost_records(
 }
 
 /// The same for databases that go back to the `source` of their move, as the lake has nothing after
-/// their seals. Only from cluster version 3 on can a home be told of it.
+/// their seals.
 pub(crate) async fn skip_after_seals(
     lake: &Lake,
     source: GroupId,
     sealed: &[DatabaseInfo],
 ) -> Result<()> {
     let head = lake.head().await?;
-    let Some(sealed) = Since::<3, _>::new(head.version, sealed) else { return Ok(()) };
     let held = lake.newest_of(&Vec::from_iter(sealed.iter().map(|it| it.db))).await?;
     let at_seal =
         |it: &DatabaseInfo| held.get(&it.db).filter(|held| held.position() == it.position);

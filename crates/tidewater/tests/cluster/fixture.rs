@@ -112,6 +112,27 @@ fn every_earlier_version_s_data_opens_whole() {
     });
 }
 
+/// The store stands in for a node of 0.4.0 that was left running. It is the one role that writes nothing newer.
+#[test]
+fn a_cluster_from_before_version_3_must_stop_all_its_nodes_and_then_has_that_version() {
+    let mut cluster = Cluster::prepare(PROGRAM, &OPTIONS, &[]).unwrap();
+    tar(cluster.dir(), "-xzf", &folder().join("0.4.0.tar.gz"), &[]);
+    let noted = |node: &str| cluster.dir().join(node).join("version");
+    let (edge, store) = (noted("us-east-1"), noted("store"));
+    let of_0_4_0 = std::fs::read(&edge).unwrap();
+    cluster.start_again().unwrap();
+    assert_eq!(cluster.client().patiently(|it| it.get("/v1/cluster")).unwrap()["version"], 3);
+    assert_ne!(std::fs::read(&edge).unwrap(), of_0_4_0, "0.4.0 could still open the folder");
+    let status = printed(&cluster, &["status", "--wait", "60"]);
+    assert!(status.contains("run `tidewater cluster finalize`"), "{status}");
+
+    cluster.nodes().iter().for_each(|node| cluster.kill(&node.name).unwrap());
+    [edge, store].iter().for_each(|file| std::fs::write(file, &of_0_4_0).unwrap());
+    crate::updates::start_as(&cluster, "store", "1-2").unwrap();
+    let said = crate::updates::refusal(&cluster, "us-east-1", "3-4");
+    assert!(said.contains("Stop every node of the cluster"), "{said}");
+}
+
 /// The edge's scenarios stop its conversion at every write. This adds the catalog, the lake and the store.
 #[test]
 fn every_earlier_version_s_data_opens_whole_after_kills_in_its_first_starts() {

@@ -13,9 +13,9 @@ use tidewater_dev::Cluster;
 use tidewater_faults::RunOptions;
 use tidewater_model::updates::{Spoken, TIDEWATER};
 
-const OLD: &str = "1-1";
-const NEW: &str = "1-2";
-const AFTER_NEXT: &str = "2-3";
+const OLD: &str = "3-3";
+const NEW: &str = "3-4";
+const AFTER_NEXT: &str = "4-5";
 
 fn build(folder: &Path, speaks: &str) -> PathBuf {
     let path = folder.join(format!("tidewater-{speaks}"));
@@ -40,7 +40,7 @@ fn names(cluster: &Cluster) -> Vec<String> {
     cluster.nodes().into_iter().map(|node| node.name).collect()
 }
 
-fn start_as(cluster: &Cluster, node: &str, speaks: &str) -> anyhow::Result<()> {
+pub fn start_as(cluster: &Cluster, node: &str, speaks: &str) -> anyhow::Result<()> {
     cluster.install(node, &build(cluster.dir(), speaks))?;
     cluster.start_node(node)
 }
@@ -69,7 +69,7 @@ fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 /// Starts a node that must exit with no change to its folder, and returns its last words.
-fn refusal(cluster: &Cluster, node: &str, speaks: &str) -> String {
+pub fn refusal(cluster: &Cluster, node: &str, speaks: &str) -> String {
     let before = files(&cluster.dir().join(node));
     assert!(start_as(cluster, node, speaks).is_err(), "{node} runs");
     let after = files(&cluster.dir().join(node));
@@ -99,18 +99,18 @@ fn each_node_s_version_is_shown_and_finalizing_waits_for_those_that_are_needed()
     update(&cluster, &others, NEW);
 
     for node in client.get("/v1/cluster").unwrap()["nodes"].as_array().unwrap() {
-        let speaks = if node["name"] == last { json!([1]) } else { json!([1, 2]) };
+        let speaks = if node["name"] == last { json!([3]) } else { json!([3, 4]) };
         assert_eq!((&node["version"], &node["cluster_versions"]), (&json!(TIDEWATER), &speaks));
     }
     let status = printed(&cluster, &["status", "--wait", "60"]);
     assert!(
-        status.contains(&format!("{TIDEWATER}, of cluster version 1, on {last}, but")),
+        status.contains(&format!("{TIDEWATER}, of cluster version 3, on {last}, but")),
         "{status}"
     );
-    assert!(status.contains("The cluster is at version 1."), "{status}");
+    assert!(status.contains("The cluster is at version 3."), "{status}");
     let metrics = client.get("/metrics").unwrap();
     let build = format!("tidewater_build_info{{version=\"{TIDEWATER}\"}} 1");
-    for line in ["tidewater_cluster_version 1", "tidewater_newest_cluster_version 2", &build] {
+    for line in ["tidewater_cluster_version 3", "tidewater_newest_cluster_version 4", &build] {
         assert!(metrics.as_str().unwrap().lines().any(|it| it == line), "{line}");
     }
 
@@ -124,15 +124,15 @@ fn each_node_s_version_is_shown_and_finalizing_waits_for_those_that_are_needed()
         cluster.kill(node).unwrap();
         let said = complaint(&cluster, &["cluster", "finalize"]);
         assert!(said.contains(&format!("{node} is not answering")), "{said}");
-        assert_eq!(version(&cluster), 1);
+        assert_eq!(version(&cluster), 3);
         cluster.start_node(node).unwrap();
     }
 
-    for previous in [1, 2] {
+    for previous in [3, 4] {
         let reply = printed_json(&cluster, &["cluster", "finalize"]);
-        assert_eq!(reply, json!({"version": 2, "previous_version": previous}));
+        assert_eq!(reply, json!({"version": 4, "previous_version": previous}));
     }
-    assert_eq!(version(&cluster), 2);
+    assert_eq!(version(&cluster), 4);
     eventually("the old node has exited", || {
         cluster.manifest().node(last).unwrap().pid.is_none().then_some(())
     });
@@ -165,13 +165,13 @@ fn a_build_that_is_too_new_or_too_old_exits_having_changed_nothing() {
     // With an empty folder it hears from its peers, and a lake node that has none reads `head`.
     empty(&cluster, edge);
     too_old(refusal(&cluster, edge, OLD));
-    too_new(refusal(&cluster, edge, "3-4"));
+    too_new(refusal(&cluster, edge, "5-6"));
     let running = cluster.nodes().into_iter().filter(|node| node.pid.is_some());
     running.for_each(|node| cluster.kill(&node.name).unwrap());
     start_as(&cluster, "store", NEW).unwrap();
     std::fs::remove_file(cluster.dir().join(lake).join("version")).unwrap();
     let objects = files(&cluster.dir().join("store/objects"));
-    assert!(refusal(&cluster, lake, OLD).contains("`head`, as it is of cluster version 2"));
+    assert!(refusal(&cluster, lake, OLD).contains("`head`, as it is of cluster version 4"));
     assert!(files(&cluster.dir().join("store/objects")) == objects);
 
     names(&cluster).iter().for_each(|node| start_as(&cluster, node, NEW).unwrap());
@@ -187,7 +187,7 @@ fn finalizing_that_is_cut_short_ends_by_itself() {
     let call = std::thread::spawn(move || client.post("/v1/cluster/finalize", json!({})));
     let is_under_way = |cluster: &Cluster| {
         let status = cluster.client().get("/v1/status").unwrap();
-        status["warnings"].to_string().contains("cluster version 2 is being finalized")
+        status["warnings"].to_string().contains("cluster version 4 is being finalized")
     };
     eventually("it has been decided", || is_under_way(&cluster).then_some(()));
     cluster.stop();
@@ -195,19 +195,14 @@ fn finalizing_that_is_cut_short_ends_by_itself() {
 
     cluster.start_again().unwrap();
     eventually("the driver has finished it", || (!is_under_way(&cluster)).then_some(()));
-    assert_eq!(printed_json(&cluster, &["cluster", "finalize"])["previous_version"], 2);
+    assert_eq!(printed_json(&cluster, &["cluster", "finalize"])["previous_version"], 4);
     assert_serves(&cluster);
 }
 
 #[test]
-fn groups_log_their_leaders_only_once_that_can_no_longer_be_rolled_back() {
+fn groups_list_their_leaders_through_an_update() {
     let cluster = old_cluster(&[]);
     let groups = || crate::tallies::groups(&cluster.client());
-    for speaks in [NEW, OLD, NEW] {
-        update(&cluster, &names(&cluster), speaks);
-        assert!(groups().iter().all(|group| group["leaders"] == json!([])));
-    }
-    printed(&cluster, &["cluster", "finalize"]);
     let before = Vec::from_iter(groups().iter().map(|group| group["leaders"][0].clone()));
     update(&cluster, &names(&cluster), NEW);
     eventually("each group lists its new leader, and the one before", || {

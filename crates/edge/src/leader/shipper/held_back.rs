@@ -17,8 +17,6 @@ pub fn news(replica: &Replica) -> impl Iterator<Item = GroupNews> {
         let released = Version(app.newest().0 - u32::from(is_staged));
         let (oldest, _) = census.by_version.range((id, Version(1))..).next()?;
         let holds_back = (is_paused || failed.next().is_some()) && *oldest < (id, released);
-        Since::new(state.cluster_version, (id, released))
-            .filter(|_| holds_back)
-            .map(GroupNews::HeldBack)
+        holds_back.then(|| GroupNews::HeldBack(Since::always((id, released))))
     })
 }
