@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from itertools import pairwise
 
 from app_streams import blames_release
 from harness import Json
@@ -43,10 +44,13 @@ def stream_ends(t: Truth) -> None:
     sent = {(it["event"]["snapshot"], it["event"].get("db_id")) for it in t.of("app-event")}
     for line in filter(blames_release, t.of("app-listen")):
         after = line["at"][1]
-        if after in expired:  # before the gap was found, and `errors` judges that
-            continue
         gap = min((it for it in gaps if after < it <= line.get("until", NEVER)), default=0)
         tables = unfollowable(t, *gaps[gap]["stamps"]) if gap else set()
+        if (
+            after in expired
+        ):  # The gap expired or was lost before it was found, so any may be meant.
+            stamps = [it["stamp"] for _, it in sorted(t.model.plans.items())]
+            gap, tables = 0, {name for it in pairwise(stamps) for name in unfollowable(t, *it)}
         withheld = [
             (snapshot, db)
             for snapshot, db in sent
