@@ -16,6 +16,8 @@ from harness import Json
 from model import APP
 from world import MAY_PASS, Client, is_ok, micros
 
+EVENTS = ("", "snapshot")  # the names of a transaction and of a snapshot's end
+
 
 def last_whole(cursor: str) -> int:
     """The last snapshot that a consumer at this cursor has had all of."""
@@ -34,8 +36,8 @@ def follow(c: Client, hops: bool) -> None:
         line: Json = {"who": who}
         left = c.random.choice([1, 10, 100, 1000, 5000]) if hops else 10**9
         with closing(c.events(f"/v1/apps/{APP}/changes?after={cursor}", "", line)) as events:
-            for _, event in events:
-                if event:
+            for name, event in events:
+                if name in EVENTS:
                     world.note("app-event", line, t1=micros(), event=event)
                     cursor, left = event["cursor"], left - (not world.stop.is_set())
                     if "db" not in event and event["snapshot"] >= (world.final_snapshot or 1e18):
@@ -61,8 +63,8 @@ def read_stretch(c: Client, after: int, until: int) -> Json:
     world, who, cursor = c.world, next(c.world.ids), str(after)
     world.note("loaded", who=who, snapshot=after)
     line: Json = {"who": who, "until": until, "reached": False}
-    for _, event in c.events(f"/v1/apps/{APP}/changes?after={after}&until={until}", "", line):
-        if event:
+    for name, event in c.events(f"/v1/apps/{APP}/changes?after={after}&until={until}", "", line):
+        if name in EVENTS:
             world.note("app-event", line, t1=micros(), event=event)
             cursor, line["reached"] = event["cursor"], bool(event.get("last"))
         elif world.end.is_set():

@@ -1,4 +1,4 @@
-"""Judges the refusals that a release causes: each must have the cause that the manual gives."""
+"""Judges the refusals that releases and doubts cause, by the causes that the manual gives."""
 
 from __future__ import annotations
 
@@ -105,4 +105,17 @@ def releases(t: Truth) -> None:
             t.check("E2 V8", "only a release that moves data must abandon writes", is_needed, line)
 
 
-JUDGES = [stream_ends, releases]
+def restores(t: Truth) -> None:
+    for line in t.ok("restore"):
+        if doubts := {it["name"] for it in line["reply"].get("doubts", [])}:
+            is_accepted = doubts <= set(line["body"].get("accept", []))
+            t.check(
+                "C2",
+                "a restore goes ahead only with each doubt accepted",
+                is_accepted,
+                line,
+                doubts,
+            )
+
+
+JUDGES = [stream_ends, releases, restores]
