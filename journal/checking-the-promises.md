@@ -89,6 +89,38 @@ A whole run of CI at `3697e420`, beside builds and testers, failed 1 of 2,655 te
 An independent reader judged the mended copy of Together somewhat weaker than the original. It excuses a wrong refusal just after a reload, doesn't check deletions
 in a stream's gaps, and never stages or withdraws a `WITHOUT ROWID` release. A later tester agreed, and made the stricter copy.
 
+## Together joins the project
+
+Each tester had mended Together anew, so one mended copy is now `tests/promises`. Its first commit is the unchanged original.
+These are all the changes to what it judges.
+
+### False alarms
+
+| Alarm | True cause | Change |
+| --- | --- | --- |
+| An app's stream ended with `PAST_RETENTION` | The manual documents that end, at a release that reuses a name or brings one back. Every withdrawal of a released version does so here, since the table `stamp` gets its column's old name back | The refused consumer finds by bisection the first snapshot that it can't reach, the *gap*, and reads the versions on both sides. A new rule accepts the end only if the model's own plans make the named table unfollowable between those two, nobody got an event of the gap, and the consumer had every earlier event. If the gap expires or is lost before it is found, any two successive versions may explain it |
+| "The feed has each write once" | No stream delivers a gap's records, so they had no snapshot, and the judge expected none of them. With seed 8 the unplaced rows were from snapshots 48, 61 and 90, and streams had ended after 47, 60 and 89 | That judge is unchanged. Each database is read just before and at each gap, and the positions in the replies place the records. The steady consumer reloads at the gap itself, so it misses nothing else. Deletes in a gap come from `history._deleted_databases`, and a new rule compares all deletes with the clients' calls |
+| A `WITHOUT ROWID` release got `BAD_REQUEST` | The manual refuses it while an older version is live | That error is accepted only if the model says that the release takes a table's rowids and leaves an older version live. A new rule demands the refusal. Three in ten are then published with a retirement. Such a release can't be staged, and the check doesn't withdraw it |
+| A feed that was bounded by `_time` got `PAST_RETENTION` | The manual refuses it while a database has yet to take a column's default | It is accepted if the named version added a default or a formula, and some database was behind it or can't be placed at that moment |
+| After a put-back, one database differed from the model everywhere | A reseed's event has only the rows that differ. The model took them for the whole table, and so didn't see that a write after the backup was lost | It applies the event to the last state, and looks for that result among the states from before the backup |
+
+The search for a snapshot's record now also copes with records that nothing has placed, which had broken its order.
+One wrong guess: a record with the cause `upgrade` was taken as placed once any app's stream had it. The end of a stage repeats such a record later,
+so an upgrade in a gap takes the earlier snapshot, as it already did between two streams.
+
+### New behaviour of the product
+
+| Subject | Change |
+| --- | --- |
+| A reused name | If an earlier database had the name, the record after record 1 may have any LSN, provided that it is an empty one whose event says `"after": 1`. No other gap is new. New rules demand that every LSN above 1 is above all that the name has had, that an earlier database's cursor gets no record, and that a reseed comes only in a disaster. Listeners still send plain LSNs, now also 1, and a refusal of one is still a breach |
+| A stream's `start` event | It is no record. A new rule compares it with the cursor that was asked for |
+| Releases that move data | A new kind of release copies a column and drops the original. New rules demand its refusal unless it abandons writes or retires all older versions, and forbid asking any other release for `abandon_writes` |
+| Restores | The operator accepts the doubts that an error names, and sometimes restores two tables. The rows are judged as before. A new rule demands that each doubt in a successful reply was accepted |
+| Pulls | Phones speak the protocol themselves. A pull had to equal some state during the call. It must now equal the state at its own LSN, which must not be below one that was seen before the call. Its mark must cover just the transactions in those rows. The rule that a synced file can be read and written went with the Turso clients, since there is no file now |
+| Pushes | A transaction is still applied at most once, and in its writer's order. Now each one that a reply calls applied must be in a record, each rejected one in none, a repeat must get the first outcome, and a rejection must have a true cause. A tenth are made to be rejected. A push that fails with any error may have applied some, as the protocol says. `marks` has `AUTOINCREMENT`, without which it takes no pushes |
+
+The selftest now fails if any falsification that could be made is missed. One for each rule used to be enough.
+
 ## The cases that CI leaves out
 
 All 222 ran at `994939ad` or `f681a4e2`, two to four at a time on a busy machine, with test builds of this and the five earlier versions. 198 held, and 22 failed as their open bugs should.
