@@ -1,0 +1,78 @@
+"""Reads as much of a statement's text as the driver needs to keep track of transactions."""
+
+import enum
+import re
+import sqlite3
+from collections.abc import Iterator
+
+_TOKEN = re.compile(
+    r"""[\s\ufeff]+ | --[^\n]* | /\*.*?(?:\*/|\Z)
+    | ( '[^']*' | "[^"]*" | `[^`]*` | \[[^\]]*\] | [:@$]?[\w$\x80-\U0010ffff]+ | . )""",
+    re.DOTALL | re.VERBOSE | re.ASCII,
+)
+_STORED_PRAGMAS = {"USER_VERSION", "APPLICATION_ID"}
+
+
+class Kind(enum.Enum):
+    EMPTY = enum.auto()
+    READ = enum.auto()
+    WRITE = enum.auto()
+    PRAGMA = enum.auto()
+    """It reports something, or changes only the session."""
+    VACUUM = enum.auto()
+    SAVEPOINT = enum.auto()
+    BEGIN = enum.auto()
+    COMMIT = enum.auto()
+    ROLLBACK = enum.auto()
+
+
+def tokens(sql: str) -> Iterator[str]:
+    return (match[1] for match in _TOKEN.finditer(sql) if match[1])
+
+
+def kind_of(sql: str) -> Kind:
+    """A statement counts as a write unless it is known to be something else."""
+    words = (token.upper() for token in tokens(sql) if token != ";")
+    match next(words, None):
+        case None:
+            return Kind.EMPTY
+        case "SELECT" | "VALUES" | "EXPLAIN":
+            return Kind.READ
+        case "WITH":
+            return _kind_after_with(words)
+        case "PRAGMA":
+            rest = [word.strip("\"'`[]") for word in words]
+            stores = _STORED_PRAGMAS.intersection(rest[:3]) and {"=", "("}.intersection(rest)
+            return Kind.WRITE if stores else Kind.PRAGMA
+        case "VACUUM":
+            return Kind.VACUUM
+        case "SAVEPOINT":
+            return Kind.SAVEPOINT
+        case "BEGIN":
+            return Kind.BEGIN
+        case "COMMIT" | "END":
+            return Kind.COMMIT
+        case "ROLLBACK" if "TO" not in words:
+            return Kind.ROLLBACK
+    return Kind.WRITE
+
+
+def _kind_after_with(words: Iterator[str]) -> Kind:
+    depth = 0
+    for word in words:
+        depth += (word == "(") - (word == ")")
+        if depth == 0 and word in ("SELECT", "VALUES"):
+            return Kind.READ
+        if depth == 0 and word in ("INSERT", "REPLACE", "UPDATE", "DELETE"):
+            break
+    return Kind.WRITE
+
+
+def statements(script: str) -> list[str]:
+    """Splits a script as SQLite does, so the body of a trigger stays in one piece."""
+    found, start = [], 0
+    for match in _TOKEN.finditer(script):
+        if match[1] == ";" and sqlite3.complete_statement(script[start : match.end()]):
+            found.append(script[start : match.end()])
+            start = match.end()
+    return [sql for sql in [*found, script[start:]] if kind_of(sql) is not Kind.EMPTY]
