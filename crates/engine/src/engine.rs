@@ -160,6 +160,17 @@ impl Engine {
         ran.map_or_else(|(stop, _)| stop.into(), Outcome::Done)
     }
 
+    /// Gives a repeat under an idempotency key its first reply, and refuses any other request.
+    pub fn repeat_or_refuse(
+        &self,
+        request: &SqlRequest,
+        context: Context<'_>,
+        refusal: &tidewater_model::Error,
+    ) -> Outcome {
+        request::repeat_or_refuse(&self.0, request, context, refusal)
+            .map_or_else(Outcome::from, Outcome::Done)
+    }
+
     /// Runs the next request of an open transaction. An error rolls the transaction back.
     ///
     /// This can't be undone and tried again. So it always has the full budget, the pages may not

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use tidewater_model::planted::planted;
 use tidewater_model::record::Cause;
 use tidewater_model::sql::{Access, SqlRequest, TransactionId};
-use tidewater_model::{Code, Version};
+use tidewater_model::{Code, Error, Version};
 use tidewater_schema::Lens;
 
 /// The thread that serves requests parses no schema of an app with more tables than this.
@@ -56,6 +56,18 @@ pub fn run(shared: &Shared, request: &SqlRequest, context: Context<'_>) -> Resul
             return Err(Stop::NeedsExamination);
         }
         serve(shared, host, request, rules, connection, Progress::default())
+    })
+}
+
+pub fn repeat_or_refuse(
+    shared: &Shared,
+    request: &SqlRequest,
+    context: Context<'_>,
+    refusal: &Error,
+) -> Result<Done, Stop> {
+    Host::serve(context, |host| {
+        commands::admit(&host.meter, request)?;
+        shared.side.recall(host, request)?.ok_or_else(|| refusal.clone().into())
     })
 }
 

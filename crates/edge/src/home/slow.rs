@@ -53,6 +53,9 @@ impl Home<'_> {
             let context = setting.context(&mut pages, writes, Budget::Full);
             let context = Context { client: Some(&client), ..context };
             let outcome = match transaction {
+                None if let Some(refusal) = &call.refusal => {
+                    setting.engine.repeat_or_refuse(request, context, refusal)
+                }
                 None => setting.engine.run(request, context),
                 Some((transaction, _)) => (setting.engine.resume(transaction, request, context))
                     .map_or_else(Outcome::Refused, Outcome::Done),

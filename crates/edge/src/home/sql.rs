@@ -13,9 +13,11 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use tidewater_engine::{
     App, Budget, Client, Context, Done, Engine, Outcome, Pages, Writes, epoch_of, means_to_write,
+    only_reads,
 };
 use tidewater_model::home::Refusal;
 use tidewater_model::planted::planted;
+use tidewater_model::sql::SqlRequest;
 use tidewater_model::{DbId, Error, Position, Timestamp};
 use tidewater_replication::Disk;
 
@@ -74,6 +76,13 @@ impl Setting {
     }
 }
 
+/// Whether the database may have kept a reply to it. It keeps none to a read.
+fn may_repeat(request: &SqlRequest) -> bool {
+    request.idempotency_key.is_some()
+        && request.session.transaction.is_none()
+        && !only_reads(request)
+}
+
 impl Home<'_> {
     pub(super) fn setting(&mut self, db: DbId) -> Setting {
         Setting {
@@ -88,6 +97,7 @@ impl Home<'_> {
     }
 
     pub(super) fn run_sql(&mut self, mut call: Call) {
+        call.refusal = None;
         let (db, request) = call.sql();
         if !self.leader.quota.has_room(db, self.env.now.steady) {
             return self.defer(call);
@@ -121,7 +131,7 @@ impl Home<'_> {
         if let Some(app) = app
             && let Err(error) = self.admit_client((app, db), request.version)
         {
-            return self.fail(&call, error);
+            return self.fail_unless_repeated(call, error);
         }
         if self.still_needs_preview(&mut call) {
             return self.await_preview(call);
@@ -135,9 +145,9 @@ impl Home<'_> {
                 return self.step(db, to, call);
             }
             self.leader.rewrites.ask_for(db, self.env.now.steady);
-            return match self.is_upgrade_blocked(db) {
+            return match self.is_upgrade_blocked(db) && !may_repeat(request) {
                 true => self.preview_or_refuse(call, error),
-                false => self.fail(&call, error),
+                false => self.fail_unless_repeated(call, error),
             };
         }
         match request.session.transaction {
@@ -200,6 +210,10 @@ impl Home<'_> {
                 self.shed(call.id)
             }
             (Outcome::Done(done), _) => self.finish_inline(call, done, weight),
+            // A large repeat needs neither the lock nor room in the log.
+            (Outcome::OverBudget, _) if (locked || overloaded) && may_repeat(call.sql().1) => {
+                self.read_slowly(call)
+            }
             (Outcome::OverBudget, _) if means_to_write(call.sql().1) => self.write_slowly(call, 0),
             (Outcome::OverBudget, _) => self.read_slowly(call),
             (Outcome::MustWait, _) if !locked => self.shed(call.id),
@@ -239,6 +253,16 @@ impl Home<'_> {
         self.ask_for_upgrade_if_held_back(call.db(), &error);
         let saw = self.latest(call.db()).ticket;
         self.answer(call, saw, Err(Refusal::Failed(error)));
+    }
+
+    /// As [`Home::fail`], but the repeat of a request that has run gets its first reply. A refusal
+    /// would tell its client that the write was not applied.
+    fn fail_unless_repeated(&mut self, mut call: Call, error: Error) {
+        if !may_repeat(call.sql().1) {
+            return self.fail(&call, error);
+        }
+        call.refusal = Some(Box::new(error));
+        self.read_slowly(call);
     }
 
     pub(super) fn wait_for_repair(&mut self, db: DbId, call: Call, fault: &Fault) {

@@ -43,6 +43,8 @@ pub struct Call {
     pub speculation: Option<Box<Speculation>>,
     /// Set once it has turned out to be a read that needs an upgrade which can't commit.
     pub preview: Option<Box<WantedPreview>>,
+    /// Set if it is to be refused for this reason, unless it repeats a request that has run.
+    pub refusal: Option<Box<tidewater_model::Error>>,
     pub what: GroupCall,
 }
 
@@ -61,6 +63,7 @@ impl Call {
             began_slowly: None,
             speculation: None,
             preview: None,
+            refusal: None,
             what,
         }
     }
