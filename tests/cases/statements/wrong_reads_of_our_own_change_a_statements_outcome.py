@@ -17,6 +17,8 @@ REBUILD = [
     '\nDROP TABLE "jobs"',
     "ALTER TABLE _alembic_tmp_jobs RENAME TO jobs",
 ]
+# Alembic makes its copy first, and sends the rest in one transaction.
+WHOLE = [REBUILD[0], "BEGIN", *REBUILD[1:], "COMMIT"]
 
 
 def family(action: str) -> list[str]:
@@ -46,25 +48,28 @@ SCRIPTS = [
     (["CREATE TABLE t AS SELECT 1 a, NULL b", "ALTER TABLE t ALTER COLUMN a TO a CHECK (b)"], "[]"),
     ([SEARCH, TO_SHADOW], "BAD_REQUEST"),
     ([TO_SHADOW, SEARCH], "BAD_REQUEST"),
-    ([*family("CASCADE"), *REBUILD, VISITS], "[[1]]"),
+    ([*family("CASCADE"), *WHOLE, VISITS], "[[1]]"),
     ([*family("SET NULL"), "BEGIN", *REBUILD, "COMMIT", VISITS], "[[1]]"),
     ([*family("RESTRICT"), "BEGIN", *REBUILD, "DELETE FROM jobs"], "FOREIGN KEY"),
+    ([*family("CASCADE"), *REBUILD[:3]], "not filled in this transaction"),
+    ([*family("CASCADE"), *REBUILD[:2], "BEGIN", REBUILD[2]], "not filled in this transaction"),
+    ([*family("CASCADE"), *WHOLE[:4], "ROLLBACK", VISITS], "[[1]]"),
     ([*family("CASCADE"), "DROP TABLE jobs", VISITS], "[]"),
     ([*family("CASCADE"), REBUILD[0], "DROP TABLE jobs", VISITS], "[]"),
     ([*family("CASCADE"), *REBUILD[:2], "INSERT INTO jobs VALUES (2)", REBUILD[2]], "other rows"),
     ([*family("CASCADE"), REBUILD[0], f"{FILL} VALUES (2)", REBUILD[2]], "other rows"),
-    ([*family("CASCADE"), REBUILD[0].replace("INTEGER", "TEXT"), *REBUILD[1:], VISITS], "[[1]]"),
+    ([*family("CASCADE"), REBUILD[0].replace("INTEGER", "TEXT"), *WHOLE[1:], VISITS], "[[1]]"),
     (
         [
             *(sql.replace("jobs", "'tasks'") for sql in family("CASCADE")),
             "ALTER TABLE tasks RENAME TO JOBS",
-            *REBUILD,
+            *WHOLE,
             VISITS,
         ],
         "[[1]]",
     ),
-    ([*(sql.replace("jobs", "'Jobs'") for sql in family("CASCADE")), *REBUILD, VISITS], "[[1]]"),
-    ([*family("CASCADE"), MANY_JOBS, *REBUILD, VISITS], "[[1]]"),
+    ([*(sql.replace("jobs", "'Jobs'") for sql in family("CASCADE")), *WHOLE, VISITS], "[[1]]"),
+    ([*family("CASCADE"), MANY_JOBS, *WHOLE, VISITS], "[[1]]"),
 ]
 
 with cluster("--lakes", 1) as c:

@@ -97,6 +97,7 @@ pub struct Progress {
     watching_savepoints: bool,
     /// As they were before its first write.
     sequences: Option<Sequences>,
+    rebuilds: references::Rebuilds,
 }
 
 impl Progress {

@@ -154,8 +154,10 @@ impl Runner<'_, '_> {
         }
         if let Some(rows) = result.as_ref().ok().filter(|it| statement.inserts && it.affected > 0) {
             self.note_copy(sql, rows.affected)?;
+            self.note_alembics_copy(sql)?;
         }
         if self.is_autocommit() {
+            self.refuse_unfinished_rebuilds()?;
             self.end_transaction()?;
             if self.host.overflow.get().is_some() {
                 return Ok(result?);

@@ -81,6 +81,11 @@ pub fn target(sql: &str) -> String {
     tokens.eat_name(&mut (on + 1))
 }
 
+/// The table that an `INSERT` or `REPLACE` names.
+pub fn inserted_table(sql: &str) -> Option<String> {
+    insert::Insert::of(&Tokens::new(sql)).map(|insert| insert.table)
+}
+
 /// SQLite's own message, without the statement that `rusqlite` adds to it.
 pub fn cause(error: &rusqlite::Error) -> String {
     match error {

@@ -2,7 +2,7 @@
 
 cases! {
     loss_mixed_transactions_differ_from_their_replay,
-    loss_whole_leftover_of_alembic_lets_a_parent_be_dropped fails with "left the orphans [[",
+    loss_whole_leftover_of_alembic_lets_a_parent_be_dropped,
     loss_write_after_a_read_only_transaction_brings_old_pages_back,
     promise_clean_stop_cuts_an_http2_reply_short,
     promise_reads_wait_for_an_open_transaction_after_a_backfill,
